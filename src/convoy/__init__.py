@@ -1,0 +1,1 @@
+"""Convoy runs one FMI co-simulation out of models that stay on their owners' machines."""

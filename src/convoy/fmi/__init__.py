@@ -1,0 +1,1 @@
+"""Loading and stepping FMUs. Host side only."""

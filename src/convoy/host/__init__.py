@@ -1,0 +1,1 @@
+"""The supplier's agent and its workers."""

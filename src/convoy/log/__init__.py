@@ -1,0 +1,1 @@
+"""Replicated logs. No I/O and no clock."""

@@ -1,0 +1,1 @@
+"""Stepping, scouting and placement of runs. No I/O and no clock."""

@@ -1,0 +1,1 @@
+"""The scenario file, its checks and its coupling graph."""

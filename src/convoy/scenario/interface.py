@@ -1,0 +1,70 @@
+"""What a supplier publishes about a model, and how its values lie in a row.
+
+A row is a sequence of little-endian 8-byte cells. A Float64 fills a cell. A Float32 has its bits in
+the low half and zeros above. Signed integers and enumerations are sign-extended, unsigned integers
+are zero-extended, and a Boolean is 0 or 1. A String or Binary takes one cell for its length in bytes,
+then its bytes, padded with zeros to a fixed number of cells. An array is its elements, row-major.
+"""
+
+from typing import Any, Literal
+
+from msgspec import Struct
+
+CELL_BYTES = 8
+
+VariableType = Literal[
+    "Float64", "Float32", "Int8", "Int16", "Int32", "Int64", "UInt8", "UInt16", "UInt32", "UInt64",
+    "Boolean", "Enumeration", "String", "Binary",
+]  # fmt: skip
+
+Value = Any
+"""A bool, int, float, str or bytes, or a flat list of them for an array."""
+
+
+class BaseUnit(Struct, frozen=True):
+    """A unit in SI terms: base value = factor * value + offset."""
+
+    exponents: tuple[int, ...]  # of kg, m, s, A, K, mol, cd, rad
+    factor: float = 1.0
+    offset: float = 0.0
+
+
+class Variable(Struct, frozen=True, omit_defaults=True):
+    """An input, output or parameter. FMI 2.0's Real is Float64, and its Integer is Int32."""
+
+    name: str
+    type: VariableType = "Float64"
+    shape: tuple[int, ...] = ()
+    cells: int = 1  # of the whole variable
+    unit: str | None = None
+    base_unit: BaseUnit | None = None
+    relative: bool = False
+    start: Value = None
+    minimum: int | float | None = None
+    maximum: int | float | None = None
+    items: tuple[tuple[str, int], ...] = ()  # an enumeration's names and values
+    description: str = ""
+
+
+class Interface(Struct, frozen=True, omit_defaults=True):
+    """One version of a model on one platform. Nothing else about a model leaves its owner."""
+
+    supplier: str
+    name: str
+    sha256: str
+    platform: str
+    fmi_version: str
+    inputs: tuple[Variable, ...] = ()
+    outputs: tuple[Variable, ...] = ()
+    parameters: tuple[Variable, ...] = ()
+    version: str = ""
+    description: str = ""
+    scouts: bool = False  # its owner allows scouts
+    exact_state: bool = False  # it recovers from snapshots, not by replay from step 0
+    repeatable: bool = True
+    customers: tuple[str, ...] | None = None  # who may see and run it; None is everyone
+
+    @property
+    def model(self) -> str:
+        """The name that scenarios use."""
+        return f"{self.supplier}/{self.name}"

@@ -1,0 +1,114 @@
+"""A scenario resolved against the suppliers' models: all that a run needs, fixed at submission.
+
+Plans are stored in run logs, so a field may be added, with a default, but never changed or removed.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from convoy.scenario.interface import Value, Variable
+
+
+class Feed(Struct, frozen=True, omit_defaults=True):
+    """Where a connected input finds its value.
+
+    From outside the group, `cell` is its place in the group's input row, which the master has already
+    delayed and sampled. From inside, `cell` is its place in the group's own output row, and the group
+    applies the delay and the sampling. Either way the group converts: `factor * x + offset`.
+    """
+
+    variable: str
+    cell: int
+    inside: bool = False
+    delay_steps: int = 1
+    sample_steps: int = 1
+    conversion: tuple[float, float] | None = None  # factor, offset
+
+
+class UnitSpec(Struct, frozen=True):
+    """One FMU instance, as its owner's host is told of it."""
+
+    name: str
+    model: str  # without the supplier
+    sha256: str
+    platform: str
+    parameters: dict[str, Value]
+    feeds: tuple[Feed, ...]  # in the order of the model's inputs
+    outputs: tuple[str, ...]  # those that are connected or kept, in the model's order
+
+
+class GroupSpec(Struct, frozen=True):
+    """All that a supplier learns of a run. The output row is its units' `outputs`, end to end."""
+
+    step_s: float
+    units: tuple[UnitSpec, ...]
+    input_cells: int
+    output_cells: int
+
+
+class Source(Struct, frozen=True, array_like=True):
+    """One cell of a group's input row: for step k, row max(k - delay, 0) // sample * sample of a producer."""
+
+    producer: int  # a group's index; tables follow the groups
+    cell: int
+    delay_steps: int
+    sample_steps: int
+
+
+class Group(Struct, frozen=True):
+    """One supplier's units that lie in the same feedback loop, or a unit that lies in none."""
+
+    supplier: str
+    stage: int  # groups of one loop share it, and no group reads from a later stage
+    spec: GroupSpec
+    sources: tuple[Source, ...]  # one for each cell of the input row
+    scouts: bool  # the owner allows scouts of every unit
+    exact_state: bool  # every unit recovers from snapshots
+
+
+class Table(Struct, frozen=True):
+    """Inputs that the engineer gives over time. Its row k holds the values at k * step_s."""
+
+    name: str
+    columns: tuple[str, ...]
+    times_s: bytes  # Float64
+    values: bytes  # Float64, row-major
+    interpolation: Literal["linear", "hold"]
+
+
+class Column(Struct, frozen=True):
+    """An output of the result. The saved row is the groups' output rows, end to end."""
+
+    unit: str
+    variable: Variable
+    cell: int  # its place in the saved row
+
+    @property
+    def name(self) -> str:
+        return f"{self.unit}.{self.variable.name}"
+
+
+class Connection(Struct, frozen=True, array_like=True):
+    """A connection by name, for people. Stepping uses feeds and sources."""
+
+    source: str  # UNIT.VARIABLE or TABLE.COLUMN
+    target: str
+    delay_steps: int
+    sample_steps: int
+
+
+class Plan(Struct, frozen=True):
+    name: str
+    step_s: float
+    steps: int
+    units: tuple[str, ...]  # in the file's order
+    groups: tuple[Group, ...]  # in the order of their stages
+    tables: tuple[Table, ...]
+    columns: tuple[Column, ...]  # the kept outputs, in the result's order
+    connections: tuple[Connection, ...]
+
+    @property
+    def row_cells(self) -> int:
+        """The width of a saved row."""
+        return sum(group.spec.output_cells for group in self.groups)

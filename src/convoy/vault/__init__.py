@@ -1,0 +1,1 @@
+"""Snapshots, kept inside the supplier's network. Host side only."""

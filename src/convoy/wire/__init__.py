@@ -1,0 +1,1 @@
+"""Messages, blocks, connections and identity."""

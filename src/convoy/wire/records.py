@@ -1,0 +1,32 @@
+"""The records of a run's log. They are stored, so a field may be added but never changed or removed.
+
+A record has a kind, a mark that never falls from one record of a kind to the next, and data.
+"""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+from convoy.scenario.plan import Plan
+
+
+class Kind(IntEnum):
+    """Kinds below 16 belong to the log itself."""
+
+    JOB = 16  # a Job, once, before all others
+    EXCHANGE = 17  # the initialisation exchange, once, before row 0
+    ROWS = 18  # saved rows, packed by `wire.blocks`; the mark is the last row's step
+    PLACES = 19  # where the groups run, and what has befallen them; the newest counts
+    END = 20  # the final RunStatus, once, after all others
+
+
+class Job(Struct, frozen=True):
+    """A run as it was accepted."""
+
+    id: str
+    batch: str
+    customer: str
+    plan: Plan
+    submitted_at: float
+    priority: int = 0  # higher goes first
+    scouts: bool = True

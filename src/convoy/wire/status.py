@@ -1,0 +1,73 @@
+"""What customers are told about runs and hosts. `convoy status --json` prints these as they are."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+State = Literal["queued", "running", "stalled", "finished", "failed", "cancelled"]
+ENDED: frozenset[State] = frozenset({"finished", "failed", "cancelled"})
+
+
+class UnitStatus(Struct):
+    model: str
+    host: str | None = None
+    recovers_by: Literal["snapshot", "replay"] = "replay"
+    step_cost_s: float | None = None  # of its whole group
+    expected_recovery_s: float | None = None
+
+
+class Recovery(Struct):
+    """A unit that was rebuilt and has caught up. `from_step` is the restored snapshot's step, or 0."""
+
+    unit: str
+    from_step: int
+    to_step: int
+    seconds: float
+
+
+class LoopStatus(Struct):
+    """A feedback loop across suppliers."""
+
+    units: list[str]
+    round_trips_s: dict[str, float]  # by supplier
+    steps_per_round_trip: float
+    window_steps: int  # 0 while it steps without scouts
+    scout_steps_per_step: float
+    scout_cpu_s: float
+    scout_bytes: int
+    scouts_off: str | None  # why
+
+
+class RunStatus(Struct):
+    id: str
+    name: str
+    state: State
+    saved_step: int | None  # None without a majority
+    steps: int
+    master: str | None
+    units: dict[str, UnitStatus]
+    waiting_for: list[str] = []
+    error: str | None = None
+    recoveries: list[Recovery] = []
+    moves: list[Recovery] = []
+    loops: list[LoopStatus] = []
+    notes: list[str] = []
+    batch: str = ""
+    priority: int = 0
+    submitted_at: float | None = None  # Unix times
+    started_at: float | None = None
+    ended_at: float | None = None
+    steps_per_s: float | None = None  # lately
+
+
+class HostStatus(Struct):
+    name: str
+    supplier: str
+    connected: bool
+    draining: bool
+    cores: float
+    busy_cores: float
+    units: int
+    round_trip_s: float
+    step_cpu_s: float  # since it started
+    scout_cpu_s: float
