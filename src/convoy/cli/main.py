@@ -1,0 +1,100 @@
+"""The `convoy` command. It imports only the module of the command that was asked for."""
+
+import os
+import sys
+from collections.abc import Sequence
+from importlib import import_module
+from pathlib import Path
+from typing import Annotated, NamedTuple
+
+import typer
+
+from convoy.cli.text import printable
+from convoy.errors import ConvoyError
+
+
+class Command(NamedTuple):
+    """Where a command lives: `attribute` is a function, or a Typer with commands of its own."""
+
+    module: str
+    attribute: str
+    summary: str
+
+
+COMMANDS = {
+    "demo": Command("demo", "demo", "Run a short night on this machine, through faults."),
+    "example": Command("example", "example", "Write an example's fleet, models and scenarios."),
+    "submit": Command("runs", "submit", "Submit scenarios as one batch."),
+    "status": Command("runs", "status", "Show how runs are doing."),
+    "results": Command("results", "results", "Write results as Parquet, CSV or MDF4."),
+    "cancel": Command("runs", "cancel", "End runs and free their places."),
+    "reference": Command("reference", "reference", "Run scenarios here, from FMUs that you hold."),
+    "fleet": Command("fleet", "app", "Run a whole deployment on this machine."),
+    "broker": Command("broker", "app", "Run a broker."),
+    "host": Command("host", "app", "Run a supplier's host agent."),
+    "qualify": Command("host", "qualify", "Test whether a model repeats and restores exactly."),
+}
+
+
+def _show_version(asked: bool) -> None:
+    if asked:
+        from importlib.metadata import version
+
+        print(f"convoy {version('convoy-cosim')}")
+        raise typer.Exit
+
+
+def _root(
+    profile: Annotated[
+        Path | None, typer.Option(help="The profile that names the brokers [default: $CONVOY_PROFILE].")
+    ] = None,
+    version: Annotated[
+        bool, typer.Option("--version", callback=_show_version, is_eager=True, help="Show the version.")
+    ] = False,
+) -> None:
+    """Run one FMI co-simulation out of models that stay on their owners' machines.
+
+    Exit status: 0 success, 1 a run did not finish or the cluster did not answer, 2 refused input.
+    """
+    if profile is not None:
+        os.environ["CONVOY_PROFILE"] = str(profile)
+
+
+def _asked_command(arguments: Sequence[str]) -> str | None:
+    for before, word in zip(["", *arguments], arguments, strict=False):
+        if not word.startswith("-") and before != "--profile":
+            return word
+    return None
+
+
+def build(asked: str | None) -> typer.Typer:
+    """The application, with the command `asked` loaded and the others only listed."""
+    app = typer.Typer(
+        add_completion=False,
+        no_args_is_help=True,
+        pretty_exceptions_enable=False,
+        rich_markup_mode=None,
+        context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110},
+    )
+    app.callback()(_root)
+    for name, command in COMMANDS.items():
+        if name != asked:
+            app.command(name, short_help=command.summary)(lambda: None)
+            continue
+        target = getattr(import_module(f"convoy.cli.{command.module}"), command.attribute)
+        if isinstance(target, typer.Typer):
+            app.add_typer(target, name=name, short_help=command.summary)
+        else:
+            app.command(name, short_help=command.summary)(target)
+    return app
+
+
+def main(arguments: Sequence[str] | None = None) -> None:
+    """Run a command and exit. This is the one place where an error becomes a message and a status."""
+    words = list(sys.argv[1:] if arguments is None else arguments)
+    try:
+        build(_asked_command(words))(words, prog_name="convoy")
+    except ConvoyError as error:
+        for line in str(error).split("\n"):
+            print(printable(line), file=sys.stderr)
+        sys.exit(error.exit_status)
