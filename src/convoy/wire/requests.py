@@ -1,0 +1,266 @@
+"""What customers and operators ask of a broker, and what it replies.
+
+Any broker answers any request. Each request gets exactly one reply with the same `id`: the one that
+its docstring names, or a `Failure`. Replies may come in any order. Every request may be sent again,
+to the same broker or another, without doing its work twice.
+"""
+
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+import zstandard
+from msgspec import Raw, Struct
+
+from convoy.errors import Refused
+from convoy.scenario.interface import Interface
+from convoy.wire.records import Job
+from convoy.wire.status import HostStatus, RunStatus
+
+MAX_BATCH_RUNS = 20_000
+MAX_BATCH_BYTES = 1 << 30  # of a batch's scenarios with their tables, before compression
+MAX_PAGE_BYTES = 8 << 20
+MAX_OPEN_REQUESTS = 64  # on one connection
+
+
+class Request(Struct, tag=True, kw_only=True):
+    id: int = 0  # chosen by the client
+
+
+class Reply(Struct, tag=True, kw_only=True):
+    id: int = 0
+
+
+class Failure(Reply):
+    """`refused`: nothing changed, and asking again will not help. Otherwise, try again or elsewhere."""
+
+    text: str
+    refused: bool
+
+
+class Done(Reply):
+    text: str = ""  # what happened, for people
+
+
+# Submitting
+
+
+def pack_scenarios(scenarios: Sequence[Struct]) -> bytes:
+    """The `scenarios` of a Submit or Check. A sweep's cases are much alike, so they shrink a lot."""
+    data = msgspec.msgpack.encode(scenarios)
+    _check_size(len(scenarios), len(data))
+    settings = zstandard.ZstdCompressionParameters.from_level(3, window_log=25, enable_ldm=True)
+    return zstandard.ZstdCompressor(compression_params=settings).compress(data)
+
+
+def unpack_scenarios(packed: bytes) -> list[Raw]:
+    """Each scenario, still encoded, so that a broker can take them a few at a time."""
+    try:
+        _check_size(1, zstandard.frame_content_size(packed))
+        scenarios = msgspec.msgpack.decode(zstandard.decompress(packed), type=list[Raw])
+    except (zstandard.ZstdError, msgspec.DecodeError, RecursionError) as error:
+        raise Refused(f"the batch is damaged: {error}") from error
+    _check_size(len(scenarios), 0)
+    return scenarios
+
+
+def _check_size(count: int, size_bytes: int) -> None:
+    if not 1 <= count <= MAX_BATCH_RUNS:
+        raise Refused(f"a batch holds 1 to {MAX_BATCH_RUNS:,} scenarios, and this one has {count:,}")
+    if size_bytes > MAX_BATCH_BYTES:
+        raise Refused(
+            f"the scenarios and their tables take {size_bytes >> 20:,} MiB, and a batch may take "
+            f"{MAX_BATCH_BYTES >> 20:,} MiB; submit them in several batches"
+        )
+
+
+class Submit(Request):
+    """Accept all the scenarios or none. Reply: Submitted.
+
+    `key` is random, and the same on every try: a key that was accepted gets the same batch back.
+    """
+
+    key: str
+    scenarios: bytes  # from pack_scenarios
+    priority: int = 0
+    scouts: bool = True
+
+
+class Check(Request):
+    """All that Submit checks, with nothing stored. Reply: Checked."""
+
+    scenarios: bytes
+    scouts: bool = True
+    jobs: bool = False  # also send the resolved scenarios
+
+
+class Accepted(Struct):
+    id: str
+    name: str
+
+
+class Submitted(Reply):
+    batch: str
+    runs: list[Accepted]  # in the order of the scenarios
+    notes: list[str]  # each different note once
+
+
+class Checked(Reply):
+    notes: list[str]
+    result_bytes: int  # of all the saved rows, before compression
+    jobs: list[Job] = []  # with empty ids
+
+
+# Looking
+
+
+class GetStatus(Request):
+    """Reply: Statuses. `targets` are ids of runs or batches; none means the newest batches."""
+
+    targets: list[str] = []
+
+
+class Statuses(Reply):
+    runs: list[RunStatus]  # in the order of submission
+    older_runs: int = 0  # left out of an answer without targets
+
+
+class GetBatches(Request):
+    """Reply: Batches."""
+
+
+class BatchStatus(Struct):
+    id: str
+    customer: str
+    runs: int
+    submitted_at: float
+    priority: int
+
+
+class Batches(Reply):
+    batches: list[BatchStatus]  # oldest first
+
+
+class GetModels(Request):
+    """Reply: Models."""
+
+
+class Models(Reply):
+    models: list[Interface]  # the current version of each, by name
+    hosts: dict[str, int]  # SUPPLIER/MODEL: how many connected hosts offer that version
+    older: list[Interface] = []  # versions that a scenario can still pin
+
+
+class GetHosts(Request):
+    """Reply: Hosts. A customer sees the hosts of the suppliers that share a model with it."""
+
+
+class Hosts(Reply):
+    hosts: list[HostStatus]
+
+
+class GetBrokers(Request):
+    """Reply: BrokerList."""
+
+
+class BrokerStatus(Struct):
+    name: str
+    address: str
+    machine: str
+    state: Literal["up", "down", "starting", "stopping", "disk failed"]
+    leaving: bool = False  # its logs are moving to other brokers
+    masters: int | None = None  # runs that it leads; None while it is down
+    logs: int | None = None
+    free_bytes: int | None = None
+
+
+class BrokerList(Reply):
+    brokers: list[BrokerStatus]
+
+
+class GetJob(Request):
+    """Reply: RunJob."""
+
+    run: str
+
+
+class RunJob(Reply):
+    job: Job
+
+
+class GetRows(Request):
+    """A page of saved rows. Reply: Rows. Ask for the next page when there is room for it."""
+
+    run: str
+    first_step: int = 0
+    limit_bytes: int = 2 << 20  # packed; at most MAX_PAGE_BYTES, but a page holds at least one block
+
+
+class Rows(Reply):
+    """Consecutive blocks for `wire.blocks.unpack`. The first holds `first_step`, and may begin before it.
+
+    No blocks means that `first_step` is not saved: not yet, or, if the run has `ended`, never. Every row
+    up to a `saved_step` that status has shown can be had.
+    """
+
+    blocks: list[bytes]
+    next_step: int
+    ended: bool  # the run is over, and has no row from `next_step` on
+
+
+# Ending
+
+
+class Cancel(Request):
+    """Cancel a run or a batch. Reply: Statuses, once each has ended or is seen to lack its brokers."""
+
+    target: str
+
+
+class Delete(Request):
+    """Delete an ended run or a batch of ended runs, for good. Reply: Done."""
+
+    target: str
+
+
+# Operators only
+
+
+class AddBroker(Request):
+    """Reply: Done."""
+
+    name: str
+    address: str
+    machine: str
+
+
+class RemoveBroker(Request):
+    """Move a broker's logs to others, then forget it. Reply: Done, once the move has begun."""
+
+    name: str
+
+
+class Override(Request):
+    """Let the logs that wait for brokers that are gone for good go on without them.
+
+    Reply: Done, with a statement of what may be lost. Nothing changes unless `accept_loss` is set.
+    """
+
+    lost: list[str]
+    accept_loss: bool = False
+
+
+class SetRetention(Request):
+    """Delete batches this many days after their last run ended; None keeps them. Reply: Done."""
+
+    days: float | None
+
+
+CustomerRequest = (
+    Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows | Cancel | Delete
+)  # fmt: skip
+OperatorRequest = AddBroker | RemoveBroker | Override | SetRetention
+AnyRequest = CustomerRequest | OperatorRequest
+AnyReply = (
+    Failure | Done | Submitted | Checked | Statuses | Batches | Models | Hosts | BrokerList | RunJob | Rows
+)
