@@ -7,7 +7,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from convoy.scenario.interface import Value, Variable
+from convoy.scenario.interface import Value, Variable, VariableType
 
 
 class Feed(Struct, frozen=True, omit_defaults=True):
@@ -65,6 +65,7 @@ class Group(Struct, frozen=True):
     sources: tuple[Source, ...]  # one for each cell of the input row
     scouts: bool  # the owner allows scouts of every unit
     exact_state: bool  # every unit recovers from snapshots
+    without_scouts: tuple[str, ...] = ()  # the units that make `scouts` false
 
 
 class Table(Struct, frozen=True):
@@ -75,6 +76,7 @@ class Table(Struct, frozen=True):
     times_s: bytes  # Float64
     values: bytes  # Float64, row-major
     interpolation: Literal["linear", "hold"]
+    types: tuple[VariableType, ...] = ()  # of the columns' cells in a row; empty if all are Float64
 
 
 class Column(Struct, frozen=True):

@@ -1,0 +1,87 @@
+"""The models on offer, indexed for looking up."""
+
+from collections.abc import Sequence
+
+from convoy.errors import Refused
+from convoy.scenario.definition import Unit
+from convoy.scenario.interface import Interface, Variable
+from convoy.scenario.wording import listed, quoted, suggestion
+
+_SHORTEST_HASH = 6
+_KINDS = {"input": "an input", "output": "an output", "parameter": "a parameter"}
+
+
+class Entry:
+    """One version of a model, with its variables by name."""
+
+    def __init__(self, interface: Interface) -> None:
+        self.interface = interface
+        self._variables = {
+            "input": {variable.name: variable for variable in interface.inputs},
+            "output": {variable.name: variable for variable in interface.outputs},
+            "parameter": {variable.name: variable for variable in interface.parameters},
+        }
+
+    def variable(self, unit: str, kind: str, name: str) -> Variable:
+        """The "input", "output" or "parameter" of that name."""
+        if found := self._variables[kind].get(name):
+            return found
+        for other, variables in self._variables.items():
+            if name in variables:
+                raise Refused(f"{quoted(name)} is {_KINDS[other]} of {unit}, not {_KINDS[kind]}")
+        raise Refused(f"{unit} has no {kind} {quoted(name)}{suggestion(name, self._variables[kind])}")
+
+
+class Catalogue:
+    """The first interface of a model is its current version. Later ones only match a pin."""
+
+    def __init__(self, models: Sequence[Interface]) -> None:
+        self._versions: dict[str, list[Interface]] = {}
+        self._found: dict[tuple[str, str | None, str | None], Entry] = {}
+        for interface in models:
+            self._versions.setdefault(interface.model, []).append(interface)
+
+    def find(self, unit: Unit) -> Entry:
+        """The version that the unit will run."""
+        key = (unit.model, unit.version, unit.platform)
+        if key not in self._found:
+            self._found[key] = Entry(self._choose(unit))
+        return self._found[key]
+
+    def _choose(self, unit: Unit) -> Interface:
+        offered = self._versions.get(unit.model)
+        if not offered:
+            hint = suggestion(unit.model, self._versions) if self._versions else "; no host offers you any"
+            raise Refused(f"unknown model {quoted(unit.model)}{hint}")
+        if unit.version is not None:
+            offered = _pinned(offered, unit.version)
+        if unit.platform is not None:
+            platforms = dict.fromkeys(each.platform for each in offered)
+            offered = [each for each in offered if each.platform == unit.platform]
+            if not offered:
+                raise Refused(
+                    f"{unit.model} is not offered on the platform {quoted(unit.platform)}, "
+                    f"only on {listed(platforms)}"
+                )
+        if not offered[0].repeatable:
+            raise Refused(
+                f"{unit.model} does not repeat itself: its host got different results from the same inputs, "
+                f"so a run could not be recovered exactly; ask {offered[0].supplier} for a deterministic build"
+            )
+        return offered[0]
+
+
+def _pinned(offered: list[Interface], version: str) -> list[Interface]:
+    start = version.lower().removeprefix("sha256:")
+    matches = [each for each in offered if version and each.version == version] or [
+        each for each in offered if len(start) >= _SHORTEST_HASH and each.sha256.startswith(start)
+    ]
+    builds = dict.fromkeys(f"{each.sha256[:12]} {each.version}".strip() for each in matches or offered)
+    if not matches:
+        raise Refused(f"{offered[0].model} has no version {quoted(version)}; on offer: {listed(builds)}")
+    if len({each.sha256 for each in matches}) > 1:
+        raise Refused(
+            f"version {quoted(version)} of {offered[0].model} fits several builds; "
+            f"pin one by its hash: {listed(builds)}"
+        )
+    return matches

@@ -1,0 +1,69 @@
+"""A scenario as the engineer stated it, with every file read. It travels to the broker unresolved."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Literal
+
+from msgspec import Struct, field
+
+from convoy.errors import Refused
+from convoy.scenario.interface import Value
+from convoy.scenario.wording import printable
+
+
+class Unit(Struct, frozen=True, omit_defaults=True):
+    model: str  # SUPPLIER/MODEL
+    parameters: dict[str, Value] = {}
+    version: str | None = None  # the model's version text, or the start of its SHA-256
+    platform: str | None = None
+    spelled: dict[
+        str, str
+    ] = {}  # parameters from CSV cells as typed, since only the model knows if 007 is text
+
+
+class Wire(Struct, frozen=True, omit_defaults=True):
+    """One `[[connections]]` entry."""
+
+    source: str = field(name="from")
+    target: str = field(name="to")
+    delay_steps: int = 1
+    sample_steps: int = 1
+    convert: bool = False
+    factor: float | None = None
+    offset: float | None = None
+
+
+class Series(Struct, frozen=True):
+    """The connected columns of an input table."""
+
+    columns: tuple[str, ...]
+    column_units: tuple[str | None, ...]
+    times_s: bytes  # Float64
+    values: bytes  # Float64, row-major
+    interpolation: Literal["linear", "hold"] = "linear"
+    extend: bool = False  # the first and last values hold outside the table's times
+
+
+class Scenario(Struct, frozen=True, omit_defaults=True):
+    name: str
+    origin: str  # the file, and the case of a sweep, for messages
+    step_s: float
+    stop_s: float
+    units: dict[str, Unit]
+    connections: tuple[Wire, ...] = ()
+    tables: dict[str, Series] = {}
+    keep: tuple[str, ...] | None = None  # None keeps every output
+
+
+@contextmanager
+def at(place: str) -> Iterator[None]:
+    """Puts the place in front of a refusal."""
+    try:
+        yield
+    except Refused as error:
+        raise placed(place, error) from None
+
+
+def placed(place: str, error: Refused) -> Refused:
+    """The same refusal with the place in front."""
+    return Refused(f"{printable(place)}: {error}")

@@ -1,0 +1,126 @@
+"""Dividing checked units into groups, and giving every signal its cells."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from convoy.scenario import graph, limits
+from convoy.scenario.interface import Interface, Value
+from convoy.scenario.plan import Column, Feed, Group, GroupSpec, Source, Table, UnitSpec
+from convoy.scenario.wiring import Coupling
+
+
+class Member(NamedTuple):
+    """A checked unit."""
+
+    name: str
+    interface: Interface
+    parameters: dict[str, Value]
+
+
+class Layout:
+    """The groups and columns of a scenario. `kept` holds UNIT.OUTPUT names, or is None for all."""
+
+    def __init__(
+        self,
+        step_s: float,
+        members: Sequence[Member],
+        couplings: dict[str, Coupling],
+        tables: Sequence[Table],
+        kept: set[str] | None,
+    ) -> None:
+        self._couplings = couplings
+        self._places: dict[str, tuple[int, int]] = {}  # signal: its producer, and its cell in that one's row
+        self._outputs: dict[str, tuple[str, ...]] = {}
+        partition = _partition(members, couplings)
+        in_rows = None if kept is None else kept | {each.wire.source for each in couplings.values()}
+        columns: dict[str, list[Column]] = {member.name: [] for member in members}
+        widths: list[int] = []
+        row_cells = 0
+        for index, (_, group) in enumerate(partition):
+            cell = 0
+            for name, interface, _ in group:
+                outputs = []
+                for variable in interface.outputs:
+                    signal = f"{name}.{variable.name}"
+                    if in_rows is None or signal in in_rows:
+                        if kept is None or signal in kept:
+                            columns[name].append(Column(name, variable, row_cells + cell))
+                        self._places[signal] = (index, cell)
+                        outputs.append(variable.name)
+                        cell += variable.cells
+                self._outputs[name] = tuple(outputs)
+                limits.require(row_cells + cell, limits.ROW_CELLS, "values a row", "choose signals with keep")
+            widths.append(cell)
+            row_cells += cell
+        for index, table in enumerate(tables, len(partition)):
+            self._places.update({f"{table.name}.{c}": (index, cell) for cell, c in enumerate(table.columns)})
+        _check_size(couplings, row_cells + sum(len(table.columns) for table in tables))
+        self.columns = tuple(column for of_unit in columns.values() for column in of_unit)
+        self.groups = tuple(
+            self._group(index, stage, group, step_s, widths[index])
+            for index, (stage, group) in enumerate(partition)
+        )
+
+    def _group(
+        self, index: int, stage: int, members: list[Member], step_s: float, output_cells: int
+    ) -> Group:
+        sources: list[Source] = []
+        input_cells: dict[tuple[str, int, int], int] = {}
+        units = []
+        for name, interface, parameters in members:
+            feeds = []
+            for variable in interface.inputs:
+                coupling = self._couplings.get(f"{name}.{variable.name}")
+                if coupling is None:
+                    continue
+                wire = coupling.wire
+                delay, sample = wire.delay_steps, wire.sample_steps
+                producer, cell = self._places[wire.source]
+                if producer == index:
+                    feeds.append(Feed(variable.name, cell, True, delay, sample, coupling.conversion))
+                    continue
+                key = (wire.source, delay, sample)
+                if key not in input_cells:
+                    input_cells[key] = len(sources)
+                    sources.extend(Source(producer, cell + i, delay, sample) for i in range(variable.cells))
+                feeds.append(Feed(variable.name, input_cells[key], conversion=coupling.conversion))
+            pin = (interface.name, interface.sha256, interface.platform)
+            units.append(UnitSpec(name, *pin, parameters, tuple(feeds), self._outputs[name]))
+        without_scouts = tuple(member.name for member in members if not member.interface.scouts)
+        return Group(
+            supplier=members[0].interface.supplier,
+            stage=stage,
+            spec=GroupSpec(step_s, tuple(units), len(sources), output_cells),
+            sources=tuple(sources),
+            scouts=not without_scouts,
+            exact_state=all(member.interface.exact_state for member in members),
+            without_scouts=without_scouts,
+        )
+
+
+def _partition(members: Sequence[Member], couplings: dict[str, Coupling]) -> list[tuple[int, list[Member]]]:
+    """Each group's stage and members. A delayed connection closes a loop like any other."""
+    numbers = {member.name: number for number, member in enumerate(members)}
+    producers: list[list[int]] = [[] for _ in members]
+    for coupling in couplings.values():
+        if coupling.producer in numbers:
+            producers[numbers[coupling.consumer]].append(numbers[coupling.producer])
+    groups: dict[tuple[int, str], list[Member]] = {}
+    for stage, component in enumerate(graph.stages(producers)):
+        for number in component:
+            groups.setdefault((stage, members[number].interface.supplier), []).append(members[number])
+    return [(stage, group) for (stage, _), group in groups.items()]
+
+
+def _check_size(couplings: dict[str, Coupling], row_cells: int) -> None:
+    limits.require(sum(each.input.cells for each in couplings.values()), limits.ROW_CELLS, "connected values")
+    reaches = [each.wire.delay_steps + each.wire.sample_steps for each in couplings.values()]
+    if reaches:
+        longest = max(reaches)
+        limits.require(
+            longest * row_cells,
+            limits.HISTORY_CELLS,
+            f"values held back for connection {reaches.index(longest) + 1} "
+            f"(delay_steps + sample_steps = {longest:,} rows of {row_cells:,})",
+            "shorten the delay, or choose signals with keep",
+        )

@@ -1,0 +1,25 @@
+"""How large a scenario may be. docs/scenarios.md states the same numbers."""
+
+from convoy.errors import Refused
+
+TOML_BYTES = 8 << 20
+CSV_BYTES = 64 << 20
+SSP_FILE_BYTES = 32 << 20  # of each XML file, unpacked
+
+SCENARIOS = 10_000  # in a batch
+UNITS = 1_000
+CONNECTIONS = 50_000
+STEPS = 1_000_000_000
+ROW_CELLS = 65_536  # of the saved row, and of all the groups' input rows together
+HISTORY_CELLS = 32 << 20  # the longest delay_steps + sample_steps, times the width of a row
+TABLES = 100
+TABLE_CELLS = 1_000_000  # times and values, of all a scenario's tables
+PARAMETER_BYTES = 1 << 20  # of all a scenario's parameters
+KEEP_WILDCARDS = 200
+NAME_BYTES = 200  # of a run, a unit or a table
+
+
+def require(count: int, limit: int, what: str, advice: str = "") -> None:
+    """Refuses a count that is over its limit."""
+    if count > limit:
+        raise Refused(f"{count:,} {what} are more than the limit of {limit:,}{advice and '; '}{advice}")

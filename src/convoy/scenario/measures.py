@@ -1,0 +1,69 @@
+"""Units of measure: whether two are the same, and how to get from one to the other."""
+
+import math
+
+from convoy.errors import Refused
+from convoy.scenario.interface import BaseUnit, Variable
+from convoy.scenario.wording import quoted
+
+_DIMENSIONS = ("kg", "m", "s", "A", "K", "mol", "cd", "rad")
+
+
+def _units(factors: dict[str, float], offset: float = 0.0, **powers: int) -> dict[str, BaseUnit]:
+    exponents = tuple(powers.get(dimension, 0) for dimension in _DIMENSIONS)
+    return {name: BaseUnit(exponents, f, offset) for names, f in factors.items() for name in names.split()}
+
+
+COMMON: dict[str, BaseUnit] = {
+    **_units({"1 -": 1.0, "%": 0.01}),
+    **_units({"s sec seconds": 1.0, "ms": 1e-3, "us µs μs": 1e-6, "min": 60.0, "h": 3600.0}, s=1),
+    **_units({"Hz 1/s": 1.0, "kHz": 1e3}, s=-1),
+    **_units({"m": 1.0, "mm": 1e-3, "cm": 1e-2, "km": 1e3}, m=1),
+    **_units({"m/s": 1.0, "km/h kph": 1 / 3.6, "mph": 0.44704}, m=1, s=-1),
+    **_units({"m/s2 m/s^2 m/s²": 1.0}, m=1, s=-2),
+    **_units({"rad": 1.0, "deg °": math.pi / 180}, rad=1),
+    **_units({"rad/s": 1.0, "rpm rev/min": math.pi / 30, "deg/s °/s": math.pi / 180}, rad=1, s=-1),
+    **_units({"kg": 1.0, "g": 1e-3}, kg=1),
+    **_units({"kg/s": 1.0, "g/s": 1e-3, "kg/h": 1 / 3600}, kg=1, s=-1),
+    **_units({"m3/s m³/s": 1.0, "l/s L/s": 1e-3, "l/min L/min": 1e-3 / 60}, m=3, s=-1),
+    **_units({"N": 1.0, "kN": 1e3}, kg=1, m=1, s=-2),
+    **_units({"J N.m Nm N·m": 1.0, "kJ": 1e3, "Wh W.h": 3600.0, "kWh kW.h": 3.6e6}, kg=1, m=2, s=-2),
+    **_units({"W": 1.0, "kW": 1e3, "MW": 1e6}, kg=1, m=2, s=-3),
+    **_units({"W/m2 W/m²": 1.0}, kg=1, s=-3),
+    **_units({"Pa": 1.0, "hPa mbar": 100.0, "kPa": 1e3, "bar": 1e5, "MPa": 1e6}, kg=1, m=-1, s=-2),
+    **_units({"A": 1.0, "mA": 1e-3, "kA": 1e3}, A=1),
+    **_units({"A.s As": 1.0, "Ah A.h": 3600.0}, A=1, s=1),
+    **_units({"V": 1.0, "mV": 1e-3, "kV": 1e3}, kg=1, m=2, s=-3, A=-1),
+    **_units({"Ohm Ω": 1.0, "mOhm mΩ": 1e-3}, kg=1, m=2, s=-3, A=-2),
+    **_units({"K": 1.0}, K=1),
+    **_units({"degC °C": 1.0}, offset=273.15, K=1),
+    **_units({"degF °F": 5 / 9}, offset=459.67 * 5 / 9, K=1),
+}
+"""What the usual spellings mean, where no model defines them: in CSV headers and beside parameters."""
+
+
+def conversion(source: Variable, target: Variable) -> tuple[float, float] | None:
+    """The factor and offset from the source's unit to the target's; None if the value passes unchanged."""
+    if not source.unit or not target.unit:
+        return None
+    if source.base_unit and target.base_unit:
+        if source.relative != target.relative:
+            raise Refused("one is a difference (relativeQuantity) and the other is not")
+    elif source.unit == target.unit:
+        return None
+    given, wanted = _defined(source), _defined(target)
+    if given.exponents != wanted.exponents:
+        raise Refused(f"{quoted(source.unit)} and {quoted(target.unit)} measure different quantities")
+    # Exporters print the same constant with different numbers of digits.
+    same_scale = math.isclose(given.factor, wanted.factor, rel_tol=1e-12)
+    same_zero = target.relative or math.isclose(given.offset, wanted.offset, rel_tol=1e-12)
+    if same_scale and same_zero:
+        return None
+    return given.factor / wanted.factor, 0.0 if same_zero else (given.offset - wanted.offset) / wanted.factor
+
+
+def _defined(variable: Variable) -> BaseUnit:
+    base = variable.base_unit or COMMON.get(variable.unit or "")
+    if base is None or base.factor == 0 or not math.isfinite(base.factor + base.offset):
+        raise Refused(f"nothing defines the unit {quoted(variable.unit)}")
+    return base

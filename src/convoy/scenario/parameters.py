@@ -1,0 +1,105 @@
+"""Checking a parameter's value against its model, and giving it the model's type."""
+
+import math
+import re
+
+from convoy.errors import Refused
+from convoy.scenario import measures
+from convoy.scenario.interface import Value, Variable
+from convoy.scenario.wording import quoted, suggestion
+
+_FLOAT_LIMITS = {"Float64": 1.7976931348623157e308, "Float32": 3.4028235e38}
+_INTEGER_RANGES = {
+    **{f"Int{bits}": (-(1 << bits - 1), (1 << bits - 1) - 1) for bits in (8, 16, 32, 64)},
+    **{f"UInt{bits}": (0, (1 << bits) - 1) for bits in (8, 16, 32, 64)},
+    "Enumeration": (-(1 << 63), (1 << 63) - 1),
+}
+_QUANTITY = re.compile(r"([+-]?\d+(?:\.\d+)?(?:[eE][+-]?\d+)?) (\S+)", re.ASCII)
+
+
+def typed(value: Value, variable: Variable, spelled: str | None = None) -> Value:
+    """The value as the model takes it. An array becomes a flat list, row-major."""
+    if not variable.shape:
+        is_text = variable.type in ("String", "Binary") or any(spelled == name for name, _ in variable.items)
+        return scalar(spelled if is_text and spelled is not None else value, variable)
+    return [scalar(element, variable) for element in _elements(value, variable.shape)]
+
+
+def size_bytes(value: Value) -> int:
+    """Roughly what a typed value takes to send."""
+    if isinstance(value, list):
+        return sum(map(size_bytes, value))
+    return 8 + len(value) if isinstance(value, str | bytes) else 8
+
+
+def _elements(value: Value, shape: tuple[int, ...]) -> list[Value]:
+    """The elements of a flat list, or of one that is nested like the shape."""
+    if isinstance(value, list) and len(value) == math.prod(shape) and list not in map(type, value):
+        return value
+    level = [value]
+    for length in shape:
+        if not all(isinstance(row, list) and len(row) == length for row in level):
+            raise Refused(f"must be a list of {' x '.join(map(str, shape))} values")
+        level = [element for row in level for element in row]
+    return level
+
+
+def scalar(value: Value, variable: Variable) -> Value:
+    """One value of the variable's type, within its range."""
+    if variable.type == "Boolean":
+        if isinstance(value, int | float) and value in (0, 1):
+            return bool(value)
+        raise Refused(f"must be true or false, not {quoted(value)}")
+    if variable.type == "String":
+        if isinstance(value, str) and "\0" not in value:
+            return value
+        raise Refused(f"must be text in quotes, with no NUL, not {quoted(value)}")
+    if variable.type == "Binary":
+        return _binary(value)
+    number = _real(value, variable) if variable.type in _FLOAT_LIMITS else _integer(value, variable)
+    if variable.minimum is not None and number < variable.minimum:
+        raise Refused(
+            f"{quoted(value)} is below the minimum, {variable.minimum} {variable.unit or ''}".strip()
+        )
+    if variable.maximum is not None and number > variable.maximum:
+        raise Refused(
+            f"{quoted(value)} is above the maximum, {variable.maximum} {variable.unit or ''}".strip()
+        )
+    return number
+
+
+def _binary(value: Value) -> bytes:
+    try:
+        return value if isinstance(value, bytes) else bytes.fromhex(value)
+    except (TypeError, ValueError):
+        raise Refused(f'must be hexadecimal text, such as "00ff", not {quoted(value)}') from None
+
+
+def _real(value: Value, variable: Variable) -> float:
+    if isinstance(value, str) and (quantity := _QUANTITY.fullmatch(value)):
+        if not variable.unit:
+            raise Refused(f"the model declares no unit for it, so give a plain number, not {quoted(value)}")
+        change = measures.conversion(Variable("", unit=quantity[2]), variable)
+        value = change[0] * float(quantity[1]) + change[1] if change else float(quantity[1])
+    if isinstance(value, bool) or not isinstance(value, int | float):
+        raise Refused(f"must be a number, not {quoted(value)}")
+    if not abs(value) <= _FLOAT_LIMITS[variable.type]:
+        raise Refused(f"must be a finite {variable.type} number, not {quoted(value)}")
+    return float(value)
+
+
+def _integer(value: Value, variable: Variable) -> int:
+    if variable.items:
+        items = dict(variable.items)
+        if isinstance(value, str) and value in items:
+            return items[value]
+        if isinstance(value, bool) or value not in items.values():
+            raise Refused(f"has no item {quoted(value)}{suggestion(str(value), items)}")
+    if isinstance(value, float) and value.is_integer() and abs(value) <= 1 << 53:
+        value = int(value)
+    if isinstance(value, bool) or not isinstance(value, int):
+        raise Refused(f"must be a whole number, not {quoted(value)}")
+    lowest, highest = _INTEGER_RANGES[variable.type]
+    if not lowest <= value <= highest:
+        raise Refused(f"{value} does not fit {variable.type}, which holds {lowest} to {highest}")
+    return value

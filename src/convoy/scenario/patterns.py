@@ -1,0 +1,27 @@
+"""Choosing signals by name. `*` stands for any text and `?` for one character; brackets are plain text."""
+
+import fnmatch
+import re
+from collections.abc import Collection, Sequence
+
+from convoy.errors import Refused
+from convoy.scenario import limits
+from convoy.scenario.wording import quoted, suggestion
+
+_LONGEST_PATTERN = 1000
+
+
+def select(patterns: Sequence[str], names: Collection[str]) -> set[str]:
+    """The names that fit any pattern. A pattern that fits none is refused, since it is likely a typo."""
+    known = set(names)
+    chosen = known.intersection(patterns)
+    others = [pattern for pattern in dict.fromkeys(patterns) if pattern not in known]
+    wildcards = sum("*" in pattern or "?" in pattern for pattern in others)
+    limits.require(wildcards, limits.KEEP_WILDCARDS, "patterns with wildcards")
+    for pattern in others:
+        limits.require(len(pattern), _LONGEST_PATTERN, "characters in a pattern")
+        fitting = list(filter(re.compile(fnmatch.translate(pattern.replace("[", "[[]"))).match, names))
+        if not fitting:
+            raise Refused(f"no output fits {quoted(pattern)}{suggestion(pattern, names)}")
+        chosen.update(fitting)
+    return chosen

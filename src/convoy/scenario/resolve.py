@@ -1,0 +1,107 @@
+"""From a scenario and the models on offer to a plan. Nothing about the scenario is trusted."""
+
+from collections.abc import Sequence
+
+from convoy.errors import Refused
+from convoy.scenario import form, limits, parameters, patterns, wiring
+from convoy.scenario.catalogue import Catalogue, Entry
+from convoy.scenario.definition import Scenario, Unit, at, placed
+from convoy.scenario.interface import Interface, Value, Variable
+from convoy.scenario.layout import Layout, Member
+from convoy.scenario.plan import Connection, Group, Plan, Table
+from convoy.scenario.wording import listed
+
+
+def resolve(scenario: Scenario, models: Sequence[Interface]) -> Plan:
+    """The plan, or Refused. The first interface of a model is its current version."""
+    return resolve_all([scenario], models)[0]
+
+
+def resolve_all(scenarios: Sequence[Scenario], models: Sequence[Interface]) -> list[Plan]:
+    """A plan for each scenario of a batch, or Refused for the first that has a fault."""
+    limits.require(len(scenarios), limits.SCENARIOS, "scenarios in a batch")
+    catalogue = Catalogue(models)
+    plans = []
+    for scenario in scenarios:
+        with at(scenario.origin):
+            plans.append(_resolve(scenario, catalogue))
+    return plans
+
+
+def notes(plan: Plan) -> list[str]:
+    """What the engineer should know on submitting: what recovers slowly, and what holds a loop back."""
+    said = []
+    if replayed := [unit.name for group in plan.groups if not group.exact_state for unit in group.spec.units]:
+        said.append(f"if a host is lost, these units recover by replay from step 0: {', '.join(replayed)}")
+    stages: dict[int, list[Group]] = {}
+    for group in plan.groups:
+        stages.setdefault(group.stage, []).append(group)
+    for loop in stages.values():
+        blocking = [f"{name} ({group.supplier})" for group in loop for name in group.without_scouts]
+        if len(loop) > 1 and blocking:
+            members = listed(unit.name for group in loop for unit in group.spec.units)
+            said.append(
+                f"the loop of {members} runs without scouts, as they are not switched on for "
+                + ", ".join(blocking)
+            )
+    return said
+
+
+def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
+    steps = form.check(scenario)
+    entries: dict[str, Entry] = {}
+    members = []
+    for name, unit in scenario.units.items():
+        try:
+            entry = entries[name] = catalogue.find(unit)
+            members.append(Member(name, entry.interface, _parameters(name, unit, entry)))
+        except Refused as error:
+            raise placed(f"units.{name}", error) from None
+    size_bytes = sum(parameters.size_bytes(value) for each in members for value in each.parameters.values())
+    limits.require(size_bytes, limits.PARAMETER_BYTES, "bytes of parameters")
+    couplings = wiring.couple(scenario, entries)
+    tables = _tables(scenario, couplings, steps)
+    layout = Layout(scenario.step_s, members, couplings, tables, _kept(scenario, members))
+    connections = tuple(
+        Connection(w.source, w.target, w.delay_steps, w.sample_steps) for w in scenario.connections
+    )
+    return Plan(
+        scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns, connections
+    )
+
+
+def _parameters(name: str, unit: Unit, entry: Entry) -> dict[str, Value]:
+    values = {}
+    for key, value in unit.parameters.items():
+        variable = entry.variable(name, "parameter", key)
+        try:
+            values[key] = parameters.typed(value, variable, unit.spelled.get(key))
+        except Refused as error:
+            raise placed(f"parameter {key}", error) from None
+    return values
+
+
+def _tables(scenario: Scenario, couplings: dict[str, wiring.Coupling], steps: int) -> tuple[Table, ...]:
+    if not scenario.tables:
+        return ()
+    from convoy.scenario.tables import checked  # imports numpy
+
+    inputs: dict[str, dict[str, list[Variable]]] = {name: {} for name in scenario.tables}
+    for coupling in couplings.values():
+        if coupling.producer in inputs:
+            inputs[coupling.producer].setdefault(coupling.output.name, []).append(coupling.input)
+    tables = []
+    for name, series in scenario.tables.items():
+        with at(f"tables.{name}"):
+            tables.append(checked(name, series, inputs[name], scenario.step_s, steps))
+    return tuple(tables)
+
+
+def _kept(scenario: Scenario, members: list[Member]) -> set[str] | None:
+    if scenario.keep is None:
+        return None
+    with at("keep"):
+        if not scenario.keep:
+            raise Refused("is empty, so the result would hold nothing; remove it to keep every output")
+        names = [f"{each.name}.{variable.name}" for each in members for variable in each.interface.outputs]
+        return patterns.select(scenario.keep, names)

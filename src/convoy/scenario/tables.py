@@ -1,0 +1,110 @@
+"""Input tables: what they must satisfy, and their values at each step."""
+
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from convoy.errors import Refused
+from convoy.scenario import parameters
+from convoy.scenario.definition import Series, at
+from convoy.scenario.interface import Variable, VariableType
+from convoy.scenario.plan import Table
+from convoy.scenario.wording import quoted
+
+# k * step_s can fall just short of a table's time that means the same instant: 3 * 0.3 < 0.9.
+_SAME_INSTANT_STEPS = 1e-6
+_LARGEST = 1e300  # so that no difference of two values overflows
+
+
+def table_rows(table: Table, step_s: float, first_step: int, count: int) -> bytes:
+    """Rows `first_step` onwards, one cell a column. A row depends on nothing but its own step."""
+    times, values = _arrays(table)
+    now = np.arange(first_step, first_step + count, dtype=np.float64) * step_s
+    slack_s = step_s * _SAME_INSTANT_STEPS
+    before = np.searchsorted(times, now + slack_s, side="right") - 1
+    held = values[np.maximum(before, 0)]
+    rows = held.copy()
+    if table.interpolation == "linear":
+        between = np.flatnonzero((before >= 0) & (before < len(times) - 1) & (now - times[before] > slack_s))
+        left = before[between]
+        share = (now[between] - times[left]) / (times[left + 1] - times[left])
+        rows[between] = values[left] + (values[left + 1] - values[left]) * share[:, np.newaxis]
+    cells = rows.view("<i8")
+    for column, kind in enumerate(table.types):
+        if kind == "Float32":
+            cells[:, column] = rows[:, column].astype("<f4").view("<u4")
+        elif kind != "Float64":
+            cells[:, column] = held[:, column]
+    return rows.tobytes()
+
+
+def checked(name: str, series: Series, inputs: dict[str, list[Variable]], step_s: float, steps: int) -> Table:
+    """The table of a plan. `inputs` holds what each column feeds."""
+    width = len(series.columns)
+    if (
+        not width
+        or len(set(series.columns)) != width
+        or not series.times_s
+        or len(series.times_s) % 8
+        or len(series.values) != len(series.times_s) * width
+    ):
+        raise Refused("needs at least one row, columns of different names, and a value for each")
+    times, values = _arrays(series)
+    if not (np.abs(times).max() < _LARGEST and np.abs(values).max() < _LARGEST):
+        raise Refused("holds a number that is not finite")
+    if (times[1:] < times[:-1]).any():
+        raise Refused("its times go backwards")
+    if not series.extend:
+        _check_cover(times, series.interpolation, step_s, steps)
+    types: list[VariableType] = []
+    for index, column in enumerate(series.columns):
+        with at(f"column {quoted(column)}"):
+            types.append(_column_type(values[:, index], inputs.get(column, [])))
+    all_plain = set(types) == {"Float64"}
+    return Table(
+        name,
+        series.columns,
+        series.times_s,
+        series.values,
+        series.interpolation,
+        () if all_plain else (*types,),
+    )
+
+
+def _arrays(table: Table | Series) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    return np.frombuffer(table.times_s, "<f8"), np.frombuffer(table.values, "<f8").reshape(
+        -1, len(table.columns)
+    )
+
+
+def _check_cover(
+    times: NDArray[np.float64], interpolation: Literal["linear", "hold"], step_s: float, steps: int
+) -> None:
+    """The last step reads row `steps - 1`, so the table need not reach the stop time itself."""
+    slack_s = step_s * _SAME_INSTANT_STEPS
+    if times[0] > slack_s:
+        raise Refused(
+            f"starts at {times[0]:g} s, after the run does; add extend = true to hold its first row"
+        )
+    if interpolation == "linear" and times[-1] < (steps - 1) * step_s - slack_s:
+        raise Refused(
+            f"ends at {times[-1]:g} s, but the run stops at {steps * step_s:g} s; "
+            "stop earlier, or add extend = true to hold its last row"
+        )
+
+
+def _column_type(values: NDArray[np.float64], inputs: list[Variable]) -> VariableType:
+    kinds = {variable.type for variable in inputs}
+    if len(kinds) > 1:
+        raise Refused(
+            f"feeds inputs of different types ({', '.join(sorted(kinds))}); give each its own column"
+        )
+    kind = kinds.pop() if kinds else "Float64"
+    if kind == "Float64":
+        return kind
+    telling = [values.min(), values.max(), *values[values != np.floor(values)][:1]]
+    for items in {variable.items for variable in inputs}:
+        for value in np.unique(values) if items else telling:
+            parameters.scalar(float(value), Variable("", kind, items=items))
+    return kind

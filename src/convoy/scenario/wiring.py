@@ -1,0 +1,116 @@
+"""Checking connections against the models: both ends exist, and their types and units agree."""
+
+from typing import NamedTuple
+
+from convoy.errors import Refused
+from convoy.scenario import measures
+from convoy.scenario.catalogue import Entry
+from convoy.scenario.definition import Scenario, Wire, placed
+from convoy.scenario.interface import Variable
+from convoy.scenario.wording import listed, quoted, suggestion
+
+
+class Coupling(NamedTuple):
+    """A checked connection."""
+
+    wire: Wire
+    producer: str  # a unit or a table
+    output: Variable
+    consumer: str
+    input: Variable
+    conversion: tuple[float, float] | None
+
+
+def couple(scenario: Scenario, entries: dict[str, Entry]) -> dict[str, Coupling]:
+    """The connections in the file's order, by the UNIT.INPUT that each feeds."""
+    table_units = {
+        name: dict(zip(table.columns, table.column_units, strict=False))
+        for name, table in scenario.tables.items()
+    }
+    couplings: dict[str, Coupling] = {}
+    for number, wire in enumerate(scenario.connections, 1):
+        try:
+            if earlier := couplings.get(wire.target):
+                raise Refused(
+                    f"{wire.target} is wired twice: connection {list(couplings).index(wire.target) + 1} "
+                    f"already feeds it from {earlier.wire.source}"
+                )
+            couplings[wire.target] = _couple(wire, entries, table_units)
+        except Refused as error:
+            raise placed(f"connection {number}", error) from None
+    return couplings
+
+
+def _couple(wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, str | None]]) -> Coupling:
+    producer, _, output_name = wire.source.partition(".")
+    consumer, _, input_name = wire.target.partition(".")
+    if producer not in entries and producer not in tables:
+        raise Refused(f"from: unknown unit {quoted(producer)}{suggestion(producer, [*entries, *tables])}")
+    if consumer in tables:
+        raise Refused(f"to: {consumer} is a table, and has no inputs")
+    if consumer not in entries:
+        raise Refused(f"to: unknown unit {quoted(consumer)}{suggestion(consumer, entries)}")
+    if producer in entries:
+        source = entries[producer].variable(producer, "output", output_name)
+    elif output_name not in tables[producer]:
+        raise Refused(
+            f"{producer} has no column {quoted(output_name)}{suggestion(output_name, tables[producer])}"
+        )
+    target = entries[consumer].variable(consumer, "input", input_name)
+    if producer in tables:
+        # A column has no type of its own: it takes that of the input, if numbers can be of that type.
+        kind = "Float64" if target.type in ("String", "Binary") else target.type
+        source = Variable(output_name, kind, unit=tables[producer][output_name], items=target.items)
+    _check_types(wire, source, target)
+    return Coupling(wire, producer, source, consumer, target, _conversion(wire, source, target))
+
+
+def _check_types(wire: Wire, source: Variable, target: Variable) -> None:
+    if (source.type, source.shape) != (target.type, target.shape):
+        raise Refused(
+            f"{wire.source} is {_type_name(source)}, but {wire.target} is {_type_name(target)}; "
+            "connected variables need the same type and shape"
+        )
+    if source.cells != target.cells:
+        raise Refused(
+            f"{wire.source} and {wire.target} hold texts of different maximum lengths; "
+            "ask their suppliers to publish the same"
+        )
+    if target.items:
+        known = {value for _, value in target.items}
+        if strange := [f"{name} = {value}" for name, value in source.items if value not in known]:
+            raise Refused(f"{wire.source} has items that {wire.target} lacks: {listed(strange)}")
+
+
+def _type_name(variable: Variable) -> str:
+    return f"{variable.type}{list(variable.shape) or ''}"
+
+
+def _conversion(wire: Wire, source: Variable, target: Variable) -> tuple[float, float] | None:
+    if wire.factor is not None or wire.offset is not None:
+        stated = (1.0 if wire.factor is None else wire.factor, 0.0 if wire.offset is None else wire.offset)
+        return _for_floats(stated, wire, target)
+    if wire.convert and not (source.unit and target.unit):
+        bare = wire.target if source.unit else wire.source
+        raise Refused(f"convert = true, but {bare} declares no unit; remove it, or give factor and offset")
+    try:
+        needed = measures.conversion(source, target)
+    except Refused as reason:
+        raise Refused(
+            f"{_both_units(wire, source, target)}: {reason}; if the connection is right, give factor and offset"
+        ) from None
+    if needed and not wire.convert:
+        raise Refused(f"{_both_units(wire, source, target)}; add convert = true, or give factor and offset")
+    return needed and _for_floats(needed, wire, target)
+
+
+def _for_floats(conversion: tuple[float, float], wire: Wire, target: Variable) -> tuple[float, float] | None:
+    if target.type in ("Float64", "Float32"):
+        return conversion
+    if conversion == (1.0, 0.0):
+        return None
+    raise Refused(f"{wire.target} is {target.type}, and only floating-point values can be converted")
+
+
+def _both_units(wire: Wire, source: Variable, target: Variable) -> str:
+    return f"{wire.source} is in {quoted(source.unit)}, but {wire.target} is in {quoted(target.unit)}"

@@ -1,0 +1,44 @@
+"""Quoting users' text in messages, and suggesting what they may have meant."""
+
+import difflib
+import itertools
+import json
+from collections.abc import Iterable
+
+_SHOWN_CHARACTERS = 120
+_LISTED_NAMES = 8
+_COMPARED_NAMES = 5000
+
+
+def quoted(value: object) -> str:
+    """A value as TOML would spell it: on one line, short, and free of terminal controls."""
+    if isinstance(value, dict):
+        return "a table"
+    if isinstance(value, list | tuple):
+        return "a list"
+    if isinstance(value, str):
+        text = json.dumps(value[: _SHOWN_CHARACTERS + 1], ensure_ascii=False)
+    else:
+        text = str(value).lower() if isinstance(value, bool) else str(value)
+    return printable(text if len(text) <= _SHOWN_CHARACTERS else text[:_SHOWN_CHARACTERS] + "...")
+
+
+def printable(text: str) -> str:
+    """The text, with whatever a terminal would not show spelled as an escape."""
+    return "".join(c if c.isprintable() else ascii(c)[1:-1] for c in text)
+
+
+def listed(names: Iterable[str]) -> str:
+    """The first few names, and how many more there are."""
+    names = list(names)
+    more = f" and {len(names) - _LISTED_NAMES} more" if len(names) > _LISTED_NAMES else ""
+    return printable(", ".join(names[:_LISTED_NAMES])) + more
+
+
+def suggestion(name: str, known: Iterable[str]) -> str:
+    """The end of a message about an unknown name: the nearest known one, or else what there is."""
+    names = list(known)
+    folded = {each.casefold(): each for each in itertools.islice(names, _COMPARED_NAMES)}
+    if nearest := difflib.get_close_matches(name[:_SHOWN_CHARACTERS].casefold(), folded, n=1):
+        return f"; did you mean {quoted(folded[nearest[0]])}?"
+    return f"; choose from {listed(names)}" if names else "; there are none"
