@@ -1,0 +1,43 @@
+"""What a master needs of its run's log, and the records that only masters read."""
+
+from typing import Protocol
+
+from msgspec import Struct
+
+from convoy.wire.status import Recovery
+from convoy.wire.stepping import Beginning
+
+
+class RunLog(Protocol):
+    def append(self, kind: int, mark: int, data: bytes) -> int:
+        """Returns the record's index. It is not saved yet."""
+
+    def last(self, kind: int) -> tuple[int, bytes] | None:
+        """The mark and data of the last saved record of this kind."""
+
+    def read(self, kind: int, from_mark: int, limit_bytes: int) -> list[tuple[int, bytes]]:
+        """Saved records from this mark on, or none while the first is being repaired."""
+
+
+class Unreadable(Exception):
+    """A saved record is being repaired from a peer. Try again later."""
+
+
+class ExchangeRecord(Struct):
+    beginnings: list[Beginning]  # one for each group
+    settled: bool
+
+
+class Place(Struct):
+    copy: str
+    host: str
+    lost_at: float | None  # Unix time since which the group is being rebuilt
+
+
+class PlacesRecord(Struct):
+    places: list[Place | None] = []  # one for each group
+    recoveries: list[Recovery] = []
+    moves: list[Recovery] = []
+    started_at: float | None = None
+    unfaithful_groups: list[int] = []  # whose snapshots did not repeat the saved rows
+    unfaithful_stages: list[int] = []  # whose scouts did not agree with the real units

@@ -1,0 +1,36 @@
+"""Every call raises ValueError for a block of the wrong size, or rows that are not held."""
+
+class Rows:
+    """Consecutive rows of one producer, from step `first` to just before `end`."""
+
+    @property
+    def cells(self) -> int: ...
+    @property
+    def first(self) -> int: ...
+    @property
+    def end(self) -> int: ...
+    def __init__(self, cells: int, first: int, /) -> None: ...
+    def put(
+        self, first: int, count: int, block: bytes, skip: int = 0, stride: int = ..., offset: int = 0, /
+    ) -> None:
+        """Overwrite or extend with all but the block's first `skip` rows.
+
+        A wider block has `stride` cells a row, of which ours begin at `offset`.
+        """
+
+    def get(self, first: int, count: int, /) -> bytes: ...
+    def keep(self, first: int, end: int = ..., /) -> None:
+        """Forget the rows before `first`, and those from `end` on."""
+
+class Wiring:
+    """Makes rows whose cells each tap a producer: (rows, cell, delay_steps, sample_steps)."""
+
+    def __init__(self, taps: list[tuple[Rows, int, int, int]], /) -> None: ...
+    def gather(self, first: int, count: int, /) -> bytes:
+        """The rows that these steps read. Past a producer's end, its last row is held."""
+
+    def matching(self, first: int, count: int, block: bytes, /) -> int:
+        """How many of the block's leading rows equal what `gather` would give."""
+
+def shuffle(count: int, cells: int, rows: bytes, /) -> bytes: ...
+def unshuffle(count: int, cells: int, planes: bytes, /) -> bytes: ...

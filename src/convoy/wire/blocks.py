@@ -1,0 +1,32 @@
+"""Saved rows as they are stored and sent to customers: a header, then shuffled cells under zstd."""
+
+import struct
+from typing import NamedTuple
+
+import zstandard
+
+from convoy.scenario.interface import CELL_BYTES
+from convoy.wire._native import shuffle, unshuffle
+
+_HEADER = struct.Struct("<BQII")  # format, first step, rows, cells a row
+_FORMAT = 1
+_compressor = zstandard.ZstdCompressor(level=1, write_content_size=False)
+
+
+class Block(NamedTuple):
+    first_step: int
+    count: int  # type: ignore[assignment]
+    cells: int
+    rows: bytes
+
+
+def pack(first_step: int, count: int, cells: int, rows: bytes) -> bytes:
+    return _HEADER.pack(_FORMAT, first_step, count, cells) + _compressor.compress(shuffle(count, cells, rows))
+
+
+def unpack(data: bytes) -> Block:
+    version, first_step, count, cells = _HEADER.unpack_from(data)
+    if version != _FORMAT:
+        raise ValueError(f"these rows are stored in format {version}, which needs a newer Convoy")
+    planes = zstandard.decompress(data[_HEADER.size :], max_output_size=count * cells * CELL_BYTES + 1)
+    return Block(first_step, count, cells, unshuffle(count, cells, planes))

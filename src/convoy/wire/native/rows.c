@@ -1,0 +1,265 @@
+/* Rows in memory: a sliding buffer for each producer, the gathering of input rows from several such
+ * buffers, and the byte shuffle that lets saved rows compress. ../_native.pyi documents each call. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdint.h>
+#include <string.h>
+#include <structmember.h>
+
+typedef uint64_t Cell;
+typedef Py_ssize_t Size;
+
+/* Keeps every product and sum below far from overflow. */
+#define MAX_CELLS ((Size)1 << 24)
+#define MAX_COUNT ((Size)1 << 32)
+#define MAX_STEP ((Size)1 << 48)
+
+static PyObject *refuse(Py_buffer *view, const char *why) {
+    if (view) PyBuffer_Release(view);
+    return PyErr_Format(PyExc_ValueError, "%s", why);
+}
+
+static int is_range(Size first, Size count) {
+    return first >= 0 && first < MAX_STEP && count >= 0 && count < MAX_COUNT;
+}
+
+static int holds(const Py_buffer *view, Size count, Size cells) {
+    return count >= 0 && count < MAX_COUNT && cells >= 0 && cells < MAX_CELLS &&
+           view->len == count * cells * (Size)sizeof(Cell);
+}
+
+typedef struct {
+    PyObject_HEAD
+    Cell *memory;
+    Size cells, capacity; /* capacity in rows */
+    Size base, first, end; /* steps: of memory's first row, of the first row kept, and one past the last */
+} Rows;
+
+static Cell *row_at(const Rows *rows, Size step) { return rows->memory + (step - rows->base) * rows->cells; }
+
+/* Makes room up to `end`. Moving to memory twice the size of what is kept costs O(1) a row. */
+static int make_room(Rows *rows, Size end) {
+    if (end - rows->base <= rows->capacity) return 0;
+    Size capacity = 2 * (end - rows->first) + 16;
+    Cell *memory = PyMem_RawMalloc(capacity * rows->cells * sizeof(Cell));
+    if (!memory) return PyErr_NoMemory(), -1;
+    if (rows->end > rows->first)
+        memcpy(memory, row_at(rows, rows->first), (rows->end - rows->first) * rows->cells * sizeof(Cell));
+    PyMem_RawFree(rows->memory);
+    rows->memory = memory, rows->capacity = capacity, rows->base = rows->first;
+    return 0;
+}
+
+static PyObject *rows_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    Size cells, first;
+    if (!PyArg_ParseTuple(args, "nn", &cells, &first)) return NULL;
+    if (cells < 0 || cells >= MAX_CELLS || !is_range(first, 0)) return refuse(NULL, "no such rows");
+    Rows *rows = (Rows *)type->tp_alloc(type, 0);
+    if (rows) rows->cells = cells, rows->base = rows->first = rows->end = first;
+    return (PyObject *)rows;
+}
+
+static void rows_free(Rows *rows) {
+    PyMem_RawFree(rows->memory);
+    Py_TYPE(rows)->tp_free(rows);
+}
+
+static PyObject *rows_put(Rows *rows, PyObject *args) {
+    Size first, count, skip = 0, stride = rows->cells, offset = 0;
+    Py_buffer view;
+    if (!PyArg_ParseTuple(args, "nny*|nnn", &first, &count, &view, &skip, &stride, &offset)) return NULL;
+    if (!is_range(first, count) || !holds(&view, count, stride) || skip < 0 || offset < 0 ||
+        offset > stride - rows->cells)
+        return refuse(&view, "the block has the wrong size");
+    if (skip < count) {
+        if (first + skip < rows->first || first + skip > rows->end) return refuse(&view, "the block leaves a gap");
+        if (make_room(rows, first + count)) return PyBuffer_Release(&view), NULL;
+        const char *from = (const char *)view.buf + (skip * stride + offset) * sizeof(Cell);
+        if (stride == rows->cells)
+            memcpy(row_at(rows, first + skip), from, (count - skip) * stride * sizeof(Cell));
+        else
+            for (Size i = skip; i < count; i++, from += stride * sizeof(Cell))
+                memcpy(row_at(rows, first + i), from, rows->cells * sizeof(Cell));
+        if (first + count > rows->end) rows->end = first + count;
+    }
+    PyBuffer_Release(&view);
+    Py_RETURN_NONE;
+}
+
+static PyObject *rows_get(Rows *rows, PyObject *args) {
+    Size first, count;
+    if (!PyArg_ParseTuple(args, "nn", &first, &count)) return NULL;
+    if (!is_range(first, count) || first < rows->first || first + count > rows->end)
+        return refuse(NULL, "those rows are not held");
+    return PyBytes_FromStringAndSize((char *)row_at(rows, first), count * rows->cells * sizeof(Cell));
+}
+
+static PyObject *rows_keep(Rows *rows, PyObject *args) {
+    Size first, end = rows->end;
+    if (!PyArg_ParseTuple(args, "n|n", &first, &end)) return NULL;
+    if (end < rows->end) rows->end = end > rows->first ? end : rows->first;
+    if (first > rows->first) rows->first = first < rows->end ? first : rows->end;
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef rows_methods[] = {
+    {"put", (PyCFunction)rows_put, METH_VARARGS},
+    {"get", (PyCFunction)rows_get, METH_VARARGS},
+    {"keep", (PyCFunction)rows_keep, METH_VARARGS},
+    {NULL},
+};
+
+static PyMemberDef rows_members[] = {
+    {"cells", T_PYSSIZET, offsetof(Rows, cells), READONLY},
+    {"first", T_PYSSIZET, offsetof(Rows, first), READONLY},
+    {"end", T_PYSSIZET, offsetof(Rows, end), READONLY},
+    {NULL},
+};
+
+static PyTypeObject RowsType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "convoy.wire._native.Rows",
+    .tp_basicsize = sizeof(Rows), .tp_flags = Py_TPFLAGS_DEFAULT, .tp_new = rows_new,
+    .tp_dealloc = (destructor)rows_free, .tp_methods = rows_methods, .tp_members = rows_members,
+};
+
+typedef struct { Rows *rows; Size cell, delay, sample; } Tap;
+typedef struct {
+    PyObject_HEAD
+    Tap *taps;
+    Size cells;
+} Wiring;
+
+static void wiring_free(Wiring *wiring) {
+    for (Size i = 0; i < wiring->cells; i++) Py_DECREF(wiring->taps[i].rows);
+    PyMem_Free(wiring->taps);
+    Py_TYPE(wiring)->tp_free(wiring);
+}
+
+static PyObject *wiring_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    PyObject *list;
+    if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &list)) return NULL;
+    Size cells = PyList_GET_SIZE(list);
+    if (cells >= MAX_CELLS) return refuse(NULL, "too many taps");
+    Wiring *wiring = (Wiring *)type->tp_alloc(type, 0);
+    if (!wiring) return NULL;
+    if (!(wiring->taps = PyMem_Calloc(cells + 1, sizeof(Tap)))) PyErr_NoMemory();
+    for (Size i = 0; i < cells && !PyErr_Occurred(); i++) {
+        Tap tap;
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(list, i), "O!nnn", &RowsType, &tap.rows, &tap.cell, &tap.delay,
+                              &tap.sample))
+            break;
+        if (tap.cell < 0 || tap.cell >= tap.rows->cells || !is_range(tap.delay, 0) || tap.sample < 1) {
+            refuse(NULL, "no such tap");
+            break;
+        }
+        Py_INCREF(tap.rows);
+        wiring->taps[wiring->cells++] = tap;
+    }
+    if (PyErr_Occurred()) Py_CLEAR(wiring);
+    return (PyObject *)wiring;
+}
+
+/* The row that `step` reads. Past the producer's last row, that last row stands in as a guess. */
+static inline Size tapped_step(const Tap *tap, Size step) {
+    step = step > tap->delay ? step - tap->delay : 0;
+    if (tap->sample > 1) step -= step % tap->sample;
+    return step < tap->rows->end ? step : tap->rows->end - 1;
+}
+
+static int can_tap(const Wiring *wiring, Size first, Size count) {
+    if (!is_range(first, count)) return 0;
+    for (Size i = 0; i < wiring->cells; i++)
+        if (tapped_step(&wiring->taps[i], first) < wiring->taps[i].rows->first) return 0;
+    return 1;
+}
+
+static PyObject *wiring_gather(Wiring *wiring, PyObject *args) {
+    Size first, count, cells = wiring->cells;
+    if (!PyArg_ParseTuple(args, "nn", &first, &count)) return NULL;
+    if (!can_tap(wiring, first, count)) return refuse(NULL, "those rows are not held");
+    PyObject *block = PyBytes_FromStringAndSize(NULL, count * cells * sizeof(Cell));
+    if (!block) return NULL;
+    Cell *to = (Cell *)PyBytes_AS_STRING(block);
+    for (Size step = first; step < first + count; step++)
+        for (const Tap *tap = wiring->taps; tap < wiring->taps + cells; tap++)
+            *to++ = row_at(tap->rows, tapped_step(tap, step))[tap->cell];
+    return block;
+}
+
+static PyObject *wiring_matching(Wiring *wiring, PyObject *args) {
+    Size first, count, same = 0;
+    Py_buffer view;
+    if (!PyArg_ParseTuple(args, "nny*", &first, &count, &view)) return NULL;
+    if (!holds(&view, count, wiring->cells) || !can_tap(wiring, first, count))
+        return refuse(&view, "those rows are not held");
+    for (const char *given = view.buf; same < count; same++)
+        for (const Tap *tap = wiring->taps; tap < wiring->taps + wiring->cells; tap++, given += sizeof(Cell))
+            if (memcmp(given, row_at(tap->rows, tapped_step(tap, first + same)) + tap->cell, sizeof(Cell)))
+                goto differs;
+differs:
+    PyBuffer_Release(&view);
+    return PyLong_FromSsize_t(same);
+}
+
+static PyMethodDef wiring_methods[] = {
+    {"gather", (PyCFunction)wiring_gather, METH_VARARGS},
+    {"matching", (PyCFunction)wiring_matching, METH_VARARGS},
+    {NULL},
+};
+
+static PyTypeObject WiringType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "convoy.wire._native.Wiring",
+    .tp_basicsize = sizeof(Wiring), .tp_flags = Py_TPFLAGS_DEFAULT, .tp_new = wiring_new,
+    .tp_dealloc = (destructor)wiring_free, .tp_methods = wiring_methods,
+};
+
+/* Each column becomes its second differences, as integers with the sign in the lowest bit, stored as
+ * eight planes of bytes. A smooth signal's upper planes are then zeros. */
+static PyObject *reshuffle(PyObject *args, int forward) {
+    Size count, cells;
+    Py_buffer view;
+    if (!PyArg_ParseTuple(args, "nny*", &count, &cells, &view)) return NULL;
+    if (!holds(&view, count, cells)) return refuse(&view, "the block has the wrong size");
+    PyObject *result = PyBytes_FromStringAndSize(NULL, view.len);
+    if (!result) return PyBuffer_Release(&view), NULL;
+    unsigned char *made = (unsigned char *)PyBytes_AS_STRING(result);
+    unsigned char *rows = forward ? view.buf : made, *planes = forward ? made : view.buf;
+    Size plane_bytes = count * cells;
+    for (Size cell = 0; cell < cells; cell++) {
+        Cell last = 0, slope = 0, value, code;
+        for (Size i = 0; i < count; i++) {
+            unsigned char *in_row = rows + (i * cells + cell) * sizeof(Cell), *in_planes = planes + cell * count + i;
+            if (forward) {
+                memcpy(&value, in_row, sizeof value);
+                code = value - last - slope;
+                code = (code << 1) ^ -(code >> 63);
+                for (int byte = 0; byte < 8; byte++) in_planes[byte * plane_bytes] = code >> 8 * byte;
+            } else {
+                code = 0;
+                for (int byte = 0; byte < 8; byte++) code |= (Cell)in_planes[byte * plane_bytes] << 8 * byte;
+                value = last + slope + ((code >> 1) ^ -(code & 1));
+                memcpy(in_row, &value, sizeof value);
+            }
+            slope = i ? value - last : 0, last = value;
+        }
+    }
+    PyBuffer_Release(&view);
+    return result;
+}
+
+static PyObject *shuffle(PyObject *module, PyObject *args) { return reshuffle(args, 1); }
+static PyObject *unshuffle(PyObject *module, PyObject *args) { return reshuffle(args, 0); }
+
+static PyMethodDef functions[] = {
+    {"shuffle", shuffle, METH_VARARGS},
+    {"unshuffle", unshuffle, METH_VARARGS},
+    {NULL},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "convoy.wire._native", NULL, -1, functions};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    PyObject *module = PyModule_Create(&definition);
+    if (module && (PyModule_AddType(module, &RowsType) || PyModule_AddType(module, &WiringType))) Py_CLEAR(module);
+    return module;
+}

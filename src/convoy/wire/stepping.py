@@ -1,0 +1,181 @@
+"""Messages between a run's master and the copies of its groups.
+
+A copy is one worker's instance of a group. Its name is never used twice, so a host that wakes from a
+pause cannot disturb its successor. A turn is one attachment of a master to a copy: within a turn nothing
+is lost or reordered, and blocks of any other turn are ignored.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+from xxhash import xxh3_64_intdigest
+
+from convoy.scenario.plan import GroupSpec
+from convoy.wire.hosting import Brokers, Load, Message, Offer, Pulse
+
+
+def digest(first_step: int, inputs: bytes) -> int:
+    """Names the input rows that a block of steps consumed."""
+    return xxh3_64_intdigest(inputs, first_step)
+
+
+class Beginning(Struct, array_like=True):
+    """How a group was initialised: its input row in each round of the exchange, and its row 0."""
+
+    inputs: list[bytes]
+    row: bytes
+
+
+class ForCopy(Message):
+    copy: str
+
+
+# From a master.
+
+
+class Reserve(ForCopy):
+    """Ask for a place. Hosts grant places in the order of `rank`, and urgent ones at once."""
+
+    run: str
+    group: int
+    epoch: int
+    customer: str
+    spec: GroupSpec
+    rank: tuple[int, float, str]
+    cores: float
+    memory_bytes: int
+    urgent: bool
+
+
+class Start(ForCopy):
+    """Create the units. A new run's copy answers with a Reading, and a rebuilt one with Attached."""
+
+    turn: int
+    beginning: Beginning | None = None
+    snapshot_step: int = 0  # the latest step whose snapshot may be restored
+
+
+class Exchange(ForCopy):
+    """Set these inputs in initialisation mode or, with None, leave it. Answered with a Reading."""
+
+    inputs: bytes | None
+
+
+class Attach(ForCopy):
+    """Begin a turn. The master holds the group's rows up to `held_step`."""
+
+    epoch: int
+    turn: int
+    held_step: int
+
+
+class Inputs(ForCopy):
+    """Exact input rows for the real units."""
+
+    turn: int
+    first_step: int
+    count: int
+    rows: bytes
+    saved_step: int  # the copy may forget its rows up to here, and store snapshots up to here
+    bulk: bool  # part of a long replay, which waits behind other traffic
+
+
+class Guess(ForCopy):
+    """Guessed input rows for a scout, from the step after the last Inputs."""
+
+    turn: int
+    first_step: int
+    count: int
+    rows: bytes
+
+
+class Detach(ForCopy):
+    """The sender is no longer the master."""
+
+
+class Release(ForCopy):
+    epoch: int
+    run_over: bool
+
+
+# From a host.
+
+
+class Reserved(ForCopy):
+    """The place is granted or, until Start, taken back for a run that ranks first."""
+
+    granted: bool
+
+
+class Declined(ForCopy):
+    reason: str
+
+
+class Reading(ForCopy):
+    row: bytes
+    changed: bool
+
+
+class Attached(ForCopy):
+    """A turn begins. Outputs for the steps after `kept_step`, up to `step`, follow unasked."""
+
+    turn: int
+    kept_step: int
+    step: int
+    restored_step: int
+
+
+class Outputs(ForCopy):
+    turn: int
+    first_step: int
+    count: int
+    rows: bytes
+    digest: int
+    cpu_s: float
+    bulk: bool
+
+
+class Scouted(ForCopy):
+    """A scout's rows for a Guess. There are fewer if it failed on the way."""
+
+    turn: int
+    count: int
+    rows: bytes
+    cpu_s: float
+    off: str | None = None  # why this copy has no scouts
+
+
+class Failed(ForCopy):
+    """A unit could not take a step. The model's own words stay on its host, under `reference`."""
+
+    unit: int  # its place in the group
+    step: int
+    kind: str
+    reference: str
+    digest: int  # of that step's input row
+
+
+class Lost(ForCopy):
+    """The copy is gone. If it ended inside a model's code, `unit` and `step` say where."""
+
+    cause: Literal["unknown", "killed", "crashed", "hung"] = "unknown"
+    unit: int = -1
+    step: int = -1
+    reference: str = ""
+
+
+class Outlook(ForCopy):
+    """How long rebuilding this copy would take now."""
+
+    recovery_s: float
+
+
+class Strays(Message):
+    """Copies that have no master, by run. Their master answers with Attach or Release."""
+
+    runs: dict[str, str]  # copy: run
+
+
+ToHost = Pulse | Brokers | Reserve | Start | Exchange | Attach | Inputs | Guess | Detach | Release
+FromCopy = Reserved | Declined | Reading | Attached | Outputs | Scouted | Failed | Lost | Outlook
+FromHost = Offer | Load | Strays | FromCopy
