@@ -1,0 +1,359 @@
+"""One open connection: batching, two lanes, size limits and silence.
+
+A WebSocket frame is one byte of kind, then a piece of a parcel. A parcel is a MessagePack array of
+messages. Each lane's parcels arrive in order, and the lanes interleave piece by piece.
+"""
+
+import asyncio
+import logging
+import socket
+import weakref
+from collections import deque
+from collections.abc import Callable
+from functools import cache
+from typing import Any, Protocol
+
+import msgspec
+from picows import WSCloseCode, WSFrame, WSListener, WSMsgType, WSTransport
+
+from convoy.errors import Refused
+from convoy.wire.identity import Identity
+
+log = logging.getLogger(__name__)
+
+MIB = 1 << 20
+PIECE_BYTES = 32 * 1024  # a step waits behind a few of these at most: each is 1.3 ms at 200 Mbit/s
+FRAME_LIMIT_BYTES = 1 + PIECE_BYTES
+STRANGER_LIMIT_BYTES = 4096
+# The largest message, by the role of its sender.
+MESSAGE_LIMIT_BYTES = {"broker": 160 * MIB, "customer": 80 * MIB, "operator": 80 * MIB, "host": 64 * MIB}
+BACKLOG_LIMIT_BYTES = 1024 * MIB  # the last resort: senders watch `backlog_bytes`
+HANDSHAKE_LIMIT_S = 5.0
+TICK_S = 0.25
+
+_UNSENT_LIMIT_BYTES = 2 * PIECE_BYTES
+_TURN_LIMIT_BYTES = MIB  # then other links get their turn
+_LINGER_S = 2.0
+_PROMPT, _BULK, _MORE, _KEEPALIVE, _CERTIFICATE = 0, 1, 2, 4, 5  # kinds; _MORE is added to a lane
+_HEADER = b"\x00\xdd\x00\x00\x00\x00"  # the kind, and an array with a 32-bit length
+_BINARY = WSMsgType.BINARY
+_encode_into = msgspec.msgpack.Encoder().encode_into
+
+
+class Handler(Protocol):
+    """What a link calls. An exception in a call is logged, and closes that link alone."""
+
+    def connected(self, link: "Link", /) -> None: ...
+
+    def received(self, link: "Link", message: Any, /) -> None: ...
+
+    def disconnected(self, link: "Link", /) -> None:
+        """Called once for each `connected`, and never from inside a method of the link."""
+
+
+@cache
+def parcel_decoder(message_type: Any) -> Callable[[Any], list[Any]]:
+    return msgspec.msgpack.Decoder(list[message_type]).decode
+
+
+class _Lane:
+    """Encoded parcels that wait for the socket."""
+
+    def __init__(self, kind: int) -> None:
+        self.kind = kind
+        self.filling = bytearray(_HEADER)
+        self.count = 0
+        self.sealed: deque[bytearray] = deque()
+        self.sealed_bytes = 0
+        self._sent_bytes = 0  # of the first sealed parcel
+
+    def add(self, message: object) -> None:
+        filling = self.filling
+        size_bytes = len(filling)
+        try:
+            _encode_into(message, filling, -1)
+        except BaseException:
+            del filling[size_bytes:]
+            raise
+        self.count += 1
+        if len(filling) > PIECE_BYTES:
+            self.seal()
+
+    def seal(self) -> None:
+        parcel = self.filling
+        parcel[2:6] = self.count.to_bytes(4)
+        self.sealed.append(parcel)
+        self.sealed_bytes += len(parcel) - 1
+        self.filling = bytearray(_HEADER)
+        self.count = 0
+
+    def take_frame(self) -> bytearray:
+        if not self.sealed:
+            self.seal()
+        parcel, start = self.sealed[0], self._sent_bytes
+        # The byte before each piece makes room for its kind.
+        frame = parcel if len(parcel) <= FRAME_LIMIT_BYTES else parcel[start : start + FRAME_LIMIT_BYTES]
+        self.sealed_bytes -= len(frame) - 1
+        if start + len(frame) == len(parcel):
+            frame[0] = self.kind
+            self.sealed.popleft()
+            self._sent_bytes = 0
+        else:
+            frame[0] = self.kind + _MORE
+            self._sent_bytes += PIECE_BYTES
+        return frame
+
+
+class Link(WSListener):
+    """A connection to a party that has proven who it is. Use it only from its event loop.
+
+    `silent_s` is how long nothing has arrived, in steps of TICK_S. It counts only time in which this
+    process was running, so a pause of our own is not held against the peer.
+    """
+
+    peer: Identity
+
+    def __init__(self, greeter: Handler, greeting_type: Any) -> None:
+        self.closed = False
+        self.close_reason = ""
+        self.silent_s = 0.0
+        self.sent_bytes = 0
+        self.received_bytes = 0
+        self.on_certificate: Callable[[bytes], None] | None = None
+        self._loop = asyncio.get_running_loop()
+        self._finished = asyncio.Event()
+        self._handler = greeter
+        self._decode = parcel_decoder(greeting_type)
+        self._limit_bytes = STRANGER_LIMIT_BYTES
+        self._silence_limit_s = HANDSHAKE_LIMIT_S
+        self._proven = False
+        self._prompt, self._bulk = _Lane(_PROMPT), _Lane(_BULK)
+        self._arriving = [bytearray(), bytearray()]
+        self._due = False
+        self._socket_full = False
+        self._received_by_tick = 0
+        self._sent_by_tick = 0
+
+    def send(self, message: object) -> None:
+        """Queues a message, encoded as it is now. Does nothing on a closed link."""
+        if not self.closed:
+            self._prompt.add(message)
+            if not self._due:
+                self._due = True
+                self._loop.call_soon(self.flush)
+
+    def send_bulk(self, message: object) -> None:
+        """Like `send`, but later `send`s may overtake it. It overtakes nothing."""
+        if not self.closed:
+            self._bulk.add(message)
+            self._flush_soon()
+
+    @property
+    def backlog_bytes(self) -> int:
+        """What is queued in both lanes, and not yet with the socket."""
+        prompt, bulk = self._prompt, self._bulk
+        filling_bytes = len(prompt.filling) + len(bulk.filling) - 2 * len(_HEADER)
+        return prompt.sealed_bytes + bulk.sealed_bytes + filling_bytes
+
+    def flush(self) -> None:
+        """Writes now what would be written at the end of this turn of the loop."""
+        self._due = False
+        prompt, bulk = self._prompt, self._bulk
+        stop_at_bytes = self.sent_bytes + _TURN_LIMIT_BYTES
+        while not (self._socket_full or self.closed):
+            if prompt.count or prompt.sealed:
+                self._write(prompt.take_frame())
+            elif bulk.count or bulk.sealed:
+                self._write(bulk.take_frame())
+            else:
+                return
+            if self.sent_bytes > stop_at_bytes:
+                self._flush_soon()
+                break
+        if self.backlog_bytes > BACKLOG_LIMIT_BYTES:
+            self._reject("it does not read what it is sent")
+
+    def close(self, reason: str = "closed") -> None:
+        """Writes what the socket will take and drops the rest. Nothing more is received."""
+        if not self.closed:
+            self.flush()
+            self._shut(reason)
+
+    async def wait_closed(self) -> None:
+        """Returns once the handler's `disconnected` has been called."""
+        await self._finished.wait()
+
+    # For the two ends of the handshake.
+
+    def establish(self, peer: Identity, handler: Handler, message_type: Any, silence_limit_s: float) -> None:
+        self.flush()  # the peer changes its decoder between parcels
+        self.peer = peer
+        self._proven = True
+        self._handler = handler
+        self._decode = parcel_decoder(message_type)
+        self._limit_bytes = MESSAGE_LIMIT_BYTES[peer.role] + PIECE_BYTES
+        self._silence_limit_s = silence_limit_s
+        self._call(handler.connected)
+
+    def send_certificate(self, der: bytes) -> None:
+        if not self.closed:
+            self._write(bytes([_CERTIFICATE]) + der)
+
+    # What picows and the ticker call.
+
+    def on_ws_connected(self, transport: WSTransport) -> None:
+        self._transport = transport
+        stream = transport.underlying_transport
+        # What waits in the kernel cannot be overtaken, so keep it short. Bytes in flight do not count.
+        stream.get_extra_info("socket").setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_LIMIT_BYTES
+        )
+        stream.set_write_buffer_limits(high=PIECE_BYTES // 2, low=0)
+        _watch(self, self._loop)
+        self._call(self._handler.connected)
+
+    def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
+        if self.closed:
+            return
+        try:
+            messages = self._read(frame)
+        except (ValueError, RecursionError, msgspec.MsgspecError, Refused) as error:
+            self._reject(f"malformed frame: {str(error)[:200]!r}")
+            return
+        received = self._handler.received
+        try:
+            for message in messages:
+                received(self, message)
+                if self.closed:
+                    return
+        except Exception:
+            self._handler_failed()
+
+    def on_ws_disconnected(self, transport: WSTransport) -> None:
+        self._mark_closed("the connection was lost")
+
+    def pause_writing(self) -> None:
+        self._socket_full = True
+
+    def resume_writing(self) -> None:
+        self._socket_full = False
+        self._flush_soon()
+
+    def tick(self) -> None:
+        if self._proven and self.received_bytes != self._received_by_tick:
+            self._received_by_tick = self.received_bytes
+            self.silent_s = 0.0
+        else:
+            self.silent_s += TICK_S  # for a stranger, noise does not put off the limit
+        if self.silent_s > self._silence_limit_s:
+            self._mark_closed(f"nothing arrived for {self._silence_limit_s:g} s")
+            self._transport.underlying_transport.abort()
+            return
+        idle = self.sent_bytes == self._sent_by_tick
+        self._sent_by_tick = self.sent_bytes
+        if idle and self._proven and not self._socket_full:
+            self._write(bytes([_KEEPALIVE]))
+
+    def _read(self, frame: WSFrame) -> list[Any]:
+        if frame.msg_type != _BINARY:
+            if frame.msg_type == WSMsgType.CLOSE:
+                self._shut(f"the peer closed the link: {frame.get_close_reason()!r}")
+            elif frame.msg_type == WSMsgType.PING and self._proven and not self._socket_full:
+                self._transport.send_pong(frame.get_payload_as_bytes())  # a proxy may ask
+            elif frame.msg_type not in (WSMsgType.PING, WSMsgType.PONG):
+                raise ValueError("not binary")
+            return []
+        payload = frame.get_payload_as_memoryview()
+        size_bytes = len(payload)
+        if not (0 < size_bytes <= FRAME_LIMIT_BYTES and frame.fin):
+            raise ValueError("empty, fragmented or oversized")
+        self.received_bytes += size_bytes
+        kind = payload[0]
+        if kind < _KEEPALIVE:
+            lane = kind & _BULK
+            parcel = self._arriving[lane]
+            if len(parcel) + size_bytes > self._limit_bytes:
+                raise ValueError(f"a message of more than {self._limit_bytes} bytes")
+            if kind < _MORE and not parcel:
+                # A copy, because a decoded Raw or memoryview points into it and picows reuses its buffer.
+                return self._decode(bytes(payload[1:]))
+            parcel += payload[1:]
+            if kind < _MORE:
+                self._arriving[lane] = bytearray()
+                return self._decode(parcel)
+        elif kind == _CERTIFICATE and self.on_certificate:
+            self.on_certificate(bytes(payload[1:]))
+        elif kind != _KEEPALIVE:
+            raise ValueError(f"kind {kind}")
+        return []
+
+    def _write(self, frame: bytes | bytearray) -> None:
+        self.sent_bytes += len(frame)
+        self._transport.send(_BINARY, frame)
+
+    def _flush_soon(self) -> None:
+        if not self._due:
+            self._due = True
+            self._loop.call_soon(self.flush)
+
+    def _call(self, callback: Callable[["Link"], None]) -> None:
+        try:
+            callback(self)
+        except Exception:
+            self._handler_failed()
+
+    def _handler_failed(self) -> None:
+        log.exception("closing the link to %s after an error", self._whom())
+        self.close("internal error")
+
+    def _reject(self, reason: str) -> None:
+        log.warning("closing the link to %s: %s", self._whom(), reason)
+        self._shut(reason)
+
+    def _whom(self) -> str:
+        return str(self.peer) if self._proven else "a stranger"
+
+    def _shut(self, reason: str) -> None:
+        if self.closed:
+            return
+        self._mark_closed(reason)
+        self._transport.send_close(WSCloseCode.OK, reason.encode("ascii", "replace")[:120])
+        self._transport.disconnect()
+        self._loop.call_later(_LINGER_S, self._transport.underlying_transport.abort)
+
+    def _mark_closed(self, reason: str) -> None:
+        if not self.closed:
+            self.closed = True
+            self.close_reason = reason
+            self._prompt, self._bulk = _Lane(_PROMPT), _Lane(_BULK)
+            self._arriving = [bytearray(), bytearray()]
+            self._loop.call_soon(self._finish)
+
+    def _finish(self) -> None:
+        self._call(self._handler.disconnected)
+        self._finished.set()
+
+
+_watched: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, weakref.WeakSet[Link]]
+_watched = weakref.WeakKeyDictionary()
+
+
+def _watch(link: Link, loop: asyncio.AbstractEventLoop) -> None:
+    """One timer serves all of a loop's links. A late tick counts as one, however late it is."""
+
+    def tick() -> None:
+        for each in list(links):
+            if each.closed:
+                links.discard(each)
+            else:
+                each.tick()
+        if links:
+            loop.call_later(TICK_S, tick)
+        else:
+            del _watched[loop]
+
+    if loop not in _watched:
+        _watched[loop] = weakref.WeakSet()
+        loop.call_later(TICK_S, tick)
+    links = _watched[loop]
+    links.add(link)

@@ -1,0 +1,241 @@
+"""The side of a connection that dials."""
+
+import asyncio
+import logging
+import os
+import random
+import ssl
+from collections.abc import Callable
+from functools import lru_cache, partial
+from http import HTTPStatus
+from typing import Any
+
+import picows
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+from python_socks import ProxyError
+
+from convoy.errors import ConvoyError, Unavailable
+from convoy.wire import handshake
+from convoy.wire.channel import FRAME_LIMIT_BYTES, HANDSHAKE_LIMIT_S, Handler, Link
+from convoy.wire.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome
+from convoy.wire.identity import Certificate, Credentials, Denied, Identity
+from convoy.wire.route import Route, describe_proxy, split_address
+
+log = logging.getLogger(__name__)
+picows_log = logging.getLogger("convoy.wire.picows")
+picows_log.setLevel(logging.ERROR)  # it tells of every connection
+
+SILENCE_LIMIT_S = 5.0
+_FIRST_BACKOFF_S = 0.05
+_LAST_BACKOFF_S = 1.0
+_DENIED_BACKOFF_S = 5.0
+_DEFAULT_ROUTE = Route()
+_tls = lru_cache(maxsize=16)(Route.tls)
+
+
+class Greeter:
+    """Checks the broker's Challenge, answers it, and hands the verdict to `conclude`."""
+
+    def __init__(
+        self,
+        name: str | None,
+        ca: x509.Certificate,
+        answer: Callable[[bytes], Proof | Enrol],
+        conclude: Callable[[Link, Identity, Welcome | Enrolled], None],
+    ) -> None:
+        self.ca = ca
+        self.nonce = os.urandom(handshake.NONCE_BYTES)
+        self.outcome: asyncio.Future[Link | ConvoyError] = asyncio.get_running_loop().create_future()
+        self._name = name
+        self._answer = answer
+        self._conclude = conclude
+        self._broker: Identity | None = None
+
+    def connected(self, link: Link) -> None:
+        pass
+
+    def received(self, link: Link, message: handshake.FromBroker) -> None:
+        if self.outcome.done():
+            link.close()
+            return
+        try:
+            if isinstance(message, Refusal):
+                reason = "".join(filter(str.isprintable, message.reason))
+                raise Denied(reason) if message.final else Unavailable(reason)
+            if isinstance(message, Challenge):
+                self._broker = self._check(message)
+                statement = handshake.statement("dialler", self._broker.name, self.nonce, message.nonce)
+                link.send(self._answer(statement))
+            elif self._broker is None:
+                raise Denied("it did not prove that it is a broker")
+            else:
+                self._conclude(link, self._broker, message)
+                self.outcome.set_result(link)
+        except ConvoyError as error:
+            self.outcome.set_result(error)
+            link.close()
+
+    def disconnected(self, link: Link) -> None:
+        if not self.outcome.done():
+            self.outcome.set_result(Unavailable(link.close_reason))
+
+    def _check(self, challenge: Challenge) -> Identity:
+        certificate = Certificate(challenge.certificate, self.ca)
+        peer = certificate.identity
+        statement = handshake.statement("broker", peer.name, self.nonce, challenge.nonce)
+        certificate.check_proof(challenge.signature, statement)
+        if peer.role != "broker" or self._name not in (None, peer.name):
+            raise Denied(f"{peer} answers at that address")
+        return peer
+
+
+async def greet(name: str | None, address: str, route: Route, greeter: Greeter) -> Link:
+    """Connects and runs the handshake. Any failure becomes a sentence that says where it lies."""
+    split_address(address)
+    proxy = route.proxy_for(address)
+    context = _tls(route, greeter.ca.public_bytes(Encoding.DER))
+    where = f"{name or 'the broker'} at {address}"
+    if proxy:
+        where += f" through the proxy {describe_proxy(proxy)}"
+    link = Link(greeter, handshake.FromBroker)
+    try:
+        async with asyncio.timeout(HANDSHAKE_LIMIT_S):
+            _, listener = await picows.ws_connect(
+                lambda: link,
+                f"wss://{address}{handshake.PATH}{PROTOCOL}.{greeter.nonce.hex()}",
+                ssl_context=context,
+                proxy=proxy,
+                websocket_handshake_timeout=None,
+                enable_auto_pong=False,
+                max_frame_size=FRAME_LIMIT_BYTES,
+                max_redirects=0,
+                logger_name=picows_log,
+            )
+        if listener is None:
+            raise Unavailable("the connection was closed before the WebSocket opened")
+        outcome = await greeter.outcome
+        if isinstance(outcome, ConvoyError):
+            raise outcome
+    except (OSError, ValueError, picows.WSError, ProxyError, ConvoyError) as error:
+        greeter.outcome.cancel()
+        problem = _explain(error)
+        raise type(problem)(f"{where}: {problem}") from error
+    except asyncio.CancelledError:
+        if not greeter.outcome.cancel() and not greeter.outcome.cancelled():
+            link.close()  # established in the very turn of the cancellation
+        raise
+    return link
+
+
+def _explain(error: Exception) -> ConvoyError:
+    if isinstance(error, ConvoyError):
+        return error
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return Denied(
+            f"its TLS certificate is not trusted ({error}); if a proxy inspects TLS, set ca_file to the "
+            "certificate of the proxy's authority; otherwise these credentials are for another cluster"
+        )
+    if isinstance(error, picows.WSHandshakeError) and (response := error.response):
+        theirs = response.headers.get(handshake.PROTOCOL_HEADER)
+        if response.status == HTTPStatus.UPGRADE_REQUIRED and theirs:
+            return Denied(
+                f"it speaks protocol {theirs[:9]} and this program speaks {PROTOCOL}; "
+                "install the same version of Convoy on both"
+            )
+        return Unavailable(
+            f"the WebSocket was refused with HTTP {response.status.value}; a proxy must allow WebSockets, "
+            "and one that inspects TLS must trust the cluster's ca.pem"
+        )
+    if isinstance(error, ProxyError) and str(error).endswith("407"):
+        return Denied("the proxy wants a valid user and password: http://USER:PASSWORD@HOST:PORT")
+    if isinstance(error, TimeoutError):
+        return Unavailable(f"no answer within {HANDSHAKE_LIMIT_S:g} s")
+    if isinstance(error, ConnectionRefusedError):
+        return Unavailable("the connection was refused")
+    return Unavailable(str(error) or "the connection was lost")
+
+
+async def dial(
+    name: str | None,
+    address: str,
+    credentials: Credentials,
+    handler: Handler,
+    message_type: Any,
+    route: Route = _DEFAULT_ROUTE,
+) -> Link:
+    """Makes one connection to the broker `name` (None: any), and returns after `handler.connected`.
+
+    Raises Denied if one side will not have the other, and Unavailable if trying again may help.
+    """
+
+    def prove(statement: bytes) -> Proof:
+        return Proof(credentials.certificate.der, credentials.sign(statement))
+
+    def renew(der: bytes) -> None:
+        try:
+            credentials.renew(der)
+        except OSError as error:
+            log.warning("cannot save the renewed certificate in %s: %s", credentials.folder, error.strerror)
+
+    def establish(link: Link, broker: Identity, _: Welcome | Enrolled) -> None:
+        link.on_certificate = renew
+        link.establish(broker, handler, message_type, SILENCE_LIMIT_S)
+
+    return await greet(name, address, route, Greeter(name, credentials.ca, prove, establish))
+
+
+class Dialer:
+    """Keeps one connection to a broker up, from `start()` until `stop()`."""
+
+    def __init__(
+        self,
+        name: str,
+        address: str,
+        credentials: Credentials,
+        handler: Handler,
+        message_type: Any,
+        route: Route = _DEFAULT_ROUTE,
+    ) -> None:
+        self.name = name
+        self.address = address
+        self.link: Link | None = None  # set just after `handler.connected`
+        self.problem: ConvoyError | None = None  # why the last attempt failed
+        self._dial = partial(dial, name, address, credentials, handler, message_type, route)
+        self._task: asyncio.Task[None] | None = None
+
+    def start(self) -> None:
+        if self._task is None:
+            self._task = asyncio.get_running_loop().create_task(self._keep_up())
+
+    def stop(self) -> None:
+        if self._task:
+            self._task.cancel()
+        if self.link:
+            self.link.close()
+        self._task = self.link = None
+
+    async def _keep_up(self) -> None:
+        loop = asyncio.get_running_loop()
+        backoff_s = _FIRST_BACKOFF_S
+        while True:
+            try:
+                link = self.link = await self._dial()
+            except Exception as error:  # whatever went wrong, giving up would strand the host
+                problem = error if isinstance(error, ConvoyError) else Unavailable(f"{self.name}: {error!r}")
+                if str(problem) != str(self.problem):
+                    log.warning("%s", problem, exc_info=problem is not error)
+                self.problem = problem
+                if isinstance(problem, Denied):
+                    backoff_s = _DENIED_BACKOFF_S
+            else:
+                log.info("connected to %s at %s", self.name, self.address)
+                self.problem = None
+                connected_s = loop.time()
+                await link.wait_closed()
+                self.link = None
+                log.warning("lost %s: %s", self.name, link.close_reason)
+                if loop.time() - connected_s > _LAST_BACKOFF_S:
+                    backoff_s = _FIRST_BACKOFF_S
+            await asyncio.sleep(backoff_s * random.uniform(0.5, 1.0))
+            backoff_s = min(2 * backoff_s, _LAST_BACKOFF_S)

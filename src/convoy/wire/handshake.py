@@ -1,0 +1,65 @@
+"""How the two ends of a WebSocket prove who they are.
+
+    dialler:  GET /link?PROTOCOL.NONCE
+    broker:   Challenge                   (or HTTP 426, for another protocol)
+    dialler:  Proof, or Enrol
+    broker:   Welcome, Enrolled or Refusal
+
+The proofs travel inside the WebSocket because a proxy that inspects TLS cannot pass a client certificate on.
+"""
+
+from typing import Literal
+
+from msgspec import Struct, msgpack
+
+PROTOCOL = 1  # raise it when a message changes in a way that an older peer would misread
+PROTOCOL_HEADER = "Convoy-Protocol"
+PATH = "/link?"
+NONCE_BYTES = 16
+
+
+class _Step(Struct, tag=True, array_like=True):
+    pass
+
+
+class Challenge(_Step):
+    certificate: bytes
+    nonce: bytes
+    signature: bytes
+
+
+class Proof(_Step):
+    certificate: bytes
+    signature: bytes
+
+
+class Enrol(_Step):
+    """Instead of a Proof, from a party that has an invitation and no certificate yet."""
+
+    token: str
+    name: str
+    public_key: bytes  # a P-256 point
+
+
+class Welcome(_Step):
+    pass
+
+
+class Enrolled(_Step):
+    certificate: bytes
+
+
+class Refusal(_Step):
+    reason: str
+    final: bool = True  # False: another broker, or this one later, may answer otherwise
+
+
+FromDialler = Proof | Enrol
+FromBroker = Challenge | Welcome | Enrolled | Refusal
+
+
+def statement(
+    signer: Literal["broker", "dialler"], broker: str, dialler_nonce: bytes, broker_nonce: bytes
+) -> bytes:
+    """What each side signs. It is of no use on another connection, or in the other direction."""
+    return msgpack.encode(["convoy link", PROTOCOL, signer, broker, dialler_nonce, broker_nonce])

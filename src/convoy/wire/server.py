@@ -1,0 +1,269 @@
+"""The side of a connection that listens: a broker."""
+
+import asyncio
+import hashlib
+import logging
+import os
+import re
+import ssl
+import weakref
+from collections.abc import Awaitable, Callable, Iterable
+from http import HTTPStatus
+from typing import Any, cast
+
+import aiofastnet
+import picows
+from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec import Struct
+
+from convoy.errors import ConvoyError, Refused
+from convoy.wire import handshake
+from convoy.wire.channel import FRAME_LIMIT_BYTES, HANDSHAKE_LIMIT_S, Handler, Link
+from convoy.wire.dialer import picows_log
+from convoy.wire.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome
+from convoy.wire.http import Gate, Http
+from convoy.wire.identity import (
+    CERTIFICATE_FILE,
+    KEY_FILE,
+    Authority,
+    Certificate,
+    Credentials,
+    Denied,
+    Identity,
+    check_name,
+)
+from convoy.wire.route import join_address, split_address
+
+log = logging.getLogger(__name__)
+
+# A person's program may be busy with its results for a while, and holds nobody up.
+_SILENCE_LIMIT_S = {"broker": 10.0, "host": 10.0, "customer": 300.0, "operator": 300.0}
+_RENEWAL_PERIOD_S = 3600.0
+_ACCEPT_QUEUE = 4096
+
+Accept = Callable[[Identity], tuple[Handler, Any] | None]
+
+
+class Applicant(Struct, frozen=True):
+    """Someone who shows an invitation's token."""
+
+    token_sha256: str
+    name: str
+    key_sha256: str  # the same applicant may ask again, if an answer was lost
+
+
+# Spends the token and says who the applicant now is. Raises Refused for good, or Unavailable for now.
+Redeem = Callable[[Applicant], Awaitable[Identity]]
+
+
+class Revocation(Struct, frozen=True):
+    """Voids the credentials that a party got before `unix_s`, with all their renewals."""
+
+    company: str
+    name: str | None  # None: all the company's hosts and customers
+    unix_s: float
+
+    def covers(self, certificate: Certificate) -> bool:
+        identity = certificate.identity
+        named = identity.role in ("host", "customer") if self.name is None else identity.name == self.name
+        return named and identity.company == self.company and certificate.enrolled_unix_s <= self.unix_s
+
+
+def token_sha256(token: str) -> str:
+    return hashlib.sha256(token.encode()).hexdigest()
+
+
+class Server:
+    """A broker's port. With the authority, it also enrols newcomers and renews certificates."""
+
+    def __init__(
+        self, credentials: Credentials, accept: Accept, authority: Authority | None, redeem: Redeem | None
+    ) -> None:
+        self.credentials = credentials
+        self.address = ""  # with the real port, if 0 was asked for
+        self._accept = accept
+        self._authority = authority
+        self._redeem = redeem
+        self._links: weakref.WeakKeyDictionary[Link, Certificate | None] = weakref.WeakKeyDictionary()
+        self._revocations: list[Revocation] = []
+        self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self._tls.num_tickets = 0
+
+    async def open(self, address: str, http: Http | None) -> None:
+        host, port = split_address(address)
+        self._load_certificate()
+        try:
+            self._server = await aiofastnet.create_server(
+                asyncio.get_running_loop(),
+                lambda: Gate(self._websocket, http),
+                host,
+                port,
+                ssl=self._tls,
+                ssl_handshake_timeout=HANDSHAKE_LIMIT_S,
+                backlog=_ACCEPT_QUEUE,
+            )
+        except OSError as error:
+            raise ConvoyError(f"cannot listen on {address}: {error.strerror}") from None
+        self.address = join_address(host, self._server.sockets[0].getsockname()[1])
+        self._renew_all()
+
+    def close(self) -> None:
+        """Stops listening, and closes every link."""
+        self._server.close()
+        self._renewal.cancel()
+        for link in list(self._links):
+            link.close("the broker is stopping")
+
+    def set_revocations(self, revocations: Iterable[Revocation]) -> None:
+        """Replaces the list, and closes the open links that it covers."""
+        self._revocations = list(revocations)
+        for link, certificate in list(self._links.items()):
+            if certificate and self._is_revoked(certificate):
+                link.close("these credentials were revoked")
+
+    def admit(self, link: Link, certificate: Certificate) -> None:
+        """Gives a proven peer's link to its handler."""
+        peer = certificate.identity
+        if self._is_revoked(certificate):
+            raise Denied(f"the credentials of {peer} were revoked; ask the operator for a new invitation")
+        accepted = self._accept(peer)
+        if accepted is None:
+            raise Denied(f"{peer} is not allowed to connect")
+        self._links[link] = certificate
+        link.send(Welcome())
+        link.establish(peer, *accepted, _SILENCE_LIMIT_S[peer.role])
+        self._renew(link, certificate)
+
+    async def enrol(self, request: Enrol) -> bytes:
+        if not (self._authority and self._redeem):
+            raise ConvoyError("this broker enrols nobody")
+        try:
+            key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), request.public_key)
+        except ValueError:
+            raise Denied("the key is not a P-256 point") from None
+        name, key_sha256 = check_name(request.name, "name"), hashlib.sha256(request.public_key).hexdigest()
+        identity = await self._redeem(Applicant(token_sha256(request.token), name, key_sha256))
+        log.info("enrolled %s", identity)
+        return self._authority.certify(identity, key)
+
+    def _is_revoked(self, certificate: Certificate) -> bool:
+        return any(revocation.covers(certificate) for revocation in self._revocations)
+
+    def _renew(self, link: Link, certificate: Certificate) -> None:
+        if self._authority and certificate.due_for_renewal() and not link.closed:
+            der = self._authority.renew(certificate)
+            self._links[link] = Certificate(der, self.credentials.ca)
+            link.send_certificate(der)
+
+    def _renew_all(self) -> None:
+        self._renewal = asyncio.get_running_loop().call_later(_RENEWAL_PERIOD_S, self._renew_all)
+        for link, certificate in list(self._links.items()):
+            if certificate:
+                self._renew(link, certificate)
+        try:
+            if self._authority and self.credentials.certificate.due_for_renewal():
+                self.credentials.renew(self._authority.renew(self.credentials.certificate))
+            self._load_certificate()
+        except OSError as error:
+            log.error("cannot renew the certificate in %s: %s", self.credentials.folder, error)
+
+    def _load_certificate(self) -> None:
+        folder = self.credentials.folder
+        self._tls.load_cert_chain(folder / CERTIFICATE_FILE, folder / KEY_FILE)
+
+    def _websocket(self) -> asyncio.BufferedProtocol:
+        protocol = picows.picows.WSProtocol(  # type: ignore[attr-defined]
+            host_port=None,
+            ws_path=None,
+            is_client_side=False,
+            ws_listener_factory=self._upgrade,
+            logger=picows_log,
+            disconnect_on_exception=True,
+            websocket_handshake_timeout=HANDSHAKE_LIMIT_S,
+            enable_auto_ping=False,
+            auto_ping_idle_timeout=0,
+            auto_ping_reply_timeout=0,
+            auto_ping_strategy=picows.WSAutoPingStrategy.PING_WHEN_IDLE,
+            enable_auto_pong=False,
+            max_frame_size=FRAME_LIMIT_BYTES,
+            extra_headers=None,
+            read_buffer_init_size=16 * 1024,
+        )
+        return cast(asyncio.BufferedProtocol, protocol)
+
+    def _upgrade(self, request: picows.WSUpgradeRequest) -> Link | picows.WSUpgradeResponseWithListener:
+        protocol, _, nonce = request.path.removeprefix(handshake.PATH.encode()).partition(b".")
+        if protocol != b"%d" % PROTOCOL or not re.fullmatch(rb"[0-9a-f]{32}", nonce):
+            response = picows.WSUpgradeResponse.create_error_response(
+                HTTPStatus.UPGRADE_REQUIRED, None, {handshake.PROTOCOL_HEADER: str(PROTOCOL)}
+            )
+            return picows.WSUpgradeResponseWithListener(response, None)
+        return Link(_Doorman(self, bytes.fromhex(nonce.decode())), handshake.FromDialler)
+
+    def watch(self, link: Link) -> None:
+        """Makes `close` reach a link that is still in its handshake."""
+        self._links[link] = None
+        if not self._server.is_serving():
+            link.close("the broker is stopping")
+
+
+class _Doorman:
+    """The broker's half of one handshake."""
+
+    def __init__(self, server: Server, dialler_nonce: bytes) -> None:
+        self._server = server
+        self._credentials = server.credentials
+        self._nonce = os.urandom(handshake.NONCE_BYTES)
+        self._context = (server.credentials.identity.name, dialler_nonce, self._nonce)
+        self._answered = False
+        self._enrolling: asyncio.Task[None] | None = None
+
+    def connected(self, link: Link) -> None:
+        self._server.watch(link)
+        signature = self._credentials.sign(handshake.statement("broker", *self._context))
+        link.send(Challenge(self._credentials.certificate.der, self._nonce, signature))
+
+    def received(self, link: Link, message: Proof | Enrol) -> None:
+        try:
+            if self._answered:
+                raise Denied("a challenge has one answer")
+            self._answered = True
+            if isinstance(message, Enrol):
+                self._enrolling = asyncio.get_running_loop().create_task(self._enrol(link, message))
+                return
+            certificate = Certificate(message.certificate, self._credentials.ca)
+            certificate.check_proof(message.signature, handshake.statement("dialler", *self._context))
+            self._server.admit(link, certificate)
+        except ConvoyError as error:
+            self._refuse(link, error)
+
+    def disconnected(self, link: Link) -> None:
+        if self._enrolling:
+            self._enrolling.cancel()
+
+    async def _enrol(self, link: Link, request: Enrol) -> None:
+        try:
+            link.send(Enrolled(await self._server.enrol(request)))
+        except ConvoyError as error:
+            self._refuse(link, error)
+        finally:
+            link.close()
+
+    def _refuse(self, link: Link, error: ConvoyError) -> None:
+        log.warning("refused a connection: %s", error)
+        link.send(Refusal(str(error), final=isinstance(error, Refused)))
+        link.close("refused")
+
+
+async def listen(
+    address: str,
+    credentials: Credentials,
+    accept: Accept,
+    http: Http | None = None,
+    authority: Authority | None = None,
+    redeem: Redeem | None = None,
+) -> Server:
+    """Opens a broker's port. `accept` gives a proven peer's handler and message type, or None to refuse."""
+    server = Server(credentials, accept, authority, redeem)
+    await server.open(address, http)
+    return server
