@@ -1,0 +1,133 @@
+"""host.toml: what a supplier tells its host agent. docs/supplier.md describes every key."""
+
+import os
+import re
+from pathlib import Path
+from typing import Annotated
+
+import psutil
+from msgspec import Meta, Struct, field, structs
+
+from convoy.scenario import toml_file
+from convoy.scenario.wording import quoted
+
+Positive = Annotated[float, Meta(gt=0, le=1e12)]
+Count = Annotated[int, Meta(ge=0)]
+Names = tuple[str, ...]
+Choice = bool | Names  # all models, none, or those named
+
+_NAME = re.compile(r"\w[\w.-]{0,99}")
+_ADDRESS = re.compile(r"([\w.-]+|\[[0-9A-Fa-f:.]+\]):\d{1,5}")
+_CPU_FEATURE = re.compile(r"[A-Za-z0-9_]+")
+
+
+class Policy(Struct, frozen=True):
+    """What customers may do with a model. A key left out of [policy.MODEL] is taken from [defaults]."""
+
+    customers: Names | None = None  # None: every customer
+    parameters: Names | None = None  # None: those with no dot in their names, binaries apart
+    outputs: Names | None = None  # None: all
+    paths: Names | None = None  # String parameters and inputs whose values may name any file
+    seats: Count | None = None  # instances at once on this host
+    instances: Count | None = None  # of them, for any one customer
+    hang_timeout_s: Positive | None = None
+    text_bytes: Annotated[int, Meta(ge=1, le=65_536)] | None = None  # of a String or Binary signal
+
+
+class S3(Struct, frozen=True):
+    endpoint: str | None = None
+    region: str = "us-east-1"
+    access_key_id: str | None = None
+    secret_access_key: str | None = None
+    instance_credentials: bool = False
+
+    def keys(self) -> tuple[str, str] | None:
+        """The keys in the file, or else in the environment. None only if the owner chose the machine's."""
+        if self.access_key_id and self.secret_access_key:
+            return self.access_key_id, self.secret_access_key
+        if self.instance_credentials:
+            return None
+        key, secret = os.environ.get("AWS_ACCESS_KEY_ID"), os.environ.get("AWS_SECRET_ACCESS_KEY")
+        if not (key and secret):
+            raise ValueError(
+                "an S3 vault needs access_key_id and secret_access_key under [s3], or AWS_ACCESS_KEY_ID and "
+                "AWS_SECRET_ACCESS_KEY in the environment, or instance_credentials = true"
+            )
+        return key, secret
+
+
+class HostConfig(Struct, kw_only=True):
+    name: str
+    supplier: str
+    data: Path
+    credentials: Path
+    models: Path
+    brokers: dict[str, str]  # name: "host:port"
+    proxy: str | None = None
+    ca_file: Path | None = None
+
+    cores: Positive = field(default_factory=lambda: float(len(os.sched_getaffinity(0))))
+    memory_bytes: Annotated[int, Meta(gt=0)] = field(
+        default_factory=lambda: psutil.virtual_memory().total * 4 // 5
+    )
+    mask_cpu_features: Names = ()
+    scouts: Choice = False
+    scout_cores: Annotated[float, Meta(ge=0, le=1e12)] | None = None  # None: whatever real steps leave idle
+
+    exact_state: Choice = False
+    recovery_target_s: Positive = 5.0
+    vault: str = ""  # a folder or s3://BUCKET/PREFIX; by default a folder in `data`
+    vault_proxy: str | None = None  # None: `proxy`
+    s3: S3 = S3()
+    link_mbit_s: Annotated[float, Meta(ge=1, le=1e12)] = 1000.0
+    upload_share: Annotated[float, Meta(ge=0.01, le=1)] = 0.1
+
+    keep_replaced_s: Annotated[float, Meta(ge=0)] = 48 * 3600.0
+    audit: Path | None = None  # by default a folder in `data`
+    defaults: Policy = Policy()
+    policy: dict[str, Policy] = {}
+
+    def __post_init__(self) -> None:
+        for key, name in (("name", self.name), ("supplier", self.supplier)):
+            if not _NAME.fullmatch(name):
+                raise ValueError(
+                    f'{key}: use up to 100 letters, digits, "_", "." and "-", not {quoted(name)}'
+                )
+        if not self.brokers:
+            raise ValueError('brokers: name at least one, as in broker-1 = "broker.example.com:443"')
+        for name, address in self.brokers.items():
+            if not _ADDRESS.fullmatch(address) or not 0 < int(address.rpartition(":")[2]) < 65536:
+                raise ValueError(f'brokers.{name}: must be "HOST:PORT", not {quoted(address)}')
+        for feature in self.mask_cpu_features:
+            if not _CPU_FEATURE.fullmatch(feature):
+                raise ValueError(f'mask_cpu_features: {quoted(feature)} is not a name such as "FMA"')
+        self.vault = self.vault or str(self.data.absolute() / "vault")
+        if "://" in self.vault and not re.match(r"s3://[^/]", self.vault):
+            raise ValueError(f'vault: must be a folder or "s3://BUCKET/PREFIX", not {quoted(self.vault)}')
+        if self.s3.endpoint and not re.match(r"https?://[^/\s]+", self.s3.endpoint):
+            raise ValueError(f's3.endpoint: must be like "https://HOST:PORT", not {quoted(self.s3.endpoint)}')
+        if self.vault_is_s3:
+            self.s3.keys()
+
+    @property
+    def vault_is_s3(self) -> bool:
+        return self.vault.startswith("s3://")
+
+    def policy_of(self, model: str) -> Policy:
+        own = structs.asdict(self.policy.get(model, Policy()))
+        return structs.replace(
+            self.defaults, **{key: value for key, value in own.items() if value is not None}
+        )
+
+
+def chosen(choice: Choice, model: str) -> bool:
+    return choice if isinstance(choice, bool) else model in choice
+
+
+def load(path: Path) -> HostConfig:
+    """Reads and checks the file. Its paths come back absolute."""
+    path = path.absolute()
+    config = toml_file.read(path, HostConfig)
+    if not config.vault_is_s3:
+        config.vault = str(path.parent / Path(config.vault).expanduser())
+    return config

@@ -1,0 +1,303 @@
+"""The models that a host offers: a folder of FMUs that the owner may change at any time."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import shutil
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable, Coroutine, Iterable
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct, structs
+
+from convoy.errors import Refused
+from convoy.fmi.model import Model
+from convoy.fmi.platform import platform_id
+from convoy.host import policy
+from convoy.host.archive import Archive
+from convoy.host.config import HostConfig, chosen
+from convoy.host.shelf import Prepared, Shelf, read_json, write_json
+from convoy.scenario import limits
+from convoy.scenario.interface import Interface
+from convoy.scenario.plan import GroupSpec
+from convoy.scenario.wording import printable, quoted
+from convoy.vault.access import in_thread
+from convoy.vault.store import VaultDown
+from convoy.wire.hosting import Offered
+
+logger = logging.getLogger(__name__)
+
+HANG_TIMEOUT_S = 60.0
+TEXT_BYTES = 256
+_RETRY_BROKEN_S = 600  # a licence server or a full disk may have come right
+_ARCHIVE_EVERY_S = 60
+_RETRY_VAULT_S = 10
+
+Stamp = tuple[int, int, int, int]  # a file's size, inode, and times of modification and change
+
+
+class Version(Struct):
+    name: str
+    sha256: str
+    stamp: Stamp | None  # of the owner's file; None once that has been replaced or removed
+    needed_at: float = 0.0  # the Unix time when it was last current or in use
+
+
+def scan(folder: Path) -> dict[str, tuple[Path, Stamp]]:
+    """The FMUs by model name. Hidden files are those of copying tools."""
+    found = {}
+    with os.scandir(folder) as files:
+        for file in files:
+            if file.name.lower().endswith(".fmu") and not file.name.startswith("."):
+                with contextlib.suppress(FileNotFoundError):
+                    stat = file.stat()
+                    stamp = (stat.st_size, stat.st_ino, stat.st_mtime_ns, stat.st_ctime_ns)
+                    found[file.name[:-4]] = Path(file.path), stamp
+    return found
+
+
+class Library:
+    """Use it on one event loop, and call `refresh` every few seconds."""
+
+    def __init__(self, config: HostConfig, on_change: Callable[[], None]) -> None:
+        self.problems: dict[str, str] = {}  # by model: why its file is not on offer
+        self._config = config
+        self._on_change = on_change
+        self._shelf = Shelf(config.data.absolute() / "models", platform_id())
+        self._index = self._shelf.folder / "index.json"
+        self._archive = Archive(config)
+        self._versions: dict[tuple[str, str], Version] = {}
+        self._prepared: dict[tuple[str, str], Prepared] = {}
+        self._offers: dict[tuple[str, str], Offered] = {}
+        self._in_use: frozenset[str] = frozenset()
+        self._seen: dict[str, tuple[Path, Stamp]] | None = None
+        self._broken: dict[str, tuple[Stamp, float]] = {}  # until when that file is left alone
+        self._turn = asyncio.Lock()
+        self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._not_before_s: dict[str, float] = {}
+
+    def offers(self) -> list[Offered]:
+        """Current versions first."""
+        return sorted(self._offers.values(), key=lambda offer: (not offer.current, offer.interface.name))
+
+    def model(self, name: str, sha256: str) -> Model:
+        """For a unit of a spec that `refusal` has just let through."""
+        model = self._prepared[name, sha256].model
+        rules = self._config.policy_of(name)
+        texts = tuple(variable.name for variable in model.inputs if policy.guarded(variable, rules))
+        return structs.replace(model, guarded_text=texts)
+
+    def hang_timeout_s(self, name: str) -> float:
+        return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S
+
+    def keep(self, sha256s: Iterable[str]) -> None:
+        """Says which versions are in use, all of them. They stay on offer, and are copied to the vault."""
+        self._in_use = frozenset(sha256s)
+
+    def refusal(
+        self, customer: str, spec: GroupSpec, running: Counter[str], of_customer: Counter[str] | None = None
+    ) -> str | None:
+        """Why this host will not run the group, in words that the customer may see.
+
+        The counters hold this host's instances by model: all of them, and this customer's. What is
+        refused with an empty counter does not pass by waiting.
+        """
+        if not 1 <= len(spec.units) <= limits.UNITS:
+            return f"a group must have 1 to {limits.UNITS:,} units"
+        interfaces = []
+        for unit in spec.units:
+            offer = self._offers.get((unit.model, unit.sha256))
+            allowed = offer.interface.customers if offer else ()
+            if offer is None or (allowed is not None and customer not in allowed):
+                return (
+                    f"this host does not offer you version {quoted(unit.sha256[:12])} of {quoted(unit.model)}"
+                )
+            if unit.platform != offer.interface.platform:
+                return f"this host's platform is {offer.interface.platform}, not {quoted(unit.platform)}"
+            interfaces.append(offer.interface)
+        policies = {each.name: self._config.policy_of(each.name) for each in interfaces}
+        try:
+            policy.check(spec, interfaces, policies)
+        except Refused as error:
+            return str(error)
+        return policy.over_quota(spec, policies, running, running if of_customer is None else of_customer)
+
+    async def refresh(self, use_vault: bool = True) -> None:
+        """Brings the offers up to date with the folder. Work with the vault goes on in the background."""
+        try:
+            async with self._turn:
+                await self._follow_folder()
+        except OSError as error:
+            self._report("*", f"the models cannot be read or kept: {error}")
+            return
+        self.problems.pop("*", None)
+        if use_vault:
+            if any(
+                sha256 in self._in_use and self._archive.due(name, sha256) for name, sha256 in self._offers
+            ):
+                self._in_background("deposit", self._deposit, 0)
+            self._in_background("adopt", self._adopt, _ARCHIVE_EVERY_S)
+
+    def close(self) -> None:
+        for task in self._tasks.values():
+            task.cancel()
+
+    async def _follow_folder(self) -> None:
+        files = await in_thread(lambda: scan(self._config.models))
+        before = files if self._seen is None else self._seen
+        if self._seen is None:
+            await self._reopen(files)
+        self._seen = files
+        current = {version.name: version for version in self._versions.values() if version.stamp}
+        for name in self.problems.keys() - files.keys() - {"*"}:
+            del self.problems[name]
+        for name in current.keys() - files.keys():
+            self._retire(current[name])
+        changed = [
+            (Version(name, "", stamp), path)
+            for name, (path, stamp) in files.items()
+            if before.get(name) == files[name]  # else it may be on its way in
+            and not (name in current and current[name].stamp == stamp)
+            and not self._known_broken(name, stamp)
+        ]
+        await self._prepare(changed)
+        for key, version in list(self._versions.items()):
+            if version.stamp or version.sha256 in self._in_use:
+                version.needed_at = time.time()
+            elif time.time() - version.needed_at > self._config.keep_replaced_s:
+                del self._versions[key], self._prepared[key]
+        await self._publish()
+
+    def _known_broken(self, name: str, stamp: Stamp) -> bool:
+        broken_stamp, until_s = self._broken.get(name, (None, 0.0))
+        return broken_stamp == stamp and time.monotonic() < until_s
+
+    async def _reopen(self, files: dict[str, tuple[Path, Stamp]]) -> None:
+        """Takes up what an earlier life of this host left on the shelf."""
+        self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        stale = []
+        for version in read_json(self._index, list[Version]) or ():
+            version.needed_at = time.time()  # runs may have waited for this host
+            if prepared := self._shelf.load(version.sha256, self._text_bytes(version.name)):
+                self._add(version, prepared)
+            elif version.name not in files or version.stamp != files[version.name][1]:
+                stale.append((Version(version.name, "", None), self._shelf.fmu(version.sha256)))
+        await self._prepare(stale)
+
+    async def _prepare(self, wanted: list[tuple[Version, Path]]) -> None:
+        for version, _ in wanted:
+            if not version.name.isprintable():
+                self._report(version.name, "its name is not printable text; rename the file")
+        wanted = [(version, path) for version, path in wanted if version.name.isprintable()]
+        versions = (version for version, _ in wanted)
+        orders = [(path, self._text_bytes(version.name)) for version, path in wanted]
+        async with contextlib.aclosing(self._shelf.prepare(orders)) as answers:
+            async for answer in answers:
+                version = next(versions)
+                prepared = (
+                    None
+                    if answer.problem
+                    else self._shelf.load(answer.sha256, self._text_bytes(version.name))
+                )
+                if prepared:
+                    self._add(Version(version.name, answer.sha256, version.stamp, time.time()), prepared)
+                elif version.stamp:
+                    self._broken[version.name] = version.stamp, time.monotonic() + _RETRY_BROKEN_S
+                    self._report(version.name, answer.problem or "it was prepared for another platform")
+        if wanted:
+            await in_thread(lambda: write_json(self._index, list(self._versions.values())))
+
+    def _add(self, version: Version, prepared: Prepared) -> None:
+        if version.stamp:
+            self.problems.pop(version.name, None)
+            for other in self._versions.values():
+                if other.name == version.name and other.stamp:
+                    self._retire(other)
+        self._versions[version.name, version.sha256] = version
+        self._prepared[version.name, version.sha256] = prepared
+
+    def _retire(self, version: Version) -> None:
+        version.stamp, version.needed_at = None, time.time()
+
+    def _report(self, name: str, problem: str) -> None:
+        if self.problems.get(name) != problem:
+            logger.error("%s: %s", printable(f"{self._config.models / name}.fmu"), problem)
+        self.problems[name] = problem
+
+    def _text_bytes(self, name: str) -> int:
+        return self._config.policy_of(name).text_bytes or TEXT_BYTES
+
+    async def _publish(self) -> None:
+        wanted = {key: version.stamp is not None for key, version in self._versions.items()}
+        if wanted == {key: offer.current for key, offer in self._offers.items()}:
+            return
+        self._offers = {key: self._offer(*key, current) for key, current in wanted.items()}
+        self._on_change()
+        await in_thread(self._tidy)
+
+    def _tidy(self) -> None:
+        write_json(self._index, list(self._versions.values()))
+        kept = {sha256 for _, sha256 in self._versions}
+        for folder in self._shelf.folder.iterdir():
+            if folder.is_dir() and folder.name not in kept:
+                shutil.rmtree(folder, ignore_errors=True)
+
+    def _offer(self, name: str, sha256: str, current: bool) -> Offered:
+        config, prepared = self._config, self._prepared[name, sha256]
+        model, rules = prepared.model, config.policy_of(name)
+        interface = Interface(
+            supplier=config.supplier,
+            name=name,
+            sha256=sha256,
+            platform=prepared.platform,
+            fmi_version=model.fmi_version,
+            inputs=tuple(model.inputs),
+            outputs=policy.published_outputs(model.outputs, rules),
+            parameters=policy.published_parameters(model.parameters, rules),
+            version=model.version,
+            description=model.description,
+            scouts=chosen(config.scouts, name),
+            exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
+            repeatable=prepared.repeatable,
+            customers=rules.customers,
+        )
+        return Offered(interface, prepared.step_cost_s, prepared.memory_bytes, current, rules.seats)
+
+    def _in_background(
+        self, name: str, work: Callable[[], Coroutine[Any, Any, None]], every_s: float
+    ) -> None:
+        async def attempt() -> None:
+            try:
+                await work()
+                self._not_before_s[name] = time.monotonic() + every_s
+            except (VaultDown, OSError) as error:
+                logger.debug("model versions cannot be exchanged with the vault: %s", error)
+                self._not_before_s[name] = time.monotonic() + _RETRY_VAULT_S
+            finally:
+                del self._tasks[name]
+
+        if name not in self._tasks and time.monotonic() >= self._not_before_s.get(name, 0):
+            self._tasks[name] = asyncio.create_task(attempt())
+
+    async def _deposit(self) -> None:
+        for name, sha256 in list(self._offers):
+            if sha256 in self._in_use and self._archive.due(name, sha256):
+                await self._archive.keep(name, sha256, self._shelf.fmu(sha256))
+
+    async def _adopt(self) -> None:
+        """Fetches the versions that runs use and this host lacks, but only of models that its owner gave it."""
+        for name, sha256 in await self._archive.in_use(self._seen or ()):
+            if version := self._versions.get((name, sha256)):
+                version.needed_at = max(version.needed_at, time.time() - self._config.keep_replaced_s / 2)
+                continue
+            with tempfile.TemporaryDirectory(prefix="adopted-", dir=self._config.data) as scratch:
+                fmu = Path(scratch) / "model.fmu"
+                if await self._archive.fetch(name, sha256, fmu):
+                    async with self._turn:
+                        if (name, sha256) not in self._versions:
+                            await self._prepare([(Version(name, "", None), fmu)])
+                            await self._publish()

@@ -1,0 +1,127 @@
+"""Where a host keeps the versions of its models, and how it has new ones prepared in another process.
+
+DATA/models/SHA256/model.fmu       the file as it was when it was hashed
+DATA/models/SHA256/unpacked/
+DATA/models/SHA256/prepared.msgpack   written last, after all else is on the disk
+"""
+
+import asyncio
+import contextlib
+import os
+import signal
+import sys
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from convoy.fmi.model import Model
+
+T = TypeVar("T")
+
+PREPARE_TIMEOUT_S = 1800  # for one model, building it from source included
+_LONGEST_ANSWER_BYTES = 1 << 20
+
+
+class Prepared(Struct):
+    """A model version, unpacked and probed on one platform."""
+
+    model: Model
+    folder: str
+    platform: str
+    text_bytes: int
+    repeatable: bool
+    restores: bool
+    step_cost_s: float
+    memory_bytes: int
+
+
+class Order(Struct):
+    """Asks `convoy.host.prepare` to put an FMU on the shelf."""
+
+    fmu: str
+    text_bytes: int
+    shelf: str
+
+
+class Answer(Struct):
+    sha256: str = ""
+    problem: str | None = None
+
+
+def write_json(path: Path, value: object) -> None:
+    """Replaces the file at once, and durably."""
+    draft = path.with_suffix(f".{os.getpid()}.draft")
+    with draft.open("wb") as file:
+        file.write(msgspec.json.encode(value))
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+
+
+def read_json(path: Path, schema: type[T]) -> T | None:
+    """None if the file is missing, damaged or from another release: all that is read so can be made again."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=schema)
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
+class Shelf:
+    def __init__(self, folder: Path, platform: str) -> None:
+        self.folder = folder
+        self.platform = platform
+
+    def fmu(self, sha256: str) -> Path:
+        return self.folder / sha256 / "model.fmu"
+
+    def unpacked(self, sha256: str) -> Path:
+        return self.folder / sha256 / "unpacked"
+
+    def save(self, sha256: str, prepared: Prepared) -> None:
+        path = self.folder / sha256 / "prepared.msgpack"
+        draft = path.with_suffix(".draft")
+        draft.write_bytes(msgspec.msgpack.encode(prepared))
+        for file in (self.folder / sha256).rglob("*"):
+            if file.is_file():
+                with file.open("rb") as stream:
+                    os.fsync(stream.fileno())
+        draft.replace(path)
+
+    def load(self, sha256: str, text_bytes: int) -> Prepared | None:
+        """None unless the version was prepared in this place, on this platform and for this size of text."""
+        try:
+            data = (self.folder / sha256 / "prepared.msgpack").read_bytes()
+            prepared = msgspec.msgpack.decode(data, type=Prepared)
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+            return None
+        wanted = (str(self.unpacked(sha256)), self.platform, text_bytes)
+        return prepared if (prepared.folder, prepared.platform, prepared.text_bytes) == wanted else None
+
+    async def prepare(self, fmus: Sequence[tuple[Path, int]]) -> AsyncIterator[Answer]:
+        """One answer for each (FMU, text_bytes), in order, from one process unless an FMU ends it."""
+        orders = [Order(str(fmu), text_bytes, str(self.folder)) for fmu, text_bytes in fmus]
+        while orders:
+            process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-P", "-m", "convoy.host.prepare"),
+                stdin=asyncio.subprocess.PIPE,
+                stdout=asyncio.subprocess.PIPE,
+                env=os.environ
+                | {"OPENBLAS_NUM_THREADS": "1"},  # FMPy imports numpy, which starts a thread a core
+                limit=_LONGEST_ANSWER_BYTES,
+            )
+            assert process.stdin and process.stdout
+            try:
+                while orders:
+                    process.stdin.write(msgspec.json.encode(orders.pop(0)) + b"\n")
+                    async with asyncio.timeout(PREPARE_TIMEOUT_S):
+                        line = await process.stdout.readline()
+                    yield msgspec.json.decode(line, type=Answer)
+            except (TimeoutError, msgspec.DecodeError):
+                yield Answer(problem="preparing it crashed or hung; run `convoy qualify` on it to see why")
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    process.send_signal(signal.SIGKILL)
+                await process.wait()

@@ -1,0 +1,133 @@
+"""The agent's view of the vault. A vault that is down, slow or damaged costs time and raises nothing."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Any
+
+from convoy.host.config import HostConfig
+from convoy.host.storage import Storage
+from convoy.vault.series import WHOLE_BYTES, Series, series_name, sweep
+from convoy.vault.store import VaultDown
+
+logger = logging.getLogger(__name__)
+
+KIND = "snapshots"
+ORPHAN_AGE_S = 3 * 24 * 3600  # a run that stalls over a weekend keeps its snapshots
+_SWEEP_EVERY_S = 3600
+_LINK_EFFICIENCY = 0.9
+_ROUND_TRIPS_S = 0.25  # the listing, the manifest and the first chunk
+_COMPLAIN_EVERY_S = 60
+
+
+class Snapshots:
+    """Use it on one event loop."""
+
+    def __init__(self, config: HostConfig) -> None:
+        self._storage = Storage(config)
+        self._small = self._storage.share(weight=1), asyncio.Semaphore(16)
+        # Large ones go one at a time, so that the first is usable while the last still waits.
+        self._large = self._storage.share(weight=8), asyncio.Semaphore(1)
+        self._removals = asyncio.Semaphore(4)
+        self._uploads: dict[tuple[str, int], asyncio.Task[bool]] = {}
+        self._tasks: set[asyncio.Task[bool]] = set()
+        self._next_sweep_s = time.monotonic() + random.uniform(0, _SWEEP_EVERY_S)
+        self._next_complaint_s = 0.0
+
+    async def fetch(self, run: str, group: int, at_most_step: int, to: Path) -> int | None:
+        """Writes the newest intact snapshot that is not past `at_most_step` to `to`, and gives its step."""
+        series = self._series(run, group)
+        try:
+            async with self._storage.downloads:
+                versions = await series.versions()
+            for version in versions:
+                if version.step <= at_most_step:
+                    if await self._storage.read(series, version, to):
+                        return version.step
+                    logger.warning("run %r: the snapshot of step %d is damaged", run, version.step)
+        except (VaultDown, OSError) as error:
+            self._complain(error)
+        to.unlink(missing_ok=True)
+        return None
+
+    async def store(self, run: str, group: int, step: int, file: Path) -> bool:
+        """Uploads a snapshot within the link share, deletes `file`, and says whether it is in the vault.
+
+        Call it only once `step` is saved, as all but the newest two snapshots are deleted. It stores
+        nothing while the group is `busy`.
+        """
+        try:
+            if self.busy(run, group):
+                return False
+            upload = self._uploads[run, group] = self._start(self._upload(run, group, step, file))
+            try:
+                await asyncio.wait([upload])
+            finally:
+                upload.cancel()
+                del self._uploads[run, group]
+            return not upload.cancelled() and upload.result()
+        finally:
+            file.unlink(missing_ok=True)
+
+    def busy(self, run: str, group: int) -> bool:
+        """Whether a snapshot of this group is still waiting or on its way to the vault."""
+        return (run, group) in self._uploads
+
+    def transfer_s(self, size_bytes: int) -> float:
+        """How long fetching this much should take, if it does not compress and has the link to itself."""
+        return _ROUND_TRIPS_S + size_bytes / (self._storage.link_bytes_s * _LINK_EFFICIENCY)
+
+    def forget(self, run: str, group: int) -> None:
+        """Deletes a group's snapshots, whichever host made them. Only for a run that is over."""
+        if upload := self._uploads.get((run, group)):
+            upload.cancel()
+        self._start(self._remove(run, group))
+
+    async def idle(self) -> None:
+        """Returns once no upload or deletion is left."""
+        while self._tasks:
+            await asyncio.wait(self._tasks)
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    def _series(self, run: str, group: int) -> Series:
+        return Series(self._storage.vault, KIND, series_name(f"{run}/{group}"))
+
+    async def _upload(self, run: str, group: int, step: int, file: Path) -> None:
+        share, turn = self._small if file.stat().st_size <= WHOLE_BYTES else self._large
+        series = self._series(run, group)
+        async with turn:
+            await series.write(step, file, share)
+            await series.clean()
+        if time.monotonic() > self._next_sweep_s:
+            self._next_sweep_s = time.monotonic() + _SWEEP_EVERY_S
+            self._start(sweep(self._storage.vault, KIND, ORPHAN_AGE_S, _SWEEP_EVERY_S))
+
+    async def _remove(self, run: str, group: int) -> None:
+        async with self._removals:
+            await self._series(run, group).remove()
+
+    def _start(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[bool]:
+        async def attempt() -> bool:
+            try:
+                await work
+            except (VaultDown, OSError) as error:
+                self._complain(error)
+                return False
+            return True
+
+        task = asyncio.create_task(attempt())
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(lambda _: work.close())  # if it was cancelled before it began
+        return task
+
+    def _complain(self, error: Exception) -> None:
+        if time.monotonic() >= self._next_complaint_s:
+            self._next_complaint_s = time.monotonic() + _COMPLAIN_EVERY_S
+            logger.warning("no snapshots for now, so units recover by replay: %s", error)

@@ -1,0 +1,98 @@
+"""A store as an event loop may use it: no call blocks the loop, and every call ends in bounded time."""
+
+import _thread
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar
+
+from convoy.vault.store import Entry, Store, VaultDown
+
+T = TypeVar("T")
+
+_MOST_THREADS = 128  # calls that hang keep theirs
+_LONGEST_CALL_IN_PATIENCES = 12
+
+
+def in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
+    """Runs `work` in a thread of its own, which nobody waits for if it hangs.
+
+    An executor would join its threads at exit, and `threading.Thread.start` waits for the scheduler.
+    """
+    loop = asyncio.get_running_loop()
+    future: asyncio.Future[T] = loop.create_future()
+
+    def settle(setter: Callable[[Any], None], outcome: object) -> None:
+        if not future.done():
+            setter(outcome)
+
+    def run() -> None:
+        outcome: tuple[Callable[[Any], None], object]
+        try:
+            outcome = future.set_result, work()
+        except Exception as error:
+            outcome = future.set_exception, error
+        with contextlib.suppress(RuntimeError):  # the loop has closed
+            loop.call_soon_threadsafe(settle, *outcome)
+
+    _thread.start_new_thread(run, ())
+    return future
+
+
+class Vault:
+    """Every method raises VaultDown if the store fails, or answers no call at all for `patience_s`.
+
+    After such a silence, calls fail at once for as long again, so that 300 recoveries wait for one
+    timeout and not for 300.
+    """
+
+    def __init__(self, connect: Callable[[], Store], patience_s: float) -> None:
+        self._connect = connect
+        self._store: Store | None = None
+        self._patience_s = patience_s
+        self._answered_s = 0.0
+        self._down_until_s = 0.0
+        self._calls: set[object] = set()
+
+    async def put(self, key: str, data: bytes) -> None:
+        await self._call(lambda store: store.put(key, data))
+
+    async def get(self, key: str) -> bytes | None:
+        return await self._call(lambda store: store.get(key))
+
+    async def list(self, folder: str) -> Sequence[Entry]:
+        return await self._call(lambda store: store.list(folder))
+
+    async def delete(self, keys: Sequence[str]) -> None:
+        if keys:
+            await self._call(lambda store: store.delete(keys))
+
+    async def _call(self, action: Callable[[Store], T]) -> T:
+        started_s = time.monotonic()
+        if started_s < self._down_until_s or len(self._calls) >= _MOST_THREADS:
+            raise VaultDown("the vault does not answer")
+
+        def work() -> T:
+            try:
+                self._store = self._store or self._connect()
+                return action(self._store)
+            finally:
+                self._calls.discard(work)
+
+        self._calls.add(work)
+        answer = in_thread(work)
+        limit_s = started_s + _LONGEST_CALL_IN_PATIENCES * self._patience_s
+        try:
+            while not answer.done():
+                deadline_s = min(max(started_s, self._answered_s) + self._patience_s, limit_s)
+                if time.monotonic() >= deadline_s:
+                    self._down_until_s = deadline_s + self._patience_s
+                    raise VaultDown(f"the vault did not answer within {self._patience_s:.0f} s")
+                await asyncio.wait([answer], timeout=deadline_s - time.monotonic())
+            self._answered_s = time.monotonic()
+            return answer.result()
+        except OSError as error:
+            raise VaultDown(f"the vault failed: {error}") from error
+        finally:
+            answer.cancel()

@@ -1,0 +1,243 @@
+"""The versions of one file in the vault, such as a group's snapshots, numbered by step.
+
+    KIND/SERIES/STEP-ID.whole    a small version, in one object
+    KIND/SERIES/STEP-ID.parts    a large version's manifest, written BEFORE its chunks
+    KIND/SERIES/STEP-ID.done     written after them: the version now exists
+    KIND-chunks/SERIES/ID-N      a chunk, named after the upload that brought it
+
+A zombie host and its successor may write and clean one series at once, with no lock, because:
+
+- no name is ever used twice, so a deletion that arrives late cannot hit a newer object;
+- a writer borrows chunks from an older version only if that is still there after its own manifest is;
+- a cleaner lists the chunks first, reads the manifests last, and deletes only what none of them names.
+"""
+
+import asyncio
+import hashlib
+import os
+import re
+import secrets
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from convoy.vault import chunks
+from convoy.vault.access import Vault, in_thread
+from convoy.vault.share import Share
+from convoy.vault.store import Entry
+
+T = TypeVar("T")
+
+KEPT_VERSIONS = 2
+WHOLE_BYTES = chunks.MAX_BYTES  # a file up to this size is one object
+_UPLOADS_AT_ONCE = 4
+_VERSION_NAME = re.compile(r"(\d{1,20})-[0-9a-f]{16}\.(whole|parts|done)")
+
+
+class Part(msgspec.Struct, array_like=True, frozen=True):
+    name: str
+    offset: int
+    digest: bytes
+
+
+class Version(NamedTuple):
+    step: int
+    key: str  # of the whole, or of the manifest
+    complete: bool
+
+
+def series_name(text: str) -> str:
+    """Names come from the network, so only their hash becomes part of a key."""
+    return hashlib.sha256(text.encode(errors="backslashreplace")).hexdigest()[:32]
+
+
+def _done_key(manifest_key: str) -> str:
+    return manifest_key.removesuffix(".parts") + ".done"
+
+
+def _versions(entries: Iterable[Entry]) -> list[Version]:
+    """Newest first."""
+    keys = {entry.key for entry in entries}
+    versions = [
+        Version(int(match[1]), key, match[2] == "whole" or _done_key(key) in keys)
+        for key in keys
+        if (match := _VERSION_NAME.fullmatch(key.rpartition("/")[2])) and match[2] != "done"
+    ]
+    return sorted(versions, reverse=True)
+
+
+async def _all(action: Callable[[T], Awaitable[bool]], items: Sequence[T], at_once: int) -> bool:
+    """Whether the action succeeds for every item. The first failure stops the rest."""
+    waiting = list(reversed(items))
+
+    async def work() -> bool:
+        while waiting:
+            if not await action(waiting.pop()):
+                waiting.clear()
+                return False
+        return True
+
+    tasks = [asyncio.ensure_future(work()) for _ in range(min(at_once, len(items)))]
+    try:
+        return all(await asyncio.gather(*tasks))
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+def _read_sealed(file: Path, cut: chunks.Cut) -> bytes:
+    with file.open("rb") as stream:
+        return chunks.seal(os.pread(stream.fileno(), cut.size_bytes, cut.offset))
+
+
+def _write_checked(file: Path, places: Sequence[Part], sealed: bytes | None) -> bool:
+    data = chunks.unseal(sealed)
+    if data is None or chunks.digest(data) != places[0].digest:
+        return False
+    with file.open("r+b") as stream:
+        for part in places:
+            stream.seek(part.offset)
+            stream.write(data)
+    return True
+
+
+def _write_whole(file: Path, sealed: bytes | None) -> bool:
+    data = chunks.unseal(sealed)
+    if data is not None:
+        file.write_bytes(data)
+    return data is not None
+
+
+class Series:
+    """Methods raise VaultDown, and OSError for the local file."""
+
+    def __init__(self, vault: Vault, kind: str, name: str) -> None:
+        self._vault = vault
+        self._folder = f"{kind}/{name}"
+        self._chunks = f"{kind}-chunks/{name}"
+
+    async def versions(self) -> list[Version]:
+        """The complete ones, newest first."""
+        return [version for version in _versions(await self._vault.list(self._folder)) if version.complete]
+
+    async def write(self, step: int, file: Path, share: Share) -> None:
+        upload = secrets.token_hex(8)
+        stem = f"{self._folder}/{step:012d}-{upload}"
+        if file.stat().st_size <= WHOLE_BYTES:
+            await share.put(f"{stem}.whole", await in_thread(lambda: chunks.seal(file.read_bytes())))
+            return
+        cuts = await in_thread(partial(chunks.cut, file))
+        base_key, borrowed = await self._base()
+        new = await self._announce(stem, upload, cuts, borrowed, share)
+        if base_key and base_key not in (version.key for version in await self.versions()):
+            new = await self._announce(stem, upload, cuts, {}, share)
+
+        async def send(name: str) -> bool:
+            await share.put(f"{self._chunks}/{name}", await in_thread(partial(_read_sealed, file, new[name])))
+            return True
+
+        await _all(send, list(new), _UPLOADS_AT_ONCE)
+        await share.put(f"{stem}.done", b"")
+
+    async def _base(self) -> tuple[str | None, dict[bytes, str]]:
+        """The newest large version, and the names of those of its chunks that are still there."""
+        key = next((found.key for found in await self.versions() if found.key.endswith(".parts")), None)
+        if key is None:
+            return None, {}
+        present = {entry.name for entry in await self._vault.list(self._chunks)}
+        return key, {part.digest: part.name for part in await self._parts(key) or () if part.name in present}
+
+    async def _announce(
+        self, stem: str, upload: str, cuts: list[chunks.Cut], borrowed: dict[bytes, str], share: Share
+    ) -> dict[str, chunks.Cut]:
+        """Writes the manifest, and returns the chunks that are still to be sent."""
+        names = dict(borrowed)
+        new = {}
+        for index, cut in enumerate(cuts):
+            if cut.digest not in names:
+                names[cut.digest] = f"{upload}-{index}"
+                new[names[cut.digest]] = cut
+        parts = [Part(names[cut.digest], cut.offset, cut.digest) for cut in cuts]
+        await share.put(f"{stem}.parts", chunks.seal(msgspec.msgpack.encode(parts)))
+        return new
+
+    async def _parts(self, key: str) -> list[Part] | None:
+        manifest = chunks.unseal(await self._vault.get(key))
+        return None if manifest is None else msgspec.msgpack.decode(manifest, type=list[Part])
+
+    async def read(self, version: Version, to: Path, downloads: asyncio.Semaphore, at_once: int) -> bool:
+        """False if any of it is missing or damaged. `downloads` is shared by all of the host's reads."""
+        if version.key.endswith(".whole"):
+            async with downloads:
+                sealed = await self._vault.get(version.key)
+            return await in_thread(partial(_write_whole, to, sealed))
+        async with downloads:
+            parts = await self._parts(version.key)
+        if parts is None:
+            return False
+        places: dict[str, list[Part]] = {}
+        for part in parts:
+            places.setdefault(part.name, []).append(part)
+
+        async def receive(name: str) -> bool:
+            key = f"{self._chunks}/{name}"
+            async with downloads:
+                sealed = await self._vault.get(key)
+            if await in_thread(partial(_write_checked, to, places[name], sealed)):
+                return True
+            await self._vault.delete([key])  # or the next version would borrow the damage
+            return False
+
+        await in_thread(partial(to.write_bytes, b""))
+        return await _all(receive, list(places), at_once)
+
+    async def clean(self) -> None:
+        """Keeps the newest complete versions, and uploads that would be among them when they finish."""
+        entries = await self._vault.list(self._folder)
+        versions = _versions(entries)
+        complete = [version for version in versions if version.complete][:KEPT_VERSIONS]
+        oldest_step = complete[-1].step if len(complete) == KEPT_VERSIONS else -1
+        kept = complete + [found for found in versions if not found.complete and found.step > oldest_step]
+        wanted = {key for version in kept for key in (version.key, _done_key(version.key))}
+        old = [entry.key for entry in entries if entry.key not in wanted and not entry.key.endswith(".draft")]
+        await self._vault.delete(old)
+        if any(not key.endswith(".whole") for key in old):
+            await self._drop_unused_chunks()
+
+    async def _drop_unused_chunks(self) -> None:
+        unused = {entry.name for entry in await self._vault.list(self._chunks)}
+        for version in _versions(await self._vault.list(self._folder)):
+            if version.key.endswith(".parts"):
+                parts = await self._parts(version.key)
+                if parts is None:  # another cleaner is at work, and the listing may be out of date
+                    return
+                unused -= {part.name for part in parts}
+        await self._vault.delete([f"{self._chunks}/{name}" for name in unused if not name.endswith(".draft")])
+
+    async def remove(self) -> None:
+        for folder in (self._folder, self._chunks):
+            await self._vault.delete([entry.key for entry in await self._vault.list(folder)])
+
+
+async def sweep(vault: Vault, kind: str, idle_s: float, every_s: float) -> None:
+    """Removes the series that nobody has written to for `idle_s`: those whose hosts died holding them.
+
+    It does nothing if another host has swept within `every_s`.
+    """
+    mark = f"{kind}-sweeps/{secrets.token_hex(8)}"
+    await vault.put(mark, b"")
+    marks = {entry.key: entry.modified_s for entry in await vault.list(f"{kind}-sweeps")}
+    now_s = marks.pop(mark, None)
+    if now_s is None or any(0 < now_s - swept_s < every_s for swept_s in marks.values()):
+        await vault.delete([mark])
+        return
+    await vault.delete(list(marks))
+    series: dict[str, list[Entry]] = {}
+    for entry in [*await vault.list(kind), *await vault.list(f"{kind}-chunks")]:
+        series.setdefault(entry.key.split("/")[1], []).append(entry)
+    for entries in series.values():
+        if all(now_s - entry.modified_s > idle_s for entry in entries):
+            await vault.delete([entry.key for entry in entries])

@@ -1,0 +1,72 @@
+"""Keeps the uploads of all a supplier's hosts within one rate. Hosts meet only in the vault.
+
+An uploader holds a lease there, whose name carries its weight. It lists the leases, and for one period
+sends at `rate * weight / sum of weights`. A newcomer that sees others waits one period first: by then
+every view that lacks it has expired. So the rates in force never add up to more than the whole, and idle
+hosts take none of it. Leases age by the vault's clock, so the hosts' clocks need not agree.
+"""
+
+import asyncio
+import math
+import secrets
+
+from convoy.vault.access import Vault
+from convoy.vault.store import VaultDown
+
+PERIOD_S = 2.0
+REQUEST_BYTES = 1500  # an object's headers and packets, and its part of the listings and deletions
+
+_LEASES = "uploaders"
+_LEASE_PERIODS = 4  # after which others ignore a lease
+_RENEWAL_PERIODS = 3  # after which its holder is a newcomer again
+
+
+class Share:
+    """One uploader. A host has one for each kind of upload, so that small ones never wait for large ones."""
+
+    def __init__(self, vault: Vault, bytes_s: float, weight: int) -> None:
+        self._vault = vault
+        self._bytes_s = bytes_s
+        self._weight = weight
+        self._key = f"{_LEASES}/{secrets.token_hex(8)}.{weight}"
+        self._turn = asyncio.Lock()
+        self._renewed_s = -math.inf
+        self._own_bytes_s = 0.0
+        self._paid_until_s = -math.inf
+
+    async def put(self, key: str, data: bytes) -> None:
+        """Waits for as long as the data takes at this uploader's rate, and then sends it."""
+        async with self._turn:
+            await self._pay(len(data) + REQUEST_BYTES)
+        await self._vault.put(key, data)
+
+    async def _pay(self, owed_bytes: float) -> None:
+        clock = asyncio.get_running_loop().time
+        while owed_bytes >= 1:
+            if clock() >= self._renewed_s + PERIOD_S:
+                await self._renew()
+                owed_bytes += REQUEST_BYTES
+            # Time that went by since the last payment counts, back to the start of this view.
+            from_s = max(self._paid_until_s, self._renewed_s)
+            self._paid_until_s = min(from_s + owed_bytes / self._own_bytes_s, self._renewed_s + PERIOD_S)
+            owed_bytes -= (self._paid_until_s - from_s) * self._own_bytes_s
+            await asyncio.sleep(self._paid_until_s - clock())
+
+    async def _renew(self) -> None:
+        clock = asyncio.get_running_loop().time
+        await self._vault.put(self._key, b"")
+        renewed_s = clock()
+        leases = await self._vault.list(_LEASES)
+        now_s = next((lease.modified_s for lease in leases if lease.key == self._key), None)
+        if now_s is None:
+            raise VaultDown("the vault does not list an object that was just written to it")
+        lapsed = [lease.key for lease in leases if now_s - lease.modified_s > _LEASE_PERIODS * PERIOD_S]
+        weights = [lease.name.rpartition(".")[2] for lease in leases if lease.key not in lapsed]
+        total = sum(int(weight) for weight in weights if weight.isdecimal())
+        newcomer = renewed_s - self._renewed_s > _RENEWAL_PERIODS * PERIOD_S
+        self._renewed_s = renewed_s
+        self._own_bytes_s = self._bytes_s * self._weight / total
+        if newcomer and total > self._weight:
+            self._paid_until_s = renewed_s + PERIOD_S
+        # Only leases that are long dead: deleting one that its holder has just renewed would hide it.
+        await self._vault.delete([lease.key for lease in leases if now_s - lease.modified_s > 600])
