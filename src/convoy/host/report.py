@@ -1,0 +1,55 @@
+"""How the commands on a host and its running agent talk: through files, as the agent listens on nothing."""
+
+import time
+from pathlib import Path
+
+import msgspec
+import psutil
+from msgspec import Struct, field
+
+from convoy.errors import Unavailable
+from convoy.host.config import HostConfig
+
+STALE_S = 30.0
+
+
+class Report(Struct, kw_only=True):
+    """DATA/status.json. The agent writes it again about every second."""
+
+    pid: int
+    units: int
+    draining: bool
+    busy_cores: float = 0.0
+    step_cpu_s: float = 0.0  # since the agent started
+    scout_cpu_s: float = 0.0
+    brokers: dict[str, str | None] = {}  # None if connected, else why not
+    models: list[str] = []
+    problems: dict[str, str] = {}  # by model
+    written_at: float = field(default_factory=time.time)
+
+
+def drain_file(config: HostConfig) -> Path:
+    """While it exists, the agent takes no new units and hands over those that it has."""
+    return config.data / "drain"
+
+
+def write(config: HostConfig, report: Report) -> None:
+    draft = config.data / "status.draft"
+    draft.write_bytes(msgspec.json.encode(report))
+    draft.replace(config.data / "status.json")
+
+
+def read(config: HostConfig) -> Report:
+    """Raises Unavailable unless the agent is running."""
+    try:
+        report = msgspec.json.decode((config.data / "status.json").read_bytes(), type=Report)
+    except (FileNotFoundError, msgspec.DecodeError):
+        report = None
+    except OSError as error:
+        raise Unavailable(f"{error.filename}: cannot be read: {error.strerror}") from None
+    if report is None or not psutil.pid_exists(report.pid):
+        raise Unavailable(f"the agent of {config.name} is not running; start it with `convoy host`")
+    silent_s = time.time() - report.written_at
+    if silent_s > STALE_S:
+        raise Unavailable(f"the agent of {config.name} has reported nothing for {silent_s:.0f} s")
+    return report
