@@ -31,6 +31,12 @@ class Entry:
                 raise Refused(f"{quoted(name)} is {_KINDS[other]} of {unit}, not {_KINDS[kind]}")
         raise Refused(f"{unit} has no {kind} {quoted(name)}{suggestion(name, self._variables[kind])}")
 
+    def as_spelled(self, heading: str) -> str:
+        """The parameter that a sheet's heading means, whose letter case may differ."""
+        names = self._variables["parameter"]
+        alike = [] if heading in names else [name for name in names if name.casefold() == heading.casefold()]
+        return alike[0] if len(alike) == 1 else heading
+
 
 class Catalogue:
     """The first interface of a model is its current version. Later ones only match a pin."""
@@ -66,7 +72,7 @@ class Catalogue:
         if not offered[0].repeatable:
             raise Refused(
                 f"{unit.model} does not repeat itself: its host got different results from the same inputs, "
-                f"so a run could not be recovered exactly; ask {offered[0].supplier} for a deterministic build"
+                f"so a run could not be recovered exactly; ask {offered[0].supplier} for a build that does"
             )
         return offered[0]
 

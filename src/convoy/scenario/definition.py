@@ -10,6 +10,9 @@ from convoy.errors import Refused
 from convoy.scenario.interface import Value
 from convoy.scenario.wording import printable
 
+CONSTANTS = "constants"
+"""The table of one row that holds a file's `[constants]`."""
+
 
 class Unit(Struct, frozen=True, omit_defaults=True):
     model: str  # SUPPLIER/MODEL

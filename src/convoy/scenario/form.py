@@ -33,7 +33,7 @@ def check_unit_name(name: str) -> None:
     """Units and tables share one set of names."""
     if not _UNIT_NAME.fullmatch(name) or len(name.encode()) > limits.NAME_BYTES:
         raise Refused(
-            f"{quoted(name)} cannot name a unit or a table: use at most {limits.NAME_BYTES} bytes of letters, "
+            f"{quoted(name)} cannot name a unit or a table: use up to {limits.NAME_BYTES} bytes of letters, "
             'digits, "_", "-" and inner spaces, and do not start with "-"'
         )
 
@@ -85,7 +85,9 @@ def _check_wire(wire: Wire) -> None:
             raise Refused(f'{key}: must be "UNIT.VARIABLE", not {quoted(end)}')
     for key, count in (("delay_steps", wire.delay_steps), ("sample_steps", wire.sample_steps)):
         if not 1 <= count <= limits.HISTORY_CELLS:
-            raise Refused(f"{key}: must be at least 1 and at most {limits.HISTORY_CELLS:,}, not {count}")
+            raise Refused(
+                f"{key}: must be at least 1 and at most {limits.HISTORY_CELLS:,}, not {quoted(count)}"
+            )
     for key, number in (("factor", wire.factor), ("offset", wire.offset)):
         if number is not None and not math.isfinite(number):
             raise Refused(f"{key}: must be a finite number, not {number}")

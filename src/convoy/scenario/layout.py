@@ -77,13 +77,13 @@ class Layout:
                 delay, sample = wire.delay_steps, wire.sample_steps
                 producer, cell = self._places[wire.source]
                 if producer == index:
-                    feeds.append(Feed(variable.name, cell, True, delay, sample, coupling.conversion))
+                    feeds.append(Feed(variable.name, cell, True, delay, sample, coupling.arithmetic))
                     continue
                 key = (wire.source, delay, sample)
                 if key not in input_cells:
                     input_cells[key] = len(sources)
                     sources.extend(Source(producer, cell + i, delay, sample) for i in range(variable.cells))
-                feeds.append(Feed(variable.name, input_cells[key], conversion=coupling.conversion))
+                feeds.append(Feed(variable.name, input_cells[key], conversion=coupling.arithmetic))
             pin = (interface.name, interface.sha256, interface.platform)
             units.append(UnitSpec(name, *pin, parameters, tuple(feeds), self._outputs[name]))
         without_scouts = tuple(member.name for member in members if not member.interface.scouts)

@@ -5,6 +5,7 @@ from convoy.errors import Refused
 TOML_BYTES = 8 << 20
 CSV_BYTES = 64 << 20
 SSP_FILE_BYTES = 32 << 20  # of each XML file, unpacked
+SSP_ITEMS = 500_000  # elements, connectors, connections and values, with subsystems expanded
 
 SCENARIOS = 10_000  # in a batch
 UNITS = 1_000
@@ -14,6 +15,7 @@ ROW_CELLS = 65_536  # of the saved row, and of all the groups' input rows togeth
 HISTORY_CELLS = 32 << 20  # the longest delay_steps + sample_steps, times the width of a row
 TABLES = 100
 TABLE_CELLS = 1_000_000  # times and values, of all a scenario's tables
+TABLE_MAGNITUDE = 1e300  # so that no difference of two values overflows
 PARAMETER_BYTES = 1 << 20  # of all a scenario's parameters
 KEEP_WILDCARDS = 200
 NAME_BYTES = 200  # of a run, a unit or a table

@@ -6,11 +6,11 @@ from convoy.errors import Refused
 from convoy.scenario.interface import BaseUnit, Variable
 from convoy.scenario.wording import quoted
 
-_DIMENSIONS = ("kg", "m", "s", "A", "K", "mol", "cd", "rad")
+DIMENSIONS = ("kg", "m", "s", "A", "K", "mol", "cd", "rad")
 
 
 def _units(factors: dict[str, float], offset: float = 0.0, **powers: int) -> dict[str, BaseUnit]:
-    exponents = tuple(powers.get(dimension, 0) for dimension in _DIMENSIONS)
+    exponents = tuple(powers.get(dimension, 0) for dimension in DIMENSIONS)
     return {name: BaseUnit(exponents, f, offset) for names, f in factors.items() for name in names.split()}
 
 

@@ -14,7 +14,7 @@ _INTEGER_RANGES = {
     **{f"UInt{bits}": (0, (1 << bits) - 1) for bits in (8, 16, 32, 64)},
     "Enumeration": (-(1 << 63), (1 << 63) - 1),
 }
-_QUANTITY = re.compile(r"([+-]?\d+(?:\.\d+)?(?:[eE][+-]?\d+)?) (\S+)", re.ASCII)
+QUANTITY = re.compile(r"([+-]?\d+(?:\.\d+)?(?:[eE][+-]?\d+)?) (\S+)", re.ASCII)
 
 
 def typed(value: Value, variable: Variable, spelled: str | None = None) -> Value:
@@ -76,7 +76,7 @@ def _binary(value: Value) -> bytes:
 
 
 def _real(value: Value, variable: Variable) -> float:
-    if isinstance(value, str) and (quantity := _QUANTITY.fullmatch(value)):
+    if isinstance(value, str) and (quantity := QUANTITY.fullmatch(value)):
         if not variable.unit:
             raise Refused(f"the model declares no unit for it, so give a plain number, not {quoted(value)}")
         change = measures.conversion(Variable("", unit=quantity[2]), variable)
@@ -95,10 +95,11 @@ def _integer(value: Value, variable: Variable) -> int:
             return items[value]
         if isinstance(value, bool) or value not in items.values():
             raise Refused(f"has no item {quoted(value)}{suggestion(str(value), items)}")
-    if isinstance(value, float) and value.is_integer() and abs(value) <= 1 << 53:
+    if isinstance(value, float) and value.is_integer() and abs(value) < 1 << 53:
         value = int(value)
     if isinstance(value, bool) or not isinstance(value, int):
-        raise Refused(f"must be a whole number, not {quoted(value)}")
+        exact = " below 2^53" if isinstance(value, float) and value.is_integer() else ""
+        raise Refused(f"must be a whole number{exact}, not {quoted(value)}")
     lowest, highest = _INTEGER_RANGES[variable.type]
     if not lowest <= value <= highest:
         raise Refused(f"{value} does not fit {variable.type}, which holds {lowest} to {highest}")

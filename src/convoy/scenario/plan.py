@@ -98,6 +98,7 @@ class Connection(Struct, frozen=True, array_like=True):
     target: str
     delay_steps: int
     sample_steps: int
+    conversion: tuple[float, float] | None = None  # factor, offset
 
 
 class Plan(Struct, frozen=True):

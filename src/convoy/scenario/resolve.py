@@ -63,7 +63,8 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
     tables = _tables(scenario, couplings, steps)
     layout = Layout(scenario.step_s, members, couplings, tables, _kept(scenario, members))
     connections = tuple(
-        Connection(w.source, w.target, w.delay_steps, w.sample_steps) for w in scenario.connections
+        Connection(wire.source, wire.target, wire.delay_steps, wire.sample_steps, coupling.conversion)
+        for wire, coupling in zip(scenario.connections, couplings.values(), strict=True)
     )
     return Plan(
         scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns, connections
@@ -73,9 +74,9 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
 def _parameters(name: str, unit: Unit, entry: Entry) -> dict[str, Value]:
     values = {}
     for key, value in unit.parameters.items():
-        variable = entry.variable(name, "parameter", key)
+        variable = entry.variable(name, "parameter", entry.as_spelled(key) if key in unit.spelled else key)
         try:
-            values[key] = parameters.typed(value, variable, unit.spelled.get(key))
+            values[variable.name] = parameters.typed(value, variable, unit.spelled.get(key))
         except Refused as error:
             raise placed(f"parameter {key}", error) from None
     return values

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from convoy.errors import Refused
-from convoy.scenario import parameters
+from convoy.scenario import limits, parameters
 from convoy.scenario.definition import Series, at
 from convoy.scenario.interface import Variable, VariableType
 from convoy.scenario.plan import Table
@@ -14,7 +14,6 @@ from convoy.scenario.wording import quoted
 
 # k * step_s can fall just short of a table's time that means the same instant: 3 * 0.3 < 0.9.
 _SAME_INSTANT_STEPS = 1e-6
-_LARGEST = 1e300  # so that no difference of two values overflows
 
 
 def table_rows(table: Table, step_s: float, first_step: int, count: int) -> bytes:
@@ -51,7 +50,7 @@ def checked(name: str, series: Series, inputs: dict[str, list[Variable]], step_s
     ):
         raise Refused("needs at least one row, columns of different names, and a value for each")
     times, values = _arrays(series)
-    if not (np.abs(times).max() < _LARGEST and np.abs(values).max() < _LARGEST):
+    if not (np.abs(times).max() < limits.TABLE_MAGNITUDE and np.abs(values).max() < limits.TABLE_MAGNITUDE):
         raise Refused("holds a number that is not finite")
     if (times[1:] < times[:-1]).any():
         raise Refused("its times go backwards")

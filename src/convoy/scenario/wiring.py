@@ -9,6 +9,8 @@ from convoy.scenario.definition import Scenario, Wire, placed
 from convoy.scenario.interface import Variable
 from convoy.scenario.wording import listed, quoted, suggestion
 
+_FLOATS = ("Float64", "Float32")
+
 
 class Coupling(NamedTuple):
     """A checked connection."""
@@ -19,6 +21,11 @@ class Coupling(NamedTuple):
     consumer: str
     input: Variable
     conversion: tuple[float, float] | None
+
+    @property
+    def arithmetic(self) -> tuple[float, float] | None:
+        """What the host computes. On an integer, `factor = 1` only says that the units may differ."""
+        return self.conversion if self.input.type in _FLOATS else None
 
 
 def couple(scenario: Scenario, entries: dict[str, Entry]) -> dict[str, Coupling]:
@@ -97,18 +104,16 @@ def _conversion(wire: Wire, source: Variable, target: Variable) -> tuple[float, 
         needed = measures.conversion(source, target)
     except Refused as reason:
         raise Refused(
-            f"{_both_units(wire, source, target)}: {reason}; if the connection is right, give factor and offset"
+            f"{_both_units(wire, source, target)}: {reason}; if that is right, give factor and offset"
         ) from None
     if needed and not wire.convert:
         raise Refused(f"{_both_units(wire, source, target)}; add convert = true, or give factor and offset")
     return needed and _for_floats(needed, wire, target)
 
 
-def _for_floats(conversion: tuple[float, float], wire: Wire, target: Variable) -> tuple[float, float] | None:
-    if target.type in ("Float64", "Float32"):
+def _for_floats(conversion: tuple[float, float], wire: Wire, target: Variable) -> tuple[float, float]:
+    if target.type in _FLOATS or conversion == (1.0, 0.0):
         return conversion
-    if conversion == (1.0, 0.0):
-        return None
     raise Refused(f"{wire.target} is {target.type}, and only floating-point values can be converted")
 
 

@@ -16,6 +16,8 @@ def quoted(value: object) -> str:
         return "a table"
     if isinstance(value, list | tuple):
         return "a list"
+    if isinstance(value, int) and value.bit_length() > 256:
+        return "a huge number"
     if isinstance(value, str):
         text = json.dumps(value[: _SHOWN_CHARACTERS + 1], ensure_ascii=False)
     else:

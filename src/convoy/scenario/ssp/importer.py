@@ -1,0 +1,187 @@
+"""Writing the scenario file for an SSP system."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import tomli_w
+
+from convoy.errors import Refused
+from convoy.scenario import form, measures
+from convoy.scenario.definition import CONSTANTS, at
+from convoy.scenario.interface import Interface, Value, Variable
+from convoy.scenario.ssp import matching, values
+from convoy.scenario.ssp.documents import Documents, Node, on_disk
+from convoy.scenario.ssp.matching import Match
+from convoy.scenario.ssp.structure import Element, End, Structure
+from convoy.scenario.ssp.values import IDENTITY, Bound, Hop
+from convoy.scenario.wording import listed, printable, quoted
+
+
+class Imported(NamedTuple):
+    toml: str
+    notes: list[str]  # what the scenario leaves out; the file repeats them as comments
+
+
+def import_ssp(
+    path: Path,
+    models: Sequence[Interface] = (),
+    *,
+    mapping: Mapping[str, str] | None = None,
+    supplier: str | None = None,
+    step_s: float | None = None,
+    stop_s: float | None = None,
+    parameter_files: Sequence[Path] = (),
+    variant: str = "",
+) -> Imported:
+    """The scenario for an .ssp package or an .ssd file.
+
+    `mapping` gives SUPPLIER/MODEL for a component's name or an FMU's. Any other component gets the model in
+    `models` that is named like its FMU, looking only at `supplier` if one is given. `parameter_files` are
+    .ssv files that apply to the whole system, over its own bindings. `variant` is another .ssd in the
+    package.
+    """
+    if path.suffix.lower() == ".ssv":
+        raise Refused(f"{path}: holds only parameters; import an .ssp or .ssd file, and add this one to it")
+    with Documents() as documents:
+        description = documents.system_description(on_disk(path), variant)
+        structure = Structure(description, documents)
+        for file in parameter_files:
+            contents = documents.read(on_disk(file), "ParameterSet")
+            for name, bound in values.parameter_set(contents, structure.units).items():
+                structure.bind(structure.top, name, bound)
+    with at(str(path)):
+        if not structure.components:
+            raise Refused("has no components")
+        matches = matching.match(structure.components, models, mapping or {}, supplier)
+    draft = _Draft(structure, matches)
+    times = _times(description, step_s, stop_s, draft)
+    notes = [f"{problem}: {listed(names)}" for problem, names in draft.problems.items() if names]
+    comments = [
+        f"Imported from {path.name}.",
+        *(f"{p}: {', '.join(n)}" for p, n in draft.problems.items() if n),
+    ]
+    blocks = [
+        "".join(f"# {printable(comment)}\n" for comment in comments),
+        tomli_w.dumps(times),
+        *(tomli_w.dumps({"units": {name: unit}}) for name, unit in draft.units.items()),
+        *([tomli_w.dumps({CONSTANTS: draft.constants})] if draft.constants else []),
+        *("[[connections]]\n" + tomli_w.dumps(connection) for connection in draft.connections),
+    ]
+    return Imported("\n".join(blocks), notes)
+
+
+class _Draft:
+    """The scenario's units, constants and connections."""
+
+    def __init__(self, structure: Structure, matches: dict[Element, Match]) -> None:
+        self.units: dict[str, dict[str, Any]] = {
+            each.unit: {"model": each.model} for each in matches.values()
+        }
+        self.constants: dict[str, Value] = {}
+        self.connections: list[dict[str, Any]] = []
+        self.problems: dict[str, list[str]] = {"values that fit no element are left out": [*structure.unused]}
+        self._structure, self._matches = structure, matches
+        for model in dict.fromkeys(each.model for each in matches.values() if each.variables is None):
+            self.note("not on offer, so variables and units are unchecked", model)
+        for component in matches:
+            for name in {**component.kinds, **component.bound}:
+                self._feed(End(component, name))
+
+    def note(self, problem: str, name: str) -> None:
+        self.problems.setdefault(problem, []).append(name)
+
+    def _name(self, end: End) -> str:
+        return f"{self._matches[end.element].unit}.{end.connector}"
+
+    def _published(self, end: End) -> tuple[str | None, Variable | None]:
+        """The variable's kind and its description, as far as they are known."""
+        variables = self._matches[end.element].variables
+        if variables is not None:
+            return variables.get(end.connector, (None, None))
+        kind = end.element.kinds.get(end.connector, "parameter")
+        return "parameter" if kind == "structuralParameter" else kind, None
+
+    def _unit(self, end: End) -> Variable | None:
+        """The model's own unit, or else the one that the system description gives its connector."""
+        variable = self._published(end)[1]
+        return variable if variable and variable.unit else end.unit
+
+    def _feed(self, end: End) -> None:
+        chain = self._structure.trace(end)
+        hops = [hop for _, hop in reversed(chain)]
+        if hops:
+            hops[-1] = hops[-1]._replace(unit=self._unit(end))
+        if chain and chain[-1][0].element.is_component:
+            self._connect(chain[-1][0], end, hops)
+            return
+        # A value on a system's connector reaches all that it feeds. The outermost one wins.
+        for skipped, (source, _) in enumerate(reversed(chain)):
+            if bound := source.element.bound.get(source.connector):
+                self._set(end, bound, [bound.hop._replace(unit=source.unit), *hops[skipped:]])
+                return
+        if bound := end.element.bound.get(end.connector):
+            self._set(end, bound, [bound.hop._replace(unit=self._unit(end))])
+        elif chain and self._published(end)[0] == "input":
+            self.note("inputs that nothing in the system feeds keep their start values", self._name(end))
+
+    def _set(self, end: End, bound: Bound, hops: list[Hop]) -> None:
+        kind, variable = self._published(end)
+        elements = values.delivered(bound, hops)
+        is_array = bool(variable and variable.shape) or bound.is_array
+        value = elements if is_array else elements[0]
+        if kind == "parameter":
+            self.units[self._matches[end.element].unit].setdefault("parameters", {})[end.connector] = value
+        elif kind == "input" and isinstance(value, int | float):
+            self.constants[self._name(end)] = value
+            self.connections.append({"from": f"{CONSTANTS}.{self._name(end)}", "to": self._name(end)})
+        else:
+            self.note("values that the model does not let a scenario set are left out", self._name(end))
+
+    def _connect(self, source: End, target: End, hops: list[Hop]) -> None:
+        if target.element.kinds[target.connector] in ("parameter", "structuralParameter"):
+            raise Refused(
+                f"{hops[-1].node}: sets the parameter {quoted(str(target))} from another model's variable, "
+                "but a scenario's parameters are fixed before any model runs; bind a value instead"
+            )
+        for hop in hops:
+            if (other := hop.transformation) and other.tag != "LinearTransformation":
+                raise Refused(f"{other}: a connection can have a LinearTransformation, but no {other.tag}")
+        change = values.linear(self._unit(source), hops)
+        needed = _needed(self._published(source)[1], self._published(target)[1])
+        connection: dict[str, Any] = {"from": self._name(source), "to": self._name(target)}
+        if change != needed:
+            connection["factor"], connection["offset"] = change
+        elif change != IDENTITY:
+            connection["convert"] = True
+        self.connections.append(connection)
+
+
+def _needed(source: Variable | None, target: Variable | None) -> tuple[float, float] | None:
+    """What `convert = true` would do; None if it would be refused."""
+    try:
+        return (source and target and measures.conversion(source, target)) or IDENTITY
+    except Refused:
+        return None
+
+
+def _times(description: Node, step_s: float | None, stop_s: float | None, draft: _Draft) -> dict[str, float]:
+    """SSP has no step size, but OMSimulator and libcosim put theirs in an annotation."""
+    if step_s is None:
+        stated = {
+            n.number(n.get("stepSize")) for n in description.all(".//Annotation//*") if n.get("stepSize")
+        }
+        if len(stated) != 1:
+            raise Refused(f"{description.place}: states no single step size; give one")
+        step_s = stated.pop()
+    experiment = description.first("DefaultExperiment")
+    start_s = experiment.number(experiment.get("startTime", "0")) if experiment else 0.0
+    if start_s:
+        draft.note("a run starts at 0, not at the system's start time", f"{start_s:g} s")
+    if stop_s is None:
+        if not experiment or not experiment.get("stopTime"):
+            raise Refused(f"{description.place}: states no stop time; give one")
+        stop_s = experiment.number(experiment.get("stopTime")) - start_s
+    with at(str(description.place)):
+        form.count_steps(step_s, stop_s)
+    return {"step": step_s, "stop": stop_s}

@@ -1,0 +1,85 @@
+"""Deciding which supplier's model stands for each component, and what its unit is called."""
+
+import re
+from collections.abc import Mapping, Sequence
+from pathlib import PurePosixPath
+from typing import NamedTuple
+from urllib.parse import unquote
+
+from convoy.errors import Refused
+from convoy.scenario.definition import CONSTANTS
+from convoy.scenario.interface import Interface, Variable
+from convoy.scenario.ssp.structure import Element
+from convoy.scenario.wording import listed, quoted, suggestion
+
+_NAME_CHARACTERS = 48  # of up to 4 bytes each, which leaves room for a number
+
+
+class Match(NamedTuple):
+    unit: str
+    model: str
+    variables: dict[str, tuple[str, Variable]] | None  # kind and variable, by name; None if not on offer
+
+
+def match(
+    components: Sequence[Element],
+    models: Sequence[Interface],
+    mapping: Mapping[str, str],
+    supplier: str | None,
+) -> dict[Element, Match]:
+    """A component's model is what `mapping` gives for it or its FMU, or else the one named like its FMU."""
+    known = {name: None for each in components for name in (each.name, *_fmu_names(each))}
+    for name, model in mapping.items():
+        if name not in known:
+            raise Refused(f"there is no component or FMU {quoted(name)} to map{suggestion(name, known)}")
+        if not re.fullmatch(r"[^/]+/[^/]+", model):
+            raise Refused(f'{quoted(name)} must map to "SUPPLIER/MODEL", not {quoted(model)}')
+    current = {interface.model: interface for interface in reversed(models)}
+    offers: dict[str, list[str]] = {}
+    for interface in current.values():
+        offers.setdefault(interface.name, []).append(interface.model)
+    matches, unmatched = {}, []
+    taken = {CONSTANTS}
+    for component in components:
+        fmus = _fmu_names(component)
+        offered = next((offers[fmu] for fmu in fmus if fmu in offers), [])
+        choices = (
+            [mapping[name] for name in (component.name, *fmus) if name in mapping][:1]
+            or [model for model in offered if supplier in (None, model.partition("/")[0])]
+            or ([f"{supplier}/{fmus[0]}"] if supplier else [])
+        )
+        if len(choices) == 1:
+            matches[component] = Match(
+                _unit_name(component, taken), choices[0], _variables(current.get(choices[0]))
+            )
+        else:
+            unmatched.append(
+                f"{component.name} ({' or '.join(sorted(choices)) or f'no supplier offers {fmus[0]}'})"
+            )
+    if unmatched:
+        raise Refused(f"cannot tell the model of {listed(unmatched)}; map each with COMPONENT=SUPPLIER/MODEL")
+    return matches
+
+
+def _fmu_names(component: Element) -> list[str]:
+    """The FMU's file name, then the same without the number that OMSimulator puts in front."""
+    source = unquote(component.node.get("source")).replace("\\", "/")
+    name = PurePosixPath(source).name.removesuffix(".fmu") or component.node.get("name")
+    return [name, re.sub(r"^\d{4}_", "", name)]
+
+
+def _unit_name(component: Element, taken: set[str]) -> str:
+    name = stem = re.sub(r"\W+", "_", component.name)[-_NAME_CHARACTERS:] or "unit"
+    number = 1
+    while name in taken:
+        number += 1
+        name = f"{stem}_{number}"
+    taken.add(name)
+    return name
+
+
+def _variables(interface: Interface | None) -> dict[str, tuple[str, Variable]] | None:
+    if interface is None:
+        return None
+    kinds = {"output": interface.outputs, "input": interface.inputs, "parameter": interface.parameters}
+    return {variable.name: (kind, variable) for kind, variables in kinds.items() for variable in variables}

@@ -1,0 +1,193 @@
+"""An SSP system, flattened: its components, their values, and what each connector reads."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from convoy.errors import Refused
+from convoy.scenario import limits
+from convoy.scenario.definition import at
+from convoy.scenario.interface import Variable
+from convoy.scenario.ssp import values
+from convoy.scenario.ssp.documents import Documents, Node
+from convoy.scenario.ssp.values import Bound, Hop
+from convoy.scenario.wording import quoted, suggestion
+
+_DEEPEST = 50
+_SUBSYSTEMS = ("application/x-ssp-definition", "application/x-ssp-package")
+
+# Whether a connector gives (1) or takes (-1), as its element's neighbours see it. Other kinds do either.
+_FLOW = {"output": 1, "calculatedParameter": 1, "input": -1, "parameter": -1, "structuralParameter": -1}
+
+
+@dataclass(eq=False)
+class Element:
+    """A component, a system or a signal dictionary."""
+
+    name: str  # from the top system down, with dots
+    node: Node
+    is_component: bool = False
+    kinds: dict[str, str] = field(default_factory=dict)  # of its connectors
+    units: dict[str, Variable | None] = field(default_factory=dict)
+    children: dict[str, "Element"] = field(default_factory=dict)
+    bound: dict[str, Bound] = field(default_factory=dict)
+    dictionary: "Element | None" = None  # the one that it refers to
+
+
+class End(NamedTuple):
+    element: Element
+    connector: str
+
+    def __str__(self) -> str:
+        return f"{self.element.name}.{self.connector}" if self.element.name else self.connector
+
+    @property
+    def unit(self) -> Variable | None:
+        return self.element.units.get(self.connector)
+
+
+class Structure:
+    """Everything that a system description holds or refers to."""
+
+    def __init__(self, description: Node, documents: Documents) -> None:
+        self.components: list[Element] = []
+        self.reads: dict[End, tuple[End, Node]] = {}  # each connector's source, and their connection
+        self.unused: dict[str, None] = {}  # parameters that fit no element
+        self.units = values.Units()
+        self._documents = documents
+        self._items = 0
+        self.top = self._element(_system_of(description), "", {}, 0)
+
+    def bind(self, element: Element, name: str, bound: Bound) -> None:
+        """Gives the value to every variable of that hierarchical name, over any that it had."""
+        self._count(element.node)
+        if not _bind(element, name, bound):
+            self.unused[str(End(element, name))] = None
+
+    def trace(self, end: End) -> list[tuple[End, Hop]]:
+        """The connectors that feed this one, the nearest first, each with the hop that leaves it."""
+        chain: list[tuple[End, Hop]] = []
+        while end in self.reads and not (chain and end.element.is_component):
+            source, connection = self.reads[end]
+            if len(chain) > 4 * _DEEPEST:
+                raise Refused(f"{connection}: its signal goes round in a circle, or through too many systems")
+            chain.append((source, Hop(connection, end.unit)))
+            end = source
+        return chain
+
+    def _count(self, node: Node) -> None:
+        """A small file can describe a huge system by using one subsystem many times."""
+        self._items += 1
+        if self._items > limits.SSP_ITEMS:
+            with at(str(node)):
+                limits.require(self._items, limits.SSP_ITEMS, "elements, connectors, connections and values")
+
+    def _element(self, node: Node, name: str, dictionaries: dict[str, Element], depth: int) -> Element:
+        self._count(node)
+        if depth > _DEEPEST:
+            raise Refused(f"{node}: systems nest more than {_DEEPEST} deep; does one contain itself?")
+        if node.tag == "System":
+            element = self._system(node, name, dictionaries, depth)
+        elif node.tag == "SignalDictionaryReference":
+            wanted = node.need("dictionary")
+            if wanted not in dictionaries:
+                raise Refused(
+                    f"{node}: unknown dictionary {quoted(wanted)}{suggestion(wanted, dictionaries)}"
+                )
+            element = Element(name, node, dictionary=dictionaries[wanted])
+            self._connectors(element, node)
+        elif node.get("type") in _SUBSYSTEMS or node.get("source").startswith("#"):
+            element = self._element(self._referenced(node), name, dictionaries, depth + 1)
+        else:
+            element = Element(name, node, is_component=True)
+            self._connectors(element, node)
+            self.components.append(element)
+            with at(str(node)):
+                limits.require(len(self.components), limits.UNITS, "components")
+        for target, bound in values.bindings(node, self._documents, self.units):
+            self.bind(element, target, bound)
+        return element
+
+    def _referenced(self, component: Node) -> Node:
+        file, _, fragment = component.need("source").partition("#")
+        if file:
+            return _system_of(self._documents.system_description(self._documents.follow(component), fragment))
+        for system in component.top().all(".//System"):
+            if system.get("id") == fragment:
+                return system
+        raise Refused(f"{component}: no system has the id {quoted(fragment)}")
+
+    def _connectors(self, element: Element, node: Node) -> None:
+        for connector in node.all("Connectors/Connector"):
+            self._count(connector)
+            element.kinds[connector.need("name")] = connector.get("kind")
+            element.units[connector.need("name")] = self.units.of(connector, node.top())
+
+    def _system(self, node: Node, name: str, dictionaries: dict[str, Element], depth: int) -> Element:
+        system = Element(name, node)
+        self._connectors(system, node)
+        own = node.all("SignalDictionaries/SignalDictionary")
+        dictionaries = dictionaries | {each.need("name"): Element(each.need("name"), each) for each in own}
+        for child in node.all("Elements/*"):
+            local = child.need("name")
+            if local in system.children:
+                raise Refused(f"{child}: two elements are called {quoted(local)}")
+            system.children[local] = self._element(child, str(End(system, local)), dictionaries, depth + 1)
+        for connection in node.all("Connections/Connection"):
+            self._count(connection)
+            self._connect(system, connection)
+        return system
+
+    def _connect(self, system: Element, connection: Node) -> None:
+        """Start and end say nothing of direction. The connectors' kinds do."""
+        if connection.get("startIndices") or connection.get("endIndices"):
+            raise Refused(
+                f"{connection}: connects part of an array, but only whole variables can be connected"
+            )
+        (start, gives), (end, takes) = _end(system, connection, "start"), _end(system, connection, "end")
+        if gives == takes != 0:
+            raise Refused(
+                f"{connection}: both {quoted(str(start))} and {quoted(str(end))} {_verb(gives)} a value"
+            )
+        if gives < takes:
+            start, end = end, start
+        if end in self.reads and self.reads[end][0] != start:
+            raise Refused(f"{connection}: {quoted(str(end))} is wired twice; see also {self.reads[end][1]}")
+        self.reads[end] = (start, connection)
+
+
+def _verb(flow: int) -> str:
+    return "give" if flow > 0 else "take"
+
+
+def _system_of(description: Node) -> Node:
+    if system := description.first("System"):
+        return system
+    raise Refused(f"{description}: holds no System")
+
+
+def _end(system: Element, connection: Node, side: str) -> tuple[End, int]:
+    name, connector = connection.get(f"{side}Element"), connection.need(f"{side}Connector")
+    if name and name not in system.children:
+        raise Refused(f"{connection}: unknown element {quoted(name)}{suggestion(name, system.children)}")
+    element = system.children[name] if name else system
+    if connector not in element.kinds and not element.dictionary:
+        raise Refused(
+            f"{connection}: {quoted(name or 'the system')} has no connector {quoted(connector)}"
+            + suggestion(connector, element.kinds)
+        )
+    flow = _FLOW.get(element.kinds.get(connector, ""), 0)
+    return End(element.dictionary or element, connector), flow if name else -flow
+
+
+def _bind(element: Element, name: str, bound: Bound) -> bool:
+    """Elements' names may hold dots too, so one name can fit several variables, and then it sets them all."""
+    fits = element.is_component or name in element.kinds
+    if fits:
+        element.bound[name] = bound
+    dots = (
+        [place for place, character in enumerate(name[:1000]) if character == "."] if element.children else []
+    )
+    for dot in dots:
+        if child := element.children.get(name[:dot]):
+            fits |= _bind(child, name[dot + 1 :], bound)
+    return fits

@@ -1,0 +1,160 @@
+"""Parameter sets (SSV), parameter mappings (SSM), units and transformations."""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from convoy.errors import Refused
+from convoy.scenario import measures
+from convoy.scenario.definition import at
+from convoy.scenario.interface import BaseUnit, Value, Variable
+from convoy.scenario.ssp.documents import Documents, Node
+from convoy.scenario.wording import quoted
+
+_REALS = ("Real", "Float64", "Float32")
+_INTEGERS = ("Integer", *(f"{sign}Int{bits}" for sign in ("", "U") for bits in (8, 16, 32, 64)))
+_TEXTS = ("String", "Enumeration", "Binary")
+
+IDENTITY = (1.0, 0.0)
+
+
+class Hop(NamedTuple):
+    """A connection or a mapping entry, and the unit at its far end."""
+
+    node: Node
+    unit: Variable | None = None
+
+    @property
+    def transformation(self) -> Node | None:
+        return next((child for child in self.node.all("*") if child.tag.endswith("Transformation")), None)
+
+
+class Bound(NamedTuple):
+    """A value from a parameter set."""
+
+    values: list[Value]
+    is_array: bool
+    unit: Variable | None
+    hop: Hop  # its mapping entry, or else the parameter itself
+
+
+class Units:
+    """The units that the files define, looked up from the elements that use them."""
+
+    def __init__(self) -> None:
+        self._defined: dict[Node, dict[str, BaseUnit]] = {}
+
+    def of(self, node: Node, scope: Node) -> Variable | None:
+        """The unit of a connector or a parameter. `scope` is its parameter set, or its file's root."""
+        name = next((child.get("unit") for child in node.all("*") if child.tag in _REALS), "")
+        if not name:
+            return None
+        return Variable("", unit=name, base_unit=self._in(scope).get(name) or self._in(scope.top()).get(name))
+
+    def _in(self, scope: Node) -> dict[str, BaseUnit]:
+        if scope not in self._defined:
+            self._defined[scope] = {
+                unit.need("name"): BaseUnit(
+                    tuple(base.integer(base.get(dimension, "0")) for dimension in measures.DIMENSIONS),
+                    base.number(base.get("factor", "1")),
+                    base.number(base.get("offset", "0")),
+                )
+                for unit in scope.all("Units/Unit")
+                for base in unit.all("BaseUnit")
+            }
+        return self._defined[scope]
+
+
+def linear(unit: Variable | None, hops: Sequence[Hop]) -> tuple[float, float]:
+    """The factor and offset that a value in `unit` meets on its way. Each hop converts, then transforms."""
+    factor, offset = IDENTITY
+    for hop in hops:
+        changes = []
+        if unit and hop.unit and not hop.node.flag("suppressUnitConversion"):
+            with at(str(hop.node)):
+                changes.append(measures.conversion(unit, hop.unit) or IDENTITY)
+        if (change := hop.transformation) and change.tag == "LinearTransformation":
+            changes.append(
+                (change.number(change.get("factor", "1")), change.number(change.get("offset", "0")))
+            )
+        for scale, shift in changes:
+            factor, offset = scale * factor, scale * offset + shift
+        unit = hop.unit or (None if hop.node.flag("suppressUnitConversion") else unit)
+    return factor, offset
+
+
+def delivered(bound: Bound, hops: Sequence[Hop]) -> list[Value]:
+    """The values at the end of the hops."""
+    values = bound.values
+    if all(isinstance(value, float) for value in values):
+        factor, offset = linear(bound.unit, hops)
+        return values if (factor, offset) == IDENTITY else [factor * value + offset for value in values]
+    for hop in hops:
+        if change := hop.transformation:
+            kind = change.tag.removesuffix("MappingTransformation")
+            if kind == "LinearTransformation":
+                raise Refused(f"{change}: a LinearTransformation needs a floating-point value")
+            table = {
+                _value(entry, kind, entry.need("source")): _value(entry, kind, entry.need("target"))
+                for entry in change.all("MapEntry")
+            }
+            values = [table.get(value, value) for value in values]
+    return values
+
+
+def parameter_set(node: Node, units: Units) -> dict[str, Bound]:
+    """The values of a ParameterSet, by name."""
+    found = {}
+    for parameter in node.all("Parameters/Parameter"):
+        kinds = (*_REALS, *_INTEGERS, *_TEXTS, "Boolean")
+        typed = next((child for child in parameter.all("*") if child.tag in kinds), None)
+        if typed is None:
+            raise Refused(f"{parameter}: the parameter {quoted(parameter.get('name'))} has no value")
+        if typed.tag in _TEXTS:
+            texts = [each.need("value") for each in typed.all("Value") or [typed]]
+        else:
+            texts = typed.need("value").split() or [""]
+        values = [_value(typed, typed.tag, text) for text in texts]
+        is_array = len(values) > 1 or bool(parameter.all("Dimension"))
+        found[parameter.need("name")] = Bound(values, is_array, units.of(parameter, node), Hop(parameter))
+    return found
+
+
+def bindings(owner: Node, documents: Documents, units: Units) -> Iterator[tuple[str, Bound]]:
+    """What a component's or a system's bindings set, the weakest first."""
+    for binding in owner.all("ParameterBindings/ParameterBinding"):
+        contents = _contents(binding, "ParameterValues/ParameterSet", documents)
+        prefix = binding.get("prefix")
+        values = {prefix + name: bound for name, bound in parameter_set(contents, units).items()}
+        if mapping := binding.first("ParameterMapping"):
+            for entry in _contents(mapping, "ParameterMapping", documents).all("MappingEntry"):
+                if bound := values.get(entry.need("source")):
+                    yield entry.need("target"), bound._replace(hop=Hop(entry))
+        else:
+            yield from values.items()
+
+
+def _contents(referrer: Node, inline: str, documents: Documents) -> Node:
+    """What a binding or a mapping holds inline, or names as its source."""
+    tag = inline.rpartition("/")[2]
+    if not referrer.get("type", "application/x-ssp-parameter-").startswith("application/x-ssp-parameter-"):
+        raise Refused(
+            f"{referrer}: parameters of type {quoted(referrer.get('type'))} cannot be read; use SSV"
+        )
+    if referrer.get("sourceBase") == "component":
+        raise Refused(
+            f"{referrer}: its source lies inside a component, and FMUs are never opened; "
+            'put the file beside the .ssd and remove sourceBase="component"'
+        )
+    if referrer.get("source"):
+        return documents.read(documents.follow(referrer), tag)
+    if contents := referrer.first(inline):
+        return contents
+    raise Refused(f"{referrer}: has neither a source nor a {tag}")
+
+
+def _value(node: Node, kind: str, text: str) -> Value:
+    if kind in _REALS:
+        return node.number(text)
+    if kind in _INTEGERS:
+        return node.integer(text)
+    return node.truth(text) if kind == "Boolean" else text

@@ -1,0 +1,246 @@
+"""Sweeps: the cases of a grid or of a CSV file, each a name and what it changes in the vehicle."""
+
+import hashlib
+import itertools
+import math
+import re
+import unicodedata
+from collections import Counter
+from collections.abc import Collection
+from pathlib import Path, PurePosixPath
+from typing import Any, Literal, NamedTuple
+
+from msgspec import Struct
+
+from convoy.errors import Refused
+from convoy.scenario import limits, numerals, plain, spreadsheet
+from convoy.scenario.definition import CONSTANTS, at
+from convoy.scenario.interface import Value, Variable
+from convoy.scenario.numerals import Mark
+from convoy.scenario.parameters import scalar
+from convoy.scenario.wording import quoted, suggestion
+
+_NAME_HEADINGS = ("name", "case", "run")
+_IGNORED_HEADINGS = ("comment", "comments", "note", "notes", "remark", "remarks", "description")
+_TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
+_TEXT_KINDS = ("model", "version", "file")
+
+Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter"]
+
+
+class SweepEntry(Struct, frozen=True):
+    """The `[sweep]` entry."""
+
+    cases: Path | None = None
+    decimal: Mark | None = None
+    grid: dict[str, Any] = {}
+
+
+class Key(NamedTuple):
+    """Something that a sweep can set."""
+
+    kind: Kind
+    owner: str = ""  # a unit or a table
+    parameter: str = ""
+
+
+class Setting(NamedTuple):
+    key: Key
+    value: Value
+    spelled: str | None = None  # the CSV cell
+
+
+class Case(NamedTuple):
+    name: str
+    origin: str
+    settings: tuple[Setting, ...]
+
+
+class Keys:
+    """What the headings of a sweep mean for one vehicle."""
+
+    def __init__(self, units: Collection[str], tables: Collection[str], constants: Collection[str]) -> None:
+        self._constants = {f"{CONSTANTS}.{name}": Key("constant", CONSTANTS, name) for name in constants}
+        self._units, self._tables = units, tables
+        self._folded = {name.casefold(): name for name in (*units, *tables)}
+
+    def find(self, text: str) -> Key | None:
+        if text.lower() in ("step", "stop"):
+            return Key("step" if text.lower() == "step" else "stop")
+        if text in self._constants:
+            return self._constants[text]
+        owner, _, rest = text.partition(".")
+        if owner not in self._units and owner not in self._tables:
+            owner = self._folded.get(owner.casefold(), "")
+        if owner in self._tables:
+            return Key("file", owner) if rest.lower() == "file" else None
+        if not owner or not rest:
+            return None
+        if rest.lower() in ("model", "version"):
+            return Key("model" if rest.lower() == "model" else "version", owner)
+        return Key("parameter", owner, rest.removeprefix("parameters."))
+
+    def get(self, text: str) -> Key:
+        if key := self.find(text):
+            return key
+        rest = text.partition(".")[2] or "model"
+        known = ["stop", "step", *(f"{t}.file" for t in self._tables), *(f"{u}.{rest}" for u in self._units)]
+        raise Refused(f"cannot set {quoted(text)}{suggestion(text, [*known, *self._constants])}")
+
+
+def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
+    """Every row of the CSV file at every point of the grid. `name` and `path` are the sweep file's."""
+    if not entry.cases and not entry.grid:
+        raise Refused(f'{path}: sweep: is empty; give cases = "FILE.csv" or a [sweep.grid]')
+    rows = _rows(entry.cases, entry.decimal, keys, name) if entry.cases else [Case(name, str(path), ())]
+    with at(f"{path}: sweep.grid"):
+        axes = _axes(entry.grid, keys, path.parent)
+        if both := axes.keys() & {setting.key for row in rows for setting in row.settings}:
+            raise Refused(f"sets {quoted(_spelled(min(both)))}, and so does {entry.cases}; keep one")
+    with at(f"{path}: sweep"):
+        count = len(rows) * math.prod(map(len, axes.values()))
+        limits.require(min(count, 10**18), limits.SCENARIOS, "scenarios")
+    found = []
+    for row in rows:
+        for point in itertools.product(*(axis.items() for axis in axes.values())):
+            labels = [label for label, _ in point]
+            origin = f"{row.origin}: case {', '.join(labels)}" if labels else row.origin
+            settings = (*row.settings, *(setting for _, setting in point))
+            found.append(Case(_shortened("_".join([row.name, *labels])), origin, settings))
+    return found
+
+
+def _spelled(key: Key) -> str:
+    return f"{key.owner}.{key.parameter or key.kind}" if key.owner else key.kind
+
+
+def _setting(key: Key, value: Value, folder: Path, spelled: str | None = None) -> Setting:
+    with at(_spelled(key)):
+        if key.kind in ("step", "stop"):
+            value = scalar(value, Variable(key.kind, unit="s"))
+        elif key.kind in _TEXT_KINDS:
+            value = scalar(value, Variable(key.kind, "String"))
+    return Setting(key, folder / value.replace("\\", "/") if key.kind == "file" else value, spelled)
+
+
+def _axes(grid: dict[str, Any], keys: Keys, folder: Path) -> dict[Key, dict[str, Setting]]:
+    """Each axis's settings, by the label that a run's name shows."""
+    listed: dict[Key, list[Value]] = {}
+    for text, values in plain.flattened(grid).items():
+        key = keys.get(text)
+        if key in listed:
+            raise Refused(f"sets {quoted(text)} twice")
+        if not isinstance(values, list) or not values:
+            raise Refused(f"{quoted(text)}: must be a list of at least one value, such as [0.2, 0.8]")
+        limits.require(len(values), limits.SCENARIOS, f"values of {quoted(text)}")
+        if len(set(map(repr, values))) < len(values):
+            raise Refused(f"{quoted(text)}: lists a value twice")
+        listed[key] = values
+    titles = {key: key.parameter or key.owner or key.kind for key in listed}
+    uses = Counter(titles.values())
+    axes: dict[Key, dict[str, Setting]] = {}
+    for key, values in listed.items():
+        title = _harmless(titles[key] if uses[titles[key]] == 1 else _spelled(key))
+        words = [_word(key, value) for value in values]
+        clashes = Counter(word.casefold() for word in words)
+        axes[key] = {}
+        for word, value in zip(words, values, strict=True):
+            suffix = "" if clashes[word.casefold()] == 1 else f"-{_digest(repr(value))}"
+            axes[key][f"{title}={word}{suffix}"] = _setting(key, value, folder)
+    return axes
+
+
+def _word(key: Key, value: Value) -> str:
+    """A value in a run's name. It depends on the value alone, so names outlive changes to the grid."""
+    if isinstance(value, list):
+        return _digest(repr(value))
+    if not isinstance(value, str):
+        return quoted(value)
+    if key.kind in ("file", "model"):
+        value = PurePosixPath(value).name.removesuffix(".csv")
+    return _harmless(value)
+
+
+def _harmless(text: str) -> str:
+    return re.sub(r"[^\w.+-]+", "-", unicodedata.normalize("NFC", text))
+
+
+def _digest(text: str) -> str:
+    return hashlib.sha256(text.encode(errors="replace")).hexdigest()[:8]
+
+
+def _shortened(name: str) -> str:
+    data = name.encode(errors="replace")
+    if len(data) <= limits.NAME_BYTES:
+        return name
+    return f"{data[: limits.NAME_BYTES - 9].decode(errors='ignore')}-{_digest(name)}"
+
+
+def _rows(path: Path, decimal: Mark | None, keys: Keys, name: str) -> list[Case]:
+    sheet = spreadsheet.read(
+        path, lambda cell: cell.lower() in _NAME_HEADINGS or keys.find(_split(cell)[0]) is not None
+    )
+    with at(str(path)):
+        limits.require(len(sheet.rows), limits.SCENARIOS, "cases")
+        with at(f"line {sheet.header.line}"):
+            name_place, columns = _columns(sheet, keys)
+        numeric = [place for place, (key, _) in columns.items() if key.kind not in _TEXT_KINDS]
+        mark = decimal or numerals.decimal_mark(sheet, numeric)
+        found = []
+        lines: dict[str, int] = {}
+        for number, (line, cells) in enumerate(sheet.rows, 1):
+            with at(f"line {line}"):
+                label = f"{number:04}" if name_place is None else _harmless(cells[name_place])
+                if not label:
+                    raise Refused("the case has no name")
+                if label.lower() in _TOTALS and number == len(sheet.rows):
+                    raise Refused(
+                        f"{quoted(label)} looks like a summary of the cases; remove or rename the row"
+                    )
+                if lines.setdefault(label.casefold(), line) != line:
+                    raise Refused(f"the name {quoted(label)} is taken by line {lines[label.casefold()]}")
+                settings = tuple(
+                    _setting(key, _cell(cells[place], key, unit, mark), path.parent, cells[place])
+                    for place, (key, unit) in columns.items()
+                    if cells[place]
+                )
+            found.append(Case(f"{name}-{label}", f"{path}: line {line}", settings))
+    return found
+
+
+def _split(heading: str) -> tuple[str, str | None]:
+    """Parameters' names hold brackets of their own, so here a unit must follow a space."""
+    return spreadsheet.split_unit(heading) if " " in heading else (heading, None)
+
+
+def _columns(sheet: spreadsheet.Sheet, keys: Keys) -> tuple[int | None, dict[int, tuple[Key, str | None]]]:
+    """The column of the names, and the key and the unit of each column that sets something."""
+    name_place = None
+    columns: dict[int, tuple[Key, str | None]] = {}
+    seen: set[Key] = set()
+    for place, heading in enumerate(sheet.header.cells):
+        if heading.lower() in _NAME_HEADINGS and name_place is None:
+            name_place = place
+        elif not heading:
+            # The first column is where pandas and R put their row numbers.
+            if place and any(row.cells[place] for row in sheet.rows):
+                raise Refused(f"column {place + 1} has values but no heading")
+        elif heading.lower() not in _IGNORED_HEADINGS:
+            text, unit = _split(heading)
+            key = keys.get(text)
+            if key in seen:
+                raise Refused(f"two columns set {quoted(text)}")
+            seen.add(key)
+            columns[place] = (key, unit)
+    return name_place, columns
+
+
+def _cell(text: str, key: Key, unit: str | None, mark: Mark) -> Value:
+    if key.kind in _TEXT_KINDS:
+        return text
+    number = numerals.number(text, mark)
+    if number is None:
+        return {"true": True, "false": False}.get(text.lower(), text)
+    if unit and unit not in ("-", "1"):
+        return f"{number!r} {unit}"
+    return number if isinstance(number, int) and -(1 << 63) <= number < 1 << 64 else float(str(number))

@@ -1,0 +1,171 @@
+"""Reading an input table from a CSV file. Only the columns that are connected are read."""
+
+import re
+import unicodedata
+from array import array
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+from convoy.errors import Refused
+from convoy.scenario import limits, measures, numerals, spreadsheet
+from convoy.scenario.definition import Series, at
+from convoy.scenario.interface import Value
+from convoy.scenario.numerals import Mark
+from convoy.scenario.parameters import QUANTITY
+from convoy.scenario.spreadsheet import Row, Sheet
+from convoy.scenario.wording import listed, quoted, suggestion
+
+_TIME_NAMES = ("time", "time_s", "zeit", "t")
+_SECONDS = {
+    name: base.factor
+    for name, base in measures.COMMON.items()
+    if base.exponents == measures.COMMON["s"].exponents
+}
+_CLOCK = re.compile(r"(\d{1,6}):([0-5]\d):([0-5]\d(?:[.,]\d+)?)", re.ASCII)
+_COMMENT = re.compile(r"#+( |$)")  # "#DIV/0!" is no comment
+_TRUTH = {"true": 1.0, "false": 0.0}
+
+
+class TableEntry(Struct, frozen=True):
+    """One `[tables.NAME]` entry."""
+
+    file: Path
+    interpolation: Literal["linear", "hold"] = "linear"
+    extend: bool = False
+    time: str | None = None  # the time column's heading
+    decimal: Mark | None = None
+
+
+def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
+    """The named columns over time."""
+    time_names = (entry.time,) if entry.time else _TIME_NAMES
+    expected = {_folded(name) for name in (*time_names, *columns)}
+    sheet = spreadsheet.read(
+        entry.file,
+        lambda cell: not expected.isdisjoint(map(_folded, (cell, spreadsheet.split_unit(cell)[0]))),
+    )
+    with at(str(entry.file)):
+        places = [_column(sheet.header, name) for name in columns]
+        places.insert(
+            0, _column(sheet.header, entry.time) if entry.time else _time_column(sheet.header, places)
+        )
+        rows = [
+            row
+            for row in sheet.rows
+            if any(row.cells[p] for p in places) and not _COMMENT.match(row.cells[0])
+        ]
+        limits.require(len(rows) * len(places), limits.TABLE_CELLS, "numbers", "use fewer rows")
+        units = [spreadsheet.split_unit(sheet.header.cells[place])[1] for place in places]
+        units[1:] = [
+            unit if unit in measures.COMMON or _folded(name) != _folded(sheet.header.cells[place]) else None
+            for unit, name, place in zip(units[1:], columns, places[1:], strict=True)
+        ]  # in a connection from "speed (front)", the bracket is no unit
+        if rows and _bare(rows[0].cells[places[0]]).lower() in _SECONDS:
+            stated = rows.pop(0).cells  # a row of units under the headings
+            units = [unit or _bare(stated[place]) or None for place, unit in zip(places, units, strict=True)]
+        if not rows:
+            raise Refused("has no values in the connected columns")
+        sheet = sheet._replace(rows=rows)
+        mark = entry.decimal or numerals.decimal_mark(sheet, places)
+        times_s = _times(sheet, places[0], units[0], mark)
+        values = array("d", (_value(sheet, row, place, mark) for row in rows for place in places[1:]))
+    return Series(
+        columns, (*units[1:],), times_s.tobytes(), values.tobytes(), entry.interpolation, entry.extend
+    )
+
+
+def constants(values: dict[str, Value]) -> Series:
+    """A table of one row. Each value is a number, true, false, or a number and its unit, as in "20 degC"."""
+    numbers, units = array("d"), []
+    for name, value in values.items():
+        quantity = QUANTITY.fullmatch(value) if isinstance(value, str) else None
+        number = float(quantity[1]) if quantity else value
+        if not isinstance(number, int | float) or not abs(number) < limits.TABLE_MAGNITUDE:
+            raise Refused(
+                f'{quoted(name)}: must be a finite number, true, false or like "20 degC", not {quoted(value)}'
+            )
+
+        numbers.append(number)
+        units.append(quantity[2] if quantity else None)
+    return Series(tuple(values), tuple(units), bytes(8), numbers.tobytes(), "hold")
+
+
+def _folded(name: str) -> str:
+    return "_".join(unicodedata.normalize("NFC", name).casefold().split())
+
+
+def _bare(unit: str) -> str:
+    return unit[1:-1].strip() if unit[:1] + unit[-1:] in ("[]", "()") else unit
+
+
+def _matches(header: Row, name: str) -> list[int]:
+    """The columns that fit the name best: exactly, or without their unit, or in another letter case."""
+    plain = [spreadsheet.split_unit(cell)[0] for cell in header.cells]
+    for spell in (str, _folded):
+        for headings in (header.cells, plain):
+            if found := [place for place, heading in enumerate(headings) if spell(heading) == spell(name)]:
+                return found
+    return []
+
+
+def _only(header: Row, name: str, found: list[int]) -> int:
+    if len(found) > 1:
+        rivals = listed(quoted(header.cells[place]) for place in found)
+        raise Refused(f"line {header.line}: {quoted(name)} fits several columns ({rivals}); rename them")
+    return found[0]
+
+
+def _column(header: Row, name: str) -> int:
+    if found := _matches(header, name):
+        return _only(header, name, found)
+    known = [spreadsheet.split_unit(cell)[0] for cell in header.cells if cell]
+    raise Refused(f"line {header.line}: has no column {quoted(name)}{suggestion(name, known)}")
+
+
+def _time_column(header: Row, connected: list[int]) -> int:
+    for name in _TIME_NAMES:
+        # A connected "T" is a temperature.
+        if found := [place for place in _matches(header, name) if name != "t" or place not in connected]:
+            return _only(header, name, found)
+    raise Refused(
+        f"line {header.line}: has no column called time among {listed(filter(None, header.cells))}; "
+        'name it with time = "HEADING"'
+    )
+
+
+def _times(sheet: Sheet, place: int, unit: str | None, mark: Mark) -> "array[float]":
+    heading = sheet.header.cells[place]
+    suffix = heading.rpartition("_")[2].lower() if "_" in heading else ""  # as in time_ms
+    scale = _SECONDS.get(unit.lower()) if unit else _SECONDS.get(suffix, 1.0)
+    times_s = array("d")
+    for row in sheet.rows:
+        if clock := _CLOCK.fullmatch(row.cells[place]):
+            time_s = int(clock[1]) * 3600 + int(clock[2]) * 60 + float(clock[3].replace(",", "."))
+        elif scale is None:
+            raise Refused(f"column {quoted(heading)}: {quoted(unit)} is no unit of time; use s, ms, min or h")
+        else:
+            time_s = _value(sheet, row, place, mark) * scale
+        if times_s and time_s < times_s[-1]:
+            raise Refused(
+                f"line {row.line}: time goes back from {times_s[-1]:g} s to {time_s:g} s; sort by time"
+            )
+        times_s.append(time_s)
+    return times_s
+
+
+def _value(sheet: Sheet, row: Row, place: int, mark: Mark) -> float:
+    text = row.cells[place]
+    value = numerals.number(text, mark)
+    if value is None:
+        value = _TRUTH.get(text.lower())
+    if value is not None and abs(value) < limits.TABLE_MAGNITUDE:
+        return float(value)
+    if not text:
+        problem = "is empty; fill it in, or remove the row"
+    elif text.endswith("%"):
+        problem = f"{quoted(text)} may be a fraction or a percentage; format the column as plain numbers"
+    else:
+        problem = f"{quoted(text)} is not a finite number"
+    raise Refused(f"line {row.line}: column {quoted(sheet.header.cells[place])}: {problem}")
