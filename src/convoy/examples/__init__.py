@@ -1,1 +1,1 @@
-"""Stand-in models and their scenarios."""
+"""Stand-in models, and the fleets and scenarios that use them."""

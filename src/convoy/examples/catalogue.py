@@ -1,0 +1,38 @@
+"""Every stand-in FMU, by name. docs/examples.md lists what a step of each costs."""
+
+from convoy.examples.description import Recipe
+
+RECIPES: dict[str, Recipe] = {
+    "lag2": Recipe("lag", 2),
+    "lag3": Recipe("lag", 3),
+    "linear2": Recipe("linear", 2),
+    "linear3": Recipe("linear", 3),
+    "route": Recipe("route", 3),
+    "weather": Recipe("weather", 2),
+    "driver": Recipe("driver", 2),
+    "body": Recipe("body", 3),
+    "tyres": Recipe("tyres", 2),
+    "brakes": Recipe("brakes", 2),
+    "motor": Recipe("motor", 2),
+    "gearbox": Recipe("gearbox", 3),
+    "inverter": Recipe("inverter", 2),
+    "cells": Recipe("cells", 3),
+    "cells_fine": Recipe("cells", 3, {"substeps": 40}),
+    "cells_finest": Recipe("cells", 3, {"substeps": 800}),
+    "cells_heavy": Recipe("cells", 3, macros=("MICROSTRUCTURE",)),
+    "bms": Recipe("bms", 2, saves_state=False),
+    "range": Recipe("range", 3),
+    "control": Recipe("control", 2),
+    "dcdc": Recipe("dcdc", 3),
+    "pump": Recipe("pump", 2),
+    "hose": Recipe("passage", 2, {"heat_capacity": 1500, "substeps": 5}),
+    "cold_plate": Recipe("passage", 3),
+    "jacket": Recipe("passage", 3, {"heat_capacity": 5000}),
+    "cell_plate": Recipe("cell_plate", 2),
+    "radiator": Recipe("radiator", 2),
+    "chiller": Recipe("chiller", 3),
+    "hvac": Recipe("hvac", 2),
+    "cabin": Recipe("cabin", 3),
+    "ageing": Recipe("ageing", 3),
+    "acoustics": Recipe("acoustics", 2),
+}

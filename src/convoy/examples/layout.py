@@ -1,0 +1,87 @@
+"""An example in memory, and the text of its fleet and scenario files."""
+
+from dataclasses import asdict, dataclass, field
+from random import Random
+
+import tomli_w
+
+STEP_S = 0.01
+FULL_STEPS = 180_000
+
+
+@dataclass
+class Unit:
+    supplier: str
+    model: str  # a name in the catalogue
+    parameters: dict[str, float] = field(default_factory=dict)
+
+
+@dataclass
+class Connection:
+    source: str  # UNIT.VARIABLE
+    target: str
+    delay_steps: int | None = None
+    sample_steps: int | None = None
+
+
+@dataclass
+class Scenario:
+    comment: str  # the file's first line
+    units: dict[str, Unit]
+    connections: list[Connection]
+
+    def text(self, steps: int) -> str:
+        # tomli_w would put these short tables inline, which is not how the docs show a scenario.
+        parts = [f"# {self.comment}\nstep = {STEP_S}\nstop = {round(steps * STEP_S, 6)}\n"]
+        for name, unit in self.units.items():
+            values = ", ".join(f"{key} = {value!r}" for key, value in unit.parameters.items())
+            parameters = f"parameters = {{ {values} }}\n" if values else ""
+            parts.append(f'[units.{name}]\nmodel = "{unit.supplier}/{unit.model}"\n{parameters}')
+        for c in self.connections:
+            timing = {"delay_steps": c.delay_steps, "sample_steps": c.sample_steps}
+            extras = "".join(f"{key} = {value}\n" for key, value in timing.items() if value)
+            parts.append(f'[[connections]]\nfrom = "{c.source}"\nto = "{c.target}"\n{extras}')
+        return "\n".join(parts)
+
+
+@dataclass(frozen=True)
+class Supplier:
+    hosts: int
+    round_trip_ms: int
+    cores: int = 1
+    link_mbit_s: int | None = None
+
+
+@dataclass
+class Example:
+    name: str
+    suppliers: dict[str, Supplier]  # those that no scenario uses are left out of the fleet
+    scenarios: list[Scenario]
+    steps: int
+    brokers: int = 3
+
+    def models(self) -> set[tuple[str, str]]:
+        """The suppliers and models that the scenarios use."""
+        return {(unit.supplier, unit.model) for s in self.scenarios for unit in s.units.values()}
+
+    def fleet_text(self) -> str:
+        used = {supplier for supplier, _ in self.models()}
+        suppliers = {
+            name: {key: value for key, value in asdict(supplier).items() if value is not None}
+            | {"models": f"models/{name}", "scouts": True, "exact_state": True}
+            for name, supplier in self.suppliers.items()
+            if name in used
+        }
+        return tomli_w.dumps({"brokers": {"count": self.brokers}, "suppliers": suppliers})
+
+
+class Dice(Random):
+    """The random numbers of one run, which do not depend on how many runs there are."""
+
+    @classmethod
+    def for_run(cls, seed: int, run: int) -> "Dice":
+        return cls(f"{seed}/{run}")
+
+    def between(self, low: float, high: float) -> float:
+        """A number that is short enough to read in a scenario."""
+        return round(self.uniform(low, high), 3)
