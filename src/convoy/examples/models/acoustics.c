@@ -6,7 +6,7 @@ enum { MODES = 1024 };
 struct Model {
     INPUT(torque, "N.m", 30, "Of the motor");
     INPUT(speed, "m/s", 16, "Of the vehicle");
-    COUNT(substeps, 480, "Audio samples in each step");
+    COUNT(substeps, 300, "Audio samples in each step");
     OUTPUT(sound_pressure, "Pa", "At the driver's ear, as the step's root mean square");
     double angle, position[MODES], velocity[MODES];
 };

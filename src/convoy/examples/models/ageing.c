@@ -7,7 +7,7 @@ struct Model {
     INPUT(current, "A", 20, "Of the pack");
     INPUT(temperature, "K", 305, "Of the cells");
     INPUT(soc, "", 0.9, "The state of charge");
-    COUNT(substeps, 10, "Solver steps in each step");
+    COUNT(substeps, 20, "Solver steps in each step");
     OUTPUT(capacity_lost, "", "As a share of the new pack's");
     double film[PARTICLES], activity[PARTICLES];
 };

@@ -6,7 +6,7 @@ struct Model {
     INPUT(chiller_heat, "W", 0, "The battery's load on the compressor");
     PARAMETER(set_point, "K", 295, "For the cabin");
     PARAMETER(ambient, "K", 303, "The air's temperature");
-    COUNT(substeps, 100, "Solver steps in each step");
+    COUNT(substeps, 115, "Solver steps in each step");
     OUTPUT(cooling, "W", "Taken from the cabin");
     OUTPUT(power, "W", "Of the compressor");
     double x[3]; /* the controller's integral, the cooling, the condenser's temperature */

@@ -8,7 +8,7 @@ struct Model {
     INPUT(flow, "kg/s", 0.15, "Of the coolant");
     INPUT(coolant_temperature, "K", 304, "In the jacket");
     PARAMETER(temperature0, "K", 305, "At time 0");
-    COUNT(substeps, 50, "Solver steps in each step");
+    COUNT(substeps, 40, "Solver steps in each step");
     OUTPUT(torque, "N.m", "At the shaft");
     OUTPUT(power, "W", "Electrical");
     OUTPUT(temperature, "K", "Of the winding");

@@ -11,7 +11,7 @@ struct Model {
     INPUT(warming, "K", 0, "The air's temperature above the day's mean");
     PARAMETER(ambient, "K", 303, "The day's mean temperature");
     PARAMETER(temperature0, "K", 304, "At time 0");
-    COUNT(substeps, 16, "Solver steps in each step");
+    COUNT(substeps, 32, "Solver steps in each step");
     OUTPUT(outlet_temperature, "K", "Of the coolant");
     double x[SECTIONS];
 };
