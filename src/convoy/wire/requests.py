@@ -13,11 +13,11 @@ import zstandard
 from msgspec import Raw, Struct
 
 from convoy.errors import Refused
+from convoy.scenario import limits
 from convoy.scenario.interface import Interface
 from convoy.wire.records import Job
 from convoy.wire.status import HostStatus, RunStatus
 
-MAX_BATCH_RUNS = 20_000
 MAX_BATCH_BYTES = 1 << 30  # of a batch's scenarios with their tables, before compression
 MAX_PAGE_BYTES = 8 << 20
 MAX_OPEN_REQUESTS = 64  # on one connection
@@ -65,8 +65,8 @@ def unpack_scenarios(packed: bytes) -> list[Raw]:
 
 
 def _check_size(count: int, size_bytes: int) -> None:
-    if not 1 <= count <= MAX_BATCH_RUNS:
-        raise Refused(f"a batch holds 1 to {MAX_BATCH_RUNS:,} scenarios, and this one has {count:,}")
+    if not 1 <= count <= limits.SCENARIOS:
+        raise Refused(f"a batch holds 1 to {limits.SCENARIOS:,} scenarios, and this one has {count:,}")
     if size_bytes > MAX_BATCH_BYTES:
         raise Refused(
             f"the scenarios and their tables take {size_bytes >> 20:,} MiB, and a batch may take "
@@ -165,7 +165,7 @@ class GetBrokers(Request):
 
 class BrokerStatus(Struct):
     name: str
-    address: str
+    address: str  # where hosts and customers reach it
     machine: str
     state: Literal["up", "down", "starting", "stopping", "disk failed"]
     leaving: bool = False  # its logs are moving to other brokers
@@ -232,6 +232,7 @@ class AddBroker(Request):
     name: str
     address: str
     machine: str
+    public_address: str | None = None  # where hosts and customers reach it, if not at `address`
 
 
 class RemoveBroker(Request):
@@ -256,10 +257,33 @@ class SetRetention(Request):
     days: float | None
 
 
+class Invite(Request):
+    """Let whoever shows the token enrol in this role, `uses` times. Reply: Done."""
+
+    token_sha256: str
+    role: Literal["host", "customer", "operator"]
+    company: str
+    expires_unix_s: float
+    uses: int = 1
+
+
+class Revoke(Request):
+    """Void one party's credentials, or those of all a company's hosts and customers. Reply: Done."""
+
+    company: str
+    name: str | None = None
+
+
+class SetMetricsToken(Request):
+    """Replace the bearer token that opens every broker's /metrics. Reply: Done."""
+
+    token_sha256: str
+
+
 CustomerRequest = (
     Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows | Cancel | Delete
 )  # fmt: skip
-OperatorRequest = AddBroker | RemoveBroker | Override | SetRetention
+OperatorRequest = AddBroker | RemoveBroker | Override | SetRetention | Invite | Revoke | SetMetricsToken
 AnyRequest = CustomerRequest | OperatorRequest
 AnyReply = (
     Failure | Done | Submitted | Checked | Statuses | Batches | Models | Hosts | BrokerList | RunJob | Rows
