@@ -4,11 +4,13 @@ from convoy.errors import Refused
 
 TOML_BYTES = 8 << 20
 CSV_BYTES = 64 << 20
+CSV_CELLS = 20_000_000
 SSP_FILE_BYTES = 32 << 20  # of each XML file, unpacked
 SSP_ITEMS = 500_000  # elements, connectors, connections and values, with subsystems expanded
 
 SCENARIOS = 10_000  # in a batch
 UNITS = 1_000
+VARIABLES = 1_000_000  # inputs and outputs of all units, used or not
 CONNECTIONS = 50_000
 STEPS = 1_000_000_000
 ROW_CELLS = 65_536  # of the saved row, and of all the groups' input rows together
@@ -17,7 +19,8 @@ TABLES = 100
 TABLE_CELLS = 1_000_000  # times and values, of all a scenario's tables
 TABLE_MAGNITUDE = 1e300  # so that no difference of two values overflows
 PARAMETER_BYTES = 1 << 20  # of all a scenario's parameters
-KEEP_WILDCARDS = 200
+WILDCARD_PATTERNS = 5_000
+PATTERN_TRIES = 10_000_000  # patterns with wildcards, times the names that they are tried on
 NAME_BYTES = 200  # of a run, a unit or a table
 
 

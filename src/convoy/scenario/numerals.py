@@ -39,7 +39,7 @@ def decimal_mark(sheet: Sheet, columns: Sequence[int]) -> Mark:
     for line, cells in sheet.rows:
         for column in columns:
             text = cells[column]
-            if "," not in text and ("." not in text or "." in proofs):
+            if ("," not in text or "," in proofs) and ("." not in text or "." in proofs):
                 continue
             as_point, as_comma = _NUMBER["."].fullmatch(text), _NUMBER[","].fullmatch(text)
             if as_point and as_comma:

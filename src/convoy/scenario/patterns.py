@@ -17,7 +17,8 @@ def select(patterns: Sequence[str], names: Collection[str]) -> set[str]:
     chosen = known.intersection(patterns)
     others = [pattern for pattern in dict.fromkeys(patterns) if pattern not in known]
     wildcards = sum("*" in pattern or "?" in pattern for pattern in others)
-    limits.require(wildcards, limits.KEEP_WILDCARDS, "patterns with wildcards")
+    limits.require(wildcards, limits.WILDCARD_PATTERNS, "patterns with wildcards")
+    limits.require(wildcards * len(known), limits.PATTERN_TRIES, "pairs of a wildcard pattern and an output")
     for pattern in others:
         limits.require(len(pattern), _LONGEST_PATTERN, "characters in a pattern")
         fitting = list(filter(re.compile(fnmatch.translate(pattern.replace("[", "[[]"))).match, names))

@@ -57,6 +57,8 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
             members.append(Member(name, entry.interface, _parameters(name, unit, entry)))
         except Refused as error:
             raise placed(f"units.{name}", error) from None
+    variables = sum(len(each.interface.inputs) + len(each.interface.outputs) for each in members)
+    limits.require(variables, limits.VARIABLES, "inputs and outputs")
     size_bytes = sum(parameters.size_bytes(value) for each in members for value in each.parameters.values())
     limits.require(size_bytes, limits.PARAMETER_BYTES, "bytes of parameters")
     couplings = wiring.couple(scenario, entries)

@@ -1,5 +1,6 @@
 """Finding the header and the rows of a CSV file, as spreadsheets in any country save them."""
 
+import contextlib
 import csv
 import io
 import itertools
@@ -15,7 +16,7 @@ from convoy.scenario.wording import quoted
 # The comma comes last: where one column leaves a tie, a comma in a value is a decimal mark.
 _SEPARATORS = ";\t|,"
 _HEADER_SEARCH_ROWS = 100
-_ENCODINGS = ["utf_8", "utf_16", "cp1252"]  # Excel's "CSV UTF-8", "Unicode Text" and plain "CSV"
+_ENCODINGS = ["utf-8", "cp1252"]  # tried in this order on a file with no byte-order mark
 _WITH_UNIT = re.compile(r"(.+?)(?: ?\[([^\[\]]*)\]| ?\(([^()]*)\)| / (\S+)| in (\S+))")
 
 
@@ -32,20 +33,19 @@ class Sheet(NamedTuple):
 
 def read(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
     """The sheet under whichever separator and header row show the most headings that the caller expects."""
-    import charset_normalizer
+    from bs4.dammit import UnicodeDammit
 
     data = toml_file.read_bytes(path, limits.CSV_BYTES)
-    decoded = charset_normalizer.from_bytes(data, cp_isolation=_ENCODINGS, threshold=1.0).best()
-    text = "\0" if decoded is None else str(decoded).removeprefix("\ufeff")
-    if "\0" in text:
+    text = UnicodeDammit(data, user_encodings=_ENCODINGS).unicode_markup if data else ""
+    if text is None or "\0" in text:
         raise Refused(f'{path}: is not a CSV file; save the sheet as "CSV UTF-8"')
-    candidates = [
-        (separator, row)
-        for separator in _SEPARATORS
-        for row in itertools.islice(_rows(text, separator, path), _HEADER_SEARCH_ROWS)
-    ]
+    candidates = []
+    for separator in _SEPARATORS:
+        with contextlib.suppress(Refused):  # a wrong separator can make an endless cell
+            for row in itertools.islice(_rows(text, separator, path), _HEADER_SEARCH_ROWS):
+                candidates.append((separator, row))
     if not candidates:
-        raise Refused(f"{path}: is empty")
+        raise Refused(f"{path}: has no header and no rows")
 
     def likelihood(candidate: tuple[str, Row]) -> tuple[int, int, int]:
         filled = [cell for cell in candidate[1].cells if cell]
@@ -55,6 +55,7 @@ def read(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
     while not header.cells[-1]:
         header.cells.pop()
     width = len(header.cells)
+    most_rows = min(limits.TABLE_CELLS, limits.CSV_CELLS // width)
     rows = []
     for row in _rows(text, separator, path):
         if row.line <= header.line:
@@ -66,8 +67,8 @@ def read(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
             )
         row.cells.extend([""] * (width - len(row.cells)))
         rows.append(row)
-        if len(rows) > limits.TABLE_CELLS:
-            raise Refused(f"{path}: has more than the limit of {limits.TABLE_CELLS:,} rows")
+        if len(rows) > most_rows:
+            raise Refused(f"{path}: has more than the limit of {most_rows:,} rows of {width:,} columns")
     if not rows:
         raise Refused(f"{path}: has no rows under the header in line {header.line}")
     return Sheet(separator, header, rows)
@@ -85,11 +86,15 @@ def split_unit(heading: str) -> tuple[str, str | None]:
 
 
 def _rows(text: str, separator: str, path: Path) -> Iterator[Row]:
-    reader = csv.reader(io.StringIO(text, newline=""), delimiter=separator, skipinitialspace=True)
+    line = 1  # where the next row starts
+    reader = csv.reader(
+        io.StringIO(text, newline=""), delimiter=separator, skipinitialspace=True, strict=True
+    )
     try:
         for cells in reader:
             stripped = [cell.strip() for cell in cells]
             if any(stripped):
-                yield Row(reader.line_num, stripped)
+                yield Row(line, stripped)
+            line = reader.line_num + 1
     except csv.Error as error:
-        raise Refused(f"{path}: line {reader.line_num}: {error}; is a closing quote missing?") from None
+        raise Refused(f"{path}: line {line}: {error}; is a quote missing or misplaced?") from None

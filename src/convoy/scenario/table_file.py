@@ -47,10 +47,9 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         lambda cell: not expected.isdisjoint(map(_folded, (cell, spreadsheet.split_unit(cell)[0]))),
     )
     with at(str(entry.file)):
-        places = [_column(sheet.header, name) for name in columns]
-        places.insert(
-            0, _column(sheet.header, entry.time) if entry.time else _time_column(sheet.header, places)
-        )
+        headings = _Headings(sheet.header)
+        places = [headings.column(name) for name in columns]
+        places.insert(0, headings.column(entry.time) if entry.time else headings.time_column(places))
         rows = [
             row
             for row in sheet.rows
@@ -100,39 +99,44 @@ def _bare(unit: str) -> str:
     return unit[1:-1].strip() if unit[:1] + unit[-1:] in ("[]", "()") else unit
 
 
-def _matches(header: Row, name: str) -> list[int]:
-    """The columns that fit the name best: exactly, or without their unit, or in another letter case."""
-    plain = [spreadsheet.split_unit(cell)[0] for cell in header.cells]
-    for spell in (str, _folded):
-        for headings in (header.cells, plain):
-            if found := [place for place, heading in enumerate(headings) if spell(heading) == spell(name)]:
-                return found
-    return []
+class _Headings:
+    """A header's columns by name: as written, or else without their unit, or else in another letter case."""
 
+    def __init__(self, header: Row) -> None:
+        self._header = header
+        self._plain = [spreadsheet.split_unit(cell)[0] for cell in header.cells]
+        self._places: dict[tuple[int, str], list[int]] = {}
+        for place, (cell, plain) in enumerate(zip(header.cells, self._plain, strict=True)):
+            for key in enumerate((cell, plain, _folded(cell), _folded(plain))):
+                self._places.setdefault(key, []).append(place)
 
-def _only(header: Row, name: str, found: list[int]) -> int:
-    if len(found) > 1:
-        rivals = listed(quoted(header.cells[place]) for place in found)
-        raise Refused(f"line {header.line}: {quoted(name)} fits several columns ({rivals}); rename them")
-    return found[0]
+    def column(self, name: str) -> int:
+        if found := self._matches(name):
+            return self._only(name, found)
+        hint = suggestion(name, filter(None, self._plain))
+        raise Refused(f"line {self._header.line}: has no column {quoted(name)}{hint}")
 
+    def time_column(self, connected: list[int]) -> int:
+        for name in _TIME_NAMES:
+            # A connected "T" is a temperature.
+            if found := [place for place in self._matches(name) if name != "t" or place not in connected]:
+                return self._only(name, found)
+        raise Refused(
+            f"line {self._header.line}: has no column called time among {listed(filter(None, self._plain))}; "
+            'name it with time = "HEADING"'
+        )
 
-def _column(header: Row, name: str) -> int:
-    if found := _matches(header, name):
-        return _only(header, name, found)
-    known = [spreadsheet.split_unit(cell)[0] for cell in header.cells if cell]
-    raise Refused(f"line {header.line}: has no column {quoted(name)}{suggestion(name, known)}")
+    def _matches(self, name: str) -> list[int]:
+        keys = enumerate((name, name, _folded(name), _folded(name)))
+        return next((self._places[key] for key in keys if key in self._places), [])
 
-
-def _time_column(header: Row, connected: list[int]) -> int:
-    for name in _TIME_NAMES:
-        # A connected "T" is a temperature.
-        if found := [place for place in _matches(header, name) if name != "t" or place not in connected]:
-            return _only(header, name, found)
-    raise Refused(
-        f"line {header.line}: has no column called time among {listed(filter(None, header.cells))}; "
-        'name it with time = "HEADING"'
-    )
+    def _only(self, name: str, found: list[int]) -> int:
+        if len(found) > 1:
+            rivals = listed(quoted(self._header.cells[place]) for place in found)
+            raise Refused(
+                f"line {self._header.line}: {quoted(name)} fits several columns ({rivals}); rename them"
+            )
+        return found[0]
 
 
 def _times(sheet: Sheet, place: int, unit: str | None, mark: Mark) -> "array[float]":

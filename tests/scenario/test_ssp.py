@@ -1,0 +1,282 @@
+"""SSP systems become scenarios that resolve, with the meaning that the standard gives them."""
+
+import io
+import zipfile
+
+import pytest
+from support.scenario import MODELS, feed, floats, interface, plans, unit
+
+from convoy.errors import Refused
+from convoy.scenario.ssp.importer import import_ssp
+
+SPACE = "http://ssp-standard.org/SSP1/SystemStructure"
+UNITS = """<Units>
+    <Unit name="kelvin"><BaseUnit K="1"/></Unit>
+    <Unit name="celsius"><BaseUnit K="1" offset="273.15"/></Unit>
+</Units>"""
+DOUBLED = '<LinearTransformation factor="2" offset="1"/>'
+
+
+def ssd(system: str, experiment: str = '<DefaultExperiment stopTime="2"/>') -> str:
+    return (
+        f'<?xml version="1.0" encoding="UTF-8"?>\n<SystemStructureDescription xmlns="{SPACE}Description" '
+        f'version="2.0" name="car">\n{system}{UNITS}{experiment}</SystemStructureDescription>'
+    )
+
+
+def connectors(**kinds: str) -> str:
+    return (
+        "<Connectors>"
+        + "".join(f'<Connector name="{n}" kind="{k}"/>' for n, k in kinds.items())
+        + "</Connectors>"
+    )
+
+
+def system(elements: str, connections: str = "", own: str = "", name: str = "top") -> str:
+    return (
+        f'<System name="{name}" id="{name}">{own}<Elements>{elements}</Elements>\n'
+        f"<Connections>{connections}</Connections></System>\n"
+    )
+
+
+def pack(inside: str = "", name: str = "pack") -> str:
+    ports = connectors(T="output", voltage="output", current="input", T0="parameter")
+    return f'<Component name="{name}" source="resources/0001_cells.fmu">{ports}{inside}</Component>\n'
+
+
+INVERTER = (
+    '<Component name="drive" source="resources/inverter.fmu">'
+    f"{connectors(coolant='input', dc_voltage='input', demand='input', current='output')}</Component>\n"
+)
+
+
+def connection(start: str, end: str, inside: str = "", attributes: str = "") -> str:
+    ends = ""
+    for side, name in (("start", start), ("end", end)):
+        element, _, connector = name.rpartition(".")
+        ends += f' {side}Element="{element}"' * bool(element) + f' {side}Connector="{connector}"'
+    return f"<Connection{ends} {attributes}>{inside}</Connection>\n"
+
+
+def ssv(values: dict[str, str]) -> str:
+    parameters = "".join(f'<Parameter name="{name}">{value}</Parameter>' for name, value in values.items())
+    contents = f"<Parameters>{parameters}</Parameters>{UNITS}"
+    return f'<ParameterSet xmlns="{SPACE}ParameterValues">{contents}</ParameterSet>'
+
+
+def real(value: object, unit: str = "") -> str:
+    return f'<Real value="{value}"' + f' unit="{unit}"' * bool(unit) + "/>"
+
+
+def bound(*sets: dict[str, str], attributes: str = "", mapping: str = "") -> str:
+    inline = [f"<ParameterValues>{ssv(values)}</ParameterValues>" for values in sets] or [""]
+    each = "".join(
+        f"<ParameterBinding {attributes}>{values}{mapping}</ParameterBinding>" for values in inline
+    )
+    return f"<ParameterBindings>{each}</ParameterBindings>"
+
+
+def package(files: dict[str, str | bytes]) -> bytes:
+    data = io.BytesIO()
+    with zipfile.ZipFile(data, "w") as archive:
+        for name, contents in files.items():
+            archive.writestr(name, contents)
+    return data.getvalue()
+
+
+def imported(folder, text: str, models=MODELS, **options):
+    (folder / "car.ssd").write_text(ssd(text))
+    return import_ssp(folder / "car.ssd", models, **{"step_s": 0.5, **options})
+
+
+def plan_of(folder, text: str, **options):
+    return plans(folder, imported(folder, text, **options).toml)[0]
+
+
+def test_signals_cross_nested_systems_whichever_way_they_are_drawn(tmp_path):
+    inner = system(
+        pack(),
+        connection("pack.voltage", "out", DOUBLED) + connection("pack.current", "back"),
+        connectors(out="output", back="input"),
+        "store",
+    )
+    wires = connection("drive.dc_voltage", "store.out", DOUBLED) + connection("drive.current", "store.back")
+    plan = plan_of(tmp_path, system(inner + INVERTER, wires))
+    assert (plan.units, plan.steps) == (("store_pack", "drive"), 4)
+    assert [(c.source, c.target, c.conversion) for c in plan.connections] == [
+        ("drive.current", "store_pack.current", None),
+        ("store_pack.voltage", "drive.dc_voltage", (4.0, 3.0)),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("inside", "attributes", "conversion"),
+    [
+        ("", "", (1.0, -273.15)),
+        (DOUBLED, "", (2.0, 2 * -273.15 + 1)),
+        (DOUBLED, 'suppressUnitConversion="true"', (2.0, 1.0)),
+        ("", 'suppressUnitConversion="true"', (1.0, 0.0)),
+    ],
+)
+def test_units_are_converted_before_a_transformation_unless_suppressed(
+    tmp_path, inside, attributes, conversion
+):
+    plan = plan_of(
+        tmp_path, system(pack() + INVERTER, connection("pack.T", "drive.coolant", inside, attributes))
+    )
+    assert feed(plan, "drive.coolant").conversion == conversion
+
+
+def test_a_signal_dictionary_joins_its_references(tmp_path):
+    def bus(name):
+        ports = connectors(heat="inout")
+        return (
+            f'<SignalDictionaryReference name="{name}" dictionary="bus">{ports}</SignalDictionaryReference>'
+        )
+
+    inner = system(INVERTER + bus("b"), connection("drive.demand", "b.heat"), name="rear")
+    own = '<SignalDictionaries><SignalDictionary name="bus"/></SignalDictionaries>'
+    plan = plan_of(tmp_path, system(pack() + bus("a") + inner, connection("pack.T", "a.heat"), own))
+    assert [(c.source, c.target) for c in plan.connections] == [("pack.T", "rear_drive.demand")]
+
+
+def test_later_and_higher_bindings_win_and_extra_files_win_over_all(tmp_path):
+    own = bound({"soc0": real(0.1), "series": '<UInt8 value="1"/>', "T0": real(1)}, {"soc0": real(0.2)})
+    top = bound({"series": '<Integer value="2"/>', "T0": real(2)}, attributes='prefix="pack."')
+    (tmp_path / "winter.ssv").write_text(ssv({"pack.T0": real(-20, "celsius")}))
+    plan = plan_of(tmp_path, system(pack(own), own=top), parameter_files=[tmp_path / "winter.ssv"])
+    assert unit(plan, "pack").parameters == {"soc0": 0.2, "series": 2, "T0": 273.15 - 20}
+
+
+def test_values_of_every_type_arrive_and_the_rest_are_reported(tmp_path):
+    values = {
+        "aged": '<Boolean value="1"/>',
+        "label": '<String><Value value="a &quot;b&quot;"/></String>',
+        "key": '<Binary value="00FF"/>',
+        "mode": '<Enumeration value="sport"/>',
+        "map": '<Float64 value="1 2 3 4"/><Dimension size="2"/><Dimension size="2"/>',
+        "secret": real(1),
+    }
+    result = imported(tmp_path, system(pack(bound(values)), own=bound({"nobody.x": real(1)})))
+    assert unit(plans(tmp_path, result.toml)[0], "pack").parameters == (
+        {"aged": True, "label": 'a "b"', "key": b"\0\xff", "mode": 20, "map": [1, 2, 3, 4]}
+    )
+    assert [note.rpartition(": ")[2] for note in result.notes] == ["nobody.x", "pack.secret"]
+    assert all(f"# {note}\n" in result.toml for note in result.notes)
+
+
+def test_a_mapping_renames_transforms_and_drops(tmp_path):
+    mapping = f"""<ParameterMapping><ParameterMapping>
+        <MappingEntry source="air" target="pack.T0">{DOUBLED}</MappingEntry>
+        <MappingEntry source="size" target="pack.series">
+            <IntegerMappingTransformation><MapEntry source="1" target="96"/></IntegerMappingTransformation>
+        </MappingEntry>
+    </ParameterMapping></ParameterMapping>"""
+    values = {"air": real(0, "celsius"), "size": '<Integer value="1"/>', "pack.soc0": real(1)}
+    plan = plan_of(tmp_path, system(pack(), own=bound(values, mapping=mapping)))
+    assert unit(plan, "pack").parameters == {"T0": 2 * 273.15 + 1, "series": 96}
+
+
+def test_values_on_a_systems_connectors_reach_parameters_and_inputs(tmp_path):
+    own = connectors(air="parameter", load="input", idle="input") + bound({"air": real(3), "load": real(7)})
+    wires = connection("air", "pack.T0", DOUBLED) + connection("load", "pack.current")
+    result = imported(tmp_path, system(pack() + INVERTER, wires + connection("idle", "drive.demand"), own))
+    [plan] = plans(tmp_path, result.toml)
+    assert unit(plan, "pack").parameters == {"T0": 7}
+    assert ([c.target for c in plan.connections], floats(plan.tables[0].values)) == (["pack.current"], [7])
+    assert result.notes == ["inputs that nothing in the system feeds keep their start values: drive.demand"]
+
+
+def test_a_package_is_read_with_its_inner_packages_but_never_its_fmus(tmp_path):
+    inner = package({"SystemStructure.ssd": "broken", "B.ssd": ssd(system(pack()))})
+    binding = bound(attributes='source="resources/cold%20start.ssv"')
+    elements = (
+        '<Component name="a" type="application/x-ssp-package" source="resources/in.ssp#B.ssd">'
+        + f"{binding}</Component>"
+        + system(INVERTER, name="axle")
+        + '<Component name="b" type="application/x-ssp-definition" source="#axle"/>'
+    )
+    step = '<Annotations><Annotation><M stepSize="0.25"/></Annotation></Annotations>'
+    files = {
+        "SystemStructure.ssd": ssd(
+            system(elements), f'<DefaultExperiment stopTime="2">{step}</DefaultExperiment>'
+        ),
+        "resources/in.ssp": inner,
+        "resources/cold start.ssv": ssv({"pack.soc0": real(0.5)}),
+        "resources/inverter.fmu": b"SECRET",
+    }
+    # Reading the FMU would now fail its checksum.
+    (tmp_path / "car.ssp").write_bytes(package(files).replace(b"SECRET", b"BROKEN"))
+    [plan] = plans(tmp_path, import_ssp(tmp_path / "car.ssp", MODELS).toml)
+    assert (plan.units, plan.steps) == (("a_pack", "axle_drive", "b_drive"), 8)
+    assert unit(plan, "a_pack").parameters == {"soc0": 0.5}
+
+
+def test_components_get_their_models_from_the_mapping_the_supplier_or_the_offers(tmp_path):
+    text = system(pack(name="a.b") + pack(name="a b"))
+    rivals = [*MODELS, interface("other/cells")]
+    with pytest.raises(Refused, match=r"cannot tell the model of a\.b \(other/cells or voltcell/cells\)"):
+        imported(tmp_path, text, rivals)
+    with pytest.raises(Refused, match='no component or FMU "cels" to map; did you mean "cells"'):
+        imported(tmp_path, text, mapping={"cels": "voltcell/cells"})
+    plan = plan_of(tmp_path, text, models=rivals, supplier="voltcell", mapping={"a b": "voltcell/cells_lfp"})
+    assert [(name, unit(plan, name).model) for name in plan.units] == [
+        ("a_b", "cells"),
+        ("a_b_2", "cells_lfp"),
+    ]
+    offline = imported(tmp_path, text, [], mapping={"cells": "voltcell/cells"})
+    assert offline.notes == ["not on offer, so variables and units are unchecked: voltcell/cells"]
+
+
+def both(*connections: str) -> str:
+    return system(pack() + INVERTER, "".join(connections))
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("<System>", "car.ssd: is not valid XML"),
+        (system(""), "has no components"),
+        (
+            both(connection("pakc.T", "drive.demand")),
+            'car.ssd: line 6: unknown element "pakc"; did you mean "pack"?',
+        ),
+        (both(connection("pack.TT", "drive.demand")), '"pack" has no connector "TT"'),
+        (both(connection("pack.T", "drive.current")), "give a value"),
+        (
+            both(connection("pack.T", "drive.demand"), connection("pack.voltage", "drive.demand")),
+            "wired twice",
+        ),
+        (both(connection("pack.T", "drive.dc_voltage")), "measure different quantities"),
+        (both(connection("drive.current", "pack.T0")), "parameters are fixed before any model runs"),
+        (both(connection("pack.T", "drive.demand", "", 'startIndices="1"')), "part of an array"),
+        (both(connection("pack.T", "drive.demand", "<BooleanMappingTransformation/>")), "no BooleanMapping"),
+        (system(pack(bound({"soc0": real("0,5")}))), '"0,5" is not a finite number'),
+        (system(pack(bound(attributes='source="../x.ssv"'))), "lies outside the system's package or folder"),
+        (system(pack(bound(attributes='source="file:///x.ssv"'))), "lies outside"),
+        (system(pack(bound(attributes='source="x.ssv" sourceBase="component"'))), "FMUs are never opened"),
+        (system(pack(bound(attributes='source="none.ssv"'))), "none.ssv: cannot be read"),
+        (system('<Component name="me" source="#top"/>'), "does one contain itself?"),
+    ],
+    ids=lambda text: text[-30:],
+)
+def test_what_a_scenario_cannot_express_is_refused(tmp_path, text, message):
+    with pytest.raises(Refused) as caught:
+        imported(tmp_path, text)
+    assert message in str(caught.value)
+
+
+@pytest.mark.parametrize(
+    ("data", "message"),
+    [
+        (b"no zip", "cannot be unpacked"),
+        (package({"car/SystemStructure.ssd": ""}), 'did you mean "car/SystemStructure.ssd"'),
+        (package({"SystemStructure.ssd": ssv({})}), 'holds a "ParameterSet"'),
+        (package({"SystemStructure.ssd": ssd(system(pack()))}), "states no single step size"),
+    ],
+    ids=range(4),
+)
+def test_a_bad_package_is_refused(tmp_path, data, message):
+    (tmp_path / "car.ssp").write_bytes(data)
+    with pytest.raises(Refused, match=message):
+        import_ssp(tmp_path / "car.ssp", MODELS)
