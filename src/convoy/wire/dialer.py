@@ -25,6 +25,8 @@ from convoy.wire.route import Route, describe_proxy, split_address
 log = logging.getLogger(__name__)
 picows_log = logging.getLogger("convoy.wire.picows")
 picows_log.setLevel(logging.ERROR)  # it tells of every connection
+# aiofastnet reports a peer that hangs up during the TLS handshake, such as a port probe, as a program error.
+logging.getLogger("asyncio").addFilter(lambda record: not str(record.msg).startswith("SSL handshake failed"))
 
 SILENCE_LIMIT_S = 5.0
 _FIRST_BACKOFF_S = 0.05

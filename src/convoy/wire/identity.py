@@ -111,6 +111,11 @@ class Certificate:
         except InvalidSignature:
             raise Denied(f"the proof was not signed with the key of {self.identity}") from None
 
+    def serves(self, hostnames: Iterable[str]) -> bool:
+        lists = [each.value for each in self.x509.extensions]
+        names = [name for each in lists if isinstance(each, x509.SubjectAlternativeName) for name in each]
+        return all(_general_name(hostname) in names for hostname in hostnames)
+
     def due_for_renewal(self) -> bool:
         return time.time() > self.expires_unix_s - RENEW_WITHIN_S
 

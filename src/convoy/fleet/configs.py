@@ -1,0 +1,118 @@
+"""Writes the folder of a broker, a host or a client: its configuration and its credentials.
+
+A fleet and a real deployment both come from here, so they cannot drift apart.
+"""
+
+import contextlib
+import re
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import msgspec
+import tomli_w
+from msgspec import Struct
+
+from convoy.errors import Refused
+from convoy.host.config import HostConfig
+from convoy.scenario import toml_file
+from convoy.wire.identity import Authority, Credentials, Identity, write_secret
+from convoy.wire.route import split_address
+
+T = TypeVar("T", bound=Struct)
+Settings = dict[str, Any]
+
+CREDENTIALS = "credentials"
+_OWN_HOST_KEYS = ("name", "supplier", "credentials", "brokers")
+
+
+class Peer(Struct):
+    address: str
+    machine: str
+
+
+def with_host_keys(base: type[T], without: Iterable[str] = ()) -> type[T]:
+    """`base`, plus every other key of host.toml as an optional one, checked as the host would check it."""
+    taken = {*base.__struct_fields__, *_OWN_HOST_KEYS, *without}
+    fields = [
+        (field.name, field.type, msgspec.UNSET)
+        for field in msgspec.structs.fields(HostConfig)
+        if field.name not in taken
+    ]
+    return cast(type[T], msgspec.defstruct(base.__name__, fields, bases=(base,), kw_only=True))
+
+
+def host_settings(section: Struct) -> Settings:
+    """The keys of host.toml that are set in a section made by `with_host_keys`."""
+    settings = _plain(msgspec.to_builtins(section, enc_hook=str))
+    return {key: value for key, value in settings.items() if key in HostConfig.__struct_fields__}
+
+
+def check_host_settings(settings: Settings, place: str) -> None:
+    """Refuses now what each host would refuse at its start."""
+    rest = {"name": "a", "supplier": "a", "credentials": ".", "data": ".", "brokers": {"a": "a:1"}}
+    try:
+        toml_file.convert(rest | settings, HostConfig, Path("host.toml"))
+    except Refused as error:
+        raise Refused(re.sub(r"^host\.toml", lambda _: place, str(error))) from None
+
+
+def write_broker(
+    folder: Path,
+    authority: Authority,
+    identity: Identity,
+    address: str,
+    founders: Mapping[str, Peer],
+    settings: Settings,
+) -> None:
+    _ensure_credentials(folder / CREDENTIALS, authority, identity, split_address(address)[0])
+    head = {"name": identity.name, "credentials": CREDENTIALS}
+    _write(folder / "broker.toml", head | settings | {"brokers": msgspec.to_builtins(founders)})
+
+
+def write_host(
+    folder: Path, authority: Authority, identity: Identity, brokers: Mapping[str, str], settings: Settings
+) -> None:
+    _ensure_credentials(folder / CREDENTIALS, authority, identity)
+    head = {"name": identity.name, "supplier": identity.company, "credentials": CREDENTIALS}
+    _write(folder / "host.toml", head | settings | {"brokers": dict(brokers)})
+
+
+def write_client(
+    path: Path, authority: Authority, identity: Identity, brokers: Mapping[str, str], settings: Settings
+) -> None:
+    _ensure_credentials(credentials_of(path), authority, identity)
+    write_profile(path, brokers, settings)
+
+
+def credentials_of(profile: Path) -> Path:
+    return profile.with_name(f"{profile.stem}-{CREDENTIALS}")
+
+
+def write_profile(path: Path, brokers: Mapping[str, str], settings: Settings) -> None:
+    _write(path, {"credentials": credentials_of(path).name} | settings | {"brokers": dict(brokers)})
+
+
+def _ensure_credentials(
+    folder: Path, authority: Authority, identity: Identity, hostname: str | None = None
+) -> None:
+    """Keeps those that fit, so that writing again neither replaces keys nor undoes a revocation."""
+    hostnames = [hostname] if hostname else []
+    with contextlib.suppress(Refused):
+        held = Credentials.load(folder)
+        if held.identity == identity and held.ca == authority.ca and held.certificate.serves(hostnames):
+            if held.certificate.due_for_renewal():
+                held.renew(authority.renew(held.certificate))
+            return
+    authority.issue(identity, folder, hostnames)
+
+
+def _write(path: Path, document: Settings) -> None:
+    write_secret(path, tomli_w.dumps(_plain(document)).encode())  # it may hold a password
+
+
+def _plain(value: Any) -> Any:
+    """The value as TOML can hold it: without None, and with paths as text."""
+    if isinstance(value, dict):
+        return {key: _plain(item) for key, item in value.items() if item is not None}
+    return str(value) if isinstance(value, Path) else value

@@ -1,0 +1,81 @@
+"""fleet.toml: what a person writes to describe a fleet."""
+
+from pathlib import Path
+from types import GenericAlias
+from typing import Annotated, Any, Literal
+from urllib.parse import urlsplit
+
+from msgspec import Meta, Struct, defstruct
+
+from convoy.errors import Refused
+from convoy.fleet import configs
+from convoy.fleet.layout import Line
+from convoy.host.config import Positive
+from convoy.scenario import toml_file
+from convoy.scenario.wording import quoted
+from convoy.wire.identity import check_name
+from convoy.wire.route import join_address
+
+MAX_BROKERS = 256
+MAX_HOSTS = 4000
+
+
+class Brokers(Struct, frozen=True):
+    count: Annotated[int, Meta(ge=1, le=MAX_BROKERS)] = 3
+    replicas: Literal[1, 3, 5] | None = None  # None: 3, or 1 if there are fewer brokers than that
+    witness: bool = True
+
+    def __post_init__(self) -> None:
+        if self.replicas and self.replicas > self.count:
+            raise ValueError(f"{self.replicas} replicas need at least as many brokers, not {self.count}")
+
+
+class Supplier(Struct, kw_only=True):
+    """Besides these, it takes the keys of host.toml that the fleet does not set itself."""
+
+    hosts: Annotated[int, Meta(ge=1, le=MAX_HOSTS)]
+    round_trip_ms: Annotated[float, Meta(ge=0, le=1000)]
+    models: Path
+    cores: Positive = 1.0
+
+
+class Description(Struct, kw_only=True):
+    brokers: Brokers = Brokers()
+    suppliers: dict[str, Supplier] = {}
+
+    def line(self, supplier: str) -> Line:
+        settings = configs.host_settings(self.suppliers[supplier])
+        vault_address = None
+        if endpoint := settings.get("s3", {}).get("endpoint"):
+            url = urlsplit(endpoint)
+            vault_address = join_address(url.hostname, url.port or (443 if url.scheme == "https" else 80))
+        return Line(self.suppliers[supplier].round_trip_ms, settings.get("link_mbit_s"), vault_address)
+
+
+def read(path: Path) -> Description:
+    """The checked file, with absolute paths."""
+    section = configs.with_host_keys(Supplier, without=("data", "proxy", "ca_file", "audit"))
+    suppliers: tuple[str, Any, Any] = ("suppliers", GenericAlias(dict, (str, section)), {})
+    description = toml_file.read(path, defstruct("Fleet", [suppliers], bases=(Description,), kw_only=True))
+    assert isinstance(description, Description)
+    if (hosts := sum(supplier.hosts for supplier in description.suppliers.values())) > MAX_HOSTS:
+        raise Refused(f"{path}: a fleet has at most {MAX_HOSTS:,} hosts, and this one has {hosts:,}")
+
+    taken = {f"broker-{number}" for number in range(1, MAX_BROKERS + 1)} | {"broker"}
+    for name, supplier in description.suppliers.items():
+        taken.update(f"{name}-{number}" for number in range(1, supplier.hosts + 1))
+    for name, supplier in description.suppliers.items():
+        check_name(name, f"{path}: supplier")
+        check_name(f"{name}-{supplier.hosts}", f"{path}: host")
+        place = f"{path}: suppliers.{name}"
+        if name in taken:
+            raise Refused(f"{place}: that name would clash with a node's; choose another")
+        if not supplier.models.is_dir():
+            raise Refused(f"{place}.models: {quoted(str(supplier.models))} is not a folder")
+        supplier.models = supplier.models.resolve()
+        configs.check_host_settings(configs.host_settings(supplier), place)
+        try:
+            description.line(name)
+        except (ValueError, TypeError):
+            raise Refused(f'{place}.s3.endpoint: must be like "http://HOST:PORT"') from None
+    return description

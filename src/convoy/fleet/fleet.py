@@ -1,0 +1,268 @@
+"""A whole deployment on one machine, with faults on demand.
+
+    with Fleet.up("fleet.toml", "run") as fleet:
+        client = Client(fleet.profile)
+        fleet.kill("broker-2")
+
+A Fleet holds no state: all of it is in its folder, so any process may command the same fleet.
+"""
+
+import fcntl
+import os
+import shutil
+import signal
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Literal, Self
+
+from msgspec import Struct
+
+from convoy.errors import ConvoyError, Refused
+from convoy.fleet import processes, startup
+from convoy.fleet.layout import (
+    AUTHORITY_FOLDER,
+    LAYOUT_FILE,
+    RELAY_FOLDER,
+    SWITCHBOARD_FILE,
+    Layout,
+    Node,
+    node_folder,
+    read_layout,
+    witness_root,
+)
+from convoy.fleet.switchboard import Switchboard
+from convoy.scenario.wording import quoted, suggestion
+
+
+class NodeStatus(Struct):
+    name: str
+    role: Literal["broker", "host"]
+    company: str
+    pids: list[int]  # the main one first
+    data: str
+    state: Literal["up", "paused", "dead"]
+    cut: bool
+    log: str
+    config: str
+    address: str | None
+
+
+class Traffic(Struct):
+    """What a supplier's hosts have sent and received since `up`, TLS included."""
+
+    sent_bytes: int = 0
+    received_bytes: int = 0
+
+
+class Fleet:
+    """Wherever a method takes names, each is a node's or a supplier's."""
+
+    def __init__(self, folder: Path | str) -> None:
+        self.folder = Path(folder).resolve()
+        self.profile = self.folder / "profile.toml"
+        self.operator_profile = self.folder / "operator.toml"
+        self._relay = self.folder / RELAY_FOLDER
+
+    @classmethod
+    def up(
+        cls,
+        description_file: Path | str,
+        folder: Path | str,
+        on_progress: Callable[[int, int], None] = lambda ready, nodes: None,
+    ) -> Self:
+        """Returns once every host offers its models. If it fails, nothing is left running."""
+        from convoy.fleet import description, provision  # slow to import, and faults should be prompt
+
+        path, fleet = Path(description_file), cls(folder)
+        described = description.read(path)
+        fleet._claim_folder()
+        with fleet._locked():
+            earlier = fleet.layout if (fleet.folder / LAYOUT_FILE).exists() else None
+            if earlier and any(processes.is_running(fleet._home(node)) for node in earlier.nodes):
+                raise Refused(f"{folder}: its fleet is already up; stop it with `convoy fleet down`")
+            fleet._stop()
+            layout = provision.plan(described, path, earlier)
+            try:
+                provision.write(fleet.folder, layout, described, path)
+                fleet._start_all(layout, on_progress)
+            except OSError as error:
+                fleet._stop()
+                raise ConvoyError(f"the fleet cannot start: {error}") from None
+            except BaseException:
+                fleet._stop()
+                raise
+        return fleet
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.down()
+
+    @property
+    def layout(self) -> Layout:
+        return read_layout(self.folder)
+
+    def down(self) -> None:
+        """Ends every process at once, as a power cut would. All that was saved stays."""
+        read_layout(self.folder)
+        with self._locked():
+            self._stop()
+
+    def status(self, *names: str) -> list[NodeStatus]:
+        """Of all nodes, unless some are named."""
+        layout, switchboard = self.layout, self._switchboard()
+        nodes, slots = self._named(names) if names else layout.nodes, layout.slots()
+        statuses = []
+        for node, found in zip(nodes, processes.find(self._homes(nodes)), strict=True):
+            home = self._home(node)
+            running = found and processes.is_running(home)
+            statuses.append(
+                NodeStatus(
+                    node.name,
+                    node.role,
+                    node.company,
+                    pids=[process.pid for process in found],
+                    data=str(home / "data"),
+                    state="dead" if not running else "paused" if found[0].state == "T" else "up",
+                    cut=switchboard.is_cut(slots[node.name]),
+                    log=str(home / processes.LOG_FILE),
+                    config=str(home / f"{node.role}.toml"),
+                    address=node.address,
+                )
+            )
+        return statuses
+
+    def traffic(self) -> dict[str, Traffic]:
+        layout, switchboard = self.layout, self._switchboard()
+        slots, totals = layout.slots(), {supplier: Traffic() for supplier in layout.lines}
+        for node in layout.nodes:
+            if node.role == "host":
+                totals[node.company].sent_bytes += switchboard.sent_bytes(slots[node.name])
+                totals[node.company].received_bytes += switchboard.received_bytes(slots[node.name])
+        return totals
+
+    def kill(self, *names: str, lose_memory: bool = False) -> None:
+        """SIGKILL. With `lose_memory`, a broker's witness goes too, as when its machine restarts."""
+        nodes = self._named(names)
+        processes.send(self._homes(nodes), signal.SIGKILL)
+        for node in nodes if lose_memory else ():
+            shutil.rmtree(witness_root(self.folder) / node.name, ignore_errors=True)
+
+    def start(self, *names: str) -> None:
+        """Starts those that are dead, and returns without waiting for them to be ready."""
+        nodes = self._named(names)
+        with self._locked():
+            self._require_up()
+            dead = [node for node in nodes if not processes.is_running(self._home(node))]
+            processes.send(self._homes(dead), signal.SIGKILL)  # workers may have outlived their agent
+            for node in dead:
+                startup.start(self.folder, node)
+
+    def pause(self, *names: str) -> None:
+        processes.send(self._homes(self._named(names)), signal.SIGSTOP)
+
+    def resume(self, *names: str) -> None:
+        processes.send(self._homes(self._named(names)), signal.SIGCONT)
+
+    def cut(self, *names: str) -> None:
+        """Silently holds all their traffic. The cut outlasts `kill` and `start`."""
+        self._set_cut(names, True)
+
+    def heal(self, *names: str) -> None:
+        self._set_cut(names, False)
+
+    def wait_ready(self, *names: str) -> None:
+        """Waits until those brokers are healthy and those hosts have made their offer to every broker."""
+        startup.bring_up(self.folder, self._named(names), [], lambda _: None)
+
+    def add_broker(self) -> str:
+        """Starts one more broker, has the cluster take it in, and returns its name."""
+        from convoy.client.api import Client
+        from convoy.fleet import provision
+        from convoy.wire.requests import AddBroker
+
+        read_layout(self.folder)
+        with self._locked(), Client(self.operator_profile) as operator:
+            self._require_up()
+            layout = self.layout
+            node = provision.next_broker(layout)
+            assert node.address
+            operator.request(AddBroker(name=node.name, address=node.address, machine=node.name))
+            layout.nodes.append(node)
+            provision.write_added_broker(self.folder, layout, node)
+            startup.start(self.folder, node)
+        self.wait_ready(node.name)
+        return node.name
+
+    def _named(self, names: Sequence[str]) -> list[Node]:
+        known: dict[str, list[Node]] = {}
+        for node in self.layout.nodes:
+            known[node.name] = [node]
+            if node.role == "host":
+                known.setdefault(node.company, []).append(node)
+        for name in names:
+            if name not in known:
+                raise Refused(f"the fleet has no node or supplier {quoted(name)}{suggestion(name, known)}")
+        return list(dict.fromkeys(node for name in names for node in known[name]))
+
+    def _home(self, node: Node) -> Path:
+        return node_folder(self.folder, node.name)
+
+    def _homes(self, nodes: Sequence[Node]) -> list[Path]:
+        return [self._home(node) for node in nodes]
+
+    def _switchboard(self) -> Switchboard:
+        return Switchboard(self.folder / SWITCHBOARD_FILE)
+
+    def _set_cut(self, names: Sequence[str], cut: bool) -> None:
+        nodes, slots, switchboard = self._named(names), self.layout.slots(), self._switchboard()
+        self._require_up()
+        for node in nodes:
+            switchboard.set_cut(slots[node.name], cut)
+
+    def _require_up(self) -> None:
+        if not processes.is_running(self._relay):
+            raise Refused(f"{self.folder}: its fleet is down; start it with `convoy fleet up`")
+
+    def _claim_folder(self) -> None:
+        try:
+            self.folder.mkdir(parents=True, exist_ok=True)
+        except OSError as error:
+            raise Refused(f"{self.folder}: cannot be the fleet's folder: {error.strerror}") from None
+        if not (self.folder / LAYOUT_FILE).exists():
+            for name in (
+                "profile.toml",
+                "operator.toml",
+                AUTHORITY_FOLDER,
+                "nodes",
+                RELAY_FOLDER,
+                SWITCHBOARD_FILE,
+            ):
+                if (self.folder / name).exists():
+                    raise Refused(f"{self.folder / name} is not a fleet's; choose another folder")
+
+    @contextmanager
+    def _locked(self) -> Iterator[None]:
+        fd = os.open(self.folder, os.O_RDONLY)
+        try:
+            fcntl.flock(fd, fcntl.LOCK_EX)
+            yield
+        finally:
+            os.close(fd)
+
+    def _stop(self) -> None:
+        processes.send([*self.folder.glob("nodes/*"), self._relay], signal.SIGKILL)
+        shutil.rmtree(witness_root(self.folder), ignore_errors=True)
+
+    def _start_all(self, layout: Layout, on_progress: Callable[[int, int], None]) -> None:
+        (self.folder / SWITCHBOARD_FILE).unlink(missing_ok=True)  # no cuts, and counters at 0
+        self._relay.mkdir(exist_ok=True)
+        processes.start(self._relay, "convoy.fleet.relay", str(self.folder))
+        brokers = [node for node in layout.nodes if node.role == "broker"]
+        hosts = [node for node in layout.nodes if node.role == "host"]
+        for broker in brokers:
+            startup.start(self.folder, broker)
+        total = len(layout.nodes)
+        startup.bring_up(self.folder, brokers, hosts, lambda left: on_progress(total - left, total))

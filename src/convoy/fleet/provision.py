@@ -1,0 +1,128 @@
+"""Turns a fleet's description into its folder: addresses, credentials and configuration files."""
+
+import random
+import socket
+from pathlib import Path
+
+from convoy.errors import ConvoyError, Refused
+from convoy.fleet import configs
+from convoy.fleet.description import MAX_BROKERS, Description
+from convoy.fleet.layout import AUTHORITY_FOLDER, CLIENT, Layout, Node, node_folder, witness_root
+from convoy.scenario import toml_file
+from convoy.wire.identity import Authority, Identity
+from convoy.wire.route import join_address, split_address
+
+OPERATOR = Identity("operator", "convoy", "operator")
+CUSTOMER = Identity("customer", "korvath", "engineer")
+_PORTS = range(10_000, 30_000)  # below those that the kernel gives to outgoing connections
+
+
+def plan(description: Description, path: Path, earlier: Layout | None) -> Layout:
+    """The fleet's nodes. Brokers keep the addresses that their stored data knows them by."""
+    count = description.brokers.count
+    if earlier is None:
+        # All of 127/8 is this machine. With an address of its own, a fleet never meets another.
+        chance = random.SystemRandom()
+        host = ".".join(["127", *(str(chance.randint(2, 254)) for _ in range(3))])
+        layout = Layout(_free_address(host, chance.choice(_PORTS)), count, [], {})
+        for _ in range(count):
+            layout.nodes.append(next_broker(layout))
+    elif count in (earlier.founders, len(earlier.brokers)):
+        layout = Layout(earlier.relay, earlier.founders, [n for n in earlier.nodes if n.address], {})
+    else:
+        raise Refused(
+            f"{path}: brokers.count: the data in this folder belongs to {len(earlier.brokers)} brokers, not "
+            f"{count}; use another folder, or `convoy fleet add-broker`"
+        )
+    for name, supplier in description.suppliers.items():
+        layout.lines[name] = description.line(name)
+        layout.nodes += [Node(f"{name}-{number}", "host", name) for number in range(1, supplier.hosts + 1)]
+    for address in layout.relay, *layout.brokers.values():
+        if not _is_free(address):
+            raise ConvoyError(f"the fleet's address {address} is in use; stop the program that has it")
+    return layout
+
+
+def next_broker(layout: Layout) -> Node:
+    if len(layout.brokers) >= MAX_BROKERS:
+        raise Refused(f"a fleet has at most {MAX_BROKERS} brokers")
+    host, port = split_address([layout.relay, *layout.brokers.values()][-1])
+    return Node(
+        f"broker-{len(layout.brokers) + 1}", "broker", OPERATOR.company, _free_address(host, port + 1)
+    )
+
+
+def write(folder: Path, layout: Layout, description: Description, path: Path) -> None:
+    layout.save(folder)  # first: it marks the folder as a fleet's
+    authority = Authority.create(folder / AUTHORITY_FOLDER)
+    brokers = description.brokers
+    replicas = brokers.replicas or (3 if layout.founders >= 3 else 1)
+    settings = {name: _host_settings(folder, name, description, path) for name in description.suppliers}
+    for node in layout.nodes:
+        if node.address:
+            _write_broker(folder, layout, node, replicas, brokers.witness)
+            continue
+        own = {"data": "data", "proxy": layout.proxy_for(node.name)}
+        identity = Identity("host", node.company, node.name)
+        home = node_folder(folder, node.name)
+        configs.write_host(home, authority, identity, layout.brokers, settings[node.company] | own)
+    _write_profiles(folder, layout)
+
+
+def write_added_broker(folder: Path, layout: Layout, node: Node) -> None:
+    first = toml_file.parse(node_folder(folder, "broker-1") / "broker.toml")
+    _write_broker(folder, layout, node, first["replicas"], "witness" in first)
+    _write_profiles(folder, layout)
+    layout.save(folder)
+
+
+def _host_settings(folder: Path, supplier: str, description: Description, path: Path) -> configs.Settings:
+    settings = configs.host_settings(description.suppliers[supplier])
+    vault = settings.get("vault") or str(folder / "vaults" / supplier)
+    if not vault.startswith("s3://"):
+        vault = str((path.parent / Path(vault).expanduser()).resolve())
+        Path(vault).mkdir(parents=True, exist_ok=True)
+    # Whoever runs a fleet owns all its models, so there is nothing to hide from them.
+    return settings | {"vault": vault, "defaults": {"parameters": ["*"]} | settings.get("defaults", {})}
+
+
+def _write_broker(folder: Path, layout: Layout, node: Node, replicas: int, witness: bool) -> None:
+    assert node.address
+    founders = list(layout.brokers.items())[: layout.founders]
+    configs.write_broker(
+        node_folder(folder, node.name),
+        Authority.load(folder / AUTHORITY_FOLDER),
+        Identity("broker", node.company, node.name),
+        node.address,
+        {name: configs.Peer(address, machine=name) for name, address in founders},
+        {
+            "listen": node.address,
+            "data": "data",
+            "authority": f"../../{AUTHORITY_FOLDER}",
+            "witness": witness_root(folder) / node.name if witness else None,
+            "proxy": layout.proxy_for(node.name),
+            "replicas": replicas,
+        },
+    )
+
+
+def _write_profiles(folder: Path, layout: Layout) -> None:
+    authority = Authority.load(folder / AUTHORITY_FOLDER)
+    for name, identity in ("profile.toml", CUSTOMER), ("operator.toml", OPERATOR):
+        settings = {"proxy": layout.proxy_for(CLIENT)}
+        configs.write_client(folder / name, authority, identity, layout.brokers, settings)
+
+
+def _is_free(address: str) -> bool:
+    try:
+        socket.create_server(split_address(address)).close()
+    except OSError:
+        return False
+    return True
+
+
+def _free_address(host: str, first_port: int) -> str:
+    for port in range(first_port, first_port + 1000):
+        if _is_free(address := join_address(host, port)):
+            return address
+    raise ConvoyError(f"cannot listen on {host}; is the loopback interface up?")

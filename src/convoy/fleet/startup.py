@@ -1,0 +1,72 @@
+"""Starting a fleet's nodes, and telling when they are ready or why they are not."""
+
+import os
+import ssl
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from http.client import HTTPException, HTTPSConnection
+from pathlib import Path
+
+from convoy.errors import ConvoyError
+from convoy.fleet import processes
+from convoy.fleet.layout import AUTHORITY_FOLDER, RELAY_FOLDER, Node, node_folder, witness_root
+from convoy.scenario.wording import listed
+
+_PROGRESS_LIMIT_S = 300.0  # without one more node getting ready; a host may be compiling its models
+_POLL_S = 0.05
+_LOG_TAIL_LINES = 8
+
+
+def start(folder: Path, node: Node) -> None:
+    home = node_folder(folder, node.name)
+    (home / "data").mkdir(exist_ok=True)
+    if node.role == "host":
+        (home / "data" / "ready").unlink(missing_ok=True)
+    else:
+        witness_root(folder).mkdir(mode=0o700, exist_ok=True)
+    processes.start(home, "convoy", node.role, "--config", str(home / f"{node.role}.toml"))
+
+
+def bring_up(
+    folder: Path, started: Sequence[Node], unstarted: Sequence[Node], report_left: Callable[[int], None]
+) -> None:
+    """Returns once all are ready. It starts the unstarted ones a few at a time, so that none starves."""
+    at_once = max(12, 2 * len(os.sched_getaffinity(0)))
+    tls = ssl.create_default_context(cafile=folder / AUTHORITY_FOLDER / "ca.pem")
+    unready, waiting = list(started), deque(unstarted)
+    deadline_s = time.monotonic() + _PROGRESS_LIMIT_S
+    while unready or waiting:
+        while waiting and len(unready) < at_once:
+            unready.append(waiting.popleft())
+            start(folder, unready[-1])
+        time.sleep(_POLL_S)
+        for home in folder / RELAY_FOLDER, *(node_folder(folder, n.name) for n in {*started, *unready}):
+            if not processes.is_running(home):
+                raise ConvoyError(f"{home.name} has ended. {_log_tail(home)}")
+        before, unready = len(unready), [node for node in unready if not _is_ready(folder, node, tls)]
+        if len(unready) < before:
+            deadline_s = time.monotonic() + _PROGRESS_LIMIT_S
+            report_left(len(unready) + len(waiting))
+        elif time.monotonic() > deadline_s:
+            names, tail = listed(n.name for n in unready), _log_tail(node_folder(folder, unready[0].name))
+            raise ConvoyError(f"not ready after {_PROGRESS_LIMIT_S:g} s: {names}. {tail}")
+
+
+def _is_ready(folder: Path, node: Node, tls: ssl.SSLContext) -> bool:
+    if node.address is None:
+        return (node_folder(folder, node.name) / "data" / "ready").exists()
+    connection = HTTPSConnection(node.address, timeout=2.0, context=tls)
+    try:
+        connection.request("GET", "/health")
+        return connection.getresponse().status == 200
+    except (OSError, HTTPException):
+        return False
+    finally:
+        connection.close()
+
+
+def _log_tail(home: Path) -> str:
+    path = home / processes.LOG_FILE
+    lines = path.read_bytes()[-8192:].decode(errors="replace").splitlines()[-_LOG_TAIL_LINES:]
+    return "\n  ".join([f"The end of {path}:", *lines])

@@ -1,0 +1,36 @@
+"""A file that the relay and the fleet's commands both map: who is cut, and how much each has sent.
+
+The relay looks at it before every write, so a cut holds from the moment that it is set.
+"""
+
+import mmap
+import os
+from pathlib import Path
+
+SLOTS = 8192
+_WORDS = 8  # a slot is the struct Node of native/line.c
+_CUT, _SENT, _RECEIVED = range(3)
+
+
+class Switchboard:
+    def __init__(self, path: Path) -> None:
+        fd = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            os.ftruncate(fd, SLOTS * _WORDS * 8)
+            self.memory = mmap.mmap(fd, 0)
+        finally:
+            os.close(fd)
+        self._words = memoryview(self.memory).cast("Q")
+
+    def is_cut(self, slot: int) -> bool:
+        return bool(self._words[slot * _WORDS + _CUT])
+
+    def set_cut(self, slot: int, cut: bool) -> None:
+        self._words[slot * _WORDS + _CUT] = cut
+
+    def sent_bytes(self, slot: int) -> int:
+        """On the connections that this node dialled."""
+        return self._words[slot * _WORDS + _SENT]
+
+    def received_bytes(self, slot: int) -> int:
+        return self._words[slot * _WORDS + _RECEIVED]
