@@ -1,0 +1,68 @@
+"""The native block loop. A size or offset that is out of range raises ValueError."""
+
+from convoy.fmi.layout import Batch
+
+class Failure(Exception):
+    """A model failed. The arguments are those that `Loop.failure` gives."""
+
+class Loop:
+    def __new__(
+        cls,
+        step_s: float,
+        input_cells: int,
+        output_cells: int,
+        reading_cells: int,
+        staged_cells: int,
+        progress_fd: int,
+        /,
+    ) -> Loop: ...
+    @property
+    def step(self) -> int: ...
+    def add_unit(
+        self,
+        library: bytes,
+        own_namespace: bool,
+        version: int,
+        name: str,
+        token: str,
+        resources: str | None,
+        uses_events: bool,
+        draws_random: bool,
+        /,
+    ) -> None: ...
+    def add_batch(self, unit: int, batch: Batch, gets: bool, guarded: bool, /) -> None: ...
+    def add_feed(
+        self,
+        inside: bool,
+        from_cell: int,
+        to_cell: int,
+        cells: int,
+        delay_steps: int,
+        sample_steps: int,
+        type: int,
+        converts: bool,
+        factor: float,
+        offset: float,
+        /,
+    ) -> None: ...
+    def assign(self, unit: int, batch: Batch, row: bytes, /) -> None: ...
+    def configure(self, unit: int, enters: bool, /) -> None: ...
+    def initialise(self) -> None: ...
+    def read(self) -> bytes:
+        """The output row, followed by the outputs that are not kept."""
+    def set(self, inputs: bytes | bytearray | memoryview, /) -> None: ...
+    def start(self) -> bytes: ...
+    def advance(
+        self, inputs: bytes | bytearray | memoryview, count: int, budget_s: float, /
+    ) -> tuple[int, bytes]: ...
+    def failure(self) -> tuple[int, int, str, str] | None:
+        """The unit's index, the step, the kind and the detail."""
+    def serialize(self, unit: int, /) -> bytes: ...
+    def deserialize(self, unit: int, state: bytes, /) -> None: ...
+    def get_state(self) -> bytes:
+        """All that the loop holds outside its FMUs: the step, the history and each unit's surroundings."""
+    def set_state(self, state: bytes, /) -> None: ...
+    def close(self) -> None: ...
+
+def maths_features() -> str:
+    """The CPU features in effect that change the maths library's results, with spaces between."""

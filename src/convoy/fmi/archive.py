@@ -1,0 +1,61 @@
+"""Unpacks an FMU's ZIP archive, and only into its own folder. Problems raise ValueError."""
+
+import lzma
+import shutil
+import stat
+import zipfile
+import zlib
+from pathlib import Path, PurePosixPath
+from typing import BinaryIO
+
+MOST_BYTES = 8 << 30
+MOST_FILES = 100_000
+MOST_DESCRIPTION_BYTES = 256 << 20
+
+
+def extract(file: BinaryIO, folder: Path) -> None:
+    try:
+        with zipfile.ZipFile(file) as archive:
+            for name, entry in _checked(archive.infolist()).items():
+                _extract_one(archive, entry, folder / name)
+    except (zipfile.BadZipFile, zlib.error, lzma.LZMAError, EOFError, RuntimeError) as error:
+        raise ValueError(f"it is not a readable ZIP archive ({error}); export or copy it again") from error
+
+
+def _checked(entries: list[zipfile.ZipInfo]) -> dict[PurePosixPath, zipfile.ZipInfo]:
+    """The entries by path. zipfile never gives more bytes than an entry declares, so the sizes hold."""
+    if len(entries) > MOST_FILES or sum(entry.file_size for entry in entries) > MOST_BYTES:
+        raise ValueError(
+            f"it unpacks to more than {MOST_BYTES >> 30} GiB or {MOST_FILES:,} files; leave some data out"
+        )
+    by_path = {}
+    for entry in entries:
+        name = PurePosixPath(entry.filename.replace("\\", "/"))  # as some Windows exporters write it
+        if name.is_absolute() or ".." in name.parts:
+            raise ValueError(f"its entry {entry.filename!r} would unpack outside its folder; export it again")
+        if stat.S_ISLNK(entry.external_attr >> 16):
+            raise ValueError(
+                f"its entry {entry.filename!r} is a link, which FMI forbids; pack the file itself"
+            )
+        by_path[name] = entry
+    description = by_path.get(PurePosixPath("modelDescription.xml"))
+    if description is None:
+        raise ValueError(
+            "it has no modelDescription.xml at its top; zip the folder's content, not the folder"
+        )
+    if description.file_size > MOST_DESCRIPTION_BYTES:
+        raise ValueError(
+            f"its modelDescription.xml is over {MOST_DESCRIPTION_BYTES >> 20} MiB; export fewer variables"
+        )
+    return by_path
+
+
+def _extract_one(archive: zipfile.ZipFile, entry: zipfile.ZipInfo, target: Path) -> None:
+    if entry.filename.endswith(("/", "\\")):
+        target.mkdir(parents=True, exist_ok=True)
+        return
+    target.parent.mkdir(parents=True, exist_ok=True)
+    with archive.open(entry) as source, target.open("wb") as copy:
+        shutil.copyfileobj(source, copy)
+    if entry.external_attr >> 16 & stat.S_IXUSR:
+        target.chmod(0o755)

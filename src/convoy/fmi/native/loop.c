@@ -1,0 +1,105 @@
+/* The contract's loop, for the units of one group. */
+#include <string.h>
+#include <time.h>
+
+#include "loop.h"
+
+double monotonic_s(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return (double)now.tv_sec + 1e-9 * (double)now.tv_nsec;
+}
+
+static Cell *ring_slot(Loop *loop, const Feed *feed, int64_t row) {
+    return loop->history + feed->ring_cell + (size_t)(row / feed->sample_steps) % feed->ring_depth * feed->cells;
+}
+
+/* The build forbids fusing the product and the sum. A Float32 is widened, converted and narrowed. */
+static void convert(const Feed *feed, Cell *cell) {
+    union {
+        Cell bits;
+        double wide;
+        float narrow;
+    } from = {*cell}, to = {0};
+    if (feed->type == FLOAT64) to.wide = feed->factor * from.wide + feed->offset;
+    else to.narrow = (float)(feed->factor * from.narrow + feed->offset);
+    *cell = to.bits;
+}
+
+/* Gathers every unit's inputs for a step before any unit takes it. Step 0 is initialisation. */
+static void stage(Loop *loop, const char *input_row, int64_t step) {
+    for (const Feed *feed = loop->feeds; feed < loop->feeds + loop->feed_count; feed++) {
+        const void *from;
+        if (!feed->inside) from = input_row + feed->from_cell * sizeof(Cell);
+        else if (!feed->ring_depth || step == 0) from = loop->reading + feed->from_cell;
+        else from = ring_slot(loop, feed, step > feed->delay_steps ? step - feed->delay_steps : 0);
+        Cell *to = loop->staged + feed->to_cell;
+        if (feed->cells == 1) memcpy(to, from, sizeof(Cell)); /* one move, not a call */
+        else memcpy(to, from, feed->cells * sizeof(Cell));
+        if (feed->converts)
+            for (size_t i = 0; i < feed->cells; i++) convert(feed, to + i);
+    }
+}
+
+static void remember(Loop *loop) {
+    if (!loop->history_cells) return;
+    for (const Feed *feed = loop->feeds; feed < loop->feeds + loop->feed_count; feed++)
+        if (feed->ring_depth && loop->step % feed->sample_steps == 0)
+            memcpy(ring_slot(loop, feed, loop->step), loop->reading + feed->from_cell, feed->cells * sizeof(Cell));
+}
+
+static bool set_inputs(Loop *loop, Unit *unit) {
+    for (Batch *batch = unit->inputs; batch; batch = batch->next)
+        if (!batch_set(loop, unit, batch, loop->staged)) return false;
+    return true;
+}
+
+static bool get_outputs(Loop *loop, Unit *unit) {
+    for (Batch *batch = unit->outputs; batch; batch = batch->next)
+        if (!batch_get(loop, unit, batch, loop->reading, loop->phase == STEPPING)) return false;
+    return true;
+}
+
+static bool for_each_unit(Loop *loop, bool (*action)(Loop *, Unit *)) {
+    for (size_t i = 0; i < loop->unit_count; i++) {
+        unit_enter(loop, loop->units[i]);
+        bool ok = action(loop, loop->units[i]);
+        unit_leave(loop, loop->units[i]);
+        if (!ok) return false;
+    }
+    return true;
+}
+
+bool loop_initialise(Loop *loop) { return for_each_unit(loop, unit_initialise); }
+
+bool loop_read(Loop *loop) { return for_each_unit(loop, get_outputs); }
+
+bool loop_set(Loop *loop, const char *input_row) {
+    stage(loop, input_row, 0);
+    return for_each_unit(loop, set_inputs);
+}
+
+bool loop_start(Loop *loop) {
+    if (!for_each_unit(loop, unit_start)) return false;
+    loop->phase = STEPPING;
+    if (!loop_read(loop)) return false;
+    remember(loop);
+    return true;
+}
+
+bool loop_step(Loop *loop, const char *input_row, char *output_row) {
+    volatile double time_s = (double)loop->step * loop->step_s; /* rounded here, not in a unit's modes */
+    loop->progress->step = loop->step + 1;
+    stage(loop, input_row, loop->step + 1);
+    for (size_t i = 0; i < loop->unit_count; i++) {
+        Unit *unit = loop->units[i];
+        unit_enter(loop, unit);
+        bool ok = set_inputs(loop, unit) && unit_step(loop, unit, time_s) && get_outputs(loop, unit);
+        unit_leave(loop, unit);
+        if (!ok) return false;
+    }
+    loop->step++;
+    remember(loop);
+    memcpy(output_row, loop->reading, loop->output_cells * sizeof(Cell));
+    return true;
+}

@@ -1,0 +1,131 @@
+/* The block loop: a group's units, and how values move between rows and FMI calls.
+ *
+ * Only module.c knows Python. It checks every size and offset once, as a loop is put together, so
+ * the other files trust them. A function that returns bool gives false once `failure` is filled in.
+ */
+#ifndef CONVOY_LOOP_H
+#define CONVOY_LOOP_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+typedef uint64_t Cell; /* see scenario/interface.py */
+
+/* In the order of layout.TYPES. */
+typedef enum {
+    FLOAT64, FLOAT32, INT8, INT16, INT32, INT64, UINT8, UINT16, UINT32, UINT64, BOOLEAN, STRING, BINARY,
+    TYPE_COUNT
+} Type;
+
+typedef enum { OK, WARNING, DISCARD, ERROR, FATAL } Status;
+typedef enum { ASSEMBLING, INITIALISING, STEPPING, CLOSED } Phase;
+
+enum { DETAIL_BYTES = 1024 };
+
+/* Variables of one unit and one type, which one FMI call gets or sets. */
+typedef struct Batch {
+    struct Batch *next;
+    Type type;
+    void *function;
+    char function_name[24];
+    size_t reference_count, value_count;
+    size_t value_cells; /* more than 1 only for a String or Binary */
+    uint32_t *references;
+    uint32_t *cells; /* each value's place in the row */
+    bool kept;       /* its outputs are in the output row, so they must fit */
+    bool guarded;    /* its String inputs may not name a path */
+    void *values;    /* as the FMI call wants them */
+    size_t *sizes;   /* of Binary values */
+    char *texts;     /* room to end each String with a NUL */
+} Batch;
+
+/* What a process has one of, and each unit must have to itself. */
+typedef struct {
+    uint64_t float_modes;
+    int32_t random_state[32];
+} Surroundings;
+
+typedef struct {
+    int index, version;
+    bool uses_events, draws_random;
+    void *library, *instance, *do_step;
+    void *callbacks[5];
+    char *name, *token, *resources;
+    Batch *inputs, *outputs;
+    Surroundings own;
+    uint64_t outer_float_modes;
+    char *outer_random_state;
+} Unit;
+
+/* Brings one connected input's cells into the staged row. */
+typedef struct {
+    size_t from_cell, to_cell, cells;
+    bool inside, converts;
+    Type type;
+    double factor, offset;
+    int64_t delay_steps, sample_steps;
+    size_t ring_cell, ring_depth; /* its sampled rows in `history`; none if it reads the row before */
+} Feed;
+
+/* Shared with the host agent; see progress.py. */
+typedef struct {
+    int64_t unit_index, step, calls;
+} Progress;
+
+typedef struct {
+    const char *kind; /* NULL while all is well */
+    int unit_index;
+    int64_t step;
+    bool fatal;
+    char detail[2 * DETAIL_BYTES];
+} Failure;
+
+typedef struct {
+    Phase phase;
+    double step_s;
+    int64_t step; /* the last finished one */
+    size_t input_cells, output_cells, reading_cells, staged_cells, history_cells;
+    Cell *reading; /* the output row, then the outputs that are not kept */
+    Cell *staged;  /* every connected input's value */
+    Cell *history;
+    Unit **units;
+    Feed *feeds;
+    size_t unit_count, feed_count;
+    volatile Progress *progress;
+    Progress unshared_progress;
+    Failure failure;
+} Loop;
+
+/* unit.c: the FMI calls. All of a model's code runs between unit_enter and unit_leave. */
+void unit_enter(Loop *, Unit *);
+void unit_leave(Loop *, Unit *);
+bool unit_fail(Loop *, Unit *, const char *kind, const char *format, ...)
+    __attribute__((format(printf, 4, 5)));
+bool unit_check(Loop *, Unit *, Status, const char *call);
+void *unit_function(Loop *, Unit *, const char *name);
+bool unit_instantiate(Loop *, Unit *, const char *library, bool own_namespace);
+bool unit_call(Loop *, Unit *, const char *name); /* one that takes only the instance */
+bool unit_initialise(Loop *, Unit *);
+bool unit_start(Loop *, Unit *);
+bool unit_step(Loop *, Unit *, double time_s);
+bool unit_serialize(Loop *, Unit *, char **bytes, size_t *size); /* the caller frees *bytes */
+bool unit_deserialize(Loop *, Unit *, const char *bytes, size_t size);
+void unit_close(Loop *, Unit *);
+
+/* batch.c */
+Batch *batch_new(Type, size_t reference_count, size_t value_count, size_t value_cells);
+void batch_free(Batch *); /* and those after it */
+bool batch_bind(Loop *, Unit *, Batch *, const char *verb);
+bool batch_set(Loop *, Unit *, Batch *, const Cell *row);
+bool batch_get(Loop *, Unit *, Batch *, Cell *row, bool refuse_nan);
+
+/* loop.c */
+double monotonic_s(void);
+bool loop_initialise(Loop *);
+bool loop_read(Loop *);
+bool loop_set(Loop *, const char *input_row);
+bool loop_start(Loop *);
+bool loop_step(Loop *, const char *input_row, char *output_row);
+
+#endif

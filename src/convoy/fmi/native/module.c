@@ -1,0 +1,210 @@
+/* The Python type Loop; see _native.pyi. */
+#include "module.h"
+
+static PyObject *FailureError;
+
+PyObject *invalid(const char *message) {
+    PyErr_SetString(PyExc_ValueError, message);
+    return NULL;
+}
+
+static PyObject *failure(LoopObject *self, PyObject *unused) {
+    Failure *f = &self->loop.failure;
+    if (!f->kind) Py_RETURN_NONE;
+    return Py_BuildValue("iLsN", f->unit_index, (long long)f->step, f->kind,
+                         PyUnicode_DecodeUTF8(f->detail, (Py_ssize_t)strlen(f->detail), "replace"));
+}
+
+PyObject *outcome(LoopObject *self, bool ok) {
+    if (ok) Py_RETURN_NONE;
+    PyObject *fields = failure(self, NULL);
+    if (fields) PyErr_SetObject(FailureError, fields);
+    Py_XDECREF(fields);
+    return NULL;
+}
+
+static bool in_phase(LoopObject *self, Phase phase) {
+    if (self->loop.phase == phase && !self->busy) return true;
+    PyErr_SetString(PyExc_RuntimeError, "this call is not legal at this point of a group's life");
+    return false;
+}
+
+bool ready(LoopObject *self, Phase phase) {
+    return self->loop.failure.kind ? outcome(self, false) != NULL : in_phase(self, phase);
+}
+
+Unit *unit_at(LoopObject *self, Py_ssize_t index) {
+    if (index < 0 || (size_t)index >= self->loop.unit_count) return (Unit *)invalid("there is no such unit");
+    return self->loop.units[index];
+}
+
+static PyObject *cells_as_bytes(const Cell *cells, size_t count) {
+    return PyBytes_FromStringAndSize((const char *)cells, (Py_ssize_t)(count * sizeof(Cell)));
+}
+
+static PyObject *read_outputs(LoopObject *self, PyObject *unused) {
+    if (!ready(self, INITIALISING)) return NULL;
+    if (!loop_read(&self->loop)) return outcome(self, false);
+    return cells_as_bytes(self->loop.reading, self->loop.reading_cells);
+}
+
+static PyObject *set_inputs(LoopObject *self, PyObject *args) {
+    Py_buffer row;
+    if (!ready(self, INITIALISING) || !PyArg_ParseTuple(args, "y*", &row)) return NULL;
+    PyObject *result = (size_t)row.len == self->loop.input_cells * sizeof(Cell)
+                           ? outcome(self, loop_set(&self->loop, row.buf))
+                           : invalid("the input row has the wrong width");
+    PyBuffer_Release(&row);
+    return result;
+}
+
+static PyObject *start(LoopObject *self, PyObject *unused) {
+    if (!ready(self, INITIALISING)) return NULL;
+    if (!loop_start(&self->loop)) return outcome(self, false);
+    return cells_as_bytes(self->loop.reading, self->loop.output_cells);
+}
+
+static PyObject *step_block(LoopObject *self, const Py_buffer *inputs, Py_ssize_t count, double budget_s) {
+    Loop *loop = &self->loop;
+    Py_ssize_t input_bytes = loop->input_cells * sizeof(Cell), output_bytes = loop->output_cells * sizeof(Cell);
+    if (count < 0 || count > MOST_BLOCK_BYTES || count * output_bytes > MOST_BLOCK_BYTES)
+        return invalid("the block's length is out of range");
+    if (inputs->len < count * input_bytes) return invalid("there are fewer input rows than steps");
+    PyObject *rows = PyBytes_FromStringAndSize(NULL, count * output_bytes);
+    if (!rows) return NULL;
+    Py_ssize_t done = 0;
+    self->busy = true;
+    Py_BEGIN_ALLOW_THREADS
+    double deadline_s = monotonic_s() + budget_s;
+    while (done < count && !loop->failure.kind && (done == 0 || monotonic_s() < deadline_s))
+        done += loop_step(loop, (char *)inputs->buf + done * input_bytes, PyBytes_AS_STRING(rows) + done * output_bytes);
+    Py_END_ALLOW_THREADS
+    self->busy = false;
+    if (done < count && _PyBytes_Resize(&rows, done * output_bytes)) return NULL;
+    return Py_BuildValue("nN", done, rows);
+}
+
+static PyObject *advance(LoopObject *self, PyObject *args) {
+    Py_buffer inputs;
+    Py_ssize_t count;
+    double budget_s;
+    if (!in_phase(self, STEPPING) || !PyArg_ParseTuple(args, "y*nd", &inputs, &count, &budget_s)) return NULL;
+    PyObject *result = step_block(self, &inputs, count, budget_s);
+    PyBuffer_Release(&inputs);
+    return result;
+}
+
+static PyObject *serialize(LoopObject *self, PyObject *args) {
+    Py_ssize_t index;
+    Unit *unit;
+    if (!PyArg_ParseTuple(args, "n", &index) || !ready(self, STEPPING) || !(unit = unit_at(self, index))) return NULL;
+    char *bytes = NULL;
+    size_t size = 0;
+    unit_enter(&self->loop, unit);
+    bool ok = unit_serialize(&self->loop, unit, &bytes, &size);
+    unit_leave(&self->loop, unit);
+    PyObject *result = ok ? PyBytes_FromStringAndSize(bytes, (Py_ssize_t)size) : outcome(self, false);
+    free(bytes);
+    return result;
+}
+
+static PyObject *deserialize(LoopObject *self, PyObject *args) {
+    Py_ssize_t index;
+    PyObject *state;
+    Unit *unit;
+    if (!PyArg_ParseTuple(args, "nS", &index, &state) || !ready(self, STEPPING) || !(unit = unit_at(self, index)))
+        return NULL;
+    unit_enter(&self->loop, unit);
+    bool ok = unit_deserialize(&self->loop, unit, PyBytes_AS_STRING(state), PyBytes_GET_SIZE(state));
+    unit_leave(&self->loop, unit);
+    return outcome(self, ok);
+}
+
+/* Copies the loop's own state to `bytes`, or from them, and gives its size. */
+static size_t transfer(Loop *loop, char *bytes, bool restores) {
+    size_t at = 0;
+#define PART(place, size) (bytes ? memcpy(restores ? (char *)(place) : bytes + at, restores ? bytes + at : (char *)(place), size) : 0, at += (size))
+    PART(&loop->step, sizeof loop->step);
+    PART(loop->reading, loop->reading_cells * sizeof(Cell));
+    PART(loop->history, loop->history_cells * sizeof(Cell));
+    for (size_t i = 0; i < loop->unit_count; i++) PART(&loop->units[i]->own, sizeof(Surroundings));
+#undef PART
+    return at;
+}
+
+static PyObject *get_state(LoopObject *self, PyObject *unused) {
+    if (!ready(self, STEPPING)) return NULL;
+    PyObject *state = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)transfer(&self->loop, NULL, false));
+    if (state) transfer(&self->loop, PyBytes_AS_STRING(state), false);
+    return state;
+}
+
+static PyObject *set_state(LoopObject *self, PyObject *args) {
+    PyObject *state;
+    int64_t step;
+    if (!PyArg_ParseTuple(args, "S", &state) || !ready(self, STEPPING)) return NULL;
+    if ((size_t)PyBytes_GET_SIZE(state) != transfer(&self->loop, NULL, false))
+        return invalid("the state has the wrong size");
+    memcpy(&step, PyBytes_AS_STRING(state), sizeof step);
+    if (step < 0 || step > INT64_MAX / 2) return invalid("the state's step is out of range");
+    transfer(&self->loop, PyBytes_AS_STRING(state), true);
+    self->loop.progress->step = step;
+    Py_RETURN_NONE;
+}
+
+static PyObject *close_units(LoopObject *self, PyObject *unused) {
+    Loop *loop = &self->loop;
+    if (!in_phase(self, loop->phase)) return NULL;
+    for (size_t i = 0; i < loop->unit_count; i++) unit_close(loop, loop->units[i]);
+    loop->phase = CLOSED;
+    Py_RETURN_NONE;
+}
+
+static PyObject *get_step(LoopObject *self, void *unused) { return PyLong_FromLongLong(self->loop.step); }
+
+#define METHOD(name, function, flags) {name, (PyCFunction)function, flags, NULL}
+
+static PyMethodDef METHODS[] = {
+    METHOD("add_unit", add_unit, METH_VARARGS),
+    METHOD("add_batch", add_batch, METH_VARARGS),
+    METHOD("add_feed", add_feed, METH_VARARGS),
+    METHOD("assign", assign, METH_VARARGS),
+    METHOD("configure", configure, METH_VARARGS),
+    METHOD("initialise", initialise, METH_NOARGS),
+    METHOD("read", read_outputs, METH_NOARGS),
+    METHOD("set", set_inputs, METH_VARARGS),
+    METHOD("start", start, METH_NOARGS),
+    METHOD("advance", advance, METH_VARARGS),
+    METHOD("failure", failure, METH_NOARGS),
+    METHOD("serialize", serialize, METH_VARARGS),
+    METHOD("deserialize", deserialize, METH_VARARGS),
+    METHOD("get_state", get_state, METH_NOARGS),
+    METHOD("set_state", set_state, METH_VARARGS),
+    METHOD("close", close_units, METH_NOARGS),
+    {NULL},
+};
+
+static PyTypeObject LoopType = {
+    PyVarObject_HEAD_INIT(NULL, 0)
+    .tp_name = "convoy.fmi._native.Loop",
+    .tp_basicsize = sizeof(LoopObject),
+    .tp_flags = Py_TPFLAGS_DEFAULT,
+    .tp_new = assemble_new,
+    .tp_dealloc = (destructor)assemble_free,
+    .tp_methods = METHODS,
+    .tp_getset = (PyGetSetDef[]){{"step", (getter)get_step}, {NULL}},
+};
+
+static PyMethodDef FUNCTIONS[] = {METHOD("maths_features", maths_features, METH_NOARGS), {NULL}};
+
+static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.fmi._native", .m_size = -1, .m_methods = FUNCTIONS};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    PyObject *module = PyModule_Create(&MODULE);
+    FailureError = PyErr_NewException("convoy.fmi._native.Failure", NULL, NULL);
+    if (module && FailureError && !PyModule_AddType(module, &LoopType) &&
+        !PyModule_AddObjectRef(module, "Failure", FailureError))
+        return module;
+    Py_XDECREF(module);
+    return NULL;
+}

@@ -1,0 +1,19 @@
+/* The CPU features that the C library really uses, after any masking with GLIBC_TUNABLES. */
+#include "module.h"
+
+#if defined(__x86_64__) && __has_include(<sys/platform/x86.h>)
+#include <sys/platform/x86.h>
+#define ACTIVE(feature, name) (CPU_FEATURE_ACTIVE(feature) ? name " " : "")
+#elif defined(__x86_64__) /* before glibc 2.33 a mask cannot be seen, so hosts must match without one */
+#define ACTIVE(feature, name) (__builtin_cpu_supports(name) ? name " " : "")
+#endif
+
+/* Those by which glibc's libm picks among versions of exp, log, pow, sin and the like. */
+PyObject *maths_features(PyObject *module, PyObject *unused) {
+#if defined(__x86_64__)
+    return PyUnicode_FromFormat("%s%s%s%s", ACTIVE(AVX, "avx"), ACTIVE(AVX2, "avx2"), ACTIVE(FMA, "fma"),
+                                ACTIVE(FMA4, "fma4"));
+#else
+    return PyUnicode_FromString("");
+#endif
+}

@@ -1,0 +1,228 @@
+/* One FMU instance: its library, its surroundings, and the FMI 2.0 and 3.0 calls on it. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "loop.h"
+#include "modes.h"
+
+enum { FMI2_CO_SIMULATION = 1, FMI2_TERMINATED = 3, MOST_ROUNDS = 100000 };
+
+/* Exports disagree on what to pass as the logger's environment, so the thread keeps the message. */
+static __thread struct {
+    Status status;
+    char text[DETAIL_BYTES];
+} gravest;
+
+static void log3(void *environment, Status status, const char *category, const char *message) {
+    if (!message) return;
+    fprintf(stderr, "[%s] %s\n", category ? category : "", message);
+    if (status < gravest.status) return;
+    gravest.status = status;
+    snprintf(gravest.text, sizeof gravest.text, "%.*s", DETAIL_BYTES - 1, message);
+}
+
+static void log2_(void *environment, const char *name, Status status, const char *category,
+                  const char *format, ...) {
+    if (!format) return;
+    char message[4 * DETAIL_BYTES];
+    va_list arguments;
+    va_start(arguments, format);
+    vsnprintf(message, sizeof message, format, arguments);
+    va_end(arguments);
+    log3(environment, status, category, message);
+}
+
+void unit_enter(Loop *loop, Unit *unit) {
+    loop->progress->calls++;
+    loop->progress->unit_index = unit->index;
+    gravest.status = OK;
+    gravest.text[0] = 0;
+    if (unit->draws_random) unit->outer_random_state = setstate((char *)unit->own.random_state);
+    unit->outer_float_modes = float_modes();
+    if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->own.float_modes);
+}
+
+void unit_leave(Loop *loop, Unit *unit) {
+    unit->own.float_modes = float_modes();
+    if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->outer_float_modes);
+    if (unit->draws_random) setstate(unit->outer_random_state);
+    loop->progress->unit_index = -1;
+}
+
+bool unit_fail(Loop *loop, Unit *unit, const char *kind, const char *format, ...) {
+    Failure *failure = &loop->failure;
+    if (failure->kind) return false;
+    failure->kind = kind;
+    failure->unit_index = unit->index;
+    failure->step = loop->progress->step;
+    va_list arguments;
+    va_start(arguments, format);
+    vsnprintf(failure->detail, DETAIL_BYTES - 2, format, arguments);
+    va_end(arguments);
+    if (gravest.text[0]) strcat(strcat(failure->detail, ": "), gravest.text);
+    return false;
+}
+
+bool unit_check(Loop *loop, Unit *unit, Status status, const char *call) {
+    if (status == OK || status == WARNING) return true;
+    if (status == DISCARD) return unit_fail(loop, unit, "discard", "%s returned Discard", call);
+    loop->failure.fatal |= status != ERROR;
+    return unit_fail(loop, unit, "error", "%s returned %s", call, status == ERROR ? "Error" : "Fatal");
+}
+
+/* Finds a function by its FMI 3.0 name, without the prefix. */
+void *unit_function(Loop *loop, Unit *unit, const char *name) {
+    char symbol[64];
+    snprintf(symbol, sizeof symbol, "fmi%d%s", unit->version, name);
+    if (unit->version == 2) {
+        char *part = strstr(symbol, "FMUState");
+        if (part) part[3] = 's';
+        if ((part = strstr(symbol, "Deserialize"))) part[2] = 'S';
+    }
+    void *function = dlsym(unit->library, symbol);
+    if (!function) unit_fail(loop, unit, "load", "its library does not export %s", symbol);
+    return function;
+}
+
+/* Calls a function that is off the hot path. The first argument is always the instance. */
+#define CALL(name, types, ...)                                                                            \
+    ({                                                                                                    \
+        void *function = unit_function(loop, unit, name);                                                 \
+        function && unit_check(loop, unit, ((Status(*) types)function)(unit->instance, ##__VA_ARGS__), name); \
+    })
+
+bool unit_call(Loop *loop, Unit *unit, const char *name) { return CALL(name, (void *)); }
+
+static bool load(Loop *loop, Unit *unit, const char *path, bool own_namespace) {
+    unit->library = own_namespace ? dlmopen(LM_ID_NEWLM, path, RTLD_NOW) : dlopen(path, RTLD_NOW | RTLD_LOCAL);
+    if (!unit->library) return unit_fail(loop, unit, "load", "%s", dlerror());
+    return (unit->do_step = unit_function(loop, unit, "DoStep"));
+}
+
+static bool instantiate(Loop *loop, Unit *unit) {
+    void *function = unit_function(loop, unit, unit->version == 2 ? "Instantiate" : "InstantiateCoSimulation");
+    if (!function) return false;
+    if (unit->version == 2) {
+        typedef void *Instantiate(const char *, int, const char *, const char *, void *, int visible, int logging);
+        void *callbacks[] = {log2_, calloc, free, NULL, unit};
+        memcpy(unit->callbacks, callbacks, sizeof callbacks);
+        unit->instance = ((Instantiate *)function)(unit->name, FMI2_CO_SIMULATION, unit->token, unit->resources,
+                                                   unit->callbacks, 0, 0);
+    } else {
+        typedef void *Instantiate(const char *, const char *, const char *, bool visible, bool logging, bool events,
+                                  bool early_return, const uint32_t *, size_t, void *, void *log, void *update);
+        unit->instance = ((Instantiate *)function)(unit->name, unit->token, unit->resources, false, false,
+                                                   unit->uses_events, false, NULL, 0, unit, log3, NULL);
+    }
+    return unit->instance || unit_fail(loop, unit, "error", "Instantiate returned no instance");
+}
+
+bool unit_instantiate(Loop *loop, Unit *unit, const char *library, bool own_namespace) {
+    unit->own.float_modes = DEFAULT_FLOAT_MODES;
+    if (unit->draws_random) /* seed 1 and 128 bytes are what a new process has */
+        setstate(initstate(1, (char *)unit->own.random_state, sizeof unit->own.random_state));
+    unit_enter(loop, unit);
+    bool ok = load(loop, unit, library, own_namespace) && instantiate(loop, unit);
+    unit_leave(loop, unit);
+    return ok;
+}
+
+bool unit_initialise(Loop *loop, Unit *unit) {
+    if (unit->version == 3)
+        return CALL("EnterInitializationMode", (void *, bool, double, double, bool, double), false, 0, 0, false, 0);
+    return CALL("SetupExperiment", (void *, int, double, double, int, double), 0, 0, 0, 0, 0) &&
+           unit_call(loop, unit, "EnterInitializationMode");
+}
+
+static bool asked_to_end(Loop *loop, Unit *unit) {
+    return unit_fail(loop, unit, "terminate", "the model asked to end the simulation");
+}
+
+/* From event mode to step mode. */
+static bool settle_events(Loop *loop, Unit *unit) {
+    for (int round = 0; round < MOST_ROUNDS; round++) {
+        bool again = false, ends = false, unused[3];
+        double next_event_s;
+        if (!CALL("UpdateDiscreteStates", (void *, bool *, bool *, bool *, bool *, bool *, double *), &again, &ends,
+                  unused, unused + 1, unused + 2, &next_event_s))
+            return false;
+        if (ends) return asked_to_end(loop, unit);
+        if (!again) return unit_call(loop, unit, "EnterStepMode");
+    }
+    return unit_fail(loop, unit, "error", "its events did not settle in %d rounds", MOST_ROUNDS);
+}
+
+bool unit_start(Loop *loop, Unit *unit) {
+    return unit_call(loop, unit, "ExitInitializationMode") && (!unit->uses_events || settle_events(loop, unit));
+}
+
+static bool step2(Loop *loop, Unit *unit, double time_s) {
+    Status status = ((Status(*)(void *, double, double, int))unit->do_step)(unit->instance, time_s, loop->step_s, 0);
+    if (status == DISCARD) {
+        Status (*query)(void *, int, int *) = dlsym(unit->library, "fmi2GetBooleanStatus");
+        int ends = 0;
+        if (query && query(unit->instance, FMI2_TERMINATED, &ends) == OK && ends) return asked_to_end(loop, unit);
+    }
+    return unit_check(loop, unit, status, "DoStep");
+}
+
+/* Early return is never allowed. A model that returns early all the same is given the rest of its step. */
+static bool step3(Loop *loop, Unit *unit, double time_s) {
+    typedef Status DoStep(void *, double, double, bool, bool *, bool *, bool *, double *);
+    double from_s = time_s, length_s = loop->step_s;
+    for (int round = 0; round < MOST_ROUNDS; round++) {
+        bool event = false, ends = false, early = false;
+        double reached_s = from_s;
+        Status status =
+            ((DoStep *)unit->do_step)(unit->instance, from_s, length_s, false, &event, &ends, &early, &reached_s);
+        if (ends && status <= DISCARD) return asked_to_end(loop, unit);
+        if (!unit_check(loop, unit, status, "DoStep")) return false;
+        if (event && unit->uses_events && !(unit_call(loop, unit, "EnterEventMode") && settle_events(loop, unit)))
+            return false;
+        if (!early) return true;
+        from_s = reached_s;
+        length_s = time_s + loop->step_s - reached_s;
+        if (length_s <= 0) return true;
+    }
+    return unit_fail(loop, unit, "discard", "DoStep returned early %d times in one step", MOST_ROUNDS);
+}
+
+bool unit_step(Loop *loop, Unit *unit, double time_s) {
+    return unit->version == 2 ? step2(loop, unit, time_s) : step3(loop, unit, time_s);
+}
+
+bool unit_serialize(Loop *loop, Unit *unit, char **bytes, size_t *size) {
+    void *state = NULL;
+    if (!CALL("GetFMUState", (void *, void **), &state) ||
+        !CALL("SerializedFMUStateSize", (void *, void *, size_t *), state, size))
+        return false;
+    if (!(*bytes = calloc(*size ? *size : 1, 1)))
+        return unit_fail(loop, unit, "error", "there is no memory for a state of %zu bytes", *size);
+    return CALL("SerializeFMUState", (void *, void *, char *, size_t), state, *bytes, *size) &&
+           CALL("FreeFMUState", (void *, void **), &state);
+}
+
+bool unit_deserialize(Loop *loop, Unit *unit, const char *bytes, size_t size) {
+    void *state = NULL;
+    return CALL("DeserializeFMUState", (void *, const char *, size_t, void **), bytes, size, &state) &&
+           CALL("SetFMUState", (void *, void *), state) && CALL("FreeFMUState", (void *, void **), &state);
+}
+
+void unit_close(Loop *loop, Unit *unit) {
+    bool failed = loop->failure.kind && loop->failure.unit_index == unit->index;
+    if (!unit->library || (failed && loop->failure.fatal)) return; /* after Fatal no call is legal */
+    unit_enter(loop, unit);
+    if (unit->instance) {
+        Status (*terminate)(void *) = unit_function(loop, unit, "Terminate");
+        void (*release)(void *) = unit_function(loop, unit, "FreeInstance");
+        if (terminate && loop->phase == STEPPING && !failed) terminate(unit->instance);
+        if (release) release(unit->instance);
+    }
+    dlclose(unit->library);
+    unit->library = unit->instance = NULL;
+    unit_leave(loop, unit);
+}

@@ -1,0 +1,24 @@
+"""Where a worker is, in shared memory, so that its agent can name a crash and see a hang."""
+
+import os
+import struct
+from typing import NamedTuple
+
+_LAYOUT = struct.Struct("<qqq")
+
+
+class Progress(NamedTuple):
+    unit_index: int  # of the unit whose code is running, or -1
+    step: int  # the one being computed, or last computed; 0 during initialisation
+    calls: int  # grows whenever a unit's code is entered
+
+
+def create() -> int:
+    """A file descriptor to pass to a worker's Group. The caller closes it."""
+    fd = os.memfd_create("convoy-progress")
+    os.write(fd, _LAYOUT.pack(-1, 0, 0))
+    return fd
+
+
+def read(fd: int) -> Progress:
+    return Progress(*_LAYOUT.unpack(os.pread(fd, _LAYOUT.size, 0)))

@@ -1,0 +1,176 @@
+"""Finds out, in fresh processes, whether a model repeats itself and continues exactly from a saved state.
+
+A state restored in the process that saved it, or in a fork, still finds its stale pointers and globals in
+place. So every restore here happens in a process that was started anew.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from convoy.fmi.model import Model
+from convoy.fmi.trial import Outcome, Pass, Task
+
+NOT_DECLARED = "it does not declare that it can serialise its state"
+
+
+class Probe(Struct, frozen=True):
+    """A quick look. `restores` is a precondition for snapshots, and no proof that they are exact."""
+
+    repeatable: bool  # False only if two runs were seen to differ
+    step_cost_s: float
+    memory_bytes: int  # of one instance
+    restores: bool
+    problem: str | None = None  # why it did not run with its default parameters; it may with others
+    restore_problem: str | None = None
+
+
+class Restore(Struct, frozen=True):
+    step: int
+    state_bytes: int
+    problem: str | None  # None if every later row had the same bits
+
+
+class Evidence(Struct, frozen=True):
+    """What `convoy qualify` shows a model's owner."""
+
+    probe: Probe
+    steps: int
+    step_s: float
+    inputs_varied: bool
+    restores: tuple[Restore, ...]
+    scouts_off: str | None
+
+
+def probe(model: Model, timeout_s: float = 60) -> Probe:
+    """Two short-lived processes. A model that fails, crashes or hangs is reported in the result."""
+    with _trials(model, model.default_step_s, timeout_s) as trials:
+        first = trials.baseline(Pass(100, budget_s=0.02))
+        plain = Pass(max(first.rows, default=0))
+        if first.problem or not model.can_serialize:
+            (second,) = trials.run(plain) if first.rows else [first]
+            return _verdict(first, second, first.problem or NOT_DECLARED)
+        second, saving = trials.run(plain, Pass(plain.steps, save_at=(50,)))
+        return _verdict(first, second, _restore_problem(first, saving, trials.restores(first, saving)))
+
+
+def evidence(
+    model: Model, steps: int = 5000, step_s: float | None = None, budget_s: float = 5, timeout_s: float = 300
+) -> Evidence:
+    """Up to `steps` steps, or as many as fit in `budget_s`, with restores from five of them."""
+    step_s = step_s or model.default_step_s
+    with _trials(model, step_s, timeout_s + 2 * budget_s) as trials:
+        first = trials.baseline(Pass(steps, budget_s=budget_s))
+        steps = max(first.rows, default=0)
+        time.sleep(1)  # a model that seeds itself from the clock must see another second
+        (second,) = trials.run(Pass(steps))
+        (scouting,) = trials.run(Pass(min(steps, 10), scouts=True))
+        restores: list[Restore] = []
+        restore_problem: str | None = first.problem if model.can_serialize else NOT_DECLARED
+        if model.can_serialize and steps:
+            (saving,) = trials.run(Pass(steps, save_at=(0, 1, 20, 50, 85)))
+            restores = trials.restores(first, saving)
+            restore_problem = _restore_problem(first, saving, restores)
+        verdict = _verdict(first, second, restore_problem)
+        scouts_off = scouting.problem or scouting.scouts_off
+        return Evidence(verdict, steps, step_s, trials.varies, tuple(restores), scouts_off)
+
+
+def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Probe:
+    repeatable = all(first.rows.get(step, row) == row for step, row in second.rows.items())
+    costs_s = [outcome.step_cost_s for outcome in (first, second) if outcome.step_cost_s]
+    return Probe(
+        repeatable=repeatable,
+        step_cost_s=min(costs_s, default=0.0),
+        memory_bytes=first.memory_bytes,
+        restores=repeatable and restore_problem is None,
+        problem=first.problem or second.problem,
+        restore_problem=restore_problem if repeatable else "it does not repeat itself",
+    )
+
+
+def _difference(expected: Outcome, found: Outcome) -> str | None:
+    for step, row in found.rows.items():
+        if expected.rows.get(step) != row:
+            return f"its outputs differ at step {step}"
+    return found.problem
+
+
+def _restore_problem(first: Outcome, saving: Outcome, restores: list[Restore]) -> str | None:
+    if problem := _difference(first, saving):
+        return f"while its state was being saved, {problem}"
+    failed = (f"after a restore from step {one.step}, {one.problem}" for one in restores if one.problem)
+    return next(failed, None)
+
+
+class _Trials:
+    def __init__(self, model: Model, step_s: float, timeout_s: float, folder: Path) -> None:
+        self._model = model
+        self._step_s = step_s
+        self._timeout_s = timeout_s
+        self._folder = folder
+        self._hung = False
+        self.varies = bool(model.inputs)
+
+    def baseline(self, one: Pass) -> Outcome:
+        """With moving inputs, unless the model cannot take them."""
+        (outcome,) = self.run(one)
+        if outcome.problem and self.varies and not self._hung:
+            self.varies = False
+            (outcome,) = self.run(one)
+        return outcome
+
+    def restores(self, first: Outcome, saving: Outcome) -> list[Restore]:
+        return [
+            Restore(step, size, _difference(first, *self.run(Pass(max(first.rows), restore_from=step))))
+            for step, size in saving.saved.items()
+        ]
+
+    def run(self, *passes: Pass) -> list[Outcome]:
+        """The passes, one after another in one new process."""
+        task = Task(self._model, self._step_s, self.varies, list(passes))
+        (self._folder / "task").write_bytes(msgspec.msgpack.encode(task))
+        ending = self._run_child()
+        outcomes = []
+        for path in (self._folder / f"outcome-{index}" for index in range(len(passes))):
+            outcomes.append(
+                msgspec.msgpack.decode(path.read_bytes(), type=Outcome)
+                if path.exists()
+                else Outcome(problem=ending)
+            )
+            path.unlink(missing_ok=True)
+        return outcomes
+
+    def _run_child(self) -> str:
+        """Says how it ended, for the passes that it did not report."""
+        quiet = subprocess.DEVNULL
+        command = [sys.executable, "-P", "-m", "convoy.fmi.trial"]
+        with subprocess.Popen(
+            command, cwd=self._folder, stdin=quiet, stdout=quiet, stderr=quiet, process_group=0
+        ) as child:
+            try:
+                status = child.wait(self._timeout_s)
+            except subprocess.TimeoutExpired:
+                self._hung = True
+                return f"it hung for {self._timeout_s:g} s"
+            finally:
+                if child.returncode is None:
+                    os.killpg(child.pid, signal.SIGKILL)
+        return (
+            f"it crashed ({signal.strsignal(-status)})" if status < 0 else f"it exited with status {status}"
+        )
+
+
+@contextmanager
+def _trials(model: Model, step_s: float, timeout_s: float) -> Iterator[_Trials]:
+    with tempfile.TemporaryDirectory(prefix="convoy-trial-", ignore_cleanup_errors=True) as folder:
+        yield _Trials(model, step_s, timeout_s, Path(folder))

@@ -1,0 +1,155 @@
+"""The contract's plain loop in one process, for someone who holds all of a scenario's FMUs.
+
+It shares the FMI calls with the cluster and nothing else: every unit is alone in its Group and takes one
+step at a time, and all delays, sampling and conversions are worked out here from the rows so far.
+"""
+
+import math
+import tempfile
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from convoy.fmi.group import Group
+from convoy.fmi.model import Model
+from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.plan import Feed, GroupSpec, Plan
+from convoy.scenario.tables import table_rows
+
+BLOCK_BYTES = 1 << 20
+
+Cells = NDArray[np.uint64]
+
+
+class _Wire(NamedTuple):
+    """One cell of a connected input."""
+
+    cell: int  # of a row: the saved row, then the tables' columns
+    delay_steps: int
+    sample_steps: int
+    conversion: tuple[float, float] | None
+    narrow: bool  # a Float32
+
+
+class _Unit(NamedTuple):
+    group: Group
+    inputs: slice  # of the bytes of all wires
+
+
+def run(plan: Plan, models: Mapping[str, Model]) -> Iterator[bytes]:
+    """Blocks of saved rows, from row 0. `models` is keyed by SHA-256.
+
+    If a model fails, the rows before that step come first, and then its ModelError.
+    """
+    with tempfile.TemporaryDirectory(prefix="convoy-reference-") as folder:
+        units, wires = _instantiate(plan, models, Path(folder))
+        yield from _loop(plan, units, _Wiring(plan, wires))
+        for unit in units:
+            unit.group.close()
+
+
+def _instantiate(plan: Plan, models: Mapping[str, Model], folder: Path) -> tuple[list[_Unit], list[_Wire]]:
+    widths = [group.spec.output_cells for group in plan.groups] + [len(t.columns) for t in plan.tables]
+    starts = [sum(widths[:index]) for index in range(len(widths))]
+    units: list[_Unit] = []
+    wires: list[_Wire] = []
+    for start, group in zip(starts, plan.groups, strict=False):
+        for unit in group.spec.units:
+            model = models[unit.sha256]
+            inputs = {variable.name: variable for variable in model.inputs}
+            first, feeds = len(wires), []
+            for feed in unit.feeds:
+                variable = inputs[feed.variable]
+                feeds.append(Feed(feed.variable, len(wires) - first))
+                for cell in range(feed.cell, feed.cell + variable.cells):
+                    where = start + cell, feed.delay_steps, feed.sample_steps
+                    if not feed.inside:
+                        source = group.sources[cell]
+                        where = starts[source.producer] + source.cell, source.delay_steps, source.sample_steps
+                    wires.append(_Wire(*where, feed.conversion, variable.type == "Float32"))
+            output_cells = sum(variable.cells for variable in model.outputs if variable.name in unit.outputs)
+            spec = GroupSpec(
+                plan.step_s, (replace(unit, feeds=tuple(feeds)),), len(wires) - first, output_cells
+            )
+            units.append(
+                _Unit(Group(spec, [model], folder), slice(first * CELL_BYTES, len(wires) * CELL_BYTES))
+            )
+    return units, wires
+
+
+class _Wiring:
+    """Keeps the rows that a connection can still reach, and picks each step's inputs from them."""
+
+    def __init__(self, plan: Plan, wires: list[_Wire]) -> None:
+        self._plan = plan
+        self._cells = np.array([wire.cell for wire in wires], np.int64)
+        self._delays = np.array([wire.delay_steps for wire in wires], np.int64)
+        self._samples = np.array([wire.sample_steps for wire in wires], np.int64)
+        self._depth = min(int((self._delays + self._samples).max(initial=1)), plan.steps + 1)
+        self._width = plan.row_cells + sum(len(table.columns) for table in plan.tables)
+        self._rows = memoryview(bytearray(self._depth * self._width * CELL_BYTES))
+        self._flat: Cells = np.frombuffer(self._rows, np.uint64)
+        self._converted = [(index, wire) for index, wire in enumerate(wires) if wire.conversion]
+        self.block_steps = max(BLOCK_BYTES // (CELL_BYTES * max(self._width, len(wires), 1)), 1)
+
+    def prepare(self, first_step: int, count: int) -> Iterator[tuple[NDArray[np.int64], bytes]]:
+        """For each step: where its inputs lie, and its row of the tables."""
+        steps = np.arange(first_step, first_step + count)[:, None]
+        rows = np.maximum(steps - self._delays, 0) // self._samples * self._samples
+        tables = [np.zeros((count, 0), np.uint64)]
+        for table in self._plan.tables:
+            values = table_rows(table, self._plan.step_s, first_step, count)
+            tables.append(np.frombuffer(values, np.uint64).reshape(count, -1))
+        return zip(rows % self._depth * self._width + self._cells, map(bytes, np.hstack(tables)), strict=True)
+
+    def store(self, step: int, row: bytes) -> None:
+        start = step % self._depth * len(row)
+        self._rows[start : start + len(row)] = row
+
+    def inputs(self, places: NDArray[np.int64]) -> bytes:
+        cells = self._flat[places]
+        for index, wire in self._converted:
+            factor, offset = wire.conversion or (1.0, 0.0)
+            value = cells[index : index + 1].view(np.float32 if wire.narrow else np.float64)
+            with np.errstate(over="ignore"):
+                value[0] = factor * float(value[0]) + offset
+        return cells.tobytes()
+
+
+def _initialise(units: list[_Unit], wiring: _Wiring) -> bytes:
+    places, tables = next(wiring.prepare(0, 1))
+    readings = [unit.group.read() for unit in units]
+    for _ in units:
+        wiring.store(0, b"".join(row for row, _ in readings) + tables)
+        inputs = wiring.inputs(places)
+        for unit in units:
+            unit.group.set(inputs[unit.inputs])
+        readings = [unit.group.read() for unit in units]
+        if not any(changed for _, changed in readings):
+            break
+    row = b"".join(unit.group.start() for unit in units)
+    wiring.store(0, row + tables)
+    return row
+
+
+def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring) -> Iterator[bytes]:
+    yield _initialise(units, wiring)
+    for first in range(1, plan.steps + 1, wiring.block_steps):
+        rows: list[bytes] = []
+        count = min(wiring.block_steps, plan.steps + 1 - first)
+        for step, (places, tables) in enumerate(wiring.prepare(first, count), first):
+            inputs = wiring.inputs(places)
+            outputs = []
+            for group, own in units:
+                outputs.append(group.advance(inputs[own], 1, math.inf)[1])
+                if group.failure:
+                    if rows:
+                        yield b"".join(rows)
+                    raise group.failure
+            rows.append(b"".join(outputs))
+            wiring.store(step, rows[-1] + tables)
+        yield b"".join(rows)

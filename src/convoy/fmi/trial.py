@@ -1,0 +1,162 @@
+"""The child process of a qualification: it runs one model alone, and reports after each pass.
+
+Run as `python -m convoy.fmi.trial`, in a folder that holds the file `task`.
+"""
+
+import math
+import os
+import random
+import resource
+import time
+import zlib
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from convoy.errors import ConvoyError
+from convoy.fmi import layout
+from convoy.fmi.group import Group
+from convoy.fmi.model import Model
+from convoy.scenario.interface import Value, Variable
+from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
+
+MOST_VARIED_CELLS = 64
+SCOUTED_STEPS = 20
+
+
+class Pass(Struct):
+    """One life of an instance."""
+
+    steps: int
+    budget_s: float = math.inf  # it stops early once this is spent
+    save_at: tuple[int, ...] = ()  # fractions of the steps, in percent
+    restore_from: int | None = None  # the step of a state that an earlier pass saved
+    scouts: bool = False
+
+
+class Task(Struct):
+    model: Model
+    step_s: float
+    varies: bool  # the inputs move about their start values
+    passes: list[Pass]
+
+
+class Outcome(Struct):
+    rows: dict[int, int] = {}  # each step's checksum
+    problem: str | None = None
+    saved: dict[int, int] = {}  # each saved state's size in bytes, by step
+    step_cost_s: float = 0.0
+    memory_bytes: int = 0
+    scouts_off: str | None = None
+
+
+def main() -> None:
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    folder = Path.cwd()  # a model may change it
+    task = msgspec.msgpack.decode((folder / "task").read_bytes(), type=Task)
+    for index, one in enumerate(task.passes):
+        outcome = Outcome()
+        try:
+            _Life(task, folder, outcome).run(one)
+        except ConvoyError as error:
+            outcome.problem = str(error)
+        (folder / "partial").write_bytes(msgspec.msgpack.encode(outcome))
+        (folder / "partial").rename(folder / f"outcome-{index}")
+    os._exit(0)  # a model may block while it is unloaded
+
+
+class _Life:
+    def __init__(self, task: Task, folder: Path, outcome: Outcome) -> None:
+        self._model = model = task.model
+        self._folder = folder
+        self._outcome = outcome
+        inputs = {(v.type, model.references[v.name]): v for v in model.inputs if task.varies and _can_vary(v)}
+        self._inputs, input_cells = layout.place(inputs.values(), 0)
+        feeds = tuple(Feed(variable.name, cell) for variable, cell in self._inputs)
+        unit = UnitSpec(
+            model.name, model.name, model.sha256, "", {}, feeds, tuple(v.name for v in model.outputs)
+        )
+        spec = GroupSpec(task.step_s, (unit,), input_cells, sum(v.cells for v in model.outputs))
+        self._resident_before = _resident_bytes()
+        self._group = Group(spec, [model], folder)
+
+    def run(self, one: Pass) -> None:
+        group, outcome = self._group, self._outcome
+        deadline_s = time.monotonic() + one.budget_s
+        group.read()
+        group.set(self._input_row(0))
+        group.read()
+        first_row = group.start()
+        if one.restore_from is None:
+            outcome.rows[0] = zlib.crc32(first_row)
+        else:
+            group.restore(self._folder / f"state-{one.restore_from}")
+        # Outputs are read only after a step, so a state saved at the very end would prove nothing.
+        save_at = {min(one.steps * percent // 100, one.steps - 1) for percent in one.save_at}
+        costs_s = []
+        while group.step < one.steps and (group.step < 4 or time.monotonic() < deadline_s):
+            if group.step in save_at:
+                group.save(path := self._folder / f"state-{group.step}")
+                outcome.saved[group.step] = path.stat().st_size
+            costs_s.append(self._step())
+        later_s = sorted(costs_s[len(costs_s) // 4 :])
+        usual_s = later_s[: len(later_s) - len(later_s) // 20]  # without the machine's interruptions
+        outcome.step_cost_s = sum(usual_s) / max(len(usual_s), 1)
+        outcome.memory_bytes = max(_resident_bytes() - self._resident_before, 0)
+        if one.scouts:
+            outcome.scouts_off = self._try_scouts()
+
+    def _step(self) -> float:
+        inputs = self._input_row(self._group.step + 1)
+        before_s = time.perf_counter()
+        _, row = self._group.advance(inputs, 1, 0)
+        cost_s = time.perf_counter() - before_s
+        if self._group.failure:
+            raise self._group.failure
+        self._outcome.rows[self._group.step] = zlib.crc32(row)
+        return cost_s
+
+    def _try_scouts(self) -> str | None:
+        group = self._group
+        timeout_s = 1 + 10 * SCOUTED_STEPS * self._outcome.step_cost_s
+        for _ in range(5):
+            inputs = b"".join(self._input_row(group.step + 1 + ahead) for ahead in range(SCOUTED_STEPS))
+            done, scouted, _ = group.scout(inputs, SCOUTED_STEPS, timeout_s)
+            if group.scouts_off:
+                return group.scouts_off
+            if group.advance(inputs, done, math.inf) != (done, scouted):
+                return "a copy of the model gives other outputs than the model"
+        return None
+
+    def _input_row(self, step: int) -> bytes:
+        cells = []
+        for variable, cell in self._inputs:
+            starts = variable.start if variable.shape else [variable.start]
+            values = [_vary(variable, start, cell + index, step) for index, start in enumerate(starts)]
+            cells.append(layout.encode(self._model, variable, values if variable.shape else values[0]))
+        return b"".join(cells)
+
+
+def _can_vary(variable: Variable) -> bool:
+    known = variable.type in ("Float64", "Float32", "Boolean") or bool(variable.items)
+    return known and variable.start is not None and variable.cells <= MOST_VARIED_CELLS
+
+
+def _vary(variable: Variable, start: Value, cell: int, step: int) -> Value:
+    """Floats swing by a twentieth of their start value, or of 1. The others switch every 37 steps."""
+    if variable.type == "Boolean" or variable.items:
+        choices = [value for _, value in variable.items] or [False, True]
+        return start if step < 37 else random.Random(cell << 32 | step // 37).choice(choices)
+    value = start + 0.05 * (abs(start) or 1) * math.sin(step / (5 + cell % 17))
+    if variable.minimum is not None:
+        value = max(value, variable.minimum)
+    return value if variable.maximum is None else min(value, variable.maximum)
+
+
+def _resident_bytes() -> int:
+    return int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
+
+
+if __name__ == "__main__":
+    main()
