@@ -191,7 +191,7 @@ def _rows(path: Path, decimal: Mark | None, keys: Keys, name: str) -> list[Case]
         for number, (line, cells) in enumerate(sheet.rows, 1):
             with at(f"line {line}"):
                 label = f"{number:04}" if name_place is None else _harmless(cells[name_place])
-                if not label:
+                if not label.strip("-"):
                     raise Refused("the case has no name")
                 if label.lower() in _TOTALS and number == len(sheet.rows):
                     raise Refused(

@@ -1,0 +1,59 @@
+# Reading spreadsheets' CSV files
+
+## The problem
+
+Drive cycles and case lists come from spreadsheets, whose separator, decimal mark and encoding depend on the
+country. A misread number is worse than a refusal: the night runs, and its results are wrong.
+
+## Decoding
+
+`python bench/csv_decoding.py` makes 1,000 small sheets with headings such as `T [°C]`, a quarter each in UTF-8,
+UTF-8 with a byte-order mark, UTF-16 and Windows-1252, and counts those that come back right.
+
+| Decoder | Right |
+| --- | --- |
+| UTF-8 only | 509 |
+| charset-normalizer, any encoding | 802 |
+| charset-normalizer, held to the three encodings | 983 |
+| **Beautiful Soup's UnicodeDammit: the mark, then UTF-8, then Windows-1252** | 1,000 |
+
+The third was built first, on the guess that three candidates left nothing to get wrong. A test with `°C` and a
+Unicode minus sign then failed: the library scores how much a text looks like language, a few lines of numbers
+do not, and it took valid UTF-8 for Windows-1252. A fixed order has no such case. The sheets hold only these
+encodings, so the table says nothing about others. A sheet in Shift JIS would get garbled headings, and be
+refused for a missing column. The import costs 0.09 s, and only when a CSV file is read.
+
+## The separator and the header
+
+The scenario already says which headings to expect: the connected columns, or its own units' names. So the
+reader tries each separator on the first 100 rows and takes the row that shows most of them. Title rows and
+Excel's `sep=;` line then need no rule. `csv.Sniffer` was not tried: it judges by characters alone, and in
+`0,5;1,5` both candidates are regular.
+
+## The decimal mark
+
+The mark is decided once for a file, from numbers that can be read only one way (`0,5`, `1.234,5`). If there are
+none and some number can be read both ways (`1,234`), the file is refused with the option to set. The exception
+is `1.234` in a comma-separated file. `80%` is refused because the input could want 0.8 or 80.
+
+A case's cell travels both as a number and as typed, because only the model knows whether `007` is text.
+
+## What went wrong
+
+Sample files were saved again in about 60 ways each, as spreadsheets and people do, and read back.
+
+- Rows starting with `#` were skipped as comments. That silently dropped a row whose time was `#DIV/0!`. A
+  comment now needs a space after the `#`.
+- A `Total` row under the cases became a run.
+- A row of units replaced the units in the headings. The headings now win.
+
+Reading the code showed one more: Python's `csv` module, by default, lets an unclosed quote swallow the rest of
+the file. In an unconnected column of a held table, nothing else would have noticed. The reader is now strict.
+
+## Times
+
+`3 * 0.3` is less than `0.9`, so a held value at 0.9 s would change one step late. Times within a millionth of a
+step count as the same. Each row is computed from its own step number, so blocks cannot change a bit.
+
+A linear table that ends before the run is refused unless it says `extend = true`: holding a drive cycle's last
+speed for ten minutes is more likely a wrong file than a wish.
