@@ -51,6 +51,7 @@ class Start(ForCopy):
     """Create the units. A new run's copy answers with a Reading, and a rebuilt one with Attached."""
 
     turn: int
+    snapshots: bool  # whether it may take and restore them
     beginning: Beginning | None = None
     snapshot_step: int = 0  # the latest step whose snapshot may be restored
 
@@ -158,7 +159,7 @@ class Failed(ForCopy):
 class Lost(ForCopy):
     """The copy is gone. If it ended inside a model's code, `unit` and `step` say where."""
 
-    cause: Literal["unknown", "killed", "crashed", "hung"] = "unknown"
+    cause: Literal["unknown", "killed", "crashed", "hung", "saving"] = "unknown"
     unit: int = -1
     step: int = -1
     reference: str = ""

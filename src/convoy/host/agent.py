@@ -1,0 +1,225 @@
+"""A host's logic: grants places, fences out old masters, and passes blocks between masters and workers."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from convoy.host.config import HostConfig
+from convoy.host.library import Library
+from convoy.host.meter import Meter
+from convoy.host.places import Places
+from convoy.host.shell import Shell
+from convoy.host.tenant import Tenant
+from convoy.wire.hosting import Brokers, Load, Offer, Pulse
+from convoy.wire.stepping import (
+    Attach,
+    Declined,
+    Detach,
+    Exchange,
+    Guess,
+    Inputs,
+    Lost,
+    Release,
+    Reserve,
+    Reserved,
+    Start,
+    Strays,
+    ToHost,
+)
+
+TICK_S = 0.5
+_STRAY_TICKS = 4
+_REPLAY_SHARE = 0.4  # of the recovery target; the rest is for placing, starting and restoring
+_HEIRS = 4  # about how many hosts share the replays when this one dies
+
+
+class Agent:
+    def __init__(self, config: HostConfig, library: Library, shell: Shell) -> None:
+        self.config = config
+        self.library = library
+        self.shell = shell
+        self.meter = Meter(config.scout_cores)
+        self.places = Places(config.cores, config.memory_bytes, self._refusal)
+        self.draining = False
+        self.tenants: dict[str, Tenant] = {}
+        self._by_run: dict[str, list[Tenant]] = {}
+        self._reservations: dict[str, tuple[Reserve, str]] = {}  # with the broker that made each
+        self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
+        self._review_due = False
+        self._tick_s = shell.now_s()
+        self._ticks = 0
+
+    @property
+    def units(self) -> int:
+        return self.places.started.instances.total()
+
+    def _refusal(self, place: Reserve, running: Counter[str], of_customer: Counter[str]) -> str | None:
+        return self.library.refusal(place.customer, place.spec, running, of_customer)
+
+    def heard_from(self, brokers: Iterable[str]) -> bool:
+        return all(self._pulses.get(broker) is not None for broker in brokers)
+
+    def offer(self) -> None:
+        for broker in self._pulses:
+            self._offer_to(broker)
+
+    def _offer_to(self, broker: str) -> None:
+        self.shell.send(broker, Offer(self.library.offers(), self.config.cores, self.config.memory_bytes))
+
+    def connected(self, broker: str) -> None:
+        self.disconnected(broker)
+        self._pulses[broker] = None
+        self._offer_to(broker)
+        self._report(broker)
+
+    def disconnected(self, broker: str) -> None:
+        """Its copies keep their state, and wait for a master to attach."""
+        self._pulses.pop(broker, None)
+        for tenant in self.tenants.values():
+            if tenant.master == broker:
+                tenant.master = None
+        for place, maker in list(self._reservations.values()):
+            if maker == broker:
+                self._cancel(place)
+
+    def receive(self, broker: str, message: ToHost) -> None:
+        match message:
+            case Inputs() | Guess() | Exchange():
+                tenant = self.tenants.get(message.copy)
+                if tenant and tenant.master == broker:
+                    tenant.receive(message)
+            case Pulse():
+                first = self._pulses.get(broker) is None
+                self._pulses[broker] = message.sent_s - self.shell.now_s()
+                if first:
+                    self._report(broker)
+            case Reserve():
+                self._reserve(broker, message)
+            case Start():
+                self._start(broker, message)
+            case Attach():
+                self._attach(broker, message)
+            case Detach() | Release():
+                self._let_go(broker, message)
+            case Brokers():
+                pass  # the service dials
+
+    def _admits(self, run: str, epoch: int) -> bool:
+        """Whether this epoch is the newest seen. If so, older masters lose their hold on the run."""
+        tenants = self._by_run.get(run, [])
+        if any(tenant.epoch > epoch for tenant in tenants):
+            return False
+        for tenant in tenants:
+            if tenant.epoch < epoch:
+                tenant.epoch, tenant.master = epoch, None
+        return True
+
+    def _reserve(self, broker: str, place: Reserve) -> None:
+        if place.copy in self._reservations or place.copy in self.tenants:
+            return
+        if not self._admits(place.run, place.epoch):
+            self.shell.send(broker, Lost(place.copy))
+        elif reason := self._refusal(place, Counter(), Counter()):
+            self.shell.record("refused", customer=place.customer, run=place.run, reason=reason)
+            self.shell.send(broker, Declined(place.copy, reason))
+        elif self.draining:
+            self.shell.send(broker, Lost(place.copy))
+        else:
+            self._reservations[place.copy] = place, broker
+            if not place.urgent:
+                self.places.enqueue(place)
+                self._review_due = True
+
+    def _cancel(self, place: Reserve) -> None:
+        del self._reservations[place.copy]
+        self.places.dequeue(place)
+        self._review_due = True
+
+    def _start(self, broker: str, start: Start) -> None:
+        place, maker = self._reservations.get(start.copy, (None, None))
+        if place is None or maker != broker:
+            return
+        self._cancel(place)
+        # CPU may be overcommitted, by a recovery or a grant that was being taken back. Seats may not.
+        reason = self.places.forbids(place) or (
+            None if self.places.has_memory(place) else "no memory is free"
+        )
+        if reason or not self._admits(place.run, place.epoch):
+            self.shell.send(broker, Declined(place.copy, reason or "the run has a newer master"))
+            return
+        models = [self.library.model(unit.model, unit.sha256) for unit in place.spec.units]
+        tenant = self.tenants[place.copy] = Tenant(self, place, models, start, broker)
+        self._by_run.setdefault(place.run, []).append(tenant)
+        self.places.started.add(place)
+        tenant.record("started")
+
+    def _attach(self, broker: str, attach: Attach) -> None:
+        tenant = self.tenants.get(attach.copy)
+        if tenant is None:
+            self.shell.send(broker, Lost(attach.copy))
+        elif self._admits(tenant.place.run, attach.epoch):
+            tenant.master = broker
+            tenant.receive(attach)
+
+    def _let_go(self, broker: str, message: Detach | Release) -> None:
+        place, maker = self._reservations.get(message.copy, (None, None))
+        if place and maker == broker:
+            self._cancel(place)
+        tenant = self.tenants.get(message.copy)
+        if tenant and isinstance(message, Release) and message.epoch >= tenant.epoch:
+            self.evict(tenant)
+            if message.run_over and tenant.has_snapshots:
+                self.shell.forget(tenant.place.run, tenant.place.group)
+        elif tenant and isinstance(message, Detach) and tenant.master == broker:
+            tenant.master = None
+
+    def evict(self, tenant: Tenant) -> None:
+        place = tenant.place
+        del self.tenants[place.copy]
+        self._by_run[place.run].remove(tenant)
+        if not self._by_run[place.run]:
+            del self._by_run[place.run]
+        self.places.started.add(place, -1)
+        self._review_due = True
+        tenant.close()
+        tenant.record("ended")
+
+    def review(self) -> None:
+        """Tell masters of the places granted and taken back. Call it after each burst of messages."""
+        if self._review_due:
+            self._review_due = False
+            for place, granted in self.places.review():
+                self.shell.send(self._reservations[place.copy][1], Reserved(place.copy, granted))
+
+    def tick(self) -> None:
+        now_s = self.shell.now_s()
+        elapsed_s, self._tick_s = max(now_s - self._tick_s, 1e-3), now_s
+        self._ticks += 1
+        self.meter.tick(elapsed_s)
+        crowd = max(len(self.tenants) / self.config.cores / _HEIRS, 1.0)
+        for tenant in list(self.tenants.values()):
+            # Time that this host spent paused does not count against a model.
+            tenant.tick(min(elapsed_s, 2 * TICK_S), _REPLAY_SHARE * self.config.recovery_target_s, crowd)
+        if self.draining:
+            for place, broker in list(self._reservations.values()):
+                self._cancel(place)
+                self.shell.send(broker, Lost(place.copy))
+        self.review()
+        strays = {}
+        if self._ticks % _STRAY_TICKS == 0:
+            strays = {name: tenant.place.run for name, tenant in self.tenants.items() if not tenant.master}
+        for broker in self._pulses:
+            self._report(broker)
+            if strays:
+                self.shell.send(broker, Strays(strays))
+
+    def _report(self, broker: str) -> None:
+        offset_s, meter, started = self._pulses[broker], self.meter, self.places.started
+        load = Load(0.0 if offset_s is None else self.shell.now_s() + offset_s)
+        load.reserved_cores, load.reserved_bytes = (
+            started.cores + self.places.queued_cores,
+            started.memory_bytes,
+        )
+        load.busy_cores, load.slowdown = meter.busy_cores, meter.slowdown
+        load.units, load.draining = self.units, self.draining
+        load.step_cpu_s, load.scout_cpu_s = meter.step_cpu_s, meter.scout_cpu_s
+        self.shell.send(broker, load)

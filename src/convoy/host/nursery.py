@@ -1,0 +1,82 @@
+"""The lean process that forks an agent's workers, so that each starts in a millisecond and shares its memory.
+
+It reads orders from the socket that is its standard input, and reports there how each worker ended. It
+ends with its agent, and its workers end with it.
+"""
+
+import ctypes
+import gc
+import os
+import select
+import signal
+import socket
+import sys
+import traceback
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from convoy.host import worker
+from convoy.host.pipe import OUTPUT
+
+_PR_SET_PDEATHSIG = 1
+_NICENESS = 5  # heartbeats come before steps
+_prctl = ctypes.CDLL(None).prctl
+
+
+def _become_worker(folder: Path, socket_fd: int, progress_fd: int, parent: int) -> NoReturn:
+    status = 1
+    try:
+        _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        if os.getppid() == parent:
+            os.nice(_NICENESS)
+            folder.mkdir(parents=True)
+            os.chdir(folder)
+            output = os.open(OUTPUT, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+            for target, source in enumerate((os.open(os.devnull, os.O_RDONLY), output, output)):
+                os.dup2(source, target)
+            worker.run(socket.socket(fileno=socket_fd), progress_fd, folder)
+            status = 0
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(status)
+
+
+def main() -> None:
+    agent = socket.socket(fileno=sys.stdin.fileno())
+    woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the agent's to handle
+    signal.signal(signal.SIGCHLD, lambda *_: None)
+    signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
+    numbers: dict[int, int] = {}  # by pid
+    me = os.getpid()
+    gc.freeze()  # or a collection would copy every shared page into each worker
+    while True:
+        ready = select.select([agent, woken], [], [])[0]
+        if woken in ready:
+            os.read(woken, 4096)
+        while numbers and (ended := os.waitpid(-1, os.WNOHANG))[0]:
+            agent.send(msgspec.msgpack.encode((numbers.pop(ended[0]), os.waitstatus_to_exitcode(ended[1]))))
+        if agent not in ready:
+            continue
+        data, fds, _, _ = socket.recv_fds(agent, 8192, 2)
+        if not data:
+            return
+        number, folder = msgspec.msgpack.decode(data, type=tuple[int, str | None])
+        if folder is None:
+            for pid in [pid for pid, known in numbers.items() if known == number]:
+                os.kill(pid, signal.SIGKILL)
+            continue
+        if not (pid := os.fork()):
+            _become_worker(Path(folder), fds[0], fds[1], me)
+        numbers[pid] = number
+        for fd in fds:
+            os.close(fd)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,83 @@
+"""What an agent and a worker say to each other, besides the messages that the agent passes on."""
+
+import struct
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from convoy.fmi.model import Model
+from convoy.scenario.plan import GroupSpec
+from convoy.wire.hosting import Message
+from convoy.wire.stepping import (
+    Attach,
+    Attached,
+    Exchange,
+    Failed,
+    Guess,
+    Inputs,
+    Outputs,
+    Reading,
+    Scouted,
+    Start,
+)
+
+OUTPUT = "output.log"  # in a worker's folder: all that its models print
+
+_LENGTH = struct.Struct("<I")
+_encode = msgspec.msgpack.Encoder().encode
+M = TypeVar("M")
+
+
+class Create(Message):
+    """A worker's first message."""
+
+    start: Start
+    spec: GroupSpec
+    models: list[Model]
+    snapshot: str | None  # the file to restore
+
+
+class Save(Message):
+    path: str
+
+
+class Saved(Message):
+    step: int | None  # None if the file could not be written
+    took_s: float
+
+
+class Broke(Message):
+    """A failure, with the words that stay on this host."""
+
+    failed: Failed
+    detail: str
+
+
+ToWorker = Create | Exchange | Attach | Inputs | Guess | Save
+FromWorker = Reading | Attached | Outputs | Scouted | Saved | Broke
+
+
+def frame(message: Message) -> bytes:
+    data = _encode(message)
+    return _LENGTH.pack(len(data)) + data
+
+
+class Reader(Generic[M]):
+    """Cuts a stream of frames into messages."""
+
+    def __init__(self, decoder: msgspec.msgpack.Decoder[Any]) -> None:
+        self._decode = decoder.decode
+        self._held = bytearray()
+
+    def feed(self, data: bytes) -> list[M]:
+        held, messages, at = self._held, [], 0
+        held += data
+        with memoryview(held) as view:
+            while (start := at + _LENGTH.size) <= len(held):
+                end = start + _LENGTH.unpack_from(held, at)[0]
+                if end > len(held):
+                    break
+                messages.append(self._decode(view[start:end]))
+                at = end
+        del held[:at]
+        return messages

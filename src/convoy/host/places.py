@@ -1,0 +1,78 @@
+"""Which reservations a host grants.
+
+Every host serves its queue strictly by rank, and takes a granted place back for a run that ranks earlier
+until the run has started. So the first run in the order always gets all its places in the end.
+"""
+
+from bisect import insort
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+
+from convoy.wire.stepping import Reserve
+
+Refusal = Callable[[Reserve, Counter[str], Counter[str]], str | None]
+"""Why the owner's quotas forbid a group, given the instances in all and the customer's."""
+
+
+class Usage:
+    def __init__(self) -> None:
+        self.cores = 0.0
+        self.memory_bytes = 0
+        self.groups = 0
+        self.instances: Counter[str] = Counter()
+        self.by_customer: defaultdict[str, Counter[str]] = defaultdict(Counter)
+
+    def add(self, place: Reserve, times: int = 1) -> None:
+        self.groups += times
+        self.cores = self.cores + times * place.cores if self.groups else 0.0
+        self.memory_bytes += times * place.memory_bytes
+        for unit in place.spec.units:
+            self.instances[unit.model] += times
+            self.by_customer[place.customer][unit.model] += times
+
+
+class Places:
+    def __init__(self, cores: float, memory_bytes: int, refusal: Refusal) -> None:
+        self._cores = cores
+        self._memory_bytes = memory_bytes
+        self._refusal = refusal
+        self.started = Usage()
+        self._queue: list[Reserve] = []
+        self._granted: set[str] = set()
+        self.queued_cores = 0.0
+
+    def forbids(self, place: Reserve) -> str | None:
+        return self._refusal(place, self.started.instances, self.started.by_customer[place.customer])
+
+    def has_memory(self, place: Reserve) -> bool:
+        return not self.started.groups or self.started.memory_bytes + place.memory_bytes <= self._memory_bytes
+
+    def enqueue(self, place: Reserve) -> None:
+        insort(self._queue, place, key=lambda queued: queued.rank)
+        self.queued_cores += place.cores
+
+    def dequeue(self, place: Reserve) -> None:
+        for index, queued in enumerate(self._queue):
+            if queued is place:
+                del self._queue[index]
+                self._granted.discard(place.copy)
+                self.queued_cores = self.queued_cores - place.cores if self._queue else 0.0
+                return
+
+    def review(self) -> Iterator[tuple[Reserve, bool]]:
+        """The places whose grant has changed."""
+        usage, granted = self.started, []
+        first_run = self._queue[0].run if self._queue and not usage.groups else None
+        for place in self._queue:
+            roomy = usage.cores + place.cores <= self._cores and self.has_memory(place)
+            # An empty host takes the first run even if that asks for more CPU than there is.
+            if not (roomy or place.run == first_run) or self.forbids(place):
+                break
+            usage.add(place)
+            granted.append(place)
+        for place in granted:
+            usage.add(place, -1)
+        before, self._granted = self._granted, {place.copy for place in granted}
+        for place in self._queue[: len(granted)] if before <= self._granted else self._queue:
+            if (place.copy in before) != (place.copy in self._granted):
+                yield place, place.copy in self._granted

@@ -1,0 +1,164 @@
+"""The agent's end of its worker processes: starts, feeds, watches and ends them."""
+
+import asyncio
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from collections import deque
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+
+import msgspec
+
+from convoy.fmi import progress
+from convoy.host.pipe import OUTPUT, FromWorker, Reader, ToWorker, frame
+from convoy.host.shell import WorkerEvents
+
+_DECODER = msgspec.msgpack.Decoder(FromWorker)
+_GOODBYE_S = 5.0  # a model may take this long to terminate
+_OUTPUT_BYTES = 16 << 20  # a worker's output is emptied when it grows past this
+_TAIL_BYTES = 8000
+
+
+class Process(asyncio.Protocol):
+    def __init__(self, nursery: "Nursery", number: int, folder: Path, events: WorkerEvents) -> None:
+        self._nursery = nursery
+        self._number = number
+        self.folder = folder
+        self._events: WorkerEvents | None = events
+        self._reader: Reader[FromWorker] = Reader(_DECODER)
+        self._early: list[bytes] = []
+        self._transport: asyncio.Transport | None = None
+        self.progress_fd = progress.create()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = transport  # type: ignore[assignment]
+        if self._events and self._transport:
+            self._transport.writelines(self._early)
+        else:
+            transport.close()
+        self._early = []
+
+    def data_received(self, data: bytes) -> None:
+        if (messages := self._reader.feed(data)) and self._events:
+            self._events.answered(messages)
+
+    def send(self, message: ToWorker) -> None:
+        if self._transport is None:
+            self._early.append(frame(message))
+        elif not self._transport.is_closing():
+            self._transport.write(frame(message))
+
+    def progress(self) -> progress.Progress:
+        return progress.read(self.progress_fd)
+
+    def output(self) -> str:
+        with suppress(OSError), (self.folder / OUTPUT).open("rb") as file:
+            file.seek(max(file.seek(0, os.SEEK_END) - _TAIL_BYTES, 0))
+            return file.read().decode(errors="replace")
+        return ""
+
+    def trim_output(self) -> None:
+        with suppress(OSError):
+            if (self.folder / OUTPUT).stat().st_size > _OUTPUT_BYTES:
+                os.truncate(self.folder / OUTPUT, 0)
+
+    def stop(self) -> None:
+        self._events = None
+        if self._transport:
+            self._transport.abort()
+        asyncio.get_running_loop().call_later(_GOODBYE_S, self._nursery.kill, self._number)
+
+    def ended(self, exit_code: int | None) -> None:
+        if self._events:
+            self._events.ended(exit_code)
+        self._events = None
+        if self._transport:
+            self._transport.abort()
+        os.close(self.progress_fd)
+        asyncio.get_running_loop().run_in_executor(None, shutil.rmtree, self.folder, True)
+
+
+class Nursery:
+    def __init__(self, folder: Path) -> None:
+        shutil.rmtree(folder, ignore_errors=True)  # what an earlier life left
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._folder = folder
+        self._loop = asyncio.get_running_loop()
+        self._numbers = count(1)
+        self.processes: dict[int, Process] = {}
+        self._orders: deque[tuple[bytes, socket.socket | None, int]] = deque()
+        self._connecting: set[asyncio.Task[object]] = set()
+        self._open()
+
+    def _open(self) -> None:
+        self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            self._process = subprocess.Popen([sys.executable, "-m", "convoy.host.nursery"], stdin=theirs)
+        self._socket.setblocking(False)
+        self._loop.add_reader(self._socket, self._read)
+
+    def start(self, events: WorkerEvents) -> Process:
+        number = next(self._numbers)
+        process = self.processes[number] = Process(self, number, self._folder / str(number), events)
+        ours, theirs = socket.socketpair()
+        self._order((number, str(process.folder)), theirs, process.progress_fd)
+        task = self._loop.create_task(self._loop.connect_accepted_socket(lambda: process, ours))
+        self._connecting.add(task)
+        task.add_done_callback(self._connecting.discard)
+        return process
+
+    def kill(self, number: int) -> None:
+        if number in self.processes:
+            self._order((number, None))
+
+    def _order(
+        self, order: tuple[int, str | None], theirs: socket.socket | None = None, fd: int = -1
+    ) -> None:
+        self._orders.append((msgspec.msgpack.encode(order), theirs, fd))
+        if len(self._orders) == 1:
+            self._loop.add_writer(self._socket, self._write)
+
+    def _write(self) -> None:
+        with suppress(BlockingIOError, ConnectionError):
+            while self._orders:
+                data, theirs, fd = self._orders[0]
+                if theirs:
+                    socket.send_fds(self._socket, [data], [theirs.fileno(), fd])
+                    theirs.close()
+                else:
+                    self._socket.send(data)
+                self._orders.popleft()
+            self._loop.remove_writer(self._socket)
+
+    def _read(self) -> None:
+        try:
+            data = self._socket.recv(64)
+        except BlockingIOError:
+            return
+        except ConnectionError:
+            data = b""
+        if data:
+            number, exit_code = msgspec.msgpack.decode(data, type=tuple[int, int])
+            self.processes.pop(number).ended(exit_code)
+            return
+        self.close()
+        self._open()
+        orphans, self.processes = self.processes, {}
+        for process in orphans.values():
+            process.ended(None)
+
+    def close(self) -> None:
+        self._loop.remove_reader(self._socket)
+        self._loop.remove_writer(self._socket)
+        self._socket.close()
+        for _, theirs, _ in self._orders:
+            if theirs:
+                theirs.close()
+        self._orders.clear()
+        self._process.send_signal(signal.SIGKILL)
+        self._process.wait()

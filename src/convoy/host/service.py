@@ -1,0 +1,210 @@
+"""The host agent as a process: its connections, timers, workers and vault, around the logic in `agent`."""
+
+import asyncio
+import fcntl
+import gc
+import logging
+import os
+import resource
+import signal
+import time
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+import uvloop
+
+from convoy.errors import Refused
+from convoy.host import report
+from convoy.host.agent import TICK_S, Agent
+from convoy.host.audit import Audit
+from convoy.host.config import HostConfig
+from convoy.host.library import Library
+from convoy.host.processes import Nursery, Process
+from convoy.host.shell import WorkerEvents
+from convoy.host.snapshots import Snapshots
+from convoy.wire.hosting import Brokers, Message
+from convoy.wire.identity import Credentials
+from convoy.wire.link import Dialer, Link, Route
+from convoy.wire.stepping import Guess, Inputs, Outputs, ToHost
+
+logger = logging.getLogger(__name__)
+
+_CHORES_S = 2.0
+
+
+class Service:
+    def __init__(self, config: HostConfig) -> None:
+        self._config = config
+        self._loop = asyncio.get_running_loop()
+        self._credentials = Credentials.load(config.credentials)
+        self._work = config.data / "work"
+        self._nursery = Nursery(self._work)
+        self._snapshots = Snapshots(config)
+        self._library = Library(config, lambda: self._agent.offer())
+        self._audit = Audit(config)
+        self._agent = Agent(config, self._library, self)
+        self._dialers: dict[str, Dialer] = {}
+        self._links: dict[str, Link] = {}
+        self._brokers_version = -1
+        self._files = count()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._ready = False
+
+    # What the agent asks of the machine.
+
+    def now_s(self) -> float:
+        return time.monotonic()
+
+    def send(self, broker: str, message: Message) -> None:
+        if link := self._links.get(broker):
+            if type(message) is Outputs and message.bulk:
+                link.send_bulk(message)
+            else:
+                link.send(message)
+
+    def start_worker(self, events: WorkerEvents) -> Process:
+        return self._nursery.start(events)
+
+    def record(self, event: str, **fields: object) -> str:
+        return self._audit.record(event, **fields)
+
+    def new_file(self) -> Path:
+        return self._work / f"snapshot-{next(self._files)}"
+
+    def discard(self, file: Path) -> None:
+        file.unlink(missing_ok=True)
+
+    def fetch(self, run: str, group: int, at_most_step: int, to: Path, done: Callable[[bool], None]) -> None:
+        async def fetch() -> None:
+            done(await self._snapshots.fetch(run, group, at_most_step, to) is not None)
+
+        self._spawn(fetch())
+
+    def store(
+        self, run: str, group: int, step: int, file: Path, done: Callable[[float | None], None]
+    ) -> None:
+        async def store() -> None:
+            transfer_s = self._snapshots.transfer_s(file.stat().st_size)
+            done(transfer_s if await self._snapshots.store(run, group, step, file) else None)
+
+        self._spawn(store())
+
+    def forget(self, run: str, group: int) -> None:
+        self._snapshots.forget(run, group)
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        task = self._loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    # What the links tell it.
+
+    def connected(self, link: Link) -> None:
+        self._links[link.peer.name] = link
+        self._agent.connected(link.peer.name)
+
+    def received(self, link: Link, message: ToHost) -> None:
+        if self._links.get(link.peer.name) is not link:
+            return
+        self._agent.receive(link.peer.name, message)
+        if isinstance(message, Inputs | Guess):
+            return
+        self._loop.call_soon(self._agent.review)
+        if isinstance(message, Brokers) and message.version > self._brokers_version:
+            self._brokers_version = message.version
+            # An address in the host's file is the owner's choice, so it stands.
+            self._dial({name: self._config.brokers.get(name, at) for name, at in message.addresses.items()})
+
+    def disconnected(self, link: Link) -> None:
+        if self._links.get(link.peer.name) is link:
+            del self._links[link.peer.name]
+            self._agent.disconnected(link.peer.name)
+
+    def _dial(self, addresses: dict[str, str]) -> None:
+        for name, dialer in list(self._dialers.items()):
+            if addresses and addresses.get(name) != dialer.address:
+                self._dialers.pop(name).stop()
+        route = Route(self._config.proxy, self._config.ca_file)
+        for name in addresses.keys() - self._dialers.keys():
+            self._dialers[name] = Dialer(name, addresses[name], self._credentials, self, ToHost, route)
+            self._dialers[name].start()
+
+    async def run(self) -> None:
+        try:
+            await self._library.refresh()
+            self._agent.draining = report.drain_file(self._config).exists()
+            self._dial(self._config.brokers)
+            gc.freeze()
+            await asyncio.gather(self._beat(), self._do_chores())
+        finally:
+            for dialer in self._dialers.values():
+                dialer.stop()
+            self._nursery.close()
+            self._snapshots.close()
+            self._library.close()
+
+    async def _beat(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_S)
+            self._agent.draining = report.drain_file(self._config).exists()
+            self._agent.tick()
+            if not self._ready and self._agent.heard_from(self._dialers):
+                self._ready = True
+                (self._config.data / "ready").touch()
+
+    async def _do_chores(self) -> None:
+        while True:
+            # A slow or full disk must not hold up heartbeats.
+            await asyncio.to_thread(self._write, self._report(), list(self._nursery.processes.values()))
+            await asyncio.sleep(_CHORES_S)
+            tenants = self._agent.tenants.values()
+            self._library.keep({unit.sha256 for tenant in tenants for unit in tenant.place.spec.units})
+            await self._library.refresh()
+
+    def _write(self, now: report.Report, processes: list[Process]) -> None:
+        for process in processes:
+            process.trim_output()
+        with suppress(OSError):
+            report.write(self._config, now)
+
+    def _report(self) -> report.Report:
+        agent = self._agent
+        return report.Report(
+            pid=os.getpid(),
+            units=agent.units,
+            draining=agent.draining,
+            busy_cores=agent.meter.busy_cores,
+            step_cpu_s=agent.meter.step_cpu_s,
+            scout_cpu_s=agent.meter.scout_cpu_s,
+            brokers={
+                name: None if name in self._links else str(dialer.problem or "dialling")
+                for name, dialer in self._dialers.items()
+            },
+            models=sorted(offered.interface.name for offered in self._library.offers() if offered.current),
+            problems=dict(self._library.problems),
+        )
+
+
+def serve(config: HostConfig) -> None:
+    """Runs until SIGTERM or SIGINT."""
+    config.data.mkdir(mode=0o700, parents=True, exist_ok=True)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # two for each worker
+
+    async def main() -> None:
+        task = asyncio.create_task(Service(config).run())
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+        with suppress(asyncio.CancelledError):
+            await task
+
+    with (config.data / "lock").open("w") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise Refused(f"{config.data}: another agent is using this folder; give each its own") from None
+        (config.data / "ready").unlink(missing_ok=True)
+        uvloop.run(main())

@@ -1,0 +1,55 @@
+"""What the agent's logic needs of the machine. The service provides it, and so does the simulator."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Protocol
+
+from convoy.fmi.progress import Progress
+from convoy.host.pipe import FromWorker, ToWorker
+from convoy.wire.hosting import Message
+
+
+class WorkerEvents(Protocol):
+    def answered(self, messages: list[FromWorker]) -> None: ...
+
+    def ended(self, exit_code: int | None) -> None:
+        """A negative code is a signal. None: its nursery died."""
+
+
+class Worker(Protocol):
+    def send(self, message: ToWorker) -> None: ...
+
+    def progress(self) -> Progress: ...
+
+    def output(self) -> str:
+        """The end of what its models have printed."""
+
+    def stop(self) -> None:
+        """End it. No more events come."""
+
+
+class Shell(Protocol):
+    def now_s(self) -> float: ...
+
+    def send(self, broker: str, message: Message) -> None: ...
+
+    def start_worker(self, events: WorkerEvents) -> Worker: ...
+
+    def record(self, event: str, **fields: object) -> str:
+        """Write to the audit log, and give the entry's reference."""
+
+    def new_file(self) -> Path:
+        """A name for a snapshot on its way to or from the vault."""
+
+    def discard(self, file: Path) -> None: ...
+
+    def fetch(
+        self, run: str, group: int, at_most_step: int, to: Path, done: Callable[[bool], None]
+    ) -> None: ...
+
+    def store(
+        self, run: str, group: int, step: int, file: Path, done: Callable[[float | None], None]
+    ) -> None:
+        """`done` is told how long fetching it would take, or None if it is not in the vault."""
+
+    def forget(self, run: str, group: int) -> None: ...

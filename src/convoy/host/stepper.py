@@ -1,0 +1,178 @@
+"""A worker's logic: initialise one group, step it through the blocks that arrive, and keep unsaved rows."""
+
+from collections import deque
+from collections.abc import Callable
+from pathlib import Path
+
+from convoy.errors import Refused
+from convoy.fmi.group import Group, ModelError
+from convoy.host.pipe import Broke, Create, FromWorker, Save, Saved, ToWorker
+from convoy.scenario.interface import CELL_BYTES
+from convoy.wire._native import Rows
+from convoy.wire.stepping import (
+    Attach,
+    Attached,
+    Exchange,
+    Failed,
+    Guess,
+    Inputs,
+    Outputs,
+    Reading,
+    Scouted,
+    digest,
+)
+
+_SLICE_S = 0.02  # rows are sent, and new messages read, at least this often between steps
+_RESEND_BYTES = 256 << 10
+_SCOUT_GRACE_S = 1.0
+_SCOUT_PATIENCE = 10  # times what the real steps have cost
+
+
+class Stepper:
+    def __init__(
+        self,
+        create: Create,
+        make: Callable[[], Group],
+        send: Callable[[FromWorker], None],
+        cpu_s: Callable[[], float],
+    ) -> None:
+        self._copy, self._turn, self._spec = create.start.copy, create.start.turn, create.spec
+        self._send = send
+        self._cpu_s = cpu_s
+        self._queue: deque[Inputs | Guess] = deque()
+        self._restored_step = 0
+        self._broke: Broke | None = None
+        self._step_cost_s = 0.0
+        self.close: Callable[[], None] = lambda: None
+        self._keep_from(1)
+        try:
+            self.group = make()
+            self.close = self.group.close
+            self._initialise(create)
+        except ModelError as error:
+            self._fail(error, b"")
+        except Refused as error:
+            self._fail(ModelError(self._spec.units[0].name, 0, "load", str(error)), b"")
+
+    def _keep_from(self, step: int) -> None:
+        self._inputs = Rows(self._spec.input_cells, step)
+        self._outputs = Rows(self._spec.output_cells, step)
+
+    def _initialise(self, create: Create) -> None:
+        group, beginning = self.group, create.start.beginning
+        reading = group.read()
+        if beginning is None:
+            self._send(Reading(self._copy, *reading))
+            return
+        for inputs in beginning.inputs:
+            group.set(inputs)
+            group.read()
+        if group.start() != beginning.row:
+            raise ModelError(self._spec.units[0].name, 0, "differs", "row 0 differs from the saved one")
+        if create.snapshot:
+            group.restore(Path(create.snapshot))
+            self._restored_step = group.step
+            self._keep_from(group.step + 1)
+        self._begin_turn(self._turn, group.step)
+
+    def _fail(self, error: ModelError, inputs: bytes) -> None:
+        unit = [unit.name for unit in self._spec.units].index(error.unit)
+        failed = Failed(self._copy, unit, error.step, error.kind, "", digest(error.step, inputs))
+        self._broke = Broke(failed, error.detail)
+        self._queue.clear()
+        self._send(self._broke)
+
+    def receive(self, message: ToWorker) -> None:
+        match message:
+            case Attach():
+                self._begin_turn(message.turn, message.held_step)
+            case Inputs() | Guess():
+                if message.turn == self._turn and not self._broke:
+                    self._queue.append(message)
+            case Exchange() if not self._broke:
+                self._exchange(message.inputs)
+            case Save():
+                self._save(Path(message.path))
+
+    def _exchange(self, inputs: bytes | None) -> None:
+        try:
+            if inputs is None:
+                self._send(Reading(self._copy, self.group.start(), False))
+            else:
+                self.group.set(inputs)
+                self._send(Reading(self._copy, *self.group.read()))
+        except ModelError as error:
+            self._fail(error, b"")
+
+    def _begin_turn(self, turn: int, held_step: int) -> None:
+        """Send every kept row again. No block mixes rows that the master holds with rows that it lacks."""
+        self._turn = turn
+        self._queue.clear()
+        first, end = self._outputs.first, self._outputs.end
+        self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step))
+        most = _RESEND_BYTES // max(self._spec.output_cells * CELL_BYTES, 1) + 1
+        while first < end:
+            count = min(end - first, most, held_step + 1 - first if first <= held_step else most)
+            consumed = digest(first, self._inputs.get(first, count))
+            self._send(
+                Outputs(self._copy, turn, first, count, self._outputs.get(first, count), consumed, 0.0, False)
+            )
+            first += count
+        if self._broke:
+            self._send(self._broke)
+
+    def _save(self, path: Path) -> None:
+        """A model that fails here ends the worker, as its state may be anything afterwards."""
+        began_s, step = self._cpu_s(), None
+        if not self._broke:
+            try:
+                self.group.save(path)
+                step = self.group.step
+            except OSError:
+                pass  # a full disk costs only the snapshot
+        self._send(Saved(step, self._cpu_s() - began_s))
+
+    @property
+    def idle(self) -> bool:
+        return not self._queue
+
+    def work(self) -> None:
+        """Take one slice of real steps, and then the scout's window if it is next."""
+        if self._queue and isinstance(self._queue[0], Inputs):
+            self._advance(self._queue[0])
+        if self._queue and isinstance(guess := self._queue[0], Guess):
+            self._queue.popleft()
+            self._scout(guess)
+
+    def _advance(self, block: Inputs) -> None:
+        first, row_bytes = self._outputs.end, self._spec.input_cells * CELL_BYTES
+        taken = first - block.first_step
+        if not 0 <= taken < block.count:
+            raise ValueError(f"inputs from step {block.first_step} came when step {first} was due")
+        inputs = memoryview(block.rows)[taken * row_bytes :]
+        began_s = self._cpu_s()
+        count, rows = self.group.advance(inputs, block.count - taken, _SLICE_S)
+        cpu_s = self._cpu_s() - began_s
+        if count:
+            self._step_cost_s = cpu_s / count
+            consumed = block.rows if count == block.count else bytes(inputs[: count * row_bytes])
+            self._inputs.keep(block.saved_step + 1)
+            self._outputs.keep(block.saved_step + 1)
+            self._inputs.put(first, count, consumed)
+            self._outputs.put(first, count, rows)
+            self._send(
+                Outputs(
+                    self._copy, self._turn, first, count, rows, digest(first, consumed), cpu_s, block.bulk
+                )
+            )
+        if self.group.failure:
+            self._fail(self.group.failure, bytes(inputs[count * row_bytes : (count + 1) * row_bytes]))
+        elif taken + count == block.count:
+            self._queue.popleft()
+
+    def _scout(self, guess: Guess) -> None:
+        if guess.first_step != self._outputs.end:
+            raise ValueError(f"guesses from step {guess.first_step} came when {self._outputs.end} was due")
+        timeout_s = _SCOUT_GRACE_S + _SCOUT_PATIENCE * guess.count * self._step_cost_s
+        count, rows, cpu_s = self.group.scout(guess.rows, guess.count, timeout_s)
+        self._send(Scouted(self._copy, self._turn, count, rows, cpu_s, self.group.scouts_off))

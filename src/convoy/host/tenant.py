@@ -1,0 +1,172 @@
+"""One copy on a host, from Start until it is released or lost."""
+
+from __future__ import annotations
+
+import signal
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal
+
+from msgspec.structs import replace
+
+from convoy.fmi.model import Model
+from convoy.host.config import chosen
+from convoy.host.pipe import Broke, Create, FromWorker, Saved, ToWorker
+from convoy.host.snapshotting import Snapshotting
+from convoy.scenario.interface import CELL_BYTES
+from convoy.wire.hosting import Message
+from convoy.wire.stepping import (
+    Attach,
+    Exchange,
+    Guess,
+    Inputs,
+    Lost,
+    Outlook,
+    Outputs,
+    Reserve,
+    Scouted,
+    Start,
+)
+
+if TYPE_CHECKING:
+    from convoy.host.agent import Agent
+
+_LEAST_WINDOW_STEPS = 4
+_OUTLOOK_S = 5.0
+_FROM_OUTSIDE = (-signal.SIGKILL, -signal.SIGTERM)
+
+
+class Tenant:
+    def __init__(self, agent: Agent, place: Reserve, models: list[Model], start: Start, master: str) -> None:
+        self._agent = agent
+        self._shell = shell = agent.shell
+        self.place = place
+        self.master: str | None = master
+        self.epoch = place.epoch
+        config, names = agent.config, [unit.model for unit in place.spec.units]
+        self._may_scout = all(chosen(config.scouts, name) for name in names)
+        self.has_snapshots = start.snapshots and all(chosen(config.exact_state, name) for name in names)
+        self._worker = shell.start_worker(self)
+        self._snapshotting = Snapshotting(place, shell, config.link_mbit_s * 125_000, self._worker.send)
+        self._held: list[ToWorker] | None = []  # until the worker has been created
+        self._restoring: Path | None = None
+        self._gone = False
+        self._asked_s: float | None = None
+        self._calls, self._stuck_s = 0, 0.0
+        self._outlook_s = 0.0
+        self._reference: str | None = None
+        if self.has_snapshots and start.snapshot_step > 0:
+            file = self._restoring = shell.new_file()
+            found = lambda found: self._create(start, models, file if found else None)  # noqa: E731
+            shell.fetch(place.run, place.group, start.snapshot_step, file, found)
+        else:
+            self._create(start, models, None)
+
+    def _create(self, start: Start, models: list[Model], snapshot: Path | None) -> None:
+        held, self._held = self._held or [], None
+        if not self._gone:
+            for message in [Create(start, self.place.spec, models, snapshot and str(snapshot)), *held]:
+                self._worker.send(message)
+        elif snapshot:
+            self._shell.discard(snapshot)
+
+    def _tell(self, message: Message) -> None:
+        if self.master:
+            self._shell.send(self.master, message)
+
+    def record(self, event: str, **fields: object) -> str:
+        units = self.place.spec.units
+        names, models = [unit.name for unit in units], [unit.model for unit in units]
+        who = {"customer": self.place.customer, "run": self.place.run}
+        return self._shell.record(event, **who, units=names, models=models, **fields)
+
+    def receive(self, message: Inputs | Guess | Exchange | Attach) -> None:
+        if type(message) is Inputs:
+            self._snapshotting.note_saved(message.saved_step)
+        elif type(message) is Guess:
+            count = int(message.count * self._agent.meter.scout_share)
+            if not self._may_scout or count < min(message.count, _LEAST_WINDOW_STEPS):
+                off = "the CPU that it allows scouts is used up" if self._may_scout else "not switched on"
+                self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off))
+                return
+            if count < message.count:
+                message.count = count
+                message.rows = message.rows[: count * self.place.spec.input_cells * CELL_BYTES]
+        if self._held is not None:
+            self._held.append(message)
+            return
+        if self._asked_s is None:
+            self._asked_s = self._shell.now_s()
+        self._worker.send(message)
+
+    def answered(self, messages: list[FromWorker]) -> None:
+        meter, cpu_s = self._agent.meter, 0.0
+        for message in messages:
+            if type(message) is Outputs:
+                meter.step_cpu_s += message.cpu_s
+                cpu_s += message.cpu_s
+                if message.cpu_s:
+                    self._snapshotting.note_steps(message.count, message.cpu_s)
+            elif type(message) is Scouted:
+                meter.scout_cpu_s += message.cpu_s
+                cpu_s += message.cpu_s
+            elif type(message) is Saved:
+                self._snapshotting.note_written(message)
+                continue
+            elif type(message) is Broke:
+                step, detail = message.failed.step, message.detail
+                self._reference = self._reference or self._record_failure(step, detail)
+                self._tell(replace(message.failed, reference=self._reference))
+                continue
+            self._tell(message)
+        if self._asked_s is not None and cpu_s:
+            meter.note_answer(self._shell.now_s() - self._asked_s, cpu_s)
+        self._asked_s = None
+        if self._restoring:
+            self._discard_restored()
+
+    def _discard_restored(self) -> None:
+        if self._restoring and self._held is None:
+            self._shell.discard(self._restoring)
+            self._restoring = None
+
+    def _record_failure(self, step: int, detail: str) -> str:
+        return self.record("failed", step=step, detail=detail, log=self._worker.output())
+
+    def ended(self, exit_code: int | None) -> None:
+        if exit_code is None:
+            self._lose("unknown", "the workers' parent process died")
+        elif exit_code < 0:
+            cause: Literal["killed", "crashed"] = "killed" if exit_code in _FROM_OUTSIDE else "crashed"
+            self._lose(cause, f"the worker ended on signal {-exit_code} ({signal.strsignal(-exit_code)})")
+        else:
+            self._lose("crashed", f"the worker exited with status {exit_code}")
+
+    def _lose(self, cause: Literal["unknown", "killed", "crashed", "hung"], detail: str) -> None:
+        unit, step, _ = self._worker.progress()
+        lost = Lost(self.place.copy, cause, unit, step, self._record_failure(step, detail))
+        if self._snapshotting.writing and cause in ("crashed", "hung"):
+            lost.cause = "saving"
+        self._tell(lost)
+        self._agent.evict(self)
+
+    def tick(self, elapsed_s: float, replay_budget_s: float, crowd: float) -> None:
+        unit, step, calls = self._worker.progress()
+        self._stuck_s = self._stuck_s + elapsed_s if unit >= 0 and calls == self._calls else 0.0
+        self._calls = calls
+        units = self.place.spec.units
+        if self._stuck_s and self._stuck_s >= self._agent.library.hang_timeout_s(
+            units[unit % len(units)].model
+        ):
+            self._lose("hung", f"a call did not return within {self._stuck_s:.0f} s")
+            return
+        if self.has_snapshots and step > 0:
+            self._snapshotting.take_if_due(replay_budget_s / crowd)
+        if step > 0 and (now_s := self._shell.now_s()) >= self._outlook_s:
+            self._outlook_s = now_s + _OUTLOOK_S
+            self._tell(Outlook(self.place.copy, round(self._snapshotting.recovery_s, 2)))
+
+    def close(self) -> None:
+        self._gone = True
+        self._worker.stop()
+        self._snapshotting.close()
+        self._discard_restored()

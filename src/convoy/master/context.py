@@ -1,0 +1,31 @@
+"""What all the runs of one broker share."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+from convoy.master.copy import Copy
+from convoy.master.hosts import Hosts
+from convoy.wire.hosting import Message
+
+if TYPE_CHECKING:
+    from convoy.master.run import Run
+
+
+@dataclass(slots=True)
+class Context:
+    broker: str
+    send: Callable[[str, Message], None]
+    hosts: Hosts
+    copies: dict[str, tuple[Run, Copy]] = field(default_factory=dict)
+    now_s: float = 0.0  # the monotonic time of the event in hand
+    unix_offset_s: float = 0.0
+
+    def clock(self) -> float:
+        return self.now_s
+
+    @property
+    def unix_s(self) -> float:
+        return self.now_s + self.unix_offset_s

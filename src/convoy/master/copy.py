@@ -1,0 +1,32 @@
+"""The master's side of one copy of a group."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+
+from convoy.master.graph import Node
+from convoy.master.hosts import Host
+from convoy.master.sheet import Sheet
+
+
+@dataclass(slots=True, eq=False)
+class Copy:
+    name: str
+    node: Node
+    host: Host
+    session: int  # the host's connection on which it was last addressed
+    placed_s: float
+    turn: int = 0
+    attached: bool = False  # its turn has begun, so it can be fed
+    sent: int = 0  # the last step whose inputs it has been sent
+    done: int = 0  # the last step whose outputs have come back
+    bulk: bool = False
+    past: Sheet | None = None  # saved rows, while it replays
+    restored_step: int | None = None  # None until it has been created
+    may_restore: bool = False
+    recovery_s: float | None = None  # how long its host expects that rebuilding it would take
+
+    @property
+    def from_snapshot(self) -> bool:
+        """Whether a snapshot may be to blame if it goes wrong."""
+        return self.may_restore if self.restored_step is None else self.restored_step > 0

@@ -1,0 +1,169 @@
+"""Keeps every group of a started run supplied with a working copy: rebuilt when lost, moved when slow."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from convoy.master import moves
+from convoy.master.context import Context
+from convoy.master.copy import Copy
+from convoy.master.flow import Flow
+from convoy.master.graph import Node
+from convoy.master.hosts import DEAD_S, UNREACHABLE_S, Host
+from convoy.master.roster import Roster
+from convoy.master.runlog import ExchangeRecord, Place, PlacesRecord
+from convoy.wire.status import Recovery
+from convoy.wire.stepping import Start
+
+_SNAPSHOT_MARGIN_STEPS = 64  # replayed at least, so that a wrongly restored state shows
+_STEADY_S = 2.5  # a supplier's hosts come back one by one, so the first must not inherit the others' groups
+_SHUN_S = 5.0  # how long a host that declined a group is not asked again
+_MOVE_S = 60.0  # a successor that has not caught up by then never will
+_LISTED = 1000  # the newest recoveries and moves
+
+
+@dataclass(slots=True)
+class _History:
+    """What has befallen a group."""
+
+    lost_at: float | None = None
+    retry_s: float = 0.0
+    losses: int = 0  # since a copy last caught up
+    shunned: dict[str, float] = field(default_factory=dict)  # host: until when
+    crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
+
+
+class Crew:
+    def __init__(
+        self, flow: Flow, roster: Roster, context: Context, exchange: ExchangeRecord, record: PlacesRecord
+    ) -> None:
+        self._flow = flow
+        self._roster = roster
+        self._context = context
+        self.exchange = exchange
+        self._record = record
+        self.changed = True  # since the record was last taken
+        self.histories = {node: _History() for node in flow.nodes}
+        for node, place in zip(flow.nodes, record.places, strict=False):
+            if place:
+                host = context.hosts.get(place.host, node.group.supplier)
+                node.copy = roster.adopt(place.copy, node, host)
+                node.copy.may_restore = node.group.exact_state
+                self.histories[node].lost_at = place.lost_at
+
+    def take_record(self) -> PlacesRecord:
+        self.changed = False
+        self._record.places = [
+            Place(node.copy.name, node.copy.host.name, self.histories[node].lost_at) if node.copy else None
+            for node in self._flow.nodes
+        ]
+        return self._record
+
+    def lacking(self) -> list[Node]:
+        """The groups that have steps left, no host in reach, and no other host to go to."""
+        return [
+            node
+            for node in self._flow.nodes
+            if node.real < self._flow.end_step
+            and (node.copy is None or node.copy.host.quiet_s >= UNREACHABLE_S)
+            and not self._candidates(node)
+        ]
+
+    def _candidates(self, node: Node) -> list[Host]:
+        shunned = self.histories[node].shunned.items()
+        avoid = {host for host, until_s in shunned if until_s > self._context.now_s}
+        return self._context.hosts.candidates(node.group, avoid)
+
+    def tick(self) -> None:
+        for node in self._flow.nodes:
+            if node.successor:
+                self._tend_successor(node.successor)
+            if node.real < self._flow.end_step:
+                self._tend(node)
+
+    def _tend(self, node: Node) -> None:
+        copy, now_s = node.copy, self._context.now_s
+        if copy is None:
+            if now_s >= self.histories[node].retry_s:
+                self._rebuild(node)
+        elif copy.host.quiet_s >= DEAD_S:
+            if any(host.steady_s >= _STEADY_S for host in self._candidates(node)):
+                self.replace(copy, copy.host.quiet_s)
+        elif copy.session != copy.host.session:
+            if copy.host.connected:
+                self._roster.attach(copy)
+        elif node.successor is None and moves.may_be_due(copy, now_s):
+            host = moves.destination(copy, self._candidates(node), self._context)
+            if host:
+                node.successor = self._start(node, host)
+
+    def _tend_successor(self, copy: Copy) -> None:
+        node = copy.node
+        if copy.session != copy.host.session or not copy.host.reachable:
+            self._roster.release(copy)
+        elif self._context.now_s - copy.placed_s < _MOVE_S:
+            self._flow.feed_copy(copy, min(node.real, node.limit()))
+        elif node.copy and node.copy.host.load.draining:
+            self.replace(node.copy)
+        else:
+            self._roster.release(copy)
+
+    def _start(self, node: Node, host: Host) -> Copy:
+        copy = self._roster.reserve(node, host, urgent=True)
+        copy.may_restore = node.group.exact_state and node.index not in self._record.unfaithful_groups
+        snapshot_step = max(self._flow.saved_step - _SNAPSHOT_MARGIN_STEPS, 0)
+        beginning = self.exchange.beginnings[node.index]
+        self._roster.send(copy, Start(copy.name, copy.turn, copy.may_restore, beginning, snapshot_step))
+        return copy
+
+    def _rebuild(self, node: Node) -> None:
+        history = self.histories[node]
+        history.lost_at = history.lost_at or self._context.unix_s
+        if node.successor:
+            node.copy, node.successor = node.successor, None
+        elif candidates := self._candidates(node):
+            node.copy = self._start(node, self._context.hosts.choose(node.group, candidates))
+        else:
+            return
+        self.changed = True
+
+    def replace(self, copy: Copy, silent_s: float = 0.0) -> None:
+        """Give up on a copy. The group gets another at once, unless copies keep being lost."""
+        node, history = copy.node, self.histories[copy.node]
+        working = copy is node.copy
+        self._roster.release(copy)
+        if working:
+            self.changed = True
+            history.lost_at = history.lost_at or self._context.unix_s - silent_s
+            history.retry_s = self._context.now_s + min(max(history.losses - 2, 0), _SHUN_S)
+            history.losses += 1
+            if node.real < self._flow.end_step:
+                self._tend(node)
+
+    def shun(self, copy: Copy) -> None:
+        self.histories[copy.node].shunned[copy.host.name] = self._context.now_s + _SHUN_S
+
+    def distrust_snapshots(self, node: Node) -> None:
+        if node.index not in self._record.unfaithful_groups:
+            self._record.unfaithful_groups.append(node.index)
+            self.changed = True
+
+    def note_progress(self, copy: Copy, steps_per_s: float) -> None:
+        """List a copy that has caught up, and let a successor take over once it nearly has."""
+        node, history = copy.node, self.histories[copy.node]
+        if copy is node.successor:
+            if copy.bulk or node.real - copy.done > moves.takeover_steps(copy, steps_per_s):
+                self._flow.feed_copy(copy, min(node.real, node.limit()))
+                return
+            if node.copy:
+                self._roster.release(node.copy)
+            node.copy, node.successor = copy, None
+            self._list(self._record.moves, copy, self._context.now_s - copy.placed_s)
+        elif history.lost_at is not None and copy.done >= node.real:
+            self._list(self._record.recoveries, copy, self._context.unix_s - history.lost_at)
+            history.lost_at, history.losses = None, 0
+
+    def _list(self, entries: list[Recovery], copy: Copy, seconds: float) -> None:
+        for unit in copy.node.group.spec.units:
+            entries.append(Recovery(unit.name, copy.restored_step or 0, copy.done, round(max(seconds, 0), 3)))
+        del entries[:-_LISTED]
+        self.changed = True

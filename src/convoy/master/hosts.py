@@ -1,0 +1,172 @@
+"""What one broker knows of the suppliers' hosts, and which of them a group should go to."""
+
+from collections import defaultdict
+from collections.abc import Container, Iterator
+from dataclasses import dataclass, field
+from random import Random
+
+from convoy.scenario.plan import Group, Plan, UnitSpec
+from convoy.wire.hosting import Load, Offer, Offered
+from convoy.wire.status import HostStatus
+
+UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
+DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere
+
+# A place is sized for a run that makes this many steps a second.
+_PACE_STEPS_PER_S = 100
+_WORKER_CORES = 0.002
+_WORKER_BYTES = 4 << 20
+
+
+def _version(unit: UnitSpec) -> tuple[str, str, str]:
+    return unit.model, unit.sha256, unit.platform
+
+
+@dataclass(slots=True, eq=False)
+class Host:
+    name: str
+    supplier: str
+    session: int = 0  # counts its connections
+    connected: bool = False  # and has made its offer
+    quiet_s: float = 0.0
+    steady_s: float = 0.0  # how long it has been reachable
+    offer: Offer = field(default_factory=lambda: Offer([], 1.0, 0))
+    models: dict[tuple[str, str, str], Offered] = field(default_factory=dict)
+    load: Load = field(default_factory=lambda: Load(0.0))
+    round_trip_s: float = 0.0
+    promised_cores: float = 0.0  # asked of it by this broker, and perhaps not in its load yet
+    moved_s: float = float("-inf")  # when a group last began to move to or from it
+
+    @property
+    def reachable(self) -> bool:
+        return self.connected and self.quiet_s < UNREACHABLE_S
+
+    def runs(self, group: Group) -> bool:
+        return all(_version(unit) in self.models for unit in group.spec.units)
+
+    def demand(self, group: Group) -> tuple[float, int]:
+        """The cores and the bytes of memory that the group would take here."""
+        offers = [self.models[_version(unit)] for unit in group.spec.units]
+        cores = _WORKER_CORES + _PACE_STEPS_PER_S * sum(offered.step_cost_s for offered in offers)
+        return cores, _WORKER_BYTES + sum(offered.memory_bytes for offered in offers)
+
+    def crowding(self, more_cores: float = 0.0) -> float:
+        """The share of its CPU that its groups ask for, allowing for how slowly it works."""
+        cores = self.load.reserved_cores + self.promised_cores + more_cores
+        return cores / self.offer.cores * self.load.slowdown
+
+    def could_hold(self, group: Group) -> bool:
+        """Whether it has the memory and the seats for the group, once it is empty."""
+        versions = [_version(unit) for unit in group.spec.units]
+        for version in set(versions):
+            seats = self.models[version].seats
+            if seats is not None and versions.count(version) > seats:
+                return False
+        return self.demand(group)[1] <= self.offer.memory_bytes
+
+
+class Hosts:
+    def __init__(self, seed: int) -> None:
+        self._random = Random(seed)
+        self._by_name: dict[str, Host] = {}
+        self._by_supplier: defaultdict[str, list[Host]] = defaultdict(list)
+
+    def __iter__(self) -> Iterator[Host]:
+        return iter(self._by_name.values())
+
+    def __getitem__(self, name: str) -> Host:
+        return self._by_name[name]
+
+    def get(self, name: str, supplier: str) -> Host:
+        """A host that has not been heard of is taken to have fallen silent just now."""
+        if name not in self._by_name:
+            self._by_name[name] = Host(name, supplier)
+            self._by_supplier[supplier].append(self._by_name[name])
+        return self._by_name[name]
+
+    def note_offer(self, host: Host, offer: Offer) -> None:
+        if not offer.cores > 0:
+            raise ValueError(f"{host.name} offers no cores")
+        host.offer, host.connected, host.quiet_s = offer, True, 0.0
+        host.models = {(m.interface.name, m.interface.sha256, m.interface.platform): m for m in offer.models}
+
+    def note_load(self, host: Host, load: Load, now_s: float) -> None:
+        host.load, host.quiet_s = load, 0.0
+        host.promised_cores /= 2
+        if load.echo_s and (sample_s := now_s - load.echo_s) > 0:
+            # Queues only ever add to a round trip, so follow it down at once and up slowly.
+            host.round_trip_s = min(sample_s, host.round_trip_s * 1.02 or sample_s)
+
+    def age(self, elapsed_s: float) -> None:
+        for host in self:
+            host.quiet_s += elapsed_s
+            host.steady_s = host.steady_s + elapsed_s if host.reachable else 0.0
+
+    def candidates(self, group: Group, avoid: Container[str] = ()) -> list[Host]:
+        """The hosts that would take the group now."""
+        return [
+            host
+            for host in self._by_supplier[group.supplier]
+            if host.reachable and not host.load.draining and host.name not in avoid and host.runs(group)
+        ]
+
+    def choose(self, group: Group, candidates: list[Host]) -> Host:
+        """The one that would be least crowded. A little chance keeps masters from all picking the same."""
+
+        def cost(host: Host) -> tuple[bool, float]:
+            cores, memory_bytes = host.demand(group)
+            full = host.load.reserved_bytes + memory_bytes > host.offer.memory_bytes
+            return full, host.crowding(cores) * self._random.uniform(1.0, 1.05)
+
+        return min([host for host in candidates if host.could_hold(group)] or candidates, key=cost)
+
+    def reachable(self, supplier: str) -> bool:
+        return any(host.reachable for host in self._by_supplier[supplier])
+
+    def offers(self) -> list[Offered]:
+        """Each version that a connected host offers, current ones first."""
+        offers = {
+            (host.supplier, version, offered.current): offered
+            for host in self
+            if host.connected
+            for version, offered in host.models.items()
+        }
+        return sorted(offers.values(), key=lambda offered: not offered.current)
+
+    def never_fits(self, plan: Plan) -> str | None:
+        """Why no wait would get this run its places, as far as the connected hosts show."""
+        for supplier in dict.fromkeys(group.supplier for group in plan.groups):
+            hosts = self._by_supplier[supplier]
+            if not hosts or not all(host.connected for host in hosts):
+                continue
+            groups = [group for group in plan.groups if group.supplier == supplier]
+            for group in groups:
+                if not any(host.runs(group) and host.could_hold(group) for host in hosts):
+                    names = ", ".join(unit.name for unit in group.spec.units)
+                    return f"no host of {supplier} has the models, the memory and the seats to run {names}"
+            versions = [_version(unit) for group in groups for unit in group.spec.units]
+            for version in set(versions):
+                seats = [host.models[version].seats for host in hosts if version in host.models]
+                if None not in seats and (offered := sum(filter(None, seats))) < versions.count(version):
+                    needed = versions.count(version)
+                    return (
+                        f"it needs {needed} instances of {supplier}/{version[0]}, which has {offered} seats"
+                    )
+        return None
+
+    def status(self) -> list[HostStatus]:
+        return [
+            HostStatus(
+                host.name,
+                host.supplier,
+                host.reachable,
+                host.load.draining,
+                host.offer.cores,
+                host.load.busy_cores,
+                host.load.units,
+                host.round_trip_s,
+                host.load.step_cpu_s,
+                host.load.scout_cpu_s,
+            )
+            for host in self
+        ]

@@ -1,0 +1,107 @@
+"""All the runs that one broker is the master of."""
+
+from collections.abc import Callable
+from contextlib import suppress
+
+from convoy.master import report
+from convoy.master.context import Context
+from convoy.master.hosts import Host, Hosts
+from convoy.master.run import Run
+from convoy.master.runlog import RunLog, Unreadable
+from convoy.wire.hosting import Load, Message, Offer, Pulse
+from convoy.wire.records import Job
+from convoy.wire.status import RunStatus
+from convoy.wire.stepping import ForCopy, FromHost, Release, Strays
+
+_SHIFTS = 4  # each run is tended at every fourth tick
+_PULSE_S = 1.0
+_LONGEST_TICK_S = 0.25  # time that this broker spent paused or starved does not count against hosts
+_AFTER_EVERY_EPOCH = 1 << 62
+
+
+class Masters:
+    def __init__(self, name: str, send: Callable[[str, Message], None], seed: int) -> None:
+        self.hosts = Hosts(seed)
+        self.is_over: Callable[[str], bool] = lambda run_id: False
+        self._context = Context(name, send, self.hosts)
+        self._runs: dict[str, Run] = {}
+        self._unreadable: dict[str, tuple[Job, int, RunLog]] = {}
+        self._ticks = 0
+        self._tick_s = self._pulse_s = float("-inf")
+
+    def tick(self, now_s: float, unix_s: float) -> None:
+        self._context.now_s, self._context.unix_offset_s = now_s, unix_s - now_s
+        self.hosts.age(min(now_s - self._tick_s, _LONGEST_TICK_S))
+        self._tick_s = now_s
+        self._ticks += 1
+        if now_s - self._pulse_s >= _PULSE_S:
+            self._pulse_s = now_s
+            for host in self.hosts:
+                if host.connected:
+                    self._context.send(host.name, Pulse(now_s))
+            for job, epoch, log in list(self._unreadable.values()):
+                self.lead(job, epoch, log, now_s)
+        for run in list(self._runs.values())[self._ticks % _SHIFTS :: _SHIFTS]:
+            run.tick()
+
+    def host_connected(self, host: str, supplier: str, now_s: float) -> None:
+        known = self.hosts.get(host, supplier)
+        if known.supplier != supplier:
+            raise ValueError(f"{host} is a host of {known.supplier}, not of {supplier}")
+        known.session += 1
+        self._context.send(host, Pulse(now_s))
+
+    def host_lost(self, host: str, now_s: float) -> None:
+        self.hosts[host].connected = False
+
+    def receive(self, host: str, message: FromHost, now_s: float) -> None:
+        self._context.now_s = now_s
+        if isinstance(message, ForCopy):
+            known = self._context.copies.get(message.copy)
+            if known and known[1].host.name == host:
+                known[0].receive(known[1], message)
+        elif isinstance(message, Load):
+            self.hosts.note_load(self.hosts[host], message, now_s)
+        elif isinstance(message, Offer):
+            self.hosts.note_offer(self.hosts[host], message)
+        else:
+            self._release_strays(self.hosts[host], message)
+
+    def _release_strays(self, host: Host, strays: Strays) -> None:
+        for copy, run_id in strays.runs.items():
+            if run_id in self._runs:
+                self._runs[run_id].roster.release_stray(copy, host)
+            elif self.is_over(run_id):
+                self._context.send(host.name, Release(copy, _AFTER_EVERY_EPOCH, True))
+
+    def lead(self, job: Job, epoch: int, log: RunLog, now_s: float) -> None:
+        self.depose(job.id, now_s)
+        self._unreadable[job.id] = job, epoch, log
+        with suppress(Unreadable):
+            self._runs[job.id] = run = Run(job, epoch, log, self._context)
+            del self._unreadable[job.id]
+            run.tick()
+
+    def depose(self, run_id: str, now_s: float) -> None:
+        self._context.now_s = now_s
+        self._unreadable.pop(run_id, None)
+        if run := self._runs.pop(run_id, None):
+            run.roster.detach_all()
+
+    def saved(self, run_id: str, index: int, now_s: float) -> None:
+        self._context.now_s = now_s
+        if run := self._runs.get(run_id):
+            run.note_saved(index)
+            if run.over:
+                del self._runs[run_id]
+
+    def cancel(self, run_id: str, now_s: float) -> None:
+        self._context.now_s = now_s
+        if run := self._runs.get(run_id):
+            run.end("cancelled")
+
+    def status(self, run_id: str) -> RunStatus | None:
+        if run_id in self._unreadable:
+            return report.outline(self._unreadable[run_id][0], self._context.broker)
+        run = self._runs.get(run_id)
+        return run.status() if run else None

@@ -1,0 +1,77 @@
+"""A live run as `convoy status` shows it."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+from convoy.master.context import Context
+from convoy.master.crew import Crew
+from convoy.master.graph import Node, Stage
+from convoy.wire.records import Job
+from convoy.wire.status import LoopStatus, RunStatus, State, UnitStatus
+
+if TYPE_CHECKING:
+    from convoy.master.run import Run
+
+
+def _names(node: Node) -> str:
+    return ", ".join(unit.name for unit in node.group.spec.units)
+
+
+def outline(job: Job, master: str) -> RunStatus:
+    """What is known of a run without its log."""
+    models = {u.name: f"{group.supplier}/{u.model}" for group in job.plan.groups for u in group.spec.units}
+    units = {name: UnitStatus(models[name]) for name in job.plan.units}
+    result = RunStatus(job.id, job.plan.name, "stalled", None, job.plan.steps, master, units)
+    result.batch, result.priority, result.submitted_at = job.batch, job.priority, job.submitted_at
+    return result
+
+
+def status(run: Run, context: Context, end: State | None, error: str | None) -> RunStatus:
+    flow, phase, record = run.flow, run.phase, run.record
+    result = outline(run.job, context.broker)
+    queued = not isinstance(phase, Crew) and phase.phase in ("waiting", "reserving")
+    lacking = [] if end else phase.lacking()
+    result.state = end or ("stalled" if lacking else "queued" if queued else "running")
+    result.saved_step, result.error = flow.saved_step, error
+    result.waiting_for = sorted({node.group.supplier for node in lacking})
+    result.recoveries, result.moves, result.started_at = record.recoveries, record.moves, record.started_at
+    result.steps_per_s = round(run.steps_per_s, 2)
+    result.loops = [_loop(stage) for stage in flow.stages if stage.scouting]
+    for node in flow.nodes:
+        copy = None if queued else node.copy
+        for spec in node.group.spec.units:
+            unit = result.units[spec.name]
+            if copy:
+                unit.host, unit.expected_recovery_s = copy.host.name, copy.recovery_s
+            unit.step_cost_s = node.cpu_s / node.timed_steps if node.timed_steps else None
+            if node.group.exact_state and node.index not in record.unfaithful_groups:
+                unit.recovers_by = "snapshot"
+    for node in lacking:
+        if context.hosts.reachable(node.group.supplier):
+            result.notes.append(
+                f"No host of {node.group.supplier} will take {_names(node)}: each is draining, has no seat"
+                " free, or lacks the model version or platform that this run pinned."
+            )
+    for index in record.unfaithful_groups:
+        result.notes.append(
+            f"{_names(flow.nodes[index])}: a snapshot proved unfaithful, so it recovers by replay."
+        )
+    if isinstance(phase, Crew) and not phase.exchange.settled:
+        result.notes.append("The initial values did not settle; the run went on from the last reading.")
+    return result
+
+
+def _loop(stage: Stage) -> LoopStatus:
+    scouting = stage.scouting
+    assert scouting
+    return LoopStatus(
+        [unit.name for node in stage.nodes for unit in node.group.spec.units],
+        {n.group.supplier: round(n.copy.host.round_trip_s, 4) for n in stage.nodes if n.copy},
+        round(scouting.steps_per_round_trip, 2),
+        scouting.window.steps,
+        round(scouting.scouted_steps / len(stage.nodes) / max(stage.released - scouting.first_step, 1), 2),
+        round(scouting.cpu_s, 3),
+        scouting.size_bytes,
+        scouting.window.off,
+    )
