@@ -280,3 +280,12 @@ def test_a_bad_package_is_refused(tmp_path, data, message):
     (tmp_path / "car.ssp").write_bytes(data)
     with pytest.raises(Refused, match=message):
         import_ssp(tmp_path / "car.ssp", MODELS)
+
+
+def test_libcosims_step_is_found_and_a_late_start_is_reported(tmp_path):
+    step = '<Annotations><Annotation><A><Fixed baseStepSize="1e-1"/></A></Annotation></Annotations>'
+    experiment = f'<DefaultExperiment startTime="5" stopTime="6">{step}</DefaultExperiment>'
+    (tmp_path / "car.ssd").write_text(ssd(system(pack()), experiment))
+    result = import_ssp(tmp_path / "car.ssd", MODELS)
+    assert plans(tmp_path, result.toml)[0].steps == 10
+    assert result.notes == ["a run starts at 0, not at the system's start time: 5 s"]

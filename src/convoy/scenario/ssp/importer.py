@@ -169,10 +169,12 @@ def _times(description: Node, step_s: float | None, stop_s: float | None, draft:
     """SSP has no step size, but OMSimulator and libcosim put theirs in an annotation."""
     if step_s is None:
         stated = {
-            n.number(n.get("stepSize")) for n in description.all(".//Annotation//*") if n.get("stepSize")
+            node.number(text)
+            for node in description.all(".//Annotation//*")
+            if (text := node.get("stepSize") or node.get("baseStepSize"))
         }
         if len(stated) != 1:
-            raise Refused(f"{description.place}: states no single step size; give one")
+            raise Refused(f"{description.place}: states no single step size; give one with --step")
         step_s = stated.pop()
     experiment = description.first("DefaultExperiment")
     start_s = experiment.number(experiment.get("startTime", "0")) if experiment else 0.0
@@ -180,7 +182,7 @@ def _times(description: Node, step_s: float | None, stop_s: float | None, draft:
         draft.note("a run starts at 0, not at the system's start time", f"{start_s:g} s")
     if stop_s is None:
         if not experiment or not experiment.get("stopTime"):
-            raise Refused(f"{description.place}: states no stop time; give one")
+            raise Refused(f"{description.place}: states no stop time; give one with --stop")
         stop_s = experiment.number(experiment.get("stopTime")) - start_s
     with at(str(description.place)):
         form.count_steps(step_s, stop_s)
