@@ -9,7 +9,6 @@ from typing import Annotated, NamedTuple
 
 import typer
 
-from convoy.cli.text import printable
 from convoy.errors import ConvoyError
 
 
@@ -28,6 +27,15 @@ COMMANDS = {
     "status": Command("runs", "status", "Show how runs are doing."),
     "results": Command("results", "results", "Write results as Parquet, CSV or MDF4."),
     "cancel": Command("runs", "cancel", "End runs and free their places."),
+    "models": Command("catalogue", "models", "List or describe the models on offer."),
+    "check": Command("scenarios", "check", "Check scenarios without running them."),
+    "import": Command("scenarios", "import_", "Make a scenario from an SSP system."),
+    "explain": Command("explain", "explain", "Forecast the finish, and say what limits it."),
+    "compare": Command("compare", "compare", "Show what changed between two runs or batches."),
+    "rerun": Command("runs", "rerun", "Run a run or a batch again."),
+    "delete": Command("runs", "delete", "Delete ended runs and their results."),
+    "batches": Command("catalogue", "batches", "List your batches."),
+    "hosts": Command("catalogue", "hosts", "Show the suppliers' hosts and their load."),
     "reference": Command("reference", "reference", "Run scenarios here, from FMUs that you hold."),
     "fleet": Command("fleet", "app", "Run a whole deployment on this machine."),
     "broker": Command("broker", "app", "Run a broker."),
@@ -95,6 +103,9 @@ def main(arguments: Sequence[str] | None = None) -> None:
     try:
         build(_asked_command(words))(words, prog_name="convoy")
     except ConvoyError as error:
-        for line in str(error).split("\n"):
-            print(printable(line), file=sys.stderr)
+        from convoy.cli.output import complain, print_json
+
+        complain(str(error))
+        if "--json" in words:
+            print_json({"error": str(error).encode(errors="backslashreplace").decode()})
         sys.exit(error.exit_status)

@@ -1,0 +1,61 @@
+"""`convoy results`."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from convoy.cli import options
+from convoy.cli.output import print_json, say
+from convoy.client.api import Client
+from convoy.client.files import Written
+from convoy.client.wording import count
+
+
+def results(
+    target: options.Target,
+    output: options.Output,
+    partial: Annotated[
+        bool, typer.Option("--partial", help="Write the saved rows of unfinished runs.")
+    ] = False,
+    signals: options.Signals = None,
+    start_s: options.Start = None,
+    stop_s: options.Stop = None,
+    every: options.Every = 1,
+    format: options.FolderFormat = None,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
+    """Write a run's result to a file, or each result of a batch into a folder.
+
+    Of a batch, every result that can be had is written, and the exit status is 1 if any is missing.
+    """
+    with Client(profile) as client:
+        written = client.export(
+            target,
+            output,
+            format=format,
+            signals=signals or (),
+            start_s=start_s,
+            stop_s=stop_s,
+            every=every,
+            partial=partial,
+        )
+    report_written(written, output, as_json)
+
+
+def report_written(written: Sequence[Written], output: Path, as_json: bool) -> None:
+    done = [each for each in written if each.error is None]
+    if as_json:
+        print_json({"results": written})
+    elif len(written) == 1 and done:
+        partly = " so far" if done[0].partial else ""
+        say(f"Wrote {done[0].file}: {count(done[0].rows, 'row')}{partly}, {done[0].digest}")
+    elif done:
+        say(f"Wrote {count(len(done), 'result')} to {output}: {sum(each.rows for each in done):,} rows.")
+    for each in written:
+        if each.error is not None:
+            say(each.error, err=True)
+    if len(done) < len(written):
+        raise typer.Exit(1)

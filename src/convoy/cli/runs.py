@@ -1,0 +1,153 @@
+"""`convoy submit`, `status`, `cancel` and `delete`."""
+
+from collections.abc import Sequence
+from typing import Annotated
+
+import typer
+
+from convoy.cli import options
+from convoy.cli.output import complain, print_json, say, show_notes
+from convoy.cli.progress import follow
+from convoy.cli.status_view import headline, show_run, show_runs
+from convoy.client.api import Client
+from convoy.client.wording import count
+from convoy.errors import ConvoyError
+from convoy.wire.requests import Submitted
+from convoy.wire.status import ENDED, RunStatus
+
+
+def submit(
+    files: options.Files,
+    wait: options.Wait = False,
+    no_scouts: options.NoScouts = False,
+    priority: options.Priority = 0,
+    key: Annotated[
+        str | None,
+        typer.Option(help="Any text of yours. Submitting with it again gives the same batch back."),
+    ] = None,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
+    """Submit scenarios as one batch: all are accepted, or none.
+
+    With --wait, the exit status is 1 unless every run finished. Interrupting the wait leaves the runs going.
+    """
+    with Client(profile) as client:
+        _report_batch(
+            client, client.submit(files, priority=priority, scouts=not no_scouts, key=key), wait, as_json
+        )
+
+
+def rerun(
+    target: options.Target,
+    current_models: Annotated[
+        bool, typer.Option("--current-models", help="Use what suppliers offer today, not the same builds.")
+    ] = False,
+    wait: options.Wait = False,
+    no_scouts: options.NoScouts = False,
+    priority: options.Priority = 0,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
+    """Submit a run or a batch again, with the same tables, model builds and platforms: the same bits."""
+    with Client(profile) as client:
+        accepted = client.rerun(
+            target, current_models=current_models, priority=priority, scouts=not no_scouts
+        )
+        _report_batch(client, accepted, wait, as_json)
+
+
+def _report_batch(client: Client, accepted: Submitted, wait: bool, as_json: bool) -> None:
+    """Say what was accepted and, if asked, follow it to its end."""
+    document: dict[str, object] = {"batch": accepted.batch, "runs": accepted.runs, "notes": accepted.notes}
+    what = f"run {accepted.runs[0].id}" if len(accepted.runs) == 1 else count(len(accepted.runs), "run")
+    say(f"Submitted batch {accepted.batch}: {what}.", err=as_json)
+    show_notes(accepted.notes)
+    if not wait:
+        if as_json:
+            print_json(document)
+        else:
+            say(f"Follow it with: convoy status {accepted.batch} --wait")
+        return
+    try:
+        runs = follow(client.watch(accepted.batch))
+    except (ConvoyError, KeyboardInterrupt) as error:
+        reason = str(error) or "interrupted"
+        complain(f"Stopped waiting for batch {accepted.batch}, which is not cancelled: {reason}")
+        if as_json:
+            print_json(document | {"error": reason})
+        raise typer.Exit(1 if isinstance(error, ConvoyError) else 130) from None
+    if as_json:
+        print_json(document | {"runs": runs})
+    else:
+        show_runs(runs)
+    _require_finished(runs)
+
+
+def _require_finished(runs: Sequence[RunStatus]) -> None:
+    if others := [run for run in runs if run.state != "finished"]:
+        first = f"{others[0].name}: {others[0].error or others[0].state}"
+        say(f"{len(others):,} of {count(len(runs), 'run')} did not finish. {first}", err=True, colour="red")
+        raise typer.Exit(1)
+
+
+def status(
+    targets: Annotated[
+        list[str] | None,
+        typer.Argument(
+            metavar="[RUN|BATCH]...", help="Ids, runs' names, or `last` [default: the newest batches]."
+        ),
+    ] = None,
+    everything: Annotated[bool, typer.Option("--all", help="List every run of a large batch.")] = False,
+    wait: options.Wait = False,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
+    """Show how runs are doing: batches at a glance, or one run with its units, loops and recoveries.
+
+    With --wait, the exit status is 1 unless every run finished.
+    """
+    older_runs = 0
+    with Client(profile) as client:
+        if wait:
+            runs = follow(client.watch(*targets or ()))
+        elif targets:
+            runs = client.status(*targets)
+        else:
+            newest = client.statuses()
+            runs, older_runs = newest.runs, newest.older_runs
+    if as_json:
+        print_json({"runs": runs, "older_runs": older_runs} if older_runs else {"runs": runs})
+    elif not runs:
+        say("There are no runs. Start some with: convoy submit FILE...")
+    elif targets and len(runs) == 1:
+        show_run(runs[0])
+    else:
+        show_runs(runs, everything)
+        if older_runs:
+            say(f"Not shown: {count(older_runs, 'older run')}. `convoy batches` lists every batch.")
+    if wait:
+        _require_finished(runs)
+
+
+def cancel(target: options.Id, as_json: options.Json = False, profile: options.Profile = None) -> None:
+    """End a run, or all of a batch, and free their places. Saved rows stay, for `results --partial`."""
+    with Client(profile) as client:
+        runs = client.cancel(target)
+    if as_json:
+        print_json({"runs": runs})
+    else:
+        say(f"{target}: {headline(runs)}")
+    if left := sum(run.state not in ENDED for run in runs):
+        say(f"{count(left, 'run')} could not be cancelled for lack of brokers; ask again later", err=True)
+        raise typer.Exit(1)
+
+
+def delete(target: options.Id, as_json: options.Json = False, profile: options.Profile = None) -> None:
+    """Delete an ended run, or a batch of ended runs, with the results, for good."""
+    with Client(profile) as client:
+        text = client.delete(target)
+    if as_json:
+        print_json({"deleted": target})
+    else:
+        say(text or f"Deleted {target}.")

@@ -1,0 +1,93 @@
+"""`convoy check` and `convoy import`: getting a scenario right before it runs."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from convoy.cli import options
+from convoy.cli.output import print_json, say, show_notes
+from convoy.client.api import Client
+from convoy.client.files import atomic
+from convoy.client.wording import count, size
+from convoy.errors import Refused
+from convoy.scenario.wording import quoted
+
+
+def check(
+    files: options.Files,
+    no_scouts: options.NoScouts = False,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
+    """Check all that submit would, against the models on offer. Nothing is stored or run."""
+    with Client(profile) as client:
+        checked = client.check(files, scouts=not no_scouts)
+    plans = [job.plan for job in checked.jobs]
+    if as_json:
+        runs = [
+            {"name": p.name, "steps": p.steps, "units": len(p.units), "signals": len(p.columns)}
+            for p in plans
+        ]
+        print_json({"runs": runs, "result_bytes": checked.result_bytes, "notes": checked.notes})
+        return
+    units = sum(len(plan.units) for plan in plans)
+    suppliers = {group.supplier for plan in plans for group in plan.groups}
+    say(
+        f"OK: {count(len(plans), 'scenario')} with {count(units, 'unit')} from "
+        f"{count(len(suppliers), 'supplier')}, and {size(checked.result_bytes)} of results."
+    )
+    show_notes(checked.notes)
+
+
+def import_(
+    file: Annotated[Path, typer.Argument(help="An .ssp package or an .ssd file.")],
+    output: Annotated[Path, typer.Option("--output", "-o", help="The scenario file to write.")],
+    maps: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--map", metavar="NAME=SUPPLIER/MODEL", help="The model of a component or FMU. Repeatable."
+        ),
+    ] = None,
+    supplier: Annotated[str | None, typer.Option(help="Look for the other models only here.")] = None,
+    step_s: Annotated[float | None, typer.Option("--step", metavar="SECONDS", help="The step size.")] = None,
+    stop_s: Annotated[float | None, typer.Option("--stop", metavar="SECONDS", help="The stop time.")] = None,
+    parameters: Annotated[list[Path] | None, typer.Option(help="An .ssv file to apply. Repeatable.")] = None,
+    variant: Annotated[str, typer.Option(help="Another .ssd in the package.", show_default=False)] = "",
+    offline: Annotated[bool, typer.Option("--offline", help="Do not ask what is on offer.")] = False,
+    force: Annotated[bool, typer.Option("--force", help="Replace the scenario file if it exists.")] = False,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
+    """Make a scenario from an SSP system, with suppliers' models for its components. No FMU is uploaded."""
+    from convoy.scenario.ssp.importer import import_ssp
+
+    if output.exists() and not force:
+        raise Refused(f"{output}: exists; choose another name, or pass --force to replace it")
+    mapping = {}
+    for entry in maps or ():
+        name, _, model = entry.rpartition("=")
+        if not name or "/" not in model:
+            raise Refused(f"--map {quoted(entry)}: must look like NAME=SUPPLIER/MODEL")
+        mapping[name] = model
+    models = []
+    if not offline:
+        with Client(profile) as client:
+            models = client.models().models
+    imported = import_ssp(
+        file,
+        models,
+        mapping=mapping,
+        supplier=supplier,
+        step_s=step_s,
+        stop_s=stop_s,
+        parameter_files=parameters or (),
+        variant=variant,
+    )
+    with atomic(output) as scratch:
+        scratch.write_text(imported.toml, encoding="utf-8")
+    if as_json:
+        print_json({"file": str(output), "notes": imported.notes})
+    else:
+        say(f"Wrote {output}.")
+        show_notes(imported.notes)

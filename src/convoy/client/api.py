@@ -1,0 +1,333 @@
+"""The Python API. Every call blocks, may be made from any thread, and carries on through a failover."""
+
+import itertools
+import os
+import secrets
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self, TypeVar
+
+from convoy.client import profile as profiles
+from convoy.client.files import Format, Written, destinations
+from convoy.client.session import Session
+from convoy.errors import Refused, Unavailable
+from convoy.scenario.definition import Scenario
+from convoy.wire import requests
+from convoy.wire.records import Job
+from convoy.wire.status import ENDED, HostStatus, RunStatus
+
+if TYPE_CHECKING:
+    from convoy.client.comparison import Comparison
+    from convoy.client.forecast import Forecast
+    from convoy.client.pace import Conditions
+    from convoy.client.result import Result
+
+Source = str | PathLike[str] | Scenario
+"""A scenario file, a folder of them, or a scenario built in Python."""
+
+TIMEOUT_S = 20.0
+PATIENCE_S = 120.0
+_POLL_S = 0.2
+_RUNS_AT_ONCE = 4
+_JOBS_AT_ONCE = 32
+
+T = TypeVar("T")
+
+
+def load_scenarios(sources: Source | Iterable[Source]) -> list[Scenario]:
+    """Every scenario of the sources, in order. A sweep gives many."""
+    from convoy.scenario.file import load_all
+
+    listed = [sources] if isinstance(sources, str | PathLike | Scenario) else sources
+    scenarios: list[Scenario] = []
+    for built, some in itertools.groupby(listed, lambda source: isinstance(source, Scenario)):
+        alike: list[Any] = list(some)
+        scenarios += alike if built else load_all(file for path in alike for file in _files(Path(path)))
+    return scenarios
+
+
+def _files(path: Path) -> list[Path]:
+    files = sorted(path.glob("[!.]*.toml")) if os.path.isdir(path) else [path]
+    if not files:
+        raise Refused(f"{path}: this folder holds no .toml file")
+    return files
+
+
+class Client:
+    """A customer's or an operator's way to the brokers that a profile names.
+
+    A *target* is the id of a run or a batch. Calls that only read also take `last` for the newest batch, and
+    a run's name for the newest run so named. Calls raise `Refused` for bad input, and `Unavailable` when no
+    broker has answered for `timeout_s`.
+    """
+
+    def __init__(self, profile: str | PathLike[str] | None = None, timeout_s: float = TIMEOUT_S) -> None:
+        self.session = Session(profiles.load(profile), timeout_s)
+
+    def close(self) -> None:
+        self.session.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def request(self, request: requests.Request) -> requests.Reply:
+        """Make any request of `convoy.wire.requests`, such as an operator's."""
+        return self.session.ask(request, requests.Reply)
+
+    def models(self) -> requests.Models:
+        """What the suppliers offer to this customer."""
+        return self.session.ask(requests.GetModels(), requests.Models)
+
+    def hosts(self) -> list[HostStatus]:
+        return self.session.ask(requests.GetHosts(), requests.Hosts).hosts
+
+    def batches(self) -> list[requests.BatchStatus]:
+        """This customer's batches, oldest first."""
+        return self.session.ask(requests.GetBatches(), requests.Batches).batches
+
+    def check(self, scenarios: Source | Iterable[Source], *, scouts: bool = True) -> requests.Checked:
+        """All that `submit` checks, with nothing stored or run. The reply has each scenario as resolved."""
+        packed = requests.pack_scenarios(load_scenarios(scenarios))
+        return self.session.ask(requests.Check(packed, scouts, jobs=True), requests.Checked)
+
+    def submit(
+        self,
+        scenarios: Source | Iterable[Source],
+        *,
+        priority: int = 0,
+        scouts: bool = True,
+        key: str | None = None,
+    ) -> requests.Submitted:
+        """Submit all the scenarios as one batch, or none. A `key` used before gets its batch back."""
+        packed = requests.pack_scenarios(load_scenarios(scenarios))
+        key = key or secrets.token_hex(16)
+        try:
+            return self.session.ask(requests.Submit(key, packed, priority, scouts), requests.Submitted)
+        except Unavailable as error:
+            raise Unavailable(
+                f"{error}\nTo try again with no risk of a second batch, use the key {key}"
+            ) from None
+
+    def rerun(
+        self, target: str, *, current_models: bool = False, priority: int = 0, scouts: bool = True
+    ) -> requests.Submitted:
+        """Submit the target's runs again, on the same model builds and platforms, which gives the same bits.
+
+        With `current_models` they run on what the suppliers offer today.
+        """
+        from convoy.scenario.render import pinned
+
+        jobs = self.jobs(self.status(target))
+        scenarios = [pinned(job.plan, current_models=current_models) for job in jobs]
+        return self.submit(scenarios, priority=priority, scouts=scouts and all(job.scouts for job in jobs))
+
+    def status(self, *targets: str) -> list[RunStatus]:
+        """The runs of the targets, or those of the newest batches."""
+        try:
+            return self.statuses(targets).runs
+        except Refused:
+            ids = [self._id_of(target) for target in targets]
+            if ids == list(targets):
+                raise
+        return self.statuses(ids).runs
+
+    def statuses(self, ids: Sequence[str] = ()) -> requests.Statuses:
+        """Like `status`, for ids only, and with the number of older runs that were left out."""
+        return self.session.ask(
+            requests.GetStatus(list(ids)),
+            requests.Statuses,
+            doubtful=lambda reply: any(run.saved_step is None for run in reply.runs),
+        )
+
+    def _id_of(self, target: str) -> str:
+        if target == "last":
+            return next((batch.id for batch in reversed(self.batches())), target)
+        return next((run.id for run in reversed(self.statuses().runs) if run.name == target), target)
+
+    def run(self, target: str) -> RunStatus:
+        """The one run of a target."""
+        runs = self.status(target)
+        if len(runs) != 1:
+            raise Refused(f"{target} is a batch of {len(runs)} runs; name one of them")
+        return runs[0]
+
+    def watch(self, *targets: str, patience_s: float = PATIENCE_S) -> Iterator[list[RunStatus]]:
+        """The targets' runs, a few times a second, until all have ended.
+
+        A stalled run is waited for. The cluster may be silent for `patience_s`, as when all brokers restart.
+        """
+        runs: dict[str, RunStatus] = {}
+        answered_s = time.monotonic()
+        while True:
+            asked_s = time.monotonic()
+            open_ids = [run.id for run in runs.values() if run.state not in ENDED]
+            try:
+                fresh = self.statuses(open_ids).runs if runs else self.status(*targets)
+            except Unavailable:
+                if time.monotonic() - answered_s >= patience_s:
+                    raise
+                continue
+            answered_s = time.monotonic()
+            runs.update((run.id, run) for run in fresh)
+            yield list(runs.values())
+            if all(run.state in ENDED for run in runs.values()):
+                return
+            time.sleep(min(max(_POLL_S, 4 * (answered_s - asked_s)), 1.0 + len(fresh) / 1000))
+
+    def wait(self, *targets: str, patience_s: float = PATIENCE_S) -> list[RunStatus]:
+        """The targets' runs, once all have ended. Look at each `state`: a failed run raises nothing."""
+        runs: list[RunStatus] = []
+        for latest in self.watch(*targets, patience_s=patience_s):
+            runs = latest
+        return runs
+
+    def cancel(self, target: str) -> list[RunStatus]:
+        """End the target's runs and keep their saved rows. One that lacks its brokers stays stalled."""
+        return self.session.ask(requests.Cancel(target), requests.Statuses).runs
+
+    def delete(self, target: str) -> str:
+        """Delete an ended run, or a batch of ended runs, for good. Returns what happened."""
+        return self.session.ask(requests.Delete(target), requests.Done).text
+
+    def job(self, run_id: str) -> Job:
+        """A run as it was accepted, with its plan."""
+        return self.session.ask(requests.GetJob(run_id), requests.RunJob).job
+
+    def jobs(self, runs: Sequence[RunStatus]) -> list[Job]:
+        return in_parallel(self.job, [run.id for run in runs], at_once=_JOBS_AT_ONCE)
+
+    def explain(self, target: str, *, delay_steps: int | None = None) -> "Forecast":
+        """When the target's runs will finish, what limits them, and what a declared delay would save."""
+        from convoy.client.forecast import forecast
+
+        runs = self.status(target)
+        return forecast(self.jobs(runs), runs, self._conditions(()), delay_steps)
+
+    def forecast(
+        self, scenarios: Source | Iterable[Source], *, scouts: bool = True, delay_steps: int | None = None
+    ) -> "Forecast":
+        """Like `explain`, for scenarios that have not been submitted."""
+        from convoy.client.forecast import forecast
+
+        jobs = self.check(scenarios, scouts=scouts).jobs
+        return forecast(jobs, None, self._conditions(self.status()), delay_steps)
+
+    def _conditions(self, earlier: Sequence[RunStatus]) -> "Conditions":
+        from convoy.client.pace import Conditions
+
+        return Conditions.of(self.hosts(), self.models().step_costs_s, earlier)
+
+    def compare(self, before: str, after: str, *, signals: str | Iterable[str] = ()) -> list["Comparison"]:
+        """What changed between two runs, or between the like-named runs of two batches."""
+        from convoy.client.comparison import Comparison, compare, paired
+
+        wanted = _patterns(signals)
+
+        def of_pair(pair: tuple[RunStatus | None, RunStatus | None]) -> Comparison:
+            return compare(*pair, lambda run: self.result(run, partial=True), wanted)
+
+        return in_parallel(of_pair, paired(self.status(before), self.status(after)))
+
+    def result(
+        self,
+        run: str | RunStatus,
+        *,
+        signals: str | Iterable[str] = (),
+        start_s: float | None = None,
+        stop_s: float | None = None,
+        every: int = 1,
+        partial: bool = False,
+    ) -> "Result":
+        """A run's values, to read with `.table()`, `.dataframe()`, `.batches()` or `.write(path)`.
+
+        With `partial`, a run that has not finished gives the rows that it has saved.
+        """
+        from convoy.client.result import Result
+        from convoy.client.selection import Selection
+
+        selection = Selection(_patterns(signals), start_s, stop_s, every)
+        status = self.run(run) if isinstance(run, str) else run
+        deadline_s = time.monotonic() + self.session.timeout_s
+        while status.saved_step is None:
+            if time.monotonic() > deadline_s:
+                raise Unavailable(
+                    f"{status.name} cannot be read: it waits for {', '.join(status.waiting_for)}"
+                )
+            time.sleep(_POLL_S)
+            status = self.run(status.id)
+        if status.state != "finished" and not partial:
+            raise Refused(
+                f"{_unfinished(status)}; ask for a partial result (--partial) to get the saved rows"
+            )
+        plan = self.job(status.id).plan
+        return Result(plan, self._blocks_of(status.id), status.saved_step, selection, status.id, status.batch)
+
+    def export(
+        self,
+        target: str,
+        output: str | PathLike[str],
+        *,
+        format: Format | None = None,
+        signals: str | Iterable[str] = (),
+        start_s: float | None = None,
+        stop_s: float | None = None,
+        every: int = 1,
+        partial: bool = False,
+    ) -> list[Written]:
+        """Write the target's results into the folder `output`, or its only result to the file `output`.
+
+        Of several runs, one that is refused does not keep the others back: its entry has an `error`.
+        """
+        runs = self.status(target)
+        paths = destinations(Path(output), [run.name for run in runs], format)
+        wanted = _patterns(signals)
+
+        def write(run: RunStatus, path: Path) -> Written:
+            try:
+                result = self.result(
+                    run, signals=wanted, start_s=start_s, stop_s=stop_s, every=every, partial=partial
+                )
+                return result.write(path)
+            except Refused as error:
+                return Written(run.name, run.id, error=str(error))
+
+        written = in_parallel(write, runs, paths)
+        if written and all(each.error for each in written):
+            raise Refused(written[0].error)
+        return written
+
+    def _blocks_of(self, run_id: str) -> Callable[[int], Iterator[tuple[int, int, bytes]]]:
+        from convoy.wire.blocks import unpack
+
+        def blocks(step: int) -> Iterator[tuple[int, int, bytes]]:
+            while (page := self.session.ask(requests.GetRows(run_id, step), requests.Rows)).blocks:
+                for block in map(unpack, page.blocks):
+                    yield block.first_step, block.count, block.rows
+                step = page.next_step
+
+        return blocks
+
+
+def _patterns(signals: str | Iterable[str]) -> tuple[str, ...]:
+    return (signals,) if isinstance(signals, str) else tuple(signals)
+
+
+def _unfinished(run: RunStatus) -> str:
+    """Why a run has no whole result."""
+    how = {"failed": "has failed", "cancelled": "was cancelled"}.get(run.state, f"is {run.state}")
+    rows = "" if run.saved_step is None else f", with {run.saved_step + 1:,} of {run.steps + 1:,} rows saved"
+    return f"{run.name} ({run.id}) {how}{rows}"
+
+
+def in_parallel(work: Callable[..., T], *arguments: Sequence[Any], at_once: int = _RUNS_AT_ONCE) -> list[T]:
+    """Like `map`, a few runs at a time, so that fetching one overlaps with decoding another."""
+    if len(arguments[0]) == 1:
+        return list(map(work, *arguments))
+    with ThreadPoolExecutor(at_once) as pool:
+        return list(pool.map(work, *arguments))

@@ -1,0 +1,255 @@
+"""When runs will finish, and why not sooner. No I/O, and nothing here changes a scenario."""
+
+import time
+from collections import Counter
+from collections.abc import Sequence
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from convoy.client.pace import Conditions, Graph, Lockstep
+from convoy.client.wording import count, duration
+from convoy.scenario.plan import Connection
+from convoy.scenario.wording import listed
+from convoy.wire.records import Job
+from convoy.wire.status import ENDED, LoopStatus, RunStatus
+
+Cause = Literal["delay", "cpu", "no scouts"]
+Basis = Literal["measured", "earlier runs", "model", "guess"]
+
+# What scouts are taken to do for a loop that has never run: the low end of what vehicles' loops gain.
+_GUESSED_STEPS_PER_TRIP = 8.0
+_GUESSED_SCOUT_STEPS = 30.0
+_DELAYS_STEPS = (10, 20, 50, 100, 200, 500, 1000)
+_WORTHWHILE = 0.5  # a delay is suggested if it leaves at most this share of the time
+_TRUSTED_SHARE = 0.02  # of a run; from there on its mean pace counts, and no longer its latest
+
+
+class Hop(Struct):
+    """A group of the limiting cycle, and a connection by which it feeds the next."""
+
+    units: list[str]
+    supplier: str
+    round_trip_s: float
+    step_cost_s: float
+    connection: Connection
+
+
+class Saving(Struct):
+    """What a whole run would take with a declared delay, even without scouts. A delay changes the results."""
+
+    where: str
+    connections: list[str]  # their inputs, as UNIT.VARIABLE
+    delay_steps: int
+    delay_s: float
+    total_s: float
+    saved_s: float
+
+
+class RunForecast(Struct):
+    name: str
+    run: str | None
+    remaining_s: float | None  # None while it is stalled
+    total_s: float  # of the whole run at this pace
+    lockstep_s: float  # of the whole run without scouts
+    basis: Basis
+    cause: Cause
+    suppliers: list[str]  # whose delay, CPU or missing scouts
+    reason: str
+    units: list[str]  # of the limiting loop, or the limiting group
+    cycle: list[Hop]
+    savings: list[Saving] = []
+
+
+class Forecast(Struct):
+    remaining_s: float | None  # None while a run is stalled
+    finish_at: float | None  # a Unix time
+    reason: str | None  # if something other than the slowest run sets the finish
+    runs: list[RunForecast]  # the last to finish comes first, and it alone has savings
+
+
+class _Stage(NamedTuple):
+    groups: list[int]
+    lockstep: Lockstep
+    network_step_s: float
+    cpu_step_s: float
+    basis: Basis
+    scouts_off: str | None
+    steps_per_trip: float
+
+    @property
+    def step_s(self) -> float:
+        if self.scouts_off or not self.lockstep.cycle:
+            return max(self.network_step_s, self.cpu_step_s)
+        return min(self.network_step_s + self.cpu_step_s, self.lockstep.step_s)
+
+
+def forecast(
+    jobs: Sequence[Job],
+    statuses: Sequence[RunStatus] | None,
+    conditions: Conditions,
+    delay_steps: int | None = None,
+    now_s: float | None = None,
+) -> Forecast:
+    """For a batch, with `statuses` parallel to `jobs` once it is submitted. `now_s` is a Unix time."""
+    now_s = time.time() if now_s is None else now_s
+    runs = [
+        _Run(job, statuses[index] if statuses else None, conditions, now_s) for index, job in enumerate(jobs)
+    ]
+    runs.sort(key=lambda run: (run.remaining_s is not None, -(run.remaining_s or 0), -run.step_s))
+    forecasts = [run.forecast() for run in runs]
+    if not runs:
+        return Forecast(0.0, now_s, None, [])
+    forecasts[0].savings = runs[0].savings(delay_steps)
+    if runs[0].remaining_s is None:
+        lacking = {name for status in statuses or () for name in status.waiting_for}
+        return Forecast(None, None, f"stalled, waiting for {listed(sorted(lacking)) or 'a host'}", forecasts)
+    remaining_s, reason = max([(runs[0].remaining_s, ""), *_shared_limits(runs, conditions)])
+    return Forecast(remaining_s, now_s + remaining_s, reason or None, forecasts)
+
+
+def _shared_limits(runs: Sequence["_Run"], conditions: Conditions) -> list[tuple[float, str]]:
+    """The times that runs need because they share hosts, each with its reason."""
+    demand_s: Counter[str] = Counter()
+    for run in runs:
+        for group, cost_s in zip(run.graph.plan.groups, run.graph.step_costs_s, strict=True):
+            demand_s[group.supplier] += round(cost_s * run.steps_left)
+    limits = [
+        (cpu_s / cores, f"{supplier} has {duration(cpu_s)} of stepping to do on {cores:g} cores")
+        for supplier, cpu_s in demand_s.items()
+        if (cores := conditions.cores.get(supplier))
+    ]
+    states = Counter(run.status.state for run in runs if run.status)
+    if states["queued"] and states["running"]:
+        waves_s = sum(run.remaining_s or 0 for run in runs) / states["running"]
+        limits.append(
+            (waves_s, f"{count(states['queued'], 'run')} queued, with room for {states['running']}")
+        )
+    return limits
+
+
+class _Run:
+    def __init__(self, job: Job, status: RunStatus | None, conditions: Conditions, now_s: float) -> None:
+        self.job = job
+        self.status = status
+        self.graph = Graph(job.plan, conditions, status)
+        self.stages = [self._stage(groups, conditions) for groups in self.graph.stages.values()]
+        self.limit = max(self.stages, key=lambda stage: stage.step_s)
+        measured_s = _measured_step_s(status, now_s) if status else None
+        self.step_s = measured_s or self.limit.step_s
+        self.basis: Basis = "measured" if measured_s else self.limit.basis
+        self.steps_left = job.plan.steps
+        if status:
+            self.steps_left = 0 if status.state in ENDED else status.steps - max(status.saved_step or 0, 0)
+        self.remaining_s = None if status and status.state == "stalled" else self.steps_left * self.step_s
+
+    def _stage(self, groups: list[int], conditions: Conditions) -> _Stage:
+        plain = self.graph.lockstep(groups)
+        units = set(self.graph.units(groups))
+        live = (
+            next((loop for loop in self.status.loops if units & {*loop.units}), None) if self.status else None
+        )
+        scouts_off = self._why_no_scouts(groups, live)
+        if not plain.cycle or scouts_off:
+            return _Stage(groups, plain, plain.network_step_s, plain.cpu_step_s, "model", scouts_off, 0.0)
+        seen = live if live and live.steps_per_round_trip else conditions.scouted.get(self.graph.key(groups))
+        gain = seen.steps_per_round_trip if seen else _GUESSED_STEPS_PER_TRIP
+        cpu_s = plain.cpu_step_s * (1 + (seen.scout_steps_per_step if seen else _GUESSED_SCOUT_STEPS))
+        trip_s = max(self.graph.round_trips_s[index] for index in groups)
+        basis: Basis = "guess" if seen is None else "measured" if seen is live else "earlier runs"
+        return _Stage(groups, plain, min(trip_s / gain, plain.network_step_s), cpu_s, basis, None, gain)
+
+    def _without_scouts(self, groups: Sequence[int]) -> list[str]:
+        return sorted({group.supplier for i in groups if not (group := self.job.plan.groups[i]).scouts})
+
+    def _why_no_scouts(self, groups: list[int], live: LoopStatus | None) -> str | None:
+        if not self.job.scouts:
+            return "they were switched off for this run"
+        if suppliers := self._without_scouts(groups):
+            return f"they are not switched on at {listed(suppliers)}"
+        return live.scouts_off if live else None
+
+    def forecast(self) -> RunForecast:
+        plan, graph, limit = self.job.plan, self.graph, self.limit
+        connections = {edge: connection for connection, edge in reversed(graph.crossings.items())}
+        cause, suppliers, reason = self._cause()
+        return RunForecast(
+            name=plan.name,
+            run=self.status.id if self.status else None,
+            remaining_s=self.remaining_s,
+            total_s=plan.steps * self.step_s,
+            lockstep_s=plan.steps * max(stage.lockstep.step_s for stage in self.stages),
+            basis=self.basis,
+            cause=cause,
+            suppliers=suppliers,
+            reason=reason,
+            units=graph.units(limit.groups),
+            cycle=[
+                Hop(
+                    graph.units([edge.producer]),
+                    plan.groups[edge.producer].supplier,
+                    graph.round_trips_s[edge.producer],
+                    graph.step_costs_s[edge.producer],
+                    connections[edge],
+                )
+                for edge in limit.lockstep.cycle
+            ],
+        )
+
+    def _farthest(self) -> int:
+        on_cycle = (edge.producer for edge in self.limit.lockstep.cycle)
+        return max(on_cycle, key=self.graph.round_trips_s.__getitem__)
+
+    def _cause(self) -> tuple[Cause, list[str], str]:
+        graph, limit, groups = self.graph, self.limit, self.job.plan.groups
+        if limit.cpu_step_s >= limit.network_step_s:
+            index = max(limit.groups, key=graph.step_costs_s.__getitem__)
+            supplier, cost = groups[index].supplier, duration(graph.step_costs_s[index])
+            scouting = ", many times over for scouts" if limit.cpu_step_s > limit.lockstep.cpu_step_s else ""
+            reason = f"CPU at {supplier}: a step of {listed(graph.units([index]))} takes {cost}{scouting}"
+            return "cpu", [supplier], reason
+        far = self._farthest()
+        supplier = groups[far].supplier
+        delay = f"the {duration(graph.round_trips_s[far])} round trip to {supplier}"
+        if limit.scouts_off is None:
+            return "delay", [supplier], f"{delay}, at {limit.steps_per_trip:,.1f} steps a trip with scouts"
+        pace = f"{duration(limit.network_step_s)} a step"
+        if lacking := self._without_scouts(limit.groups):
+            return "no scouts", lacking, f"missing scouts at {listed(lacking)}: {delay} makes it {pace}"
+        return "delay", [supplier], f"{delay}, at {pace} without scouts: {limit.scouts_off}"
+
+    def savings(self, delay_steps: int | None) -> list[Saving]:
+        """For ever more connections, the delay that was asked for, or the least that is worth having."""
+        if not self.limit.lockstep.cycle:
+            return []
+        plan, graph, far = self.job.plan, self.graph, self._farthest()
+        in_loop = {c: edge for c, edge in graph.crossings.items() if edge.consumer in self.limit.groups}
+        into_far = [c for c, edge in in_loop.items() if edge.consumer == far]
+        choices = {
+            f"the loop's connections into {listed(graph.units([far]))}": into_far,
+            "all the loop's connections between suppliers": list(in_loop),
+        }
+        others_s = max((stage.step_s for stage in self.stages if stage is not self.limit), default=0.0)
+        savings = []
+        for where, connections in choices.items():
+            for steps in (delay_steps,) if delay_steps else _DELAYS_STEPS:
+                delayed_s = graph.lockstep(self.limit.groups, set(connections), steps).step_s
+                step_s = min(max(delayed_s, others_s), self.step_s)
+                if delay_steps or step_s <= self.step_s * _WORTHWHILE:
+                    total_s, saved_s = plan.steps * step_s, plan.steps * (self.step_s - step_s)
+                    inputs = [connection.target for connection in connections]
+                    savings.append(Saving(where, inputs, steps, steps * plan.step_s, total_s, saved_s))
+                    break
+        return savings
+
+
+def _measured_step_s(status: RunStatus, now_s: float) -> float | None:
+    """The mean pace forecasts better than the latest, as what scouts gain varies along a drive cycle."""
+    latest_s = 1 / status.steps_per_s if status.steps_per_s else None
+    saved = status.saved_step or 0
+    if status.started_at is None or saved < max(status.steps * _TRUSTED_SHARE, 1):
+        return latest_s
+    elapsed_s = (status.ended_at or now_s) - status.started_at
+    if elapsed_s <= 0 or (status.recoveries and status.state not in ENDED):  # the mean holds the outage
+        return latest_s
+    return elapsed_s / saved

@@ -1,0 +1,91 @@
+"""What a result says about itself: the scenario, the models, and a digest of the values."""
+
+import hashlib
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+import pyarrow as pa
+from msgspec import Struct
+
+from convoy.client.columns import flat, is_text, numbers
+from convoy.client.selection import Selection
+from convoy.scenario.plan import Column, Plan
+
+MANIFEST_KEY = "convoy.manifest"
+
+
+class UnitManifest(Struct):
+    model: str
+    sha256: str
+    platform: str
+    parameters: dict[str, Any]
+
+
+class ConnectionManifest(Struct, omit_defaults=True):
+    source: str = msgspec.field(name="from")
+    target: str = msgspec.field(name="to")
+    delay_steps: int = 1
+    sample_steps: int = 1
+    conversion: tuple[float, float] | None = None  # factor, offset
+
+
+class ScenarioManifest(Struct):
+    name: str
+    step_s: float
+    steps: int
+    units: dict[str, UnitManifest]
+    connections: list[ConnectionManifest]
+    tables: dict[str, str]  # the SHA-256 of each
+
+
+class Manifest(Struct, kw_only=True):
+    format: int = 1
+    run: str | None  # None for a reference result
+    batch: str | None
+    scenario: ScenarioManifest
+    selection: Selection
+    rows: int
+    partial: bool  # rows of the selection are missing, as the run had not saved them
+    digest: str
+
+    def to_json(self) -> bytes:
+        return msgspec.json.format(msgspec.json.encode(self))
+
+
+def describe(plan: Plan) -> ScenarioManifest:
+    """All of a plan that decides its values, without how it is grouped."""
+    specs = {unit.name: (group.supplier, unit) for group in plan.groups for unit in group.spec.units}
+    units = {}
+    for name in plan.units:
+        supplier, unit = specs[name]
+        units[name] = UnitManifest(f"{supplier}/{unit.model}", unit.sha256, unit.platform, unit.parameters)
+    connections = [
+        ConnectionManifest(c.source, c.target, c.delay_steps, c.sample_steps, c.conversion)
+        for c in plan.connections
+    ]
+    tables = {table.name: hashlib.sha256(msgspec.msgpack.encode(table)).hexdigest() for table in plan.tables}
+    return ScenarioManifest(plan.name, plan.step_s, plan.steps, units, connections, tables)
+
+
+class Digest:
+    """SHA-256 over each column's name, type, shape and bits.
+
+    Every column is hashed apart and text without its padding, so neither the cutting into blocks nor the
+    layout of a saved row shows.
+    """
+
+    def __init__(self, columns: Sequence[Column]) -> None:
+        labels = [("time", "Float64", ()), *((c.name, c.variable.type, c.variable.shape) for c in columns)]
+        self._hashes = [hashlib.sha256(msgspec.json.encode(label)) for label in labels]
+
+    def update(self, batch: pa.RecordBatch) -> None:
+        for digest, values in zip(self._hashes, map(flat, batch.columns), strict=True):
+            if is_text(values):
+                texts = values.cast(pa.binary()).to_pylist()
+                digest.update(b"".join(len(text).to_bytes(8, "little") + text for text in texts))
+            elif len(values):
+                digest.update(numbers(values).data)
+
+    def text(self) -> str:
+        return "sha256:" + hashlib.sha256(b"".join(digest.digest() for digest in self._hashes)).hexdigest()

@@ -1,0 +1,109 @@
+"""How fast each part of a scenario can step, from round trips and step costs."""
+
+import statistics
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import NamedTuple, Self
+
+from msgspec import Struct
+
+from convoy.client.cycles import Edge, slowest_cycle, steps_per_lap
+from convoy.scenario.plan import Connection, Plan
+from convoy.wire.status import HostStatus, LoopStatus, RunStatus
+
+LoopKey = tuple[tuple[str, str], ...]  # a loop's units, each with its model
+
+
+class Conditions(Struct):
+    """What is known of the cluster."""
+
+    round_trips_s: dict[str, float]  # by supplier
+    cores: dict[str, float]  # by supplier, of the hosts that take work
+    step_costs_s: dict[str, float]  # by model
+    scouted: dict[LoopKey, LoopStatus]  # a typical earlier run of each loop that had scouts
+
+    @classmethod
+    def of(
+        cls, hosts: Iterable[HostStatus], step_costs_s: Mapping[str, float], earlier: Iterable[RunStatus] = ()
+    ) -> Self:
+        suppliers = defaultdict(list)
+        for host in hosts:
+            if host.connected:
+                suppliers[host.supplier].append(host)
+        loops = defaultdict(list)
+        for run in earlier:
+            for loop in run.loops:
+                if loop.scout_cpu_s and loop.steps_per_round_trip:
+                    loops[tuple(sorted((name, run.units[name].model) for name in loop.units))].append(loop)
+        return cls(
+            {name: statistics.median(h.round_trip_s for h in own) for name, own in suppliers.items()},
+            {name: sum(h.cores for h in own if not h.draining) for name, own in suppliers.items()},
+            dict(step_costs_s),
+            {
+                key: sorted(seen, key=lambda loop: loop.steps_per_round_trip)[len(seen) // 2]
+                for key, seen in loops.items()
+            },
+        )
+
+
+class Lockstep(NamedTuple):
+    """A stage without scouts. It steps at the slower of its two paces."""
+
+    cycle: list[Edge]  # empty if the stage is no loop across suppliers
+    network_step_s: float
+    cpu_step_s: float
+
+    @property
+    def step_s(self) -> float:
+        return max(self.network_step_s, self.cpu_step_s)
+
+
+class Graph:
+    """A plan's groups, with what each costs and how far away it is."""
+
+    def __init__(self, plan: Plan, conditions: Conditions, status: RunStatus | None = None) -> None:
+        self.plan = plan
+        self.stages: dict[int, list[int]] = defaultdict(list)
+        self.round_trips_s: list[float] = []
+        self.step_costs_s: list[float] = []
+        trips_s = dict(conditions.round_trips_s)
+        for loop in status.loops if status else ():
+            trips_s.update((supplier, seconds) for supplier, seconds in loop.round_trips_s.items() if seconds)
+        group_of: dict[str, int] = {}
+        for index, group in enumerate(plan.groups):
+            units = group.spec.units
+            group_of.update((unit.name, index) for unit in units)
+            measured = status.units.get(units[0].name) if status else None
+            probed_s = sum(conditions.step_costs_s.get(f"{group.supplier}/{u.model}", 0.0) for u in units)
+            self.stages[group.stage].append(index)
+            self.round_trips_s.append(trips_s.get(group.supplier, 0.0))
+            self.step_costs_s.append((measured and measured.step_cost_s) or probed_s)
+        self.crossings: dict[Connection, Edge] = {}  # the connections inside a loop and between suppliers
+        for connection in plan.connections:
+            producer = group_of.get(connection.source.partition(".")[0])
+            consumer = group_of[connection.target.partition(".")[0]]
+            if producer in self.stages[plan.groups[consumer].stage] and producer != consumer:
+                assert producer is not None
+                edge = Edge(producer, consumer, connection.delay_steps, connection.sample_steps)
+                self.crossings[connection] = edge
+
+    def units(self, groups: Sequence[int]) -> list[str]:
+        return [unit.name for index in groups for unit in self.plan.groups[index].spec.units]
+
+    def key(self, groups: Sequence[int]) -> LoopKey:
+        members = (self.plan.groups[index] for index in groups)
+        return tuple(sorted((u.name, f"{g.supplier}/{u.model}") for g in members for u in g.spec.units))
+
+    def lockstep(
+        self, groups: Sequence[int], delayed: Collection[Connection] = (), delay_steps: int = 1
+    ) -> Lockstep:
+        """A stage's pace, if the connections `delayed` had a delay of at least `delay_steps`."""
+        seconds = {index: self.round_trips_s[index] + self.step_costs_s[index] for index in groups}
+        edges = {
+            edge._replace(delay_steps=max(edge.delay_steps, delay_steps)) if connection in delayed else edge
+            for connection, edge in self.crossings.items()
+            if edge.consumer in seconds
+        }
+        cycle = slowest_cycle(sorted(edges), seconds)
+        network_s = sum(seconds[edge.consumer] for edge in cycle) / steps_per_lap(cycle) if cycle else 0.0
+        return Lockstep(cycle, network_s, max(self.step_costs_s[index] for index in groups))

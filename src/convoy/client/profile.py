@@ -1,0 +1,28 @@
+"""The file that tells a client where the brokers are and who it is."""
+
+import os
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from convoy.errors import Refused
+from convoy.scenario import toml_file
+
+
+class Profile(Struct, frozen=True):
+    credentials: Path  # a folder
+    brokers: Annotated[dict[str, str], Meta(min_length=1)]  # name: "host:port"
+    proxy: str | None = None
+    ca_file: Path | None = None
+
+
+def load(path: str | os.PathLike[str] | None = None) -> Profile:
+    """The profile at `path`, or else the one that CONVOY_PROFILE names."""
+    path = path or os.environ.get("CONVOY_PROFILE")
+    if not path:
+        raise Refused(
+            "no profile says where the brokers are; set CONVOY_PROFILE or pass --profile "
+            "(`convoy fleet up` writes DIR/profile.toml)"
+        )
+    return toml_file.read(Path(path), Profile)

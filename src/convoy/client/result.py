@@ -1,0 +1,136 @@
+"""One run's values, read as a stream."""
+
+from collections.abc import Callable, Iterable, Iterator
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+import pyarrow as pa
+
+from convoy.client import columns, export
+from convoy.client.columns import Cells
+from convoy.client.files import Written
+from convoy.client.manifest import MANIFEST_KEY, Digest, Manifest, describe
+from convoy.client.selection import Selection
+from convoy.errors import ConvoyError
+from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.plan import Plan
+
+if TYPE_CHECKING:
+    import pandas
+
+BATCH_BYTES = 16 << 20
+
+Blocks = Callable[[int], Iterable[tuple[int, int, bytes]]]
+"""Given a step, consecutive (first step, count, saved rows) that begin at or before it."""
+
+
+class Result:
+    """The selected signals and rows of a run. They are fetched anew for each read.
+
+    It holds the rows that were saved when it was made, so every read gives the same.
+    """
+
+    def __init__(
+        self,
+        plan: Plan,
+        blocks: Blocks,
+        last_step: int,
+        selection: Selection,
+        run: str | None = None,
+        batch: str | None = None,
+    ) -> None:
+        self.plan = plan
+        self.run = run
+        self.batch = batch
+        self.selection = selection
+        self.columns = selection.columns(plan)
+        self.steps = selection.steps(plan, last_step)
+        self.schema: pa.Schema = columns.schema(self.columns)
+        self._blocks = blocks
+        self._digest: str | None = None
+
+    def __repr__(self) -> str:
+        return f"<Result {self.plan.name!r}: {len(self.steps):,} rows of {len(self.columns)} signals>"
+
+    def batches(self, batch_rows: int | None = None) -> Iterator[pa.RecordBatch]:
+        """The rows in batches of `batch_rows`, or of about 16 MB."""
+        digest = Digest(self.columns)
+        done = 0
+        for rows in self._rows(batch_rows or self.batch_rows):
+            steps = self.steps[done : done + len(rows)]
+            times_s = np.arange(steps.start, steps.stop, steps.step, dtype=np.float64) * self.plan.step_s
+            batch = columns.record_batch(self.columns, self.schema, times_s, rows)
+            digest.update(batch)
+            done += len(rows)
+            yield batch
+        self._digest = digest.text()
+
+    @property
+    def batch_rows(self) -> int:
+        return max(BATCH_BYTES // ((self.plan.row_cells + 1) * CELL_BYTES), 1)
+
+    def manifest(self) -> Manifest:
+        """This reads all the rows, unless they have been read before."""
+        if self._digest is None:
+            for _ in self.batches():
+                pass
+        assert self._digest is not None
+        return Manifest(
+            run=self.run,
+            batch=self.batch,
+            scenario=describe(self.plan),
+            selection=self.selection,
+            rows=len(self.steps),
+            partial=self.steps != self.selection.steps(self.plan, self.plan.steps),
+            digest=self._digest,
+        )
+
+    def table(self) -> pa.Table:
+        """All the rows in memory, with the manifest in the schema's metadata."""
+        table = pa.Table.from_batches(self.batches(), self.schema)
+        return table.replace_schema_metadata({MANIFEST_KEY: self.manifest().to_json()})
+
+    def dataframe(self) -> "pandas.DataFrame":
+        """All the rows in memory, with each column's unit in `attrs["units"]`."""
+        frame = self.table().to_pandas()
+        frame.attrs["units"] = {"time": "s"} | {
+            c.name: c.variable.unit for c in self.columns if c.variable.unit
+        }
+        return frame
+
+    def write(self, path: str | PathLike[str]) -> Written:
+        """Write `.parquet`, `.csv` or `.mf4`. The file appears whole or not at all."""
+        export.write(self, Path(path))
+        manifest = self.manifest()
+        return Written(self.plan.name, self.run, str(path), manifest.rows, manifest.partial, manifest.digest)
+
+    def _rows(self, batch_rows: int) -> Iterator[Cells]:
+        """The wanted rows, cut into equal batches whatever blocks they came in."""
+        held: list[Cells] = []
+        count = 0
+        for piece in self._pieces():
+            while count + len(piece) >= batch_rows:
+                yield np.concatenate([*held, piece[: batch_rows - count]])
+                piece, held, count = piece[batch_rows - count :], [], 0
+            if len(piece):
+                held.append(piece if self.steps.step == 1 else piece.copy())  # a view would pin its block
+                count += len(piece)
+        if held:
+            yield np.concatenate(held)
+
+    def _pieces(self) -> Iterator[Cells]:
+        wanted = self.steps
+        if not wanted:
+            return
+        for first_step, count, data in self._blocks(wanted.start):
+            if first_step > wanted.start:
+                break
+            rows = np.frombuffer(data, "<u8").reshape(count, self.plan.row_cells)
+            piece = rows[wanted.start - first_step : wanted.stop - first_step : wanted.step]
+            wanted = wanted[len(piece) :]
+            yield piece
+            if not wanted:
+                return
+        raise ConvoyError(f"{self.plan.name}: the row of step {wanted.start} did not arrive; try again")

@@ -1,0 +1,34 @@
+"""Quantities in words."""
+
+import time
+
+
+def duration(seconds: float) -> str:
+    """Two or three digits of a time, from microseconds to hours."""
+    if seconds <= 0:
+        return "0 s"
+    if seconds < 0.9995:
+        scaled, unit = (seconds * 1e6, "µs") if seconds < 0.0009995 else (seconds * 1e3, "ms")
+        return f"{scaled:.2g} {unit}" if scaled < 10 else f"{scaled:.0f} {unit}"
+    if seconds < 99.5:
+        return f"{seconds:.1f} s" if seconds < 9.95 else f"{seconds:.0f} s"
+    if seconds < 600:
+        return f"{seconds / 60:.1f} min"
+    hours, minutes = divmod(round(seconds / 60), 60)
+    return f"{hours} h {minutes:02} min" if hours else f"{minutes} min"
+
+
+def moment(unix_s: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M", time.localtime(unix_s))
+
+
+def size(size_bytes: float) -> str:
+    for unit in ("B", "kB", "MB", "GB"):
+        if size_bytes < 999.5:
+            return f"{size_bytes:.3g} {unit}"
+        size_bytes /= 1000
+    return f"{size_bytes:,.1f} TB"
+
+
+def count(number: int, noun: str, plural: str | None = None) -> str:
+    return f"1 {noun}" if number == 1 else f"{number:,} {plural or noun + 's'}"
