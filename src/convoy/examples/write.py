@@ -1,7 +1,6 @@
 """Writes an example to a folder: fleet.toml, models/SUPPLIER/*.fmu and scenarios/*.toml."""
 
 from collections.abc import Callable
-from difflib import get_close_matches
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -10,9 +9,8 @@ from convoy.errors import Refused
 from convoy.examples import exact, lags, night
 from convoy.examples.build import build
 from convoy.examples.layout import Example
-
-MAX_RUNS = 10_000
-MAX_STEPS = 1_000_000_000
+from convoy.scenario import limits
+from convoy.scenario.wording import quoted, suggestion
 
 
 class Entry(NamedTuple):
@@ -44,9 +42,8 @@ def write(
 def make(name: str, runs: int | None = None, steps: int | None = None, seed: int = 1) -> Example:
     """The example in memory, where a benchmark can change it before `save`."""
     if name not in EXAMPLES:
-        hint = "".join(f'did you mean "{near}"? ' for near in get_close_matches(name, EXAMPLES, n=1))
-        raise Refused(f'there is no example "{name}"; {hint}choose from {", ".join(EXAMPLES)}')
-    for option, value, limit in (("--runs", runs, MAX_RUNS), ("--steps", steps, MAX_STEPS)):
+        raise Refused(f"there is no example {quoted(name)}{suggestion(name, EXAMPLES)}")
+    for option, value, limit in (("--runs", runs, limits.SCENARIOS), ("--steps", steps, limits.STEPS)):
         if value is not None and not 1 <= value <= limit:
             raise Refused(f"{option} must be from 1 to {limit:,}, not {value}")
     example = EXAMPLES[name].make(runs or EXAMPLES[name].runs, seed)

@@ -1,0 +1,40 @@
+"""What one step of each stand-in model costs, alone in the native loop, with its default inputs.
+
+python bench/model_costs.py
+"""
+
+import tempfile
+import time
+from pathlib import Path
+from statistics import median
+
+from convoy.examples.build import build
+from convoy.examples.catalogue import RECIPES
+from convoy.examples.layout import STEP_S
+from convoy.fmi.describe import unpack
+from convoy.fmi.group import Group
+from convoy.scenario.plan import GroupSpec, UnitSpec
+
+
+def step_cost_s(fmu: Path) -> float:
+    """The median of five stretches of 50 ms, in CPU time."""
+    model = unpack(fmu, fmu.with_suffix(""))
+    outputs = tuple(variable.name for variable in model.outputs)
+    unit = UnitSpec(model.name, model.name, model.sha256, "", {}, (), outputs)
+    group = Group(GroupSpec(STEP_S, (unit,), 0, len(outputs)), [model], fmu.parent)
+    group.start()
+    costs = []
+    for _ in range(5):
+        start_s = time.process_time()
+        steps, _ = group.advance(b"", 30_000, budget_s=0.05)
+        costs.append((time.process_time() - start_s) / steps)
+    group.close()
+    return median(costs)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as folder:
+        for name, data in build(RECIPES).items():
+            path = Path(folder, f"{name}.fmu")
+            path.write_bytes(data)
+            print(f"{name:14} FMI {RECIPES[name].fmi_version}.0 {step_cost_s(path) * 1e6:9.2f} µs")

@@ -1,0 +1,193 @@
+"""What the benchmarks share: a fleet driven through the public commands, timed, measured and checked.
+
+with running(make("chain")) as fleet:
+    batch = fleet.submit()
+    fleet.check(batch)
+    print(batch.seconds, batch.memory.summary())
+"""
+
+import json
+import os
+import platform
+import random
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from statistics import median
+from typing import Any
+
+import numpy as np
+import psutil
+import pyarrow.parquet
+
+from convoy.examples.layout import Example
+from convoy.examples.write import save
+
+SAMPLE_GAP_S = 1.0
+SAMPLED_PROCESSES = 32  # of each role, each time: reading a process's PSS stalls it briefly
+
+
+def convoy(*arguments: object) -> str:
+    """Runs a command, and gives its standard output. A failure ends the benchmark."""
+    words = [str(argument) for argument in arguments]
+    done = subprocess.run([sys.executable, "-m", "convoy", *words], capture_output=True, text=True)
+    if done.returncode:
+        raise SystemExit(f"convoy {words[0]} ended with status {done.returncode}:\n{done.stderr}")
+    return done.stdout
+
+
+def machine() -> str:
+    """A line to print beside the figures."""
+    cores = len(os.sched_getaffinity(0))
+    return f"{cores} {platform.machine()} cores, load {os.getloadavg()[0]:.1f} at the start"
+
+
+@dataclass
+class Memory:
+    """Proportional set sizes over time: shared pages are divided among the processes that share them."""
+
+    samples: dict[str, list[list[int]]] = field(default_factory=lambda: defaultdict(list))  # by role
+
+    def summary(self) -> str:
+        """For each role: the median process, in the first and the last half of the time, and the largest."""
+        parts = []
+        for role, samples in sorted(self.samples.items()):
+            medians = [median(sample) / 1e6 for sample in samples]
+            half = (len(medians) + 1) // 2
+            early, late, peak = median(medians[:half]), median(medians[-half:]), max(map(max, samples)) / 1e6
+            parts.append(f"{role} {early:.1f} then {late:.1f} MB (largest {peak:.1f})")
+        return "; ".join(parts)
+
+
+@dataclass
+class Batch:
+    files: Sequence[Path]
+    runs: list[dict[str, Any]]  # their last status
+    seconds: float  # from starting `convoy submit` until it has seen the last run saved
+    memory: Memory
+
+    @property
+    def stepping_s(self) -> float:
+        """From the first run having its places to the last one's end, by the brokers' clock."""
+        return max(run["ended_at"] for run in self.runs) - min(run["started_at"] for run in self.runs)
+
+
+@dataclass
+class Fleet:
+    folder: Path  # the example's
+    scenarios: list[Path]
+
+    @property
+    def directory(self) -> Path:
+        """The --dir of `convoy fleet`."""
+        return self.folder / "fleet"
+
+    def client(self, *arguments: object) -> str:
+        """Runs a customer's command against this fleet."""
+        return convoy(*arguments, "--profile", self.directory / "profile.toml")
+
+    def nodes(self) -> list[dict[str, Any]]:
+        return json.loads(convoy("fleet", "status", "--dir", self.directory, "--json"))["nodes"]
+
+    def submit(self, files: Sequence[Path] | None = None, scouts: bool = True) -> Batch:
+        """Submits these scenarios, or all, and waits. Every run must finish."""
+        files = files or self.scenarios
+        with _sampling(self.nodes()) as memory:
+            start_s = time.monotonic()
+            answer = self.client("submit", *files, "--wait", "--json", *(() if scouts else ("--no-scouts",)))
+            seconds = time.monotonic() - start_s
+        return Batch(files, json.loads(answer)["runs"], seconds, memory)
+
+    def result(self, run: dict[str, Any]) -> pyarrow.Table:
+        return self._table(lambda path: self.client("results", run["id"], "-o", path))
+
+    def reference(self, scenario: Path) -> pyarrow.Table:
+        models = self.folder / "models"
+        return self._table(lambda path: convoy("reference", scenario, "--models", models, "-o", path))
+
+    def check(self, batch: Batch, jobs: int | None = None) -> None:
+        """Ends the benchmark unless every result equals that of `convoy reference`, bit for bit."""
+        runs = {run["name"]: run for run in batch.runs}
+
+        def difference(scenario: Path) -> str | None:
+            found = first_difference(self.result(runs[scenario.stem]), self.reference(scenario))
+            return found and f"{scenario.stem} differs from the reference: {found}"
+
+        with ThreadPoolExecutor(jobs or len(os.sched_getaffinity(0))) as pool:
+            if differences := [found for found in pool.map(difference, batch.files) if found]:
+                raise SystemExit("\n".join(differences))
+
+    def _table(self, write: Callable[[Path], object]) -> pyarrow.Table:
+        with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+            path = Path(scratch, "result.parquet")
+            write(path)
+            return pyarrow.parquet.read_table(path)
+
+
+def first_difference(result: pyarrow.Table, expected: pyarrow.Table) -> str | None:
+    """Compares tables of Float64 by their bits, so that -0.0 is not 0.0."""
+    if result.column_names != expected.column_names or result.num_rows != expected.num_rows:
+        return "it has other columns, or another number of rows"
+    for name in expected.column_names:
+        ours, theirs = (table[name].to_numpy().view(np.uint64) for table in (result, expected))
+        if (rows := np.flatnonzero(ours != theirs)).size:
+            return f"{name}, from row {rows[0]}"
+    return None
+
+
+@contextmanager
+def running(example: Example) -> Iterator[Fleet]:
+    """The example's fleet, in a temporary folder. It is stopped whatever happens."""
+    with tempfile.TemporaryDirectory(prefix="convoy-bench-") as folder:
+        fleet = Fleet(Path(folder), save(example, Path(folder)))
+        try:
+            convoy("fleet", "up", fleet.folder / "fleet.toml", "--dir", fleet.directory)
+            yield fleet
+        finally:
+            if fleet.directory.exists():
+                convoy("fleet", "down", "--dir", fleet.directory)
+
+
+@contextmanager
+def _sampling(nodes: list[dict[str, Any]]) -> Iterator[Memory]:
+    """A worker is any process that a host has started since `nodes` was listed, so scouts count too."""
+    memory, over = Memory(), threading.Event()
+    mains = {
+        role: [n["pids"][0] for n in nodes if n["role"] == role and n["pids"]] for role in ("broker", "host")
+    }
+    idle = {pid for node in nodes if node["role"] == "host" for pid in node["pids"]}
+
+    def sample() -> None:
+        while not over.wait(SAMPLE_GAP_S):
+            for role, pids in (mains | {"worker": _descendants(idle)}).items():
+                sizes = []
+                for pid in random.sample(pids, min(len(pids), SAMPLED_PROCESSES)):
+                    with suppress(psutil.Error):
+                        sizes.append(psutil.Process(pid).memory_full_info().pss)
+                if sizes := [size for size in sizes if size]:
+                    memory.samples[role].append(sizes)
+
+    thread = threading.Thread(target=sample)
+    thread.start()
+    try:
+        yield memory
+    finally:
+        over.set()
+        thread.join()
+
+
+def _descendants(ancestors: set[int]) -> list[int]:
+    parents = {process.pid: process.info["ppid"] for process in psutil.process_iter(["ppid"])}
+    found: list[int] = []
+    generation = ancestors
+    while generation := {pid for pid, parent in parents.items() if parent in generation} - ancestors:
+        found += generation
+    return found
