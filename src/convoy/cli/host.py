@@ -1,20 +1,194 @@
-"""`convoy host`: what a supplier types."""
+"""`convoy host` and `convoy qualify`: what a supplier types."""
 
+import asyncio
+import logging
+import time
+from collections import deque
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from convoy.host import config, masking
+from convoy.cli.output import print_json, say
+from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.host import audit, config, masking, report
+from convoy.scenario.wording import listed
 
 app = typer.Typer(rich_markup_mode=None)
 
+_POLL_S = 0.25
+
+ConfigFile = Annotated[
+    Path | None,
+    typer.Option("--config", envvar="CONVOY_HOST_CONFIG", help="The host's file [default: host.toml]."),
+]
+Json = Annotated[bool, typer.Option("--json")]  # cli.options would load the client into every agent
+
+
+def _load(context: typer.Context, path: Path | None) -> config.HostConfig:
+    """--config may come before the subcommand or after it."""
+    return config.load(path or context.obj)
+
 
 @app.callback(invoke_without_command=True)
-def host(context: typer.Context, path: Annotated[Path, typer.Option("--config")] = Path("host.toml")) -> None:
-    """Run a supplier's host agent."""
-    from convoy.host.service import serve
+def host(
+    context: typer.Context,
+    path: ConfigFile = None,
+    invitation: Annotated[
+        str | None,
+        typer.Option(envvar="CONVOY_INVITATION", help="Join with this, and write the host's file."),
+    ] = None,
+    models: Annotated[Path | None, typer.Option(help="When joining: the folder of FMUs.")] = None,
+    name: Annotated[str | None, typer.Option(help="When joining [default: SUPPLIER-HOSTNAME].")] = None,
+    vault: Annotated[str | None, typer.Option(help="When joining: a shared folder, or s3://BUCKET.")] = None,
+    proxy: Annotated[str | None, typer.Option(help="When joining [default: $HTTPS_PROXY].")] = None,
+    ca_file: Annotated[Path | None, typer.Option(help="When joining: a TLS-inspecting proxy's CA.")] = None,
+) -> None:
+    """Run a supplier's host agent, or with a command, look after it."""
+    path = context.obj = path or Path("host.toml")
+    if context.invoked_subcommand:
+        return
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    if invitation is not None:
+        from convoy.host.joining import Answers, join
 
+        asyncio.run(join(invitation, Answers(models, name, vault, proxy, ca_file), path))
+    elif any(answer is not None for answer in (models, name, vault, proxy, ca_file)):
+        raise Refused(f"these options go with --invitation; a host that has joined is changed in {path}")
+    elif not path.exists():
+        raise Refused(f"{path}: not found; give --config, or join with --invitation TEXT --models FOLDER")
     settings = config.load(path)
     masking.restart_masked(settings.mask_cpu_features)
+    from convoy.host.service import serve
+
     serve(settings)
+
+
+@app.command()
+def check(context: typer.Context, path: ConfigFile = None, as_json: Json = False) -> None:
+    """Say what is wrong with the network, the vault or a model."""
+    from convoy.host.check import Finding, findings
+
+    settings = _load(context, path)
+    masking.restart_masked(settings.mask_cpu_features)
+    logging.disable()  # whatever would be logged is a finding
+    found: list[Finding] = []
+
+    async def examine() -> None:
+        async for finding in findings(settings):
+            found.append(finding)
+            if not as_json:
+                say(f"{finding.verdict:8}{finding.subject}: {finding.text}")
+
+    asyncio.run(examine())
+    if as_json:
+        print_json({"findings": [finding._asdict() for finding in found]})
+    if any(finding.verdict == "problem" for finding in found):
+        raise typer.Exit(1)
+
+
+@app.command()
+def status(context: typer.Context, path: ConfigFile = None, as_json: Json = False) -> None:
+    """Show what the agent is doing, and the CPU that steps and scouts have used."""
+    settings = _load(context, path)
+    now = report.read(settings)
+    if as_json:
+        print_json(now)
+        return
+    lines = [
+        f"{settings.name}: {'draining' if now.draining else 'serving'}, {now.units} units, "
+        f"{now.busy_cores:.1f} of {settings.cores:g} cores busy",
+        f"CPU since it started: {now.step_cpu_s:,.1f} s in steps, {now.scout_cpu_s:,.1f} s in scouts",
+        f"models: {listed(now.models) or 'none'}",
+        *(f"not on offer: {name}: {problem}" for name, problem in now.problems.items()),
+        *(f"{name}: {problem or 'connected'}" for name, problem in now.brokers.items()),
+    ]
+    for line in lines:
+        say(line)
+
+
+@app.command()
+def drain(
+    context: typer.Context,
+    path: ConfigFile = None,
+    timeout_s: Annotated[
+        float | None, typer.Option("--timeout", min=0, help="Seconds to wait at most.")
+    ] = None,
+) -> None:
+    """Take no new units, move the others away, and wait until none is left. It lasts until `undrain`."""
+    settings = _load(context, path)
+    report.set_draining(settings, True)
+    started_s = time.monotonic()
+    shown = None
+    while not ((now := report.read(settings)).draining and now.units == 0):
+        if now.units and now.units != shown:
+            shown = now.units
+            say(f"{now.units} units left")
+        if timeout_s is not None and time.monotonic() - started_s > timeout_s:
+            raise Unavailable(f"{now.units} units are still here; they move once another host has room")
+        time.sleep(_POLL_S)
+    say(f"{settings.name} is empty, and can be stopped")
+
+
+@app.command()
+def undrain(context: typer.Context, path: ConfigFile = None) -> None:
+    """Take new units again."""
+    settings = _load(context, path)
+    report.set_draining(settings, False)
+    say(f"{settings.name} takes new units again")
+
+
+@app.command("audit")
+def show_audit(
+    context: typer.Context,
+    wanted: Annotated[
+        str | None,
+        typer.Argument(metavar="[TEXT]", help="An error's reference, a run, a customer or a model."),
+    ] = None,
+    path: ConfigFile = None,
+    last: Annotated[int, typer.Option(min=1, help="Show at most this many, the newest.")] = 100,
+    as_json: Json = False,
+) -> None:
+    """Show who ran what, or look up the reference in a customer's error."""
+    settings = _load(context, path)
+    found = deque((entry for entry in audit.entries(settings) if audit.concerns(entry, wanted)), maxlen=last)
+    if wanted and not found:
+        raise ConvoyError(
+            f"nothing here concerns {wanted}; a reference starts with the name of the host to ask"
+        )
+    if as_json:
+        print_json({"entries": list(found)})
+        return
+    for entry in found:
+        texts = {key: entry.pop(key) for key, value in list(entry.items()) if "\n" in str(value)}
+        heading = [str(entry.pop(key, "")) for key in ("time", "event", "reference")]
+        say("  ".join([*heading, *(f"{key}={value}" for key, value in entry.items())]))
+        for key, text in texts.items():
+            say(f"  {key}:")
+            for line in str(text).splitlines():
+                say(f"    {line}")
+
+
+def qualify(
+    fmu: Annotated[Path, typer.Argument(metavar="FMU", help="The model's file.")],
+    steps: Annotated[int, typer.Option(min=100, max=10**8, help="How many steps to compare.")] = 5000,
+    step_s: Annotated[float | None, typer.Option("--step", help="Seconds [default: the model's].")] = None,
+    budget_s: Annotated[
+        float, typer.Option("--budget", min=0.1, max=1e6, help="Use fewer steps if they take more seconds.")
+    ] = 5,
+    as_json: Json = False,
+) -> None:
+    """Test whether a model repeats itself, and continues exactly from a state saved by another process.
+
+    Exit status: 0 if it can be used at all, with snapshots or by replay; 1 if it cannot; 2 refused input.
+    """
+    from convoy.host import qualification
+
+    evidence = qualification.gather(fmu, steps, step_s, budget_s)
+    if as_json:
+        print_json(evidence)
+    else:
+        for line in qualification.explain(fmu.stem, evidence):
+            say(line)
+    if evidence.probe.problem or not evidence.probe.repeatable:
+        raise typer.Exit(1)

@@ -18,7 +18,7 @@ from convoy.vault.series import Series, series_name
 _MARKS = "models-in-use"
 _MARK = re.compile(r"([0-9a-f]{32})-([0-9a-f]{64})")
 _MARK_EVERY_S = 600
-_UPLOAD_GRACE_S = 3600
+_CLAIM_S = 500
 
 
 def _sha256(path: Path) -> str:
@@ -30,6 +30,7 @@ class Archive:
     """Methods raise VaultDown, and OSError for local files."""
 
     def __init__(self, config: HostConfig) -> None:
+        self._name = config.name
         self._storage = Storage(config)
         self._share = self._storage.share(weight=2)
         self._keep_s = config.keep_replaced_s + _MARK_EVERY_S
@@ -49,9 +50,17 @@ class Archive:
         await vault.put(f"{_MARKS}/{mark}", b"")
         series = self._series(mark)
         if not await series.versions():
-            begun = await vault.list(f"models/{mark}")
-            if all(time.time() - entry.modified_s > _UPLOAD_GRACE_S for entry in begun):
+            claim = f"models/{mark}/{self._name}.claim"
+            await vault.put(claim, b"")
+            claims = sorted(
+                (entry.modified_s, entry.key)
+                for entry in await vault.list(f"models/{mark}")
+                if entry.key.endswith(".claim")
+            )
+            # The first of those who came lately uploads. If it dies, the next round has another first.
+            if next((key for at_s, key in claims if at_s > claims[-1][0] - _CLAIM_S), claim) == claim:
                 await series.write(0, fmu, self._share)
+                await series.clean()
         self._marked_s[name, sha256] = time.monotonic()
 
     async def in_use(self, names: Collection[str]) -> list[tuple[str, str]]:

@@ -59,3 +59,10 @@ def entries(config: HostConfig) -> Iterator[dict[str, Any]]:
                     yield msgspec.json.decode(line, type=dict[str, Any])
                 except (msgspec.DecodeError, UnicodeDecodeError):
                     yield {"event": "unreadable", "line": line.decode(errors="replace")}
+
+
+def concerns(entry: dict[str, Any], text: str | None) -> bool:
+    """Whether one of the entry's fields is that text, or lists it. Every entry concerns None."""
+    return text is None or any(
+        text in value if isinstance(value, list | dict) else text == value for value in entry.values()
+    )

@@ -8,16 +8,17 @@ from typing import Annotated
 import psutil
 from msgspec import Meta, Struct, field, structs
 
+from convoy.errors import Refused
 from convoy.scenario import toml_file
 from convoy.scenario.wording import quoted
+from convoy.wire.identity import check_name
+from convoy.wire.route import split_address
 
 Positive = Annotated[float, Meta(gt=0, le=1e12)]
 Count = Annotated[int, Meta(ge=0)]
 Names = tuple[str, ...]
 Choice = bool | Names  # all models, none, or those named
 
-_NAME = re.compile(r"\w[\w.-]{0,99}")
-_ADDRESS = re.compile(r"([\w.-]+|\[[0-9A-Fa-f:.]+\]):\d{1,5}")
 _CPU_FEATURE = re.compile(r"[A-Za-z0-9_]+")
 
 
@@ -83,21 +84,22 @@ class HostConfig(Struct, kw_only=True):
     upload_share: Annotated[float, Meta(ge=0.01, le=1)] = 0.1
 
     keep_replaced_s: Annotated[float, Meta(ge=0)] = 48 * 3600.0
+    models_in_vault: bool = True
     audit: Path | None = None  # by default a folder in `data`
     defaults: Policy = Policy()
     policy: dict[str, Policy] = {}
 
     def __post_init__(self) -> None:
-        for key, name in (("name", self.name), ("supplier", self.supplier)):
-            if not _NAME.fullmatch(name):
-                raise ValueError(
-                    f'{key}: use up to 100 letters, digits, "_", "." and "-", not {quoted(name)}'
-                )
         if not self.brokers:
             raise ValueError('brokers: name at least one, as in broker-1 = "broker.example.com:443"')
-        for name, address in self.brokers.items():
-            if not _ADDRESS.fullmatch(address) or not 0 < int(address.rpartition(":")[2]) < 65536:
-                raise ValueError(f'brokers.{name}: must be "HOST:PORT", not {quoted(address)}')
+        try:
+            check_name(self.name, "name")
+            check_name(self.supplier, "supplier")
+            for name, address in self.brokers.items():
+                check_name(name, "the broker")
+                split_address(address)
+        except Refused as error:
+            raise ValueError(str(error)) from None
         for feature in self.mask_cpu_features:
             if not _CPU_FEATURE.fullmatch(feature):
                 raise ValueError(f'mask_cpu_features: {quoted(feature)} is not a name such as "FMA"')

@@ -17,10 +17,10 @@ from msgspec import Struct, structs
 from convoy.errors import Refused
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
-from convoy.host import policy
+from convoy.host import policy, shelf
 from convoy.host.archive import Archive
 from convoy.host.config import HostConfig, chosen
-from convoy.host.shelf import Prepared, Shelf, read_json, write_json
+from convoy.host.shelf import Prepared, Shelf
 from convoy.scenario import limits
 from convoy.scenario.interface import Interface
 from convoy.scenario.plan import GroupSpec
@@ -33,6 +33,7 @@ logger = logging.getLogger(__name__)
 
 HANG_TIMEOUT_S = 60.0
 TEXT_BYTES = 256
+FOLDER = "models/"  # stands for all of them in `problems`
 _RETRY_BROKEN_S = 600  # a licence server or a full disk may have come right
 _ARCHIVE_EVERY_S = 60
 _RETRY_VAULT_S = 10
@@ -68,7 +69,7 @@ class Library:
         self._config = config
         self._on_change = on_change
         self._shelf = Shelf(config.data.absolute() / "models", platform_id())
-        self._index = self._shelf.folder / "index.json"
+        self._index = self._shelf.folder / "index"
         self._archive = Archive(config)
         self._versions: dict[tuple[str, str], Version] = {}
         self._prepared: dict[tuple[str, str], Prepared] = {}
@@ -76,6 +77,7 @@ class Library:
         self._in_use: frozenset[str] = frozenset()
         self._seen: dict[str, tuple[Path, Stamp]] | None = None
         self._broken: dict[str, tuple[Stamp, float]] = {}  # until when that file is left alone
+        self._unusable: set[tuple[str, str]] = set()  # in the vault, but not for this host
         self._turn = asyncio.Lock()
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._not_before_s: dict[str, float] = {}
@@ -90,6 +92,9 @@ class Library:
         rules = self._config.policy_of(name)
         texts = tuple(variable.name for variable in model.inputs if policy.guarded(variable, rules))
         return structs.replace(model, guarded_text=texts)
+
+    def prepared(self, name: str, sha256: str) -> Prepared:
+        return self._prepared[name, sha256]
 
     def hang_timeout_s(self, name: str) -> float:
         return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S
@@ -126,16 +131,16 @@ class Library:
             return str(error)
         return policy.over_quota(spec, policies, running, running if of_customer is None else of_customer)
 
-    async def refresh(self, use_vault: bool = True) -> None:
+    async def refresh(self) -> None:
         """Brings the offers up to date with the folder. Work with the vault goes on in the background."""
         try:
             async with self._turn:
                 await self._follow_folder()
         except OSError as error:
-            self._report("*", f"the models cannot be read or kept: {error}")
+            self._report(FOLDER, f"the models cannot be read or kept: {error}")
             return
-        self.problems.pop("*", None)
-        if use_vault:
+        self.problems.pop(FOLDER, None)
+        if self._config.models_in_vault:
             if any(
                 sha256 in self._in_use and self._archive.due(name, sha256) for name, sha256 in self._offers
             ):
@@ -153,7 +158,7 @@ class Library:
             await self._reopen(files)
         self._seen = files
         current = {version.name: version for version in self._versions.values() if version.stamp}
-        for name in self.problems.keys() - files.keys() - {"*"}:
+        for name in self.problems.keys() - files.keys() - {FOLDER}:
             del self.problems[name]
         for name in current.keys() - files.keys():
             self._retire(current[name])
@@ -180,11 +185,15 @@ class Library:
         """Takes up what an earlier life of this host left on the shelf."""
         self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         stale = []
-        for version in read_json(self._index, list[Version]) or ():
+        for version in shelf.read(self._index, list[Version]) or ():
             version.needed_at = time.time()  # runs may have waited for this host
-            if prepared := self._shelf.load(version.sha256, self._text_bytes(version.name)):
+            text_bytes = self._text_bytes(version.name)
+            prepared = self._shelf.load(version.sha256, text_bytes)
+            if prepared and not prepared.problem:
                 self._add(version, prepared)
-            elif version.name not in files or version.stamp != files[version.name][1]:
+                continue
+            self._shelf.record(version.sha256, text_bytes).unlink(missing_ok=True)  # probe it again
+            if version.name not in files or version.stamp != files[version.name][1]:
                 stale.append((Version(version.name, "", None), self._shelf.fmu(version.sha256)))
         await self._prepare(stale)
 
@@ -209,7 +218,7 @@ class Library:
                     self._broken[version.name] = version.stamp, time.monotonic() + _RETRY_BROKEN_S
                     self._report(version.name, answer.problem or "it was prepared for another platform")
         if wanted:
-            await in_thread(lambda: write_json(self._index, list(self._versions.values())))
+            await in_thread(lambda: shelf.write(self._index, list(self._versions.values())))
 
     def _add(self, version: Version, prepared: Prepared) -> None:
         if version.stamp:
@@ -225,7 +234,7 @@ class Library:
 
     def _report(self, name: str, problem: str) -> None:
         if self.problems.get(name) != problem:
-            logger.error("%s: %s", printable(f"{self._config.models / name}.fmu"), problem)
+            logger.error("%s: %s", printable(name), problem)
         self.problems[name] = problem
 
     def _text_bytes(self, name: str) -> int:
@@ -240,7 +249,7 @@ class Library:
         await in_thread(self._tidy)
 
     def _tidy(self) -> None:
-        write_json(self._index, list(self._versions.values()))
+        shelf.write(self._index, list(self._versions.values()))
         kept = {sha256 for _, sha256 in self._versions}
         for folder in self._shelf.folder.iterdir():
             if folder.is_dir() and folder.name not in kept:
@@ -289,10 +298,12 @@ class Library:
                 await self._archive.keep(name, sha256, self._shelf.fmu(sha256))
 
     async def _adopt(self) -> None:
-        """Fetches the versions that runs use and this host lacks, but only of models that its owner gave it."""
+        """Fetches the versions that runs use and this host lacks, of the models in its own folder."""
         for name, sha256 in await self._archive.in_use(self._seen or ()):
             if version := self._versions.get((name, sha256)):
                 version.needed_at = max(version.needed_at, time.time() - self._config.keep_replaced_s / 2)
+                continue
+            if (name, sha256) in self._unusable:
                 continue
             with tempfile.TemporaryDirectory(prefix="adopted-", dir=self._config.data) as scratch:
                 fmu = Path(scratch) / "model.fmu"
@@ -301,3 +312,5 @@ class Library:
                         if (name, sha256) not in self._versions:
                             await self._prepare([(Version(name, "", None), fmu)])
                             await self._publish()
+                        if (name, sha256) not in self._versions:
+                            self._unusable.add((name, sha256))

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from convoy.errors import Refused
 from convoy.host.config import Policy
 from convoy.scenario import form, limits, parameters
-from convoy.scenario.interface import Interface, Variable
+from convoy.scenario.interface import Interface, Value, Variable
 from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
 from convoy.scenario.wording import quoted
 
@@ -107,12 +107,12 @@ def _sound(feed: Feed, variable: Variable, spec: GroupSpec, outputs: Mapping[int
     )
 
 
-def _check_parameter(value: object, variable: Variable, policy: Policy) -> None:
+def _check_parameter(value: Value, variable: Variable, policy: Policy) -> None:
     """The worker sets the value as it is, so it must already be what the broker's own check gives."""
     typed = parameters.typed(value, variable)
     if typed != value or type(typed) is not type(value):
         raise Refused(f"is not a value of the type {variable.type}")
-    if variable.shape and list(map(type, typed)) != list(map(type, value)):  # type: ignore[call-overload]
+    if variable.shape and list(map(type, typed)) != list(map(type, value)):
         raise Refused(f"is not a list of the type {variable.type}")
     limits.require(parameters.size_bytes(typed), limits.PARAMETER_BYTES, "bytes")
     if guarded(variable, policy) and any(map(names_a_path, typed if variable.shape else [typed])):

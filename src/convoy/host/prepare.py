@@ -32,7 +32,7 @@ def prepare(order: Order) -> Answer:
             sha256 = hashlib.file_digest(file, "sha256").hexdigest()
         if shelf.load(sha256, order.text_bytes):
             return Answer(sha256)
-        folder = shelf.unpacked(sha256)
+        folder = shelf.unpacked(sha256, order.text_bytes)
         shutil.rmtree(folder, ignore_errors=True)
         folder.parent.mkdir(exist_ok=True)
         try:
@@ -41,13 +41,7 @@ def prepare(order: Order) -> Answer:
         except ConvoyError as error:
             return Answer(problem=str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: "))
         copy.replace(shelf.fmu(sha256))
-    costs = found.step_cost_s, found.memory_bytes
-    shelf.save(
-        sha256,
-        Prepared(
-            model, str(folder), shelf.platform, order.text_bytes, found.repeatable, found.restores, *costs
-        ),
-    )
+    shelf.save(order.text_bytes, Prepared(model, shelf.platform, **msgspec.structs.asdict(found)))
     return Answer(sha256)
 
 

@@ -7,7 +7,7 @@ import msgspec
 import psutil
 from msgspec import Struct, field
 
-from convoy.errors import Unavailable
+from convoy.errors import Refused, Unavailable
 from convoy.host.config import HostConfig
 
 STALE_S = 30.0
@@ -31,6 +31,17 @@ class Report(Struct, kw_only=True):
 def drain_file(config: HostConfig) -> Path:
     """While it exists, the agent takes no new units and hands over those that it has."""
     return config.data / "drain"
+
+
+def set_draining(config: HostConfig, draining: bool) -> None:
+    try:
+        if draining:
+            config.data.mkdir(parents=True, exist_ok=True)
+            drain_file(config).touch()
+        else:
+            drain_file(config).unlink(missing_ok=True)
+    except OSError as error:
+        raise Refused(f"{error.filename}: {error.strerror}; run this as the agent's user") from None
 
 
 def write(config: HostConfig, report: Report) -> None:

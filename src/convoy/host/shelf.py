@@ -1,16 +1,15 @@
 """Where a host keeps the versions of its models, and how it has new ones prepared in another process.
 
 DATA/models/SHA256/model.fmu       the file as it was when it was hashed
-DATA/models/SHA256/unpacked/
-DATA/models/SHA256/prepared.msgpack   written last, after all else is on the disk
+DATA/models/SHA256/unpacked-N/     for texts of N bytes
+DATA/models/SHA256/prepared-N      written last, after all else is on the disk
 """
 
 import asyncio
 import contextlib
 import os
-import signal
 import sys
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -29,13 +28,13 @@ class Prepared(Struct):
     """A model version, unpacked and probed on one platform."""
 
     model: Model
-    folder: str
     platform: str
-    text_bytes: int
     repeatable: bool
     restores: bool
     step_cost_s: float
     memory_bytes: int
+    problem: str | None  # why it does not run with its default parameters
+    restore_problem: str | None
 
 
 class Order(Struct):
@@ -51,20 +50,20 @@ class Answer(Struct):
     problem: str | None = None
 
 
-def write_json(path: Path, value: object) -> None:
+def write(path: Path, value: object) -> None:
     """Replaces the file at once, and durably."""
-    draft = path.with_suffix(f".{os.getpid()}.draft")
+    draft = path.with_suffix(".draft")
     with draft.open("wb") as file:
-        file.write(msgspec.json.encode(value))
+        file.write(msgspec.msgpack.encode(value))
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
 
 
-def read_json(path: Path, schema: type[T]) -> T | None:
+def read(path: Path, schema: type[T]) -> T | None:
     """None if the file is missing, damaged or from another release: all that is read so can be made again."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=schema)
+        return msgspec.msgpack.decode(path.read_bytes(), type=schema)
     except (OSError, msgspec.DecodeError, UnicodeDecodeError):
         return None
 
@@ -77,30 +76,27 @@ class Shelf:
     def fmu(self, sha256: str) -> Path:
         return self.folder / sha256 / "model.fmu"
 
-    def unpacked(self, sha256: str) -> Path:
-        return self.folder / sha256 / "unpacked"
+    def unpacked(self, sha256: str, text_bytes: int) -> Path:
+        return self.folder / sha256 / f"unpacked-{text_bytes}"
 
-    def save(self, sha256: str, prepared: Prepared) -> None:
-        path = self.folder / sha256 / "prepared.msgpack"
-        draft = path.with_suffix(".draft")
-        draft.write_bytes(msgspec.msgpack.encode(prepared))
+    def record(self, sha256: str, text_bytes: int) -> Path:
+        return self.folder / sha256 / f"prepared-{text_bytes}"
+
+    def save(self, text_bytes: int, prepared: Prepared) -> None:
+        sha256 = prepared.model.sha256
         for file in (self.folder / sha256).rglob("*"):
             if file.is_file():
                 with file.open("rb") as stream:
                     os.fsync(stream.fileno())
-        draft.replace(path)
+        write(self.record(sha256, text_bytes), prepared)
 
     def load(self, sha256: str, text_bytes: int) -> Prepared | None:
-        """None unless the version was prepared in this place, on this platform and for this size of text."""
-        try:
-            data = (self.folder / sha256 / "prepared.msgpack").read_bytes()
-            prepared = msgspec.msgpack.decode(data, type=Prepared)
-        except (OSError, msgspec.DecodeError, UnicodeDecodeError):
-            return None
-        wanted = (str(self.unpacked(sha256)), self.platform, text_bytes)
-        return prepared if (prepared.folder, prepared.platform, prepared.text_bytes) == wanted else None
+        """None unless the version was prepared in this place and on this platform."""
+        prepared = read(self.record(sha256, text_bytes), Prepared)
+        wanted = str(self.unpacked(sha256, text_bytes)), self.platform
+        return prepared if prepared and (prepared.model.folder, prepared.platform) == wanted else None
 
-    async def prepare(self, fmus: Sequence[tuple[Path, int]]) -> AsyncIterator[Answer]:
+    async def prepare(self, fmus: Sequence[tuple[Path, int]]) -> AsyncGenerator[Answer, None]:
         """One answer for each (FMU, text_bytes), in order, from one process unless an FMU ends it."""
         orders = [Order(str(fmu), text_bytes, str(self.folder)) for fmu, text_bytes in fmus]
         while orders:
@@ -123,5 +119,5 @@ class Shelf:
                 yield Answer(problem="preparing it crashed or hung; run `convoy qualify` on it to see why")
             finally:
                 with contextlib.suppress(ProcessLookupError):
-                    process.send_signal(signal.SIGKILL)
+                    process.kill()
                 await process.wait()

@@ -11,6 +11,7 @@ from convoy.vault.share import Share
 from convoy.vault.store import DirectoryStore, Store
 
 _PATIENCE_S = 3.0
+_PAYLOAD_SHARE = 0.95  # the rest is packet headers
 _TYPICAL_CHUNK_BYTES = 160_000
 _LONGEST_ROUND_TRIP_S = 0.15  # that the downloads in flight must cover
 
@@ -36,7 +37,7 @@ def open_store(config: HostConfig) -> Store:
 class Storage:
     def __init__(self, config: HostConfig) -> None:
         self.link_bytes_s = config.link_mbit_s * 1e6 / 8
-        self._upload_bytes_s = self.link_bytes_s * config.upload_share
+        self._upload_bytes_s = self.link_bytes_s * config.upload_share * _PAYLOAD_SHARE
         in_flight = math.ceil(self.link_bytes_s * _LONGEST_ROUND_TRIP_S / _TYPICAL_CHUNK_BYTES)
         self._at_once = min(max(in_flight, 8), 32)
         self.downloads = asyncio.Semaphore(self._at_once)

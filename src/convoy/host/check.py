@@ -1,0 +1,177 @@
+"""`convoy host check`: what is wrong with a host's network, vault or models, in plain words."""
+
+import asyncio
+import secrets
+import tempfile
+import time
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
+
+from msgspec import structs
+
+from convoy.errors import ConvoyError, Unavailable
+from convoy.host import policy, report
+from convoy.host.config import HostConfig, chosen
+from convoy.host.library import Library
+from convoy.host.storage import Storage
+from convoy.scenario.wording import listed, quoted, suggestion
+from convoy.vault.store import VaultDown
+from convoy.wire.channel import Link
+from convoy.wire.dialer import dial
+from convoy.wire.hosting import Offered
+from convoy.wire.identity import Credentials, Identity
+from convoy.wire.route import Route, describe_proxy
+
+
+class Finding(NamedTuple):
+    verdict: Literal["ok", "note", "problem"]
+    subject: str
+    text: str
+
+
+class _Deaf:
+    def connected(self, link: Link) -> None:
+        pass
+
+    def received(self, link: Link, message: Any) -> None:
+        pass
+
+    def disconnected(self, link: Link) -> None:
+        pass
+
+
+async def findings(config: HostConfig) -> AsyncIterator[Finding]:
+    """Safe while the agent runs: it disturbs neither its connections nor its data."""
+    for examine in (network, vault, models):
+        for finding in await examine(config):
+            yield finding
+
+
+async def network(config: HostConfig) -> list[Finding]:
+    route = Route(config.proxy, config.ca_file)
+    try:
+        credentials = Credentials.load(config.credentials)
+        proxies = {route.proxy_for(address) for address in config.brokers.values()}
+    except ConvoyError as error:
+        return [Finding("problem", "network", str(error))]
+    if credentials.identity != Identity("host", config.supplier, config.name):
+        text = (
+            f"they are those of {credentials.identity}, but the file says {config.name} of {config.supplier}"
+        )
+        return [Finding("problem", "credentials", text)]
+    found = [Finding("ok", "credentials", str(credentials.identity))]
+    ways = (
+        f"through {describe_proxy(proxy)}" if proxy else "none: connections are direct" for proxy in proxies
+    )
+    found += [Finding("ok", "proxy", way) for way in sorted(ways)]
+    try:
+        # A second connection under this host's name would take the place of the agent's.
+        links = report.read(config).brokers
+    except Unavailable:
+        return found + await asyncio.gather(
+            *(_broker(*each, credentials, route) for each in config.brokers.items())
+        )
+    for name, problem in links.items():
+        found.append(Finding("problem" if problem else "ok", name, problem or "the agent is connected"))
+    return found
+
+
+async def _broker(name: str, address: str, credentials: Credentials, route: Route) -> Finding:
+    started_s = time.monotonic()
+    try:
+        link = await dial(name, address, credentials, _Deaf(), Any, route)
+    except ConvoyError as error:
+        return Finding("problem", name, str(error))
+    link.close()
+    return Finding(
+        "ok", name, f"accepted this host at {address} in {(time.monotonic() - started_s) * 1e3:.0f} ms"
+    )
+
+
+async def vault(config: HostConfig) -> list[Finding]:
+    storage = Storage(config).vault
+    key, data = f"checks/{secrets.token_hex(8)}", secrets.token_bytes(1024)
+    try:
+        await storage.put(key, data)
+        intact = await storage.get(key) == data
+        entry = next((each for each in await storage.list("checks") if each.key == key), None)
+        await storage.delete([key])
+    except VaultDown as error:
+        advice = (
+            "check the bucket, [s3] and vault_proxy" if config.vault_is_s3 else "check its mount and rights"
+        )
+        return [
+            Finding("problem", "vault", f"{config.vault}: {error}; {advice}. Units will recover by replay")
+        ]
+    if not (intact and entry):
+        return [Finding("problem", "vault", f"{config.vault} does not give back what was just written to it")]
+    share_mbit_s = config.link_mbit_s * config.upload_share
+    text = f"{config.vault} works; all hosts' uploads together keep within {share_mbit_s:g} Mbit/s"
+    found = [Finding("ok", "vault", text)]
+    if Path(config.vault).is_relative_to(config.data):
+        text = "only this host can see it; a shared folder or S3 would let others use its snapshots"
+        found.append(Finding("note", "vault", text))
+    if abs(offset_s := entry.modified_s - time.time()) > 300:
+        found.append(Finding("note", "vault", f"its clock is {offset_s:+.0f} s from this host's"))
+    return found
+
+
+async def models(config: HostConfig) -> list[Finding]:
+    with tempfile.TemporaryDirectory(prefix="convoy-check-") as scratch:
+        library = Library(structs.replace(config, data=Path(scratch), models_in_vault=False), lambda: None)
+        await library.refresh()
+    found = [Finding("problem", name, problem) for name, problem in sorted(library.problems.items())]
+    for offer in library.offers():
+        found += _model(config, library, offer)
+    names = {offer.interface.name for offer in library.offers()} | library.problems.keys()
+    if not names:
+        found.append(Finding("problem", "models", f"{config.models} holds no .fmu file"))
+    for key, named in (
+        ("policy", config.policy),
+        ("scouts", config.scouts),
+        ("exact_state", config.exact_state),
+    ):
+        for name in () if isinstance(named, bool) else sorted(set(named) - names):
+            found.append(
+                Finding("problem", key, f"there is no model {quoted(name)}{suggestion(name, names)}")
+            )
+    return found
+
+
+def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Finding]:
+    interface = offer.interface
+    name = interface.name
+    prepared = library.prepared(name, interface.sha256)
+    model = prepared.model
+    if prepared.problem:
+        yield Finding("problem", name, f"it is on offer, but with its default parameters {prepared.problem}")
+    if not interface.repeatable:
+        yield Finding(
+            "problem", name, "it gives different results from the same inputs, so no run may use it"
+        )
+        return
+    customers = "every customer" if interface.customers is None else listed(interface.customers) or "nobody"
+    yield Finding(
+        "ok",
+        name,
+        f"FMI {interface.fmi_version}, {offer.step_cost_s * 1e6:.1f} µs a step, open to {customers}; "
+        f"publishes {len(interface.inputs)} inputs, {len(interface.outputs)} of {len(model.outputs)} outputs and "
+        f"{len(interface.parameters)} of {len(model.parameters)} parameters; "
+        f"recovers {'from snapshots' if interface.exact_state else 'by replay'}; "
+        f"scouts {'on' if interface.scouts else 'off'}",
+    )
+    if chosen(config.exact_state, name) and not interface.exact_state:
+        yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
+    own = config.policy.get(name)
+    for key, variables in (
+        ("parameters", model.parameters),
+        ("outputs", model.outputs),
+        ("paths", (*model.parameters, *model.inputs)),
+    ):
+        known = [variable.name for variable in variables]
+        for pattern in getattr(own, key, None) or ():
+            if not any(policy.fits(each, [pattern]) for each in known):
+                yield Finding(
+                    "problem", name, f"{key}: nothing fits {quoted(pattern)}{suggestion(pattern, known)}"
+                )

@@ -1,0 +1,222 @@
+"""What a supplier types: host.toml, joining, check, status, drain, audit and qualify."""
+
+import asyncio
+import json
+import os
+import subprocess
+import sys
+import threading
+import time
+from typing import Any
+
+import pytest
+from cryptography.hazmat.primitives.serialization import Encoding
+from support.net import Keys, Recorder
+
+from convoy.cli.main import main
+from convoy.errors import Refused
+from convoy.examples.build import build
+from convoy.host import check, config, report
+from convoy.host.audit import Audit
+from convoy.host.joining import Answers, join
+from convoy.wire.identity import Identity
+from convoy.wire.joining import Invitation
+from convoy.wire.link import listen
+
+HOST_TOML = """
+name = "voltcell-1"
+supplier = "voltcell"
+data = "data"
+credentials = "voltcell-1"
+models = "models"
+{}
+[brokers]
+broker-1 = "127.0.0.1:1"
+"""
+
+
+@pytest.fixture(scope="module")
+def fmus():
+    return build(["lag2", "bms"])
+
+
+@pytest.fixture
+def write(tmp_path, monkeypatch):
+    def write(extra=""):
+        (tmp_path / "host.toml").write_text(HOST_TOML.format(extra))
+        return config.load(tmp_path / "host.toml")
+
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "models").mkdir()
+    (tmp_path / "data").mkdir()
+    return write
+
+
+@pytest.fixture
+def convoy(capsys):
+    def run(*words):
+        with pytest.raises(SystemExit) as end:
+            main(words)
+        printed = capsys.readouterr()
+        return end.value.code, printed.out + printed.err
+
+    return run
+
+
+def test_paths_are_relative_to_the_file_and_the_defaults_are_closed(write, tmp_path):
+    settings = write('vault = "shared"')
+    assert (settings.models, settings.vault) == (tmp_path / "models", str(tmp_path / "shared"))
+    assert not settings.scouts and not settings.exact_state
+    assert write().vault == str(tmp_path / "data" / "vault")
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        ("scout = true", 'did you mean "scouts"'),
+        ("cores = 0", "cores"),
+        ("link_mbit_s = nan", "link_mbit_s"),
+        ('exact_state = "cells"', "exact_state"),
+        ('vault = "gs://bucket"', "s3://BUCKET"),
+        ('vault = "s3://bucket"', "needs access_key_id"),
+        ('s3.endpoint = "minio:9000"', "s3.endpoint"),
+        ('mask_cpu_features = ["FMA:glibc.malloc.check=3"]', "mask_cpu_features"),
+        ('policy.cells.customer = ["korvath"]', 'did you mean "customers"'),
+        ("policy.cells.seats = -1", "policy.cells.seats"),
+    ],
+)
+def test_a_mistake_is_refused_with_its_file_and_key(write, monkeypatch, line, message):
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
+    with pytest.raises(Refused, match=f"host.toml.*{message}"):
+        write(line)
+
+
+def test_one_command_joins_and_may_be_repeated(tmp_path, fmus):
+    keys, path, models = Keys(tmp_path / "cluster"), tmp_path / "site" / "host.toml", tmp_path / "fmus"
+    models.mkdir()
+    (models / "lag.fmu").write_bytes(fmus["lag2"])
+    spent = []
+
+    async def redeem(applicant):
+        if spent:
+            raise Refused("the invitation is used up")
+        spent.append(applicant)
+        return Identity("host", "voltcell", applicant.name)
+
+    async def main():
+        credentials = keys.issue("broker", "broker-1")
+        server = await listen(
+            "127.0.0.1:0", credentials, lambda _: (Recorder(), Any), authority=keys.authority, redeem=redeem
+        )
+        brokers = {"broker-1": server.address}
+        text = Invitation(
+            "host", "voltcell", "token", time.time() + 60, brokers, credentials.ca.public_bytes(Encoding.DER)
+        ).text()
+        with pytest.raises(Refused, match="not a folder"):
+            await join(text, Answers(tmp_path / "typo"), path)
+        assert not spent and not path.exists()
+        for _ in range(2):
+            await join(text, Answers(models), path)
+        with pytest.raises(Refused, match="another models"):
+            await join(text, Answers(tmp_path), path)
+        found = [finding async for finding in check.findings(config.load(path))]
+        server.close()
+        return {finding.subject for finding in found if finding.verdict == "ok"}
+
+    assert asyncio.run(main()) == {"credentials", "proxy", "broker-1", "vault", "lag"}
+    assert path.stat().st_mode & 0o077 == 0
+
+
+def test_check_names_each_problem(write, convoy, tmp_path, fmus):
+    write('scouts = ["lga"]\nexact_state = true\npolicy.lag.parameters = ["x1"]')
+    Keys(tmp_path).issue("host", "voltcell-1", "voltcell")
+    for name, data in {"lag": fmus["lag2"], "bms": fmus["bms"], "junk": b"junk"}.items():
+        (tmp_path / "models" / f"{name}.fmu").write_bytes(data)
+    status, text = convoy("host", "check")
+    assert status == 1
+    for words in (
+        "connection was refused",
+        "junk: it is not",
+        'mean "lag"',
+        '"x1"',
+        "bms: exact_state is ignored",
+    ):
+        assert words in text
+
+
+def test_check_does_not_dial_while_the_agent_runs(write, tmp_path):
+    settings = write()
+    Keys(tmp_path).issue("host", "voltcell-1", "voltcell")
+    report.write(
+        settings, report.Report(pid=os.getpid(), units=0, draining=False, brokers={"broker-1": None})
+    )
+    assert asyncio.run(check.network(settings))[-1] == ("ok", "broker-1", "the agent is connected")
+
+
+def test_status_shows_scout_cpu_and_knows_a_dead_agent(write, convoy):
+    settings = write()
+    assert convoy("host", "status") == (
+        1,
+        "the agent of voltcell-1 is not running; start it with `convoy host`\n",
+    )
+    report.write(settings, report.Report(pid=os.getpid(), units=7, draining=False, scout_cpu_s=12.5))
+    assert "12.5 s in scouts" in convoy("host", "--config", "host.toml", "status")[1]
+    assert json.loads(convoy("host", "status", "--json")[1])["units"] == 7
+    report.write(settings, report.Report(pid=os.getpid(), units=7, draining=False, written_at=0))
+    assert convoy("host", "status")[0] == 1
+
+
+def test_drain_waits_until_the_agent_has_seen_the_order_and_is_empty(write, convoy):
+    settings = write()
+    report.write(settings, report.Report(pid=os.getpid(), units=0, draining=False))
+    assert convoy("host", "drain", "--timeout", "0")[0] == 1
+    report.write(settings, report.Report(pid=os.getpid(), units=2, draining=True))
+    assert convoy("host", "drain", "--timeout", "0")[0] == 1
+    threading.Timer(
+        0.3, report.write, [settings, report.Report(pid=os.getpid(), units=0, draining=True)]
+    ).start()
+    assert convoy("host", "drain")[0] == 0
+    assert report.drain_file(settings).exists()
+    assert convoy("host", "undrain")[0] == 0
+    assert not report.drain_file(settings).exists()
+
+
+def test_a_reference_leads_to_the_details_which_stay_text(write, convoy, tmp_path):
+    audit = Audit(write())
+    audit.record("started", customer="korvath", run="b1-0", models=["cells"])
+    reference = audit.record(
+        "failed", customer="rival", run="b2-0\x1b[2J", log="cell.r0 < 0\n\x1b[31mgiving up"
+    )
+    with next((tmp_path / "data" / "audit").iterdir()).open("a") as file:
+        file.write('{"torn')
+    status, text = convoy("host", "audit", reference)
+    assert status == 0 and "cell.r0 < 0" in text and "korvath" not in text and "\x1b" not in text
+    (entry,) = json.loads(convoy("host", "audit", "cells", "--json")[1])["entries"]
+    assert entry["customer"] == "korvath"
+    assert convoy("host", "audit", "voltcell-2-0123456789")[0] == 1
+
+
+def test_qualify_offers_the_line_only_for_a_model_that_restores(convoy, tmp_path, fmus):
+    for name, data in fmus.items():
+        (tmp_path / f"{name}.fmu").write_bytes(data)
+    status, text = convoy("qualify", str(tmp_path / "lag2.fmu"), "--steps", "100")
+    assert status == 0 and 'exact_state = ["lag2"]' in text
+    status, text = convoy("qualify", str(tmp_path / "bms.fmu"), "--steps", "100")
+    assert status == 0 and "exact_state = " not in text and "replay" in text
+    assert convoy("qualify", str(tmp_path / "missing.fmu"))[0] == 2
+
+
+def test_masking_takes_features_out_of_the_platform():
+    code = (
+        "import sys; from convoy.host.masking import restart_masked; restart_masked(sys.argv[1:]);"
+        "from convoy.fmi.platform import platform_id; print(platform_id())"
+    )
+    plain, masked = (
+        subprocess.run(
+            [sys.executable, "-c", code, *features], capture_output=True, text=True, check=True
+        ).stdout
+        for features in ([], ["fma", "AVX2"])
+    )
+    if "+fma" not in plain:
+        pytest.skip("this CPU has no FMA to mask")
+    assert "+fma" not in masked.replace("+fma4", "") and "+avx2" not in masked

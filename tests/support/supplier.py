@@ -1,0 +1,140 @@
+"""Host configurations, a real S3 server, and a vault in memory on a clock that never waits."""
+
+import asyncio
+import contextlib
+import json
+import os
+import random
+import selectors
+import shutil
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+from convoy.host.config import S3, HostConfig
+from convoy.host.storage import open_store
+from convoy.vault.store import Entry
+
+_TOOLS = Path(__file__).parents[2] / ".tools" / "seaweedfs" / "bin"
+WEED = shutil.which("weed", path=os.pathsep.join([str(_TOOLS), os.environ.get("PATH", "")]))
+NO_WEED = "needs seaweedfs: micromamba create -p .tools/seaweedfs -c conda-forge seaweedfs"
+BUCKET = "vault"
+
+
+def host_config(folder: Path, name="voltcell-1", **keys) -> HostConfig:
+    """Hosts made in one folder share their models and their vault."""
+    (folder / "models").mkdir(parents=True, exist_ok=True)
+    defaults = {
+        "supplier": "voltcell",
+        "data": folder / name / "data",
+        "credentials": folder / name,
+        "models": folder / "models",
+        "brokers": {"broker-1": "127.0.0.1:1"},
+        "vault": str(folder / "vault"),
+        "link_mbit_s": 100_000,
+    }
+    return HostConfig(name=name, **defaults | keys)
+
+
+def free_ports(count: int) -> list[int]:
+    """Below the range of outgoing connections, any of which could take a port before its server does."""
+    ports = []
+    for port in random.SystemRandom().sample(range(12_000, 30_000), 200):
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            ports.append(port)
+        if len(ports) == count:
+            break
+    return ports
+
+
+@contextlib.contextmanager
+def seaweedfs(folder: Path):
+    """Runs an S3 server on loopback, with the bucket BUCKET, and gives the [s3] table that reaches it."""
+    options = [
+        f"-{part}.port{kind}" for part in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")
+    ]
+    ports = dict(zip(options, free_ports(len(options)), strict=True))
+    s3 = S3(f"http://127.0.0.1:{ports['-s3.port']}", access_key_id="voltcell", secret_access_key="for-tests")
+    keys = [{"accessKey": s3.access_key_id, "secretKey": s3.secret_access_key}]
+    identity = {"name": "voltcell", "credentials": keys, "actions": ["Admin", "Read", "Write", "List"]}
+    (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    command = [
+        *(WEED, "server", f"-dir={folder}", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false"),
+        *("-s3", f"-s3.config={folder / 's3.json'}", "-s3.port.iceberg=0", "-volume.minFreeSpace=0"),
+        *("-master.volumeSizeLimitMB=1024", "-volume.max=32", "-master.peers=none"),
+        *(f"{option}={port}" for option, port in ports.items()),
+    ]
+    with (folder / "weed.log").open("wb") as log:
+        server = subprocess.Popen(command, cwd=folder, stdout=log, stderr=log)
+    try:
+        store = open_store(host_config(folder, vault=f"s3://{BUCKET}", s3=s3))
+        deadline_s = time.monotonic() + 120
+        while True:
+            try:
+                store.put("ready", bytes(100_000))  # an administrator's first write makes the bucket
+                store.delete(["ready"])
+                break
+            except OSError:
+                if server.poll() is not None or time.monotonic() > deadline_s:
+                    raise RuntimeError((folder / "weed.log").read_text()[-3000:]) from None
+                time.sleep(0.2)
+        yield s3
+    finally:
+        server.kill()
+        server.wait()
+
+
+class _Skipping(selectors.DefaultSelector):
+    now_s = 0.0
+
+    def select(self, timeout=None):
+        assert timeout is not None, "deadlock"
+        self.now_s += timeout
+        return []
+
+
+def run_on_fake_clock(main):
+    selector = _Skipping()
+    loop = asyncio.SelectorEventLoop(selector)
+    loop.time = lambda: selector.now_s
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        return runner.run(main)
+
+
+class MemoryVault:
+    """As vault.access.Vault. `delay_s()` passes before each call takes effect, and again after."""
+
+    def __init__(self, delay_s=lambda: 0.0):
+        self.objects = {}
+        self.puts = []  # (time, key, size)
+        self._delay_s = delay_s
+
+    async def _call(self, effect):
+        await asyncio.sleep(self._delay_s())
+        result = effect(asyncio.get_running_loop().time())
+        await asyncio.sleep(self._delay_s())
+        return result
+
+    async def put(self, key, data):
+        def effect(now_s):
+            self.objects[key] = data, int(now_s)  # S3 gives whole seconds
+            self.puts.append((now_s, key, len(data)))
+
+        await self._call(effect)
+
+    async def get(self, key):
+        return await self._call(lambda _: self.objects.get(key, [None])[0])
+
+    async def list(self, folder):
+        return await self._call(
+            lambda _: [
+                Entry(key, len(data), at)
+                for key, (data, at) in self.objects.items()
+                if key.startswith(folder + "/")
+            ]
+        )
+
+    async def delete(self, keys):
+        for key in keys:
+            await self._call(lambda _, key=key: self.objects.pop(key, None))
