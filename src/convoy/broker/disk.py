@@ -1,0 +1,206 @@
+"""A broker's logs on disk: one SQLite database, with our own checksum on every row."""
+
+import fcntl
+import logging
+import os
+import sqlite3
+import struct
+import zlib
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from convoy.broker.witness import Witness
+from convoy.errors import ConvoyError, Refused
+from convoy.log.model import Batch, Put, Record, Stored
+
+FORMAT_VERSION = 1
+STAMP_BYTES = 16
+_FIND_ROWS = 256
+_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+
+_SCHEMA = f"""
+PRAGMA page_size = 16384;
+PRAGMA journal_mode = WAL;
+BEGIN;
+CREATE TABLE records (log TEXT, idx INT, epoch INT, kind INT, mark INT, crc INT, data BLOB);
+CREATE UNIQUE INDEX by_index ON records (log, idx);
+CREATE INDEX by_mark ON records (log, kind, mark, idx);
+CREATE TABLE heads (name TEXT PRIMARY KEY, crc INTEGER, data BLOB) WITHOUT ROWID;
+CREATE TABLE broker (name TEXT PRIMARY KEY, crc INTEGER, data BLOB) WITHOUT ROWID;
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+
+logger = logging.getLogger(__name__)
+
+
+class Damaged(ConvoyError):
+    """The database itself is broken, and not just a record in it."""
+
+
+class Disk:
+    """The store. `commit` may run in one other thread while this one reads."""
+
+    def __init__(self, name: str, folder: Path, witness: Witness | None) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._name = name
+        self._path = folder / "logs.sqlite"
+        self._damage_note = folder / "logs.damaged"
+        self._witness = witness
+        self._stamp = bytes(STAMP_BYTES)
+        self._logs: set[str] = set()
+        self.damage: Damaged | None = None
+        self._folder_fd = os.open(folder, os.O_RDONLY)
+        try:
+            fcntl.flock(self._folder_fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(self._folder_fd)
+            raise Refused(f"{folder} is in use by another broker; give each its own data folder") from None
+
+    def open(self) -> Stored:
+        """Reads the heads, but no record. A damaged database is set aside, and counts as an empty one."""
+        if not self._damage_note.exists():
+            try:
+                return self._load()
+            except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+                if not _is_damage(error):
+                    raise ConvoyError(f"{self._path} cannot be opened: {error}") from error
+                self._writer.close()
+        logger.error("%s is damaged; it is set aside, and will be filled again from the peers", self._path)
+        for suffix in ("-shm", "-wal", ""):
+            with suppress(FileNotFoundError):
+                os.replace(f"{self._path}{suffix}", self._path.with_name(f"damaged.sqlite{suffix}"))
+        self._damage_note.unlink(missing_ok=True)
+        return self._load()
+
+    def close(self) -> None:
+        for connection in ("_reader", "_writer"):
+            if hasattr(self, connection):
+                getattr(self, connection).close()
+        os.close(self._folder_fd)
+
+    def commit(self, batch: Batch) -> None:
+        """Makes a batch durable with one fsync. After an OSError the same batch may be tried again."""
+        stamp = os.urandom(STAMP_BYTES)
+        try:
+            with self._writer:
+                self._write(batch, stamp)
+        except sqlite3.DatabaseError as error:
+            raise (self._note_damage(error) if _is_damage(error) else OSError(str(error))) from error
+        if self._witness:
+            self._witness.write(stamp)
+        self._stamp = stamp
+
+    def free_bytes(self) -> int:
+        """Room for more records: on the file system, and in pages that deleted logs have left."""
+        disk = os.fstatvfs(self._folder_fd)
+        unused = self._query("SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size")
+        return disk.f_bavail * disk.f_frsize + (int(unused[0][0]) if unused else 0)
+
+    def record(self, log: str, index: int) -> Record | None:
+        sql = "SELECT crc, epoch, kind, mark, CAST(data AS BLOB) FROM records WHERE log = ? AND idx = ?"
+        with suppress(OSError, TypeError, struct.error):  # damage can change a column's type
+            for crc, *fields in self._query(sql, log, index):
+                record = Record(index, *fields)
+                if crc == _record_crc(log, record):
+                    return record
+        return None
+
+    def find(self, log: str, kind: int, from_mark: int, up_to_index: int) -> Iterator[int]:
+        sql = (
+            "SELECT mark, idx FROM records INDEXED BY by_mark WHERE log = ? AND kind = ?"
+            f" AND (mark, idx) > (?, ?) AND idx <= ? ORDER BY mark, idx LIMIT {_FIND_ROWS}"
+        )
+        rows = [(from_mark, 0)]
+        while rows := self._query(sql, log, kind, *rows[-1], up_to_index):
+            yield from (index for _, index in rows)
+
+    def find_last(self, log: str, kind: int, up_to_index: int) -> tuple[int, int] | None:
+        sql = (
+            "SELECT idx, mark FROM records INDEXED BY by_mark WHERE log = ? AND kind = ? AND idx <= ?"
+            " ORDER BY mark DESC, idx DESC LIMIT 1"
+        )
+        rows = self._query(sql, log, kind, up_to_index)
+        return (rows[0][0], rows[0][1]) if rows else None
+
+    def _load(self) -> Stored:
+        self._writer = writer = sqlite3.connect(self._path, check_same_thread=False)
+        writer.execute("PRAGMA synchronous = FULL")
+        version = writer.execute("PRAGMA user_version").fetchone()[0]
+        if version == 0:
+            writer.executescript(_SCHEMA)
+            os.fsync(self._folder_fd)
+        elif version != FORMAT_VERSION:
+            raise Refused(
+                f"{self._path} has format {version}, and this broker reads format {FORMAT_VERSION}; "
+                "run the version of Convoy that wrote it"
+            )
+        writer.execute("PRAGMA secure_delete = OFF")  # or deleting a log would write it all once more
+        writer.execute(f"PRAGMA journal_size_limit = {64 << 20}")
+        heads, own = self._intact_rows("heads"), self._intact_rows("broker")
+        if own.get("name", self._name.encode()) != self._name.encode():
+            raise Refused(
+                f"{self._path} belongs to {own['name'].decode()}, not to {self._name}; check `data`"
+            )
+        self._logs = set(heads)
+        self._reader = sqlite3.connect(self._path)
+        whole = own.get("logs") == b"%d" % len(heads) and "ledger" in own
+        # A crash between a commit and its witness leaves the witness one behind, with nothing acknowledged.
+        stamps = [own[key] for key in ("stamp", "stamp before") if key in own]
+        seen = [stamp for stamp in stamps if self._witness and self._witness.saw(stamp)]
+        if whole and seen and self._witness:
+            self._stamp = stamps[0]
+            self._witness.write(self._stamp)
+        return Stored(heads, own.get("ledger"), current=whole and bool(seen))
+
+    def _intact_rows(self, table: str) -> dict[str, bytes]:
+        rows = self._writer.execute(f"SELECT CAST(name AS BLOB), crc, CAST(data AS BLOB) FROM {table}")
+        return {name.decode(): data for name, crc, data in rows if name and data and crc == _crc(name, data)}
+
+    def _write(self, batch: Batch, stamp: bytes) -> None:
+        execute = self._writer.execute
+        for change in batch.changes:
+            if isinstance(change, Put):
+                r = change.record
+                row = (change.log, r.index, r.epoch, int(r.kind), r.mark, _record_crc(change.log, r), r.data)
+                execute("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+            else:
+                execute("DELETE FROM records WHERE log = ? AND idx >= ?", (change.log, change.first_index))
+        self._logs.update(batch.heads)
+        own = {"name": self._name.encode(), "logs": b"%d" % len(self._logs)}
+        own |= {"stamp": stamp, "stamp before": self._stamp}
+        if batch.ledger is not None:
+            own["ledger"] = batch.ledger
+        for table, rows in (("heads", batch.heads), ("broker", own)):
+            self._writer.executemany(
+                f"INSERT OR REPLACE INTO {table} VALUES (?, ?, ?)",
+                [(name, _crc(name.encode(), data), data) for name, data in rows.items()],
+            )
+
+    def _query(self, sql: str, *parameters: object) -> list[Any]:
+        try:
+            return self._reader.execute(sql, parameters).fetchall()
+        except sqlite3.DatabaseError as error:
+            raise (self._note_damage(error) if _is_damage(error) else OSError(str(error))) from error
+
+    def _note_damage(self, error: Exception) -> Damaged:
+        with suppress(OSError):
+            self._damage_note.write_text(f"{error}\n")
+        self.damage = Damaged(f"{self._path} is damaged ({error}); start the broker again to refill it")
+        return self.damage
+
+
+def _is_damage(error: Exception) -> bool:
+    return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF in _DAMAGE_CODES
+
+
+def _crc(key: bytes, data: bytes) -> int:
+    return zlib.crc32(data, zlib.crc32(key))
+
+
+def _record_crc(log: str, record: Record) -> int:
+    return _crc(
+        log.encode() + struct.pack("<4q", record.index, record.epoch, record.kind, record.mark), record.data
+    )

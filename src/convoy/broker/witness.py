@@ -1,0 +1,30 @@
+"""Proof that a disk is current, kept in memory that outlives the process but not the machine."""
+
+import os
+from pathlib import Path
+
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+
+
+class Witness:
+    """Holds the stamp of the store's last commit. It must be written before that commit is acknowledged.
+
+    The machine's boot id goes with it, so a witness that did outlive its machine proves nothing.
+    """
+
+    def __init__(self, folder: Path, broker: str) -> None:
+        folder.mkdir(parents=True, exist_ok=True, mode=0o700)
+        self._boot_id = _BOOT_ID.read_bytes()
+        self._path = folder / f"{broker}.witness"
+
+    def saw(self, stamp: bytes) -> bool:
+        try:
+            return self._path.read_bytes() == self._boot_id + stamp
+        except FileNotFoundError:
+            return False
+
+    def write(self, stamp: bytes) -> None:
+        # By name each time, so that a file which was removed or replaced cannot go on proving an old stamp.
+        descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
+        with open(descriptor, "wb") as file:
+            file.write(self._boot_id + stamp)

@@ -1,0 +1,189 @@
+"""Choosing a master. A log holds an election only when it has reason to think that it has none."""
+
+from hashlib import blake2b
+
+from convoy.log.merge import Merge
+from convoy.log.messages import Canvass, Resign, Retire, Seek, Vote
+from convoy.log.model import DIRECTORY, START, Members, Position
+from convoy.log.node import Node
+from convoy.log.replica import Ballot, Replica
+from convoy.log.replication import Replication
+
+TURN_S = 0.6  # how long each replica leaves to the one before it
+FIRST_RETRY_S = 0.2
+BALLOT_S = 1.0
+LONGEST_RETRY_S = 3.0
+OVERRIDE_EPOCHS = 1 << 24  # an override skips past any epoch that the lost majority may have used
+
+
+class Elections:
+    """The candidate's and the voter's side, for all the logs of a broker."""
+
+    def __init__(self, node: Node, merge: Merge, replication: Replication) -> None:
+        self._node = node
+        self._merge = merge
+        self._replication = replication
+        self._due_s: dict[Replica, float] = {}
+
+    def review(self, replica: Replica) -> None:
+        """Sets or clears the timer, after anything that may have changed who the master is."""
+        node = self._node
+        if replica.master is not None:
+            replica.wanted, replica.tries = False, 0
+        if replica.head.deleted or (replica.resting and not replica.wanted and not replica.lead):
+            replica.master = replica.ballot = None
+            node.active.pop(replica.log, None)
+            self._due_s.pop(replica, None)
+            return
+        node.active[replica.log] = replica
+        if replica.master is not None:
+            replica.ballot = None
+            self._due_s.pop(replica, None)
+        elif replica not in self._due_s:
+            self._due_s[replica] = node.now_s + TURN_S * self._turn(replica)
+
+    def hurry(self, replica: Replica) -> None:
+        """Starts the timer afresh, because an election that failed might now succeed."""
+        replica.tries = 0
+        if replica in self._due_s and (replica.ballot is None or replica.ballot.trial):
+            turn_s = self._node.now_s + TURN_S * self._turn(replica)
+            self._due_s[replica] = min(self._due_s[replica], turn_s)
+
+    def doubt(self, replica: Replica) -> None:
+        """Asks the master whether it still is one, since its resignation may have been lost."""
+        assert replica.master
+        self._node.outbox.send(replica.master, Seek(replica.log))
+        replica.master = None
+        self._due_s[replica] = self._node.now_s + TURN_S * (1 + self._turn(replica))
+
+    def poll(self) -> None:
+        for replica in [replica for replica, at_s in self._due_s.items() if at_s <= self._node.now_s]:
+            self._campaign(replica)
+            self.review(replica)
+
+    def promise(self, replica: Replica, epoch: int) -> None:
+        """Fences off all lower epochs."""
+        if epoch > replica.head.promised:
+            self._replication.step_down(replica)
+            replica.head.promised, replica.master, replica.ballot = epoch, None, None
+            replica.store()
+
+    def on_seek(self, peer: str, replica: Replica) -> None:
+        members = replica.head.successors or replica.settled_members
+        if members and peer not in members.now and replica.log != DIRECTORY:
+            self._node.outbox.send(peer, Retire(replica.log, replica.known, members))
+        elif replica.lead:
+            self._replication.remind(replica, peer)
+        elif replica.head.successors is None:
+            replica.wanted = True
+
+    def on_canvass(self, peer: str, replica: Replica, canvass: Canvass) -> None:
+        if canvass.position == START:
+            replica.found(canvass.members)
+        granted = canvass.epoch > replica.head.promised and self._fit(
+            replica, canvass.position, canvass.members
+        )
+        if canvass.trial:
+            if replica.master == peer:
+                replica.master = None
+            granted = granted and replica.master is None
+            self.on_seek(peer, replica)
+            if canvass.position < replica.position and replica.master is None and replica.ballot is None:
+                self._due_s[replica] = self._node.now_s
+        else:
+            self.promise(replica, canvass.epoch)
+            if granted:
+                self._wait(replica, BALLOT_S)
+        sure = canvass.position >= replica.head.floor
+        vote = Vote(replica.log, canvass.epoch, canvass.trial, granted, sure, replica.head.promised)
+        self._node.outbox.send(peer, vote)
+
+    def on_vote(self, peer: str, replica: Replica, vote: Vote) -> None:
+        ballot = replica.ballot
+        if ballot is None or (ballot.epoch, ballot.trial) != (vote.epoch, vote.trial):
+            return
+        if vote.granted:
+            ballot.votes[peer] = vote.sure
+            self._count(replica, ballot)
+        else:
+            self.promise(replica, vote.promised)
+
+    def on_resign(self, peer: str, replica: Replica, resign: Resign) -> None:
+        if replica.master == peer and resign.epoch == replica.head.promised:
+            replica.master = None
+            if resign.successor is not None:
+                self._wait(replica, BALLOT_S)
+            if resign.successor == self._node.name:
+                self._due_s[replica] = self._node.now_s
+
+    def _campaign(self, replica: Replica) -> None:
+        node, members = self._node, replica.members
+        self._wait(replica, FIRST_RETRY_S)
+        replica.ballot = None
+        if members and self._may_stand(replica, members):
+            epoch = replica.head.promised + 1
+            if node.overridden(members):
+                epoch = max(epoch, OVERRIDE_EPOCHS * len(node.ledger.written_off))
+            if replica.log != DIRECTORY:
+                node.tell_involved(replica, Seek(replica.log), but=members.everyone)
+            self._canvass(replica, members, epoch, trial=True)
+        else:
+            node.tell_involved(replica, Seek(replica.log))
+
+    def _may_stand(self, replica: Replica, members: Members) -> bool:
+        node, head = self._node, replica.head
+        # Until its removal is saved, a broker may have the only log that can win.
+        being_removed = head.members[-1][0] > head.saved and node.name in head.involved
+        return (
+            (node.name in members.everyone or being_removed)
+            and self._merge.recovered(members)
+            and self._fit(replica, replica.position, members)
+            and node.majority(members, node.peers.alive)
+        )
+
+    def _fit(self, replica: Replica, position: Position, members: Members) -> bool:
+        """Whether a candidate's log is as good as ours, and as all that we know to be saved."""
+        excused = self._node.overridden(members) and replica.head.successors is None
+        return position >= replica.position and (excused or position >= replica.head.known)
+
+    def _canvass(self, replica: Replica, members: Members, epoch: int, trial: bool) -> None:
+        node = self._node
+        replica.ballot = Ballot(epoch, trial, {node.name: replica.position >= replica.head.floor})
+        for peer in members.everyone:
+            if peer != node.name and peer in node.peers.alive:
+                node.outbox.send(peer, Canvass(replica.log, epoch, trial, replica.position, members))
+        self._count(replica, replica.ballot)
+
+    def _count(self, replica: Replica, ballot: Ballot) -> None:
+        """A set decides by a majority of sure votes, or by all its votes: then no better log exists."""
+        node, members = self._node, replica.members
+        assert members
+        for names in members.sets:
+            voters = node.survivors(names)
+            sure = sum(ballot.votes.get(name, False) for name in voters)
+            if sure < node.needed(names) and not (voters and all(name in ballot.votes for name in voters)):
+                return
+        if ballot.trial:
+            self.promise(replica, ballot.epoch)
+            self._wait(replica, BALLOT_S)
+            self._canvass(replica, members, ballot.epoch, trial=False)
+        else:
+            replica.ballot = None
+            self._replication.take_over(replica, ballot.epoch, members)
+
+    def _wait(self, replica: Replica, least_s: float) -> None:
+        wait_s = max(least_s, min(FIRST_RETRY_S * 2 ** min(replica.tries, 8), LONGEST_RETRY_S))
+        replica.tries += 1
+        self._due_s[replica] = self._node.now_s + wait_s * (1 + self._node.random.random() / 2)
+
+    def _turn(self, replica: Replica) -> int:
+        """The preferred member goes first. The rest go by a hash, which spreads a dead master's logs."""
+        node, members = self._node, replica.members
+        if members is None or node.name not in members.now:
+            return 1
+
+        def order(name: str) -> tuple[bool, bytes]:
+            return name != members.now[0], blake2b(f"{replica.log} {name}".encode(), digest_size=8).digest()
+
+        own = order(node.name)
+        return sum(name in node.peers.alive and order(name) < own for name in members.now)

@@ -1,0 +1,256 @@
+"""The log's inputs and outputs: envelopes, the clock and the disk. It routes each to the part it concerns."""
+
+from collections.abc import Callable, Iterable
+from random import Random
+
+from msgspec import msgpack
+
+from convoy.log import follow
+from convoy.log import messages as m
+from convoy.log.confirm import Confirmations
+from convoy.log.election import Elections
+from convoy.log.merge import Merge
+from convoy.log.model import Batch, Head, Ledger, Put, Reader, Stored
+from convoy.log.node import Events, Node
+from convoy.log.outbox import Outbox
+from convoy.log.peers import Arrival, Peers
+from convoy.log.repair import Repairs
+from convoy.log.replica import Replica
+from convoy.log.replication import Replication
+
+TICK_S = 0.05
+LONGEST_TICK_S = 0.15  # time in which we did not listen is not held against a peer
+HUNG_DISK_S = 10.0
+
+
+class Engine:
+    """One broker's share of every log. It does no I/O and reads no clock.
+
+    Its shell calls `tick` every TICK_S. Soon after `wake` is called, the shell calls `flush` and then
+    `take_batch`. It makes any batch durable, at its leisure, and then calls `written`.
+    `seed` must differ at every start.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        stored: Stored,
+        reader: Reader,
+        send: Callable[[str, m.Envelope], None],
+        events: Events,
+        wake: Callable[[], None],
+        seed: int,
+    ) -> None:
+        random = Random(seed)
+        ledger = msgpack.decode(stored.ledger, type=Ledger) if stored.ledger else Ledger()
+        peers = Peers(name, random.getrandbits(62) + 1, ledger, send)
+        self._node = node = Node(name, ledger, reader, Outbox(wake), peers, events, random)
+        self._merge = Merge(node, self._adopt)
+        self._repairs = Repairs(node)
+        self._replication = Replication(node, self._repairs)
+        self._elections = Elections(node, self._merge, self._replication)
+        self._confirmations = Confirmations(node)
+        self._deleted: set[str] = set()
+        self._ticked_at_s: float | None = None
+        self._writing_since_s = 0.0
+        if not stored.current or name not in ledger.lives:
+            self._merge.begin_life(ledger.lives.get(name, 0))
+        # What we read may never have been synced. This write makes sure of it before anything is said.
+        node.outbox.store_ledger(ledger)
+        decoder = msgpack.Decoder(Head)
+        for log, data in stored.heads.items():
+            head = decoder.decode(data)
+            if head.deleted:
+                self._deleted.add(log)
+            else:
+                node.replicas[log] = Replica(log, head, reader, node.outbox, readable=head.saved)
+                self._elections.review(node.replicas[log])
+
+    def set_peers(self, names: Iterable[str]) -> None:
+        """Names the cluster's brokers. One that is left out but speaks to us is added again."""
+        self._node.peers.set_names(names)
+        self._review_all()
+
+    def peer_closed(self, peer: str) -> None:
+        """A hint that the peer has died, which shortens the wait for its next heartbeat."""
+        self._node.peers.closed(peer, self._node.now_s)
+
+    def receive(self, peer: str, envelope: m.Envelope) -> None:
+        node, ledger = self._node, self._node.ledger
+        if node.peers.mute or peer in ledger.written_off or peer == node.name:
+            return
+        if envelope.lives != ledger.lives:
+            for name in self._merge.learn(envelope.lives):
+                self._void(name)
+            if envelope.lives.get(peer) != ledger.lives.get(peer):
+                return
+        if envelope.written_off != ledger.written_off:
+            self._write_off(envelope.written_off)
+        arrival = node.peers.heard(peer, envelope, node.now_s)
+        if arrival is Arrival.LATE:
+            return
+        if arrival is not Arrival.NEXT:
+            self._doubt(peer, restarted=arrival is Arrival.AFTER_RESTART)
+        if envelope.hears != (peer in node.peers.alive):
+            self._review_all()
+        for message in envelope.messages:
+            self._handle(peer, message)
+
+    def tick(self, now_s: float) -> None:
+        node = self._node
+        if self._ticked_at_s is not None:
+            node.now_s += min(now_s - self._ticked_at_s, LONGEST_TICK_S)
+        self._ticked_at_s = now_s
+        if node.outbox.writing and node.now_s > self._writing_since_s + HUNG_DISK_S:
+            node.peers.mute = True
+        if node.peers.judge(node.now_s):
+            self._review_all()
+        self._confirmations.poll()
+        if not node.peers.mute:
+            for part in (self._merge, self._elections, self._replication, self._repairs):
+                part.poll()
+        node.outbox.wake()
+
+    def flush(self) -> None:
+        """Fires the events that are due, and sends what may be sent."""
+        node = self._node
+        for replica in self._replication.drain():
+            self._elections.review(replica)
+        while node.notices:
+            node.notices.popleft()()
+        node.peers.post(node.outbox.take_messages(), node.now_s)
+
+    def take_batch(self) -> Batch | None:
+        """All changes since the last batch, unless that is still being written."""
+        batch = self._node.outbox.take_batch()
+        if batch is not None:
+            self._writing_since_s = self._node.now_s
+        return batch
+
+    def write_failed(self) -> None:
+        """The shell will try the batch again. Until it is written, this broker passes for dead."""
+        self._node.peers.mute = True
+        self._review_all()
+
+    def written(self) -> None:
+        node = self._node
+        batch = node.outbox.written()
+        for change in batch.changes:
+            replica = node.replicas.get(change.log)
+            if replica and isinstance(change, Put):
+                replica.wrote(change.record)
+        for log in batch.heads:
+            if replica := node.replicas.get(log):
+                node.mark_saved(replica, 0)
+                if replica.lead:
+                    self._replication.advance(replica)
+                    self._elections.review(replica)
+        if node.peers.mute:
+            node.peers.mute = False
+            self._review_all()
+
+    def delete(self, log: str) -> None:
+        """Removes a log from this broker for good. Peers that still speak of it are told to do the same."""
+        if log not in self._deleted:
+            replica = self._node.replica(log)
+            self._replication.step_down(replica)
+            replica.head = Head(deleted=True)
+            replica.cut(1)
+            self._elections.review(replica)
+            del self._node.replicas[log]
+            self._deleted.add(log)
+
+    def _handle(self, peer: str, message: m.Message) -> None:
+        match message:
+            case m.Ask():
+                self._merge.on_ask(peer, message)
+            case m.Answer():
+                if self._merge.on_answer(peer, message):
+                    self._review_all()
+            case m.Confirm():
+                self._confirmations.on_confirm(peer, message)
+            case m.Confirmed():
+                self._confirmations.on_confirmed(peer, message)
+            case m.Gone():
+                self.delete(message.log)
+            case _ if message.log in self._deleted:
+                self._node.outbox.send(peer, m.Gone(message.log))
+            case _:
+                if isinstance(message, m.Append | m.Canvass):
+                    if not self._merge.recovered(message.members):
+                        return
+                    self._node.replica(message.log).involve(message.members.everyone)
+                if replica := self._node.replicas.get(message.log):
+                    self._handle_for(peer, replica, message)
+                    self._elections.review(replica)
+
+    def _handle_for(self, peer: str, replica: Replica, message: m.AboutLog) -> None:
+        match message:
+            case m.Append():
+                follow.on_append(self._node, self._elections, peer, replica, message)
+            case m.Ack():
+                self._elections.promise(replica, message.epoch)
+                self._replication.on_ack(peer, replica, message)
+            case m.Canvass():
+                self._elections.on_canvass(peer, replica, message)
+            case m.Vote():
+                self._elections.on_vote(peer, replica, message)
+            case m.Resign():
+                self._elections.on_resign(peer, replica, message)
+            case m.Seek():
+                self._elections.on_seek(peer, replica)
+            case m.Retire():
+                follow.on_retire(replica, message)
+            case m.Fetch():
+                self._repairs.on_fetch(peer, replica, message)
+            case m.Mend():
+                self._repairs.on_mend(replica, message)
+
+    def _adopt(self, summary: m.Summary) -> None:
+        if summary.log not in self._deleted:
+            follow.adopt(self._elections, self._node.replica(summary.log), summary)
+
+    def _void(self, name: str) -> None:
+        """Nothing that a broker said in an earlier life counts any longer."""
+        for replica in list(self._node.active.values()):
+            if name == self._node.name:
+                self._replication.step_down(replica)
+                replica.ballot = None
+            elif replica.ballot:
+                replica.ballot.votes.pop(name, None)
+            else:
+                self._replication.forget(replica, name)
+            self._elections.review(replica)
+
+    def _doubt(self, peer: str, restarted: bool) -> None:
+        for replica in list(self._node.active.values()):
+            if replica.master != peer:
+                if restarted:
+                    self._replication.remind(replica, peer)
+            elif restarted:
+                replica.master = None
+                self._elections.review(replica)
+            else:
+                self._elections.doubt(replica)
+
+    def _write_off(self, names: Iterable[str]) -> None:
+        ledger = self._node.ledger
+        written_off = tuple(sorted({*ledger.written_off, *names}))
+        if written_off != ledger.written_off:
+            ledger.written_off = written_off
+            self._node.outbox.store_ledger(ledger)
+            for name in written_off:
+                self._void(name)
+            self._review_all()
+
+    def _review_all(self) -> None:
+        node = self._node
+        node.peers.judge(node.now_s)
+        for replica in list(node.active.values()):
+            if replica.lead:
+                self._replication.review(replica)
+            elif replica.master not in node.peers.alive:
+                replica.master = None
+            self._elections.review(replica)
+            self._elections.hurry(replica)
+        node.outbox.wake()

@@ -1,0 +1,206 @@
+"""What a broker does with its logs. docs/log.md describes the protocol."""
+
+from collections.abc import Callable, Iterable, Sequence
+
+from msgspec import Struct
+
+from convoy.errors import Refused, Unavailable
+from convoy.log.engine import Engine
+from convoy.log.model import DIRECTORY, FIRST_USER_KIND, MAX_RECORD_BYTES, Members, Record
+from convoy.log.node import Events
+from convoy.log.replica import Replica
+
+__all__ = ["Events", "Logs", "Risk"]
+
+
+class Risk(Struct, frozen=True):
+    """A log that an override may cost saved records: any after the most that a survivor holds."""
+
+    log: str
+    survivors: tuple[str, ...]
+    held_index: int  # how many records this broker holds
+    known_saved_index: int  # how many it knows to be saved; those that no survivor holds are lost for sure
+
+
+class Logs(Engine):
+    """One broker's share of every log. No call fires an event before it returns."""
+
+    def create(self, log: str, members: Sequence[str]) -> None:
+        """Founds a log, whose first member is its preferred master.
+
+        Any broker may repeat this at any time, but always with the same members.
+        """
+        founders = _checked(members)
+        if log not in self._deleted and (self._node.name in founders or log == DIRECTORY):
+            replica = self._node.replica(log)
+            replica.found(Members(founders))
+            self._elections.review(replica)
+
+    def append(self, log: str, kind: int, mark: int, data: bytes) -> int:
+        """Returns the record's index, or 0 if this broker is no longer the master and nothing was stored."""
+        if kind < FIRST_USER_KIND:
+            raise ValueError(f"record kinds below {FIRST_USER_KIND} belong to the log itself")
+        if len(data) > MAX_RECORD_BYTES:
+            raise Refused(f"{log}: a record of {len(data):,} bytes is over the limit of {MAX_RECORD_BYTES:,}")
+        if not self.leads(log):
+            return 0
+        replica = self._node.replicas[log]
+        index = self._replication.append(replica, kind, mark, data)
+        self._elections.review(replica)
+        return index
+
+    def read(self, log: str, kind: int, from_mark: int, limit_bytes: int) -> list[Record]:
+        """Saved records of a kind, from a mark on: at least one if any, but none past a damaged one."""
+        indexes = self._node.reader.find(log, kind, from_mark, self.saved_index(log))
+        return self._read(log, indexes, limit_bytes)
+
+    def read_from(self, log: str, first_index: int, limit_bytes: int) -> list[Record]:
+        """As `read`, but by index, and of all kinds other than the log's own."""
+        return self._read(log, range(max(first_index, 1), self.saved_index(log) + 1), limit_bytes)
+
+    def last(self, log: str, kind: int) -> Record | None:
+        """The last saved record of a kind."""
+        found = self._node.reader.find_last(log, kind, self.saved_index(log))
+        if found is None:
+            return None
+        index = found[0]
+        if record := self._repairs.read(self._node.replicas[log], index):
+            return record
+        raise Unavailable(f"record {index} of {log} is damaged on {self._node.name}, and is being repaired")
+
+    def last_mark(self, log: str, kind: int) -> int:
+        """The mark of the last saved record of a kind, or -1. It reads no record."""
+        found = self._node.reader.find_last(log, kind, self.saved_index(log))
+        return found[1] if found else -1
+
+    def saved_index(self, log: str) -> int:
+        """How far this broker can read."""
+        replica = self._held(log)
+        return replica.readable if replica else 0
+
+    def ended(self, log: str) -> bool:
+        """Whether the END record is saved and can be read here."""
+        replica = self._held(log)
+        return replica is not None and 0 < replica.head.end <= replica.readable
+
+    def holds(self, log: str) -> bool:
+        return self._held(log) is not None
+
+    def names(self) -> list[str]:
+        return [log for log in self._node.replicas if self.holds(log)]
+
+    def leads(self, log: str) -> bool:
+        replica = self._held(log)
+        return bool(replica and replica.lead and replica.lead.announced)
+
+    def master(self, log: str) -> str | None:
+        """The master as far as this broker knows. Only `confirm` proves anything."""
+        replica = self._held(log)
+        return replica.master if replica else None
+
+    def members(self, log: str) -> tuple[str, ...]:
+        replica = self._held(log)
+        return replica.members.now if replica and replica.members else ()
+
+    def waiting_for(self, log: str) -> list[str]:
+        """The brokers that a log without a working master lacks."""
+        node, replica = self._node, self._node.active.get(log)
+        if replica is None:
+            return []
+        if node.peers.mute:
+            return [node.name]
+        if replica.lead and replica.members:
+            counted = {node.name} | {peer for peer, p in replica.lead.progress.items() if p.counts}
+            if node.majority(replica.members, counted & node.peers.alive):
+                return []
+        elif replica.master is not None:
+            return []
+        names = replica.members.everyone if replica.members else replica.head.involved
+        return sorted(name for name in node.survivors(names) if name not in node.peers.alive)
+
+    def alive(self) -> set[str]:
+        """The brokers that can serve, with this one unless its disk fails."""
+        return set(self._node.peers.alive)
+
+    def caught_up(self) -> bool:
+        """Whether this broker has merged from every peer, and holds again all that it may have lost."""
+        node = self._node
+        merged = self._merge.covers(set(node.peers.names))
+        return merged and not self._repairs.damaged and not any(r.behind for r in node.active.values())
+
+    def confirm(self, logs: Iterable[str], done: Callable[[set[str]], None]) -> None:
+        """Gives `done` the logs of which no other broker had become the master when this was called."""
+        self._confirmations.begin(logs, done)
+
+    def hand_over(self, log: str, to: str) -> bool:
+        """Resigns in favour of another member, once that has every record. False if it cannot take over."""
+        replica = self._held(log)
+        if not (replica and replica.lead and to in self.members(log) and to in self._node.peers.alive):
+            return False
+        progress = replica.lead.progress.get(to)
+        if progress is None or not progress.counts:
+            return False
+        replica.lead.successor = to
+        self._advance(replica)
+        return True
+
+    def change_members(self, log: str, members: Sequence[str]) -> bool:
+        """Moves towards these members. Repeat it on every broker that holds the log, until it is True."""
+        wished, replica = _checked(members), self._held(log)
+        if replica is None or replica.settled_members == Members(wished):
+            return True
+        if not replica.lead:
+            replica.wanted = True
+            self._elections.review(replica)
+        # A change that no majority can save would stall the log, and could not be taken back.
+        elif self._node.majority(Members(wished), self._node.peers.alive):
+            replica.wished_members = wished
+            self._advance(replica)
+        return False
+
+    def at_risk(self, lost: Iterable[str]) -> list[Risk]:
+        """The logs held here that may lose saved records if these brokers are written off."""
+        gone, risks = {*lost, *self._node.ledger.written_off}, []
+        for log, replica in self._node.active.items():
+            members = replica.members or Members(replica.head.involved)
+            doubted = replica.behind or not self._merge.recovered(members)
+            lost_most = any(2 * len(gone.intersection(names)) > len(names) for names in members.sets)
+            if lost_most or (doubted and gone.intersection(members.everyone)):
+                survivors = tuple(name for name in members.everyone if name not in gone)
+                risks.append(Risk(log, survivors, replica.head.length, replica.known[1]))
+        return risks
+
+    def override(self, lost: Iterable[str]) -> None:
+        """Writes brokers off for good, so that no log waits for them. The other brokers learn it from us."""
+        lost = set(lost)
+        if living := sorted(lost & (self._node.peers.alive | {self._node.name})):
+            raise Refused(f"{living[0]} is alive; only a broker that is gone for good can be written off")
+        self._write_off(lost)
+
+    def written_off(self) -> frozenset[str]:
+        return frozenset(self._node.ledger.written_off)
+
+    def _held(self, log: str) -> Replica | None:
+        replica = self._node.replicas.get(log)
+        return replica if replica and replica.head.successors is None else None
+
+    def _advance(self, replica: Replica) -> None:
+        self._replication.advance(replica)
+        self._elections.review(replica)
+
+    def _read(self, log: str, indexes: Iterable[int], limit_bytes: int) -> list[Record]:
+        records: list[Record] = []
+        for index in indexes:
+            record = self._repairs.read(self._node.replicas[log], index)
+            if record is None or (records and len(record.data) > limit_bytes):
+                break
+            if record.kind >= FIRST_USER_KIND:
+                records.append(record)
+                limit_bytes -= len(record.data)
+        return records
+
+
+def _checked(members: Sequence[str]) -> tuple[str, ...]:
+    if not members or len(set(members)) < len(members):
+        raise Refused(f"a log needs one or more different brokers as members, not {list(members)}")
+    return tuple(members)

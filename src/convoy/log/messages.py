@@ -1,0 +1,152 @@
+"""What brokers say to each other about their logs. Any message may be lost or late."""
+
+from msgspec import Struct
+
+from convoy.log.model import Members, Position, Record
+
+
+class _Message(Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class AboutLog(_Message, frozen=True):
+    """A message that concerns one log."""
+
+    log: str
+
+
+class Canvass(AboutLog, frozen=True):
+    """Asks for a vote. A trial binds nobody, so a replica that cannot win disturbs no master."""
+
+    epoch: int
+    trial: bool
+    position: Position
+    members: Members
+
+
+class Vote(AboutLog, frozen=True):
+    """Answers a Canvass. `sure` says that the candidate also has all that the voter may have lost."""
+
+    epoch: int
+    trial: bool
+    granted: bool
+    sure: bool
+    promised: int
+
+
+class Append(AboutLog, frozen=True):
+    """Records that follow the one at `after`. With none, it asks whether the replica has that one."""
+
+    epoch: int
+    serial: int
+    members: Members
+    after: Position
+    records: list[Record]
+    saved: int
+
+
+class Ack(AboutLog, frozen=True):
+    """The replica has the master's log up to `index` on disk, or if not `matched`, at most that much."""
+
+    epoch: int
+    serial: int
+    matched: bool
+    index: int
+    saved: int
+
+
+class Resign(AboutLog, frozen=True):
+    """The sender is no longer the master."""
+
+    epoch: int
+    successor: str | None
+
+
+class Seek(AboutLog, frozen=True):
+    """The sender knows of no master, and wants one."""
+
+
+class Retire(AboutLog, frozen=True):
+    """The log is saved up to `position`, where its members do not include the receiver."""
+
+    position: Position
+    members: Members
+
+
+class Gone(AboutLog, frozen=True):
+    """The log was deleted."""
+
+
+class Fetch(AboutLog, frozen=True):
+    """Asks for a record whose copy is damaged."""
+
+    position: Position
+
+
+class Mend(AboutLog, frozen=True):
+    """Answers a Fetch."""
+
+    record: Record
+
+
+class Ask(_Message, frozen=True):
+    """Asks to merge. If `again`, answer only when recovered for one of the `wanted` member sets."""
+
+    wanted: list[frozenset[str]]
+    again: bool
+
+
+class Summary(Struct, frozen=True, array_like=True):
+    """What a merge tells of one log."""
+
+    log: str
+    promised: int
+    floor: Position
+    known: Position
+    involved: tuple[str, ...]
+
+
+class Answer(_Message, frozen=True):
+    """Every log that the asker was ever named in, as of when the sender knew of these `lives`."""
+
+    lives: dict[str, int]
+    recovered_for: list[frozenset[str]]
+    summaries: list[Summary]
+
+
+class Confirm(_Message, frozen=True):
+    """Asks whether these are still the logs' highest epochs."""
+
+    serial: int
+    epochs: dict[str, int]
+
+
+class Confirmed(_Message, frozen=True):
+    """Answers a Confirm with the logs for which they are."""
+
+    serial: int
+    logs: list[str]
+
+
+Message = (
+    Canvass | Vote | Append | Ack | Resign | Seek | Retire | Gone | Fetch | Mend
+    | Ask | Answer | Confirm | Confirmed
+)  # fmt: skip
+
+
+class Envelope(Struct, frozen=True, array_like=True, tag="log"):
+    """All that one broker has to tell another at one moment. An empty one is the heartbeat."""
+
+    boot: int  # changes with every start of the process
+    serial: int  # counts this boot's envelopes to this peer, so that a loss shows
+    hears: bool  # the sender hears the receiver, and is able to serve
+    lives: dict[str, int]
+    written_off: tuple[str, ...]
+    messages: list[Message]
+
+
+def payload_bytes(message: Message) -> int:
+    """The size of the records in a message."""
+    if isinstance(message, Append):
+        return sum(len(record.data) for record in message.records)
+    return len(message.record.data) if isinstance(message, Mend) else 0

@@ -1,0 +1,121 @@
+"""What a broker stores of its logs. These structs are on disk: add fields, but never change or remove one."""
+
+from collections.abc import Iterator
+from enum import IntEnum
+from typing import Protocol
+
+from msgspec import Struct
+
+DIRECTORY = "directory"
+"""The one log that every broker follows, member or not."""
+
+MAX_RECORD_BYTES = 65 << 20
+
+Position = tuple[int, int]
+"""A record's epoch and index. Of two logs, the one whose last position is greater is the better."""
+
+START: Position = (0, 0)
+
+
+class OwnKind(IntEnum):
+    """The kinds of record that the log writes for itself."""
+
+    MEMBERS = 1  # a `Members`; it opens every epoch, and marks both halves of a change of members
+    REST = 2  # every member holds the ended log, so it needs no master
+
+
+FIRST_USER_KIND = 16
+
+
+class Record(Struct, frozen=True, array_like=True):
+    """One entry of a log. Indexes start at 1."""
+
+    index: int
+    epoch: int
+    kind: int
+    mark: int
+    data: bytes
+
+
+class Members(Struct, frozen=True, array_like=True):
+    """Who holds a log. During a change, every decision needs a majority of both sets."""
+
+    now: tuple[str, ...]
+    before: tuple[str, ...] = ()
+
+    @property
+    def sets(self) -> tuple[tuple[str, ...], ...]:
+        return (self.now, self.before) if self.before else (self.now,)
+
+    @property
+    def everyone(self) -> tuple[str, ...]:
+        return tuple(dict.fromkeys(self.now + self.before)) if self.before else self.now
+
+
+class Head(Struct, omit_defaults=True):
+    """All that a replica keeps in memory about its records. It grows with elections, not with length."""
+
+    promised: int = 0  # no master of a lower epoch is followed, and no vote is given up to this epoch
+    length: int = 0
+    saved: int = 0
+    epochs: tuple[Position, ...] = ()  # the first record of each epoch
+    members: tuple[tuple[int, Members], ...] = ()  # by the index that set them; the founders have index 0
+    involved: tuple[str, ...] = ()  # every broker that was ever named as a member
+    floor: Position = START  # this broker may once have acknowledged this much
+    known: Position = START  # this much is saved, though perhaps not here
+    successors: Members | None = None  # set while this broker is removed and holds no records
+    end: int = 0  # the index of the END record
+    rest: int = 0  # the index of the last REST record
+    deleted: bool = False
+
+
+class Ledger(Struct):
+    """What a broker stores about itself and its peers."""
+
+    lives: dict[str, int] = {}  # the newest incarnation known of each broker
+    circles: list[frozenset[str]] = []  # this life has merged for every member set inside one of these
+    quorums: list[frozenset[str]] = []  # and for exactly these
+    written_off: tuple[str, ...] = ()
+
+
+class Put(Struct, frozen=True):
+    """Store a record, in place of any with its index."""
+
+    log: str
+    record: Record
+
+
+class Cut(Struct, frozen=True):
+    """Remove the records from an index on."""
+
+    log: str
+    first_index: int
+
+
+class Batch(Struct, frozen=True):
+    """Changes to many logs, to be made durable all together or not at all."""
+
+    changes: list[Put | Cut]
+    heads: dict[str, bytes]
+    ledger: bytes | None
+
+
+class Stored(Struct, frozen=True):
+    """What a store holds at start, apart from the records."""
+
+    heads: dict[str, bytes] = {}
+    ledger: bytes | None = None
+    current: bool = False  # a witness proves that nothing was acknowledged which this store lacks
+
+
+class Reader(Protocol):
+    """Reads the records of batches that have been written."""
+
+    def record(self, log: str, index: int) -> Record | None:
+        """The record, or None if it is missing or damaged."""
+
+    def find(self, log: str, kind: int, from_mark: int, up_to_index: int) -> Iterator[int]:
+        """The indexes of the records of a kind with at least that mark, in order."""
+
+    def find_last(self, log: str, kind: int, up_to_index: int) -> tuple[int, int] | None:
+        """The index and mark of the last record of a kind."""

@@ -1,0 +1,92 @@
+"""The state that the parts of the protocol share on one broker, and the rules for counting a majority."""
+
+from collections import deque
+from collections.abc import Callable, Container
+from dataclasses import dataclass, field
+from functools import partial
+from random import Random
+from typing import Protocol
+
+from convoy.log.messages import Message
+from convoy.log.model import DIRECTORY, Head, Ledger, Members, Reader
+from convoy.log.outbox import Outbox
+from convoy.log.peers import Peers
+from convoy.log.replica import Replica
+
+
+class Events(Protocol):
+    """What the logs tell their broker. These fire only from `Logs.flush`, and may call back freely."""
+
+    def became_master(self, log: str, epoch: int) -> None:
+        """The opening record is saved, and all before it can be read."""
+
+    def deposed(self, log: str) -> None:
+        """The mastership that `became_master` announced is over."""
+
+    def saved(self, log: str, index: int) -> None:
+        """Records up to this index can be read here. It fires again when a damaged record is repaired."""
+
+
+@dataclass(slots=True)
+class Node:
+    """One broker, as the log sees it."""
+
+    name: str
+    ledger: Ledger
+    reader: Reader
+    outbox: Outbox
+    peers: Peers
+    events: Events
+    random: Random
+    now_s: float = 0.0  # stands still while the process is paused or too busy to listen
+    replicas: dict[str, Replica] = field(default_factory=dict)
+    active: dict[str, Replica] = field(default_factory=dict)  # those that do not rest
+    notices: deque[Callable[[], None]] = field(default_factory=deque)
+
+    def replica(self, log: str) -> Replica:
+        if log not in self.replicas:
+            self.replicas[log] = Replica(log, Head(), self.reader, self.outbox)
+        return self.replicas[log]
+
+    def notify(self, notice: Callable[[], None]) -> None:
+        self.notices.append(notice)
+        self.outbox.wake()
+
+    def tell_involved(self, replica: Replica, message: Message, but: Container[str] = ()) -> None:
+        for peer in self.peers.names if replica.log == DIRECTORY else replica.head.involved:
+            if peer != self.name and peer in self.peers.alive and peer not in but:
+                self.outbox.send(peer, message)
+
+    def survivors(self, names: tuple[str, ...]) -> tuple[str, ...]:
+        written_off = self.ledger.written_off
+        return tuple(name for name in names if name not in written_off) if written_off else names
+
+    def needed(self, names: tuple[str, ...]) -> int:
+        """A majority, or all the survivors if an operator has written off too many for that."""
+        return max(1, min(len(names) // 2 + 1, len(self.survivors(names))))
+
+    def majority(self, members: Members, present: Container[str]) -> bool:
+        return all(sum(name in present for name in names) >= self.needed(names) for names in members.sets)
+
+    def overridden(self, members: Members) -> bool:
+        """Whether an operator has accepted that saved records of a log with these members may be lost."""
+        return any(name in self.ledger.written_off for name in members.everyone)
+
+    def mark_saved(self, replica: Replica, index: int) -> None:
+        head = replica.head
+        if index > head.saved:
+            # Otherwise `saved` reaches the disk with the next record, since a master can always restore it.
+            if head.end or replica.log == DIRECTORY or head.saved < head.members[-1][0]:
+                replica.store()
+            head.saved = index
+        readable = min(head.saved, replica.written)
+        if readable > replica.readable:
+            replica.readable = readable
+            self.announce_saved(replica)
+
+    def announce_saved(self, replica: Replica) -> None:
+        self.notify(partial(self._announce_saved, replica))
+
+    def _announce_saved(self, replica: Replica) -> None:
+        if replica.readable:
+            self.events.saved(replica.log, replica.readable)

@@ -1,0 +1,72 @@
+"""Group commit, and the one rule of durability: no message leaves before all earlier changes are on disk."""
+
+from collections.abc import Callable
+
+from msgspec import msgpack
+
+from convoy.log.messages import Message
+from convoy.log.model import Batch, Cut, Head, Ledger, Put
+
+
+class Outbox:
+    """Changes that wait for the disk, and the messages that wait for them."""
+
+    def __init__(self, wake: Callable[[], None]) -> None:
+        self.wake = wake
+        self.writing: Batch | None = None
+        self._changes: list[Put | Cut] = []
+        self._heads: dict[str, Head] = {}
+        self._ledger: Ledger | None = None
+        self._after_next: list[tuple[str, Message]] = []
+        self._after_writing: list[tuple[str, Message]] = []
+        self._ready: list[tuple[str, Message]] = []
+
+    def store(self, log: str, head: Head, change: Put | Cut | None = None) -> None:
+        self._heads[log] = head
+        if change is not None:
+            self._changes.append(change)
+        self.wake()
+
+    def store_ledger(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self.wake()
+
+    def send(self, peer: str, message: Message) -> None:
+        self._after_next.append((peer, message))
+        self.wake()
+
+    def send_now(self, peer: str, message: Message) -> None:
+        """Only for a message that says nothing about what is on disk."""
+        self._ready.append((peer, message))
+        self.wake()
+
+    def drop_messages(self) -> None:
+        self._after_next, self._after_writing, self._ready = [], [], []
+
+    def take_batch(self) -> Batch | None:
+        if self.writing is not None or not self._has_changes():
+            return None
+        heads = {log: msgpack.encode(head) for log, head in self._heads.items()}
+        ledger = msgpack.encode(self._ledger) if self._ledger else None
+        self.writing = Batch(self._changes, heads, ledger)
+        self._changes, self._heads, self._ledger = [], {}, None
+        self._after_writing, self._after_next = self._after_next, []
+        return self.writing
+
+    def written(self) -> Batch:
+        batch, self.writing = self.writing, None
+        assert batch is not None
+        self._ready += self._after_writing
+        self._after_writing = []
+        self.wake()
+        return batch
+
+    def take_messages(self) -> list[tuple[str, Message]]:
+        if not self._has_changes():
+            (self._ready if self.writing is None else self._after_writing).extend(self._after_next)
+            self._after_next = []
+        ready, self._ready = self._ready, []
+        return ready
+
+    def _has_changes(self) -> bool:
+        return bool(self._heads) or self._ledger is not None

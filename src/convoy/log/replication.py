@@ -1,0 +1,225 @@
+"""The master's side of a log: sending records, counting copies, and changing members."""
+
+from collections import Counter
+from collections.abc import Iterator
+from functools import partial
+
+from msgspec import msgpack
+
+from convoy.log.messages import Ack, Append, Resign, Retire
+from convoy.log.model import DIRECTORY, Members, OwnKind, Record
+from convoy.log.node import Node
+from convoy.log.repair import Repairs
+from convoy.log.replica import Lead, Progress, Replica
+
+PROBE_AGAIN_S = 0.5
+APPEND_BYTES = 2 << 20
+APPEND_RECORDS = 512
+PEER_WINDOW_BYTES = 8 << 20
+TOTAL_WINDOW_BYTES = 128 << 20
+
+
+class Replication:
+    """All the logs that this broker leads. A slow peer is sent a window of bytes; the rest waits on disk."""
+
+    def __init__(self, node: Node, repairs: Repairs) -> None:
+        self._node = node
+        self._repairs = repairs
+        self._serial = 0
+        self._probe_at_s: dict[tuple[Replica, str], float] = {}
+        self._flight_bytes: Counter[str] = Counter()
+        self._queued: dict[str, dict[Replica, None]] = {}
+
+    def take_over(self, replica: Replica, epoch: int, members: Members) -> None:
+        replica.lead, replica.master = Lead(epoch, replica.head.length + 1), self._node.name
+        self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(members))
+
+    def append(self, replica: Replica, kind: int, mark: int, data: bytes) -> int:
+        assert replica.lead
+        replica.append(Record(replica.head.length + 1, replica.lead.epoch, kind, mark, data))
+        index = replica.head.length
+        if kind == OwnKind.MEMBERS:
+            for peer in list(replica.lead.progress):
+                self._release(replica, peer).counts = False
+            self._choose_targets(replica, replica.lead)
+        self._send_all(replica)
+        return index
+
+    def step_down(self, replica: Replica, successor: str | None = None) -> None:
+        lead, node = replica.lead, self._node
+        if lead is None:
+            return
+        for peer in lead.progress:
+            self._release(replica, peer)
+        replica.lead = replica.master = replica.wished_members = None
+        node.tell_involved(replica, Resign(replica.log, lead.epoch, successor))
+        if lead.announced:
+            node.notify(partial(node.events.deposed, replica.log))
+
+    def review(self, replica: Replica) -> None:
+        """Acts on a change among the peers."""
+        assert replica.lead and replica.members
+        if not self._node.majority(replica.members, self._node.peers.alive):
+            self.step_down(replica)
+            return
+        if replica.lead.successor not in self._node.peers.alive:
+            replica.lead.successor = None
+        self._choose_targets(replica, replica.lead)
+        self.advance(replica)
+
+    def forget(self, replica: Replica, peer: str) -> None:
+        """Voids all that a peer has acknowledged, and asks it again."""
+        if replica.lead and peer in replica.lead.progress:
+            progress = self._release(replica, peer)
+            progress.match, progress.saved, progress.counts = 0, 0, False
+            self._send(replica, peer)
+
+    def remind(self, replica: Replica, peer: str) -> None:
+        """Shows a peer that doubts it that this broker is still the master."""
+        if replica.lead and peer in replica.lead.progress and not replica.lead.progress[peer].awaited:
+            self._post(replica, peer, [])
+
+    def on_ack(self, peer: str, replica: Replica, ack: Ack) -> None:
+        lead = replica.lead
+        if lead is None or ack.epoch != lead.epoch or peer not in lead.progress:
+            return
+        if not 0 < lead.progress[peer].awaited <= ack.serial:
+            return
+        progress = self._release(replica, peer)
+        progress.counts, progress.saved, progress.next = True, ack.saved, ack.index + 1
+        progress.match = ack.index if ack.matched else min(progress.match, ack.index)
+        self.advance(replica)
+
+    def advance(self, replica: Replica) -> None:
+        """Saves what a majority holds, and takes the next step that this allows."""
+        lead, members, node = replica.lead, replica.members, self._node
+        assert lead and members
+        held = {peer: p.match for peer, p in lead.progress.items() if p.counts} | {node.name: replica.written}
+        index = min(
+            sorted((held.get(name, 0) for name in names), reverse=True)[node.needed(names) - 1]
+            for names in members.sets
+        )
+        # A record of an earlier epoch could still be overruled, however many hold it, until one of ours is.
+        node.mark_saved(replica, index if index >= lead.opening else 0)
+        if not lead.open and replica.readable >= lead.opening:
+            lead.open = True
+            node.notify(partial(self._announce, replica, lead))
+        if lead.open and replica.head.members[-1][0] <= replica.head.saved:
+            self._next_step(replica, lead, members, held)
+        self._send_all(replica)
+
+    def poll(self) -> None:
+        """Asks again where an Ack is overdue. Only the question is repeated, so that nothing piles up."""
+        node = self._node
+        for (replica, peer), at_s in list(self._probe_at_s.items()):
+            if node.now_s >= at_s and peer in node.peers.alive:
+                self._post(replica, peer, [])
+
+    def drain(self) -> Iterator[Replica]:
+        """Serves and yields the logs that wait for room in a window, in the order in which they came."""
+        for peer, queue in self._queued.items():
+            while queue and self._has_room(peer):
+                replica = next(iter(queue))
+                del queue[replica]
+                self._send(replica, peer, in_turn=True)
+                yield replica
+
+    def _announce(self, replica: Replica, lead: Lead) -> None:
+        if replica.lead is lead:
+            lead.announced = True
+            self._node.events.became_master(replica.log, lead.epoch)
+
+    def _next_step(self, replica: Replica, lead: Lead, members: Members, held: dict[str, int]) -> None:
+        node, head = self._node, replica.head
+        wished, replica.wished_members = replica.wished_members, None
+        if members.before:
+            self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(members.now)))
+        elif node.name not in members.now:
+            self.step_down(replica, max(members.now, key=lambda name: held.get(name, 0)))
+        elif wished and wished != members.now:
+            self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(wished, members.now)))
+        elif lead.successor and held.get(lead.successor) == head.length:
+            self.step_down(replica, lead.successor)
+        elif head.end and head.rest < head.length:
+            if all(held.get(name) == head.length for name in node.survivors(members.now)):
+                self.append(replica, OwnKind.REST, 0, b"")
+        elif replica.resting and all(p.saved == head.length for p in lead.progress.values()):
+            self.step_down(replica)
+        if not members.before and lead.retired_for != members and replica.log != DIRECTORY:
+            lead.retired_for = members
+            node.tell_involved(replica, Retire(replica.log, replica.known, members), but=members.now)
+
+    def _choose_targets(self, replica: Replica, lead: Lead) -> None:
+        node = self._node
+        assert replica.members
+        targets = node.peers.names if replica.log == DIRECTORY else node.survivors(replica.members.everyone)
+        for peer in [peer for peer in lead.progress if peer not in targets]:
+            self._release(replica, peer)
+            del lead.progress[peer]
+        for peer in targets:
+            if peer != node.name and peer not in lead.progress:
+                lead.progress[peer] = Progress(next=replica.head.length)
+
+    def _send_all(self, replica: Replica) -> None:
+        for peer in list(replica.lead.progress) if replica.lead else ():
+            self._send(replica, peer)
+
+    def _send(self, replica: Replica, peer: str, in_turn: bool = False) -> None:
+        progress, head = replica.lead and replica.lead.progress.get(peer), replica.head
+        if not progress or progress.awaited or peer not in self._node.peers.alive:
+            return
+        if progress.next > head.length:
+            if not progress.counts or progress.match < head.length or progress.saved < head.saved:
+                self._post(replica, peer, [])
+        elif not in_turn and (self._queued.get(peer) or not self._has_room(peer)):
+            self._queued.setdefault(peer, {})[replica] = None
+        elif (records := self._gather(replica, progress.next)) is not None:
+            progress.flight_bytes = sum(len(record.data) for record in records)
+            self._flight_bytes[peer] += progress.flight_bytes
+            if records:
+                self._post(replica, peer, records)
+            else:
+                self._probe_at_s[replica, peer] = self._node.now_s + PROBE_AGAIN_S
+
+    def _gather(self, replica: Replica, first_index: int) -> list[Record] | None:
+        """The next records to send, up to any damaged one. None if the damage cost us the mastership."""
+        records: list[Record] = []
+        size_bytes = 0
+        for index in range(first_index, min(first_index + APPEND_RECORDS, replica.head.length + 1)):
+            record = self._repairs.read(replica, index)
+            if record is None and index > replica.head.saved:
+                # Perhaps no peer has it. So give up the tail, as if the disk were old.
+                replica.head.floor = max(replica.head.floor, replica.position)
+                self.step_down(replica)
+                replica.cut(index)
+                return None
+            if record is None or (records and size_bytes + len(record.data) > APPEND_BYTES):
+                break
+            records.append(record)
+            size_bytes += len(record.data)
+        return records
+
+    def _post(self, replica: Replica, peer: str, records: list[Record]) -> None:
+        lead, members = replica.lead, replica.members
+        assert lead and members
+        progress = lead.progress[peer]
+        self._serial += 1
+        progress.awaited = progress.awaited or self._serial
+        self._probe_at_s[replica, peer] = self._node.now_s + PROBE_AGAIN_S
+        after = replica.position_at(progress.next - 1)
+        message = Append(replica.log, lead.epoch, self._serial, members, after, records, replica.head.saved)
+        self._node.outbox.send(peer, message)
+
+    def _release(self, replica: Replica, peer: str) -> Progress:
+        assert replica.lead
+        progress = replica.lead.progress[peer]
+        self._flight_bytes[peer] -= progress.flight_bytes
+        progress.awaited = progress.flight_bytes = 0
+        self._probe_at_s.pop((replica, peer), None)
+        return progress
+
+    def _has_room(self, peer: str) -> bool:
+        if self._flight_bytes[peer] >= PEER_WINDOW_BYTES:
+            return False
+        alive = self._node.peers.alive
+        return sum(size for name, size in self._flight_bytes.items() if name in alive) < TOTAL_WINDOW_BYTES
