@@ -56,12 +56,12 @@ def main() -> None:
     me = os.getpid()
     gc.freeze()  # or a collection would copy every shared page into each worker
     while True:
-        ready = select.select([agent, woken], [], [])[0]
+        ready = select.select([agent.fileno(), woken], [], [])[0]
         if woken in ready:
             os.read(woken, 4096)
         while numbers and (ended := os.waitpid(-1, os.WNOHANG))[0]:
             agent.send(msgspec.msgpack.encode((numbers.pop(ended[0]), os.waitstatus_to_exitcode(ended[1]))))
-        if agent not in ready:
+        if agent.fileno() not in ready:
             continue
         data, fds, _, _ = socket.recv_fds(agent, 8192, 2)
         if not data:

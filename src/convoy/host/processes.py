@@ -98,7 +98,9 @@ class Nursery:
     def _open(self) -> None:
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
-            self._process = subprocess.Popen([sys.executable, "-m", "convoy.host.nursery"], stdin=theirs)
+            self._process = subprocess.Popen(
+                [sys.executable, "-m", "convoy.host.nursery"], stdin=theirs.fileno()
+            )
         self._socket.setblocking(False)
         self._loop.add_reader(self._socket, self._read)
 

@@ -64,7 +64,10 @@ class Tenant:
     def _create(self, start: Start, models: list[Model], snapshot: Path | None) -> None:
         held, self._held = self._held or [], None
         if not self._gone:
-            for message in [Create(start, self.place.spec, models, snapshot and str(snapshot)), *held]:
+            for message in [
+                Create(start, self.place.spec, models, str(snapshot) if snapshot else None),
+                *held,
+            ]:
                 self._worker.send(message)
         elif snapshot:
             self._shell.discard(snapshot)

@@ -1,0 +1,135 @@
+"""Lost hosts, workers, links and masters cost time, and never a row."""
+
+import pytest
+from support import toys
+from support.stepping import World
+
+SUPPLIERS = ["ash", "birch", "cedar"]
+
+
+def running(steps=400, **settings):
+    world = World()
+    for name in SUPPLIERS:
+        world.supplier(name, **settings)
+    scenario = toys.ring(SUPPLIERS, steps)
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().saved_step >= steps // 2)
+    return world, log, world.hosts[log.status().units["u1"].host], toys.lockstep(scenario)
+
+
+@pytest.mark.parametrize("exact_state", [False, True])
+def test_only_a_dead_hosts_units_are_rebuilt(exact_state):
+    world, log, host, rows = running(exact_state=exact_state)
+    host.kill()
+    world.finish()
+    assert log.rows() == rows
+    (recovery,) = log.status().recoveries
+    assert (recovery.unit, recovery.from_step > 0) == ("u1", exact_state)
+    assert 200 <= recovery.to_step < 230 and recovery.seconds < 6
+
+
+def test_a_dropped_link_or_a_new_master_rebuilds_nothing():
+    world, log, host, rows = running()
+    host.hang_up()
+    world.run(2)
+    world.fail_over()
+    world.finish()
+    assert log.rows() == rows
+    assert log.status().recoveries == []
+
+
+def test_an_unreachable_supplier_stalls_its_runs_and_they_resume_in_place():
+    world, log, _, rows = running()
+    birch = [world.hosts["birch-1"], world.hosts["birch-2"]]
+    for host in birch:
+        host.cut = True
+        host.hang_up()
+    assert world.until(lambda: log.status().state == "stalled") < 4
+    world.run(30)
+    assert log.status().waiting_for == ["birch"]
+    for host in sorted(birch, key=lambda host: bool(host.agent.tenants)):
+        host.cut = False
+        world.run(1)
+    world.finish()
+    assert log.rows() == rows
+    assert log.status().recoveries == []
+
+
+def test_a_host_that_returns_after_its_successor_started_gives_up_its_copy():
+    world, log, host, rows = running()
+    host.cut = True
+    host.hang_up()
+    world.until(lambda: log.status().recoveries)
+    host.cut = False
+    world.until(lambda: not host.agent.tenants, limit_s=4)
+    world.finish()
+    assert log.rows() == rows
+
+
+def test_an_unfaithful_snapshot_falls_back_to_replay():
+    world, log, host, rows = running()
+    world.flaw = lambda what, step: what == "restore"
+    host.kill()
+    world.finish()
+    assert log.rows() == rows
+    assert [recovery.from_step for recovery in log.status().recoveries] == [0]
+
+
+def test_a_model_that_does_not_repeat_itself_fails_its_run():
+    world, log, host, rows = running(exact_state=False)
+    world.flaw = lambda what, step: step == 70
+    host.kill()
+    world.finish()
+    assert log.status().state == "failed"
+    assert '"u1"' in log.status().error and "does not repeat itself" in log.status().error
+    assert log.rows() == rows[: len(log.rows())]
+
+
+def test_draining_moves_groups_without_a_recovery():
+    world, log, host, rows = running()
+    host.agent.draining = True
+    world.until(lambda: not host.agent.tenants, limit_s=5)
+    world.finish()
+    assert log.rows() == rows
+    assert ([move.unit for move in log.status().moves], log.status().recoveries) == (["u1"], [])
+
+
+def strike(world):
+    random = world.random
+    host = random.choice(list(world.hosts.values()))
+    match random.choice(["master", "link", "cut", "host", "worker", "drain"]):
+        case "master":
+            world.fail_over()
+        case "link":
+            host.hang_up()
+        case "cut":
+            host.cut = True
+            host.hang_up()
+            world.after(random.uniform(0, 9), setattr, host, "cut", False)
+        case "host" if host.agent:
+            host.kill()
+            world.after(random.uniform(0, 9), host.start)
+        case "worker" if workers := [worker for worker in host.workers if worker.events]:
+            random.choice(workers).events.ended(-9)
+        case "drain" if host.agent:
+            host.agent.draining = True
+            world.after(random.uniform(0, 9), setattr, host.agent, "draining", False)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_random_faults_change_no_row(seed):
+    world = World(seed)
+    random = world.random
+    for name in SUPPLIERS:
+        world.supplier(name, round_trip_s=random.uniform(0.02, 0.08), exact_state=random.random() < 0.6)
+    scenarios = [toys.random_scenario(random, SUPPLIERS, random.choice([300, 1000, 6000])) for _ in range(2)]
+    logs = [world.submit(scenario) for scenario in scenarios]
+    for _ in range(25):
+        world.run(random.choice([0.01, 0.2, 1, 3]) * random.random())
+        strike(world)
+    world.finish()
+    for scenario, log in zip(scenarios, logs, strict=True):
+        assert log.status().state == "finished", log.status().error
+        assert log.rows() == toys.lockstep(scenario)
+    world.run(15)
+    assert not any(host.agent.tenants for host in world.hosts.values())

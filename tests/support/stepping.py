@@ -1,0 +1,267 @@
+"""Real masters, agents and steppers on a fake clock, with toy models and a log that is just a list."""
+
+import heapq
+import itertools
+import struct
+from collections import Counter
+from pathlib import Path
+from random import Random
+
+import msgspec
+from support import toys
+
+from convoy.fmi.progress import Progress
+from convoy.host.agent import TICK_S, Agent
+from convoy.host.config import HostConfig
+from convoy.host.pipe import Create
+from convoy.host.stepper import Stepper
+from convoy.master.masters import Masters
+from convoy.scenario.resolve import resolve
+from convoy.wire import blocks
+from convoy.wire.hosting import Offered
+from convoy.wire.records import Job, Kind
+from convoy.wire.status import RunStatus
+from convoy.wire.stepping import FromHost, ToHost
+
+_to_host, _from_host = msgspec.msgpack.Decoder(ToHost).decode, msgspec.msgpack.Decoder(FromHost).decode
+
+
+class Log:
+    def __init__(self, world, job):
+        self.world, self.job = world, job
+        self.records, self.saved, self.epoch = [], 0, 1
+
+    def append(self, kind, mark, data):
+        self.records.append((kind, mark, data))
+        self.world.after(0.003, self._save, self.epoch, len(self.records))
+        return len(self.records)
+
+    def _save(self, epoch, index):
+        if epoch == self.epoch:
+            self.saved = index
+            self.world.masters.saved(self.job.id, index, self.world.now_s)
+
+    def read(self, kind, from_mark, limit_bytes):
+        return [(m, data) for k, m, data in self.records[: self.saved] if k == kind and m >= from_mark][:3]
+
+    def last(self, kind):
+        return next(((m, data) for k, m, data in reversed(self.records[: self.saved]) if k == kind), None)
+
+    def rows(self):
+        """As the oracle gives them."""
+        saved = [blocks.unpack(data) for kind, _, data in self.records[: self.saved] if kind == Kind.ROWS]
+        plan = self.job.plan
+        cells = struct.iter_unpack(f"<{plan.row_cells}q", b"".join(block.rows for block in saved))
+        return [{column.name: row[column.cell] for column in plan.columns} for row in cells]
+
+    def status(self):
+        end = self.last(Kind.END)
+        return (
+            msgspec.msgpack.decode(end[1], type=RunStatus) if end else self.world.masters.status(self.job.id)
+        )
+
+
+class Worker:
+    def __init__(self, host, events):
+        self.host, self.events = host, events
+        self.stepper, self.stuck, self.answers, self.cpu = None, None, [], itertools.count(0, 0.02)
+
+    def send(self, message):
+        self.host.world.after(0.0002, self._receive, message)
+
+    def _receive(self, message):
+        if self.events is None or self.stuck:
+            return
+        if isinstance(message, Create):
+            group = toys.ToyGroup(message.spec, self.host.files, self.host.world.flaw)
+            self.stepper = Stepper(message, lambda: group, self.answers.append, lambda: next(self.cpu))
+        else:
+            self.stepper.receive(message)
+        self.host.world.after(0.0002, self._work)
+
+    def _work(self):
+        if self.events is None or self.stuck:
+            return
+        try:
+            self.stepper.work()
+        except toys.Crash as crash:
+            self.stuck = crash
+            if not crash.hangs:
+                self.events.ended(-11)
+            return
+        answers, self.answers[:] = self.answers[:], []
+        if answers:
+            self.events.answered(answers)
+        if not self.stepper.idle:
+            self.host.world.after(0.002, self._work)
+
+    def progress(self):
+        if self.stuck:
+            return Progress(self.stuck.unit, self.stuck.step, 1)
+        return Progress(-1, self.stepper.group.step if self.stepper else 0, 0)
+
+    def output(self):
+        return ""
+
+    def stop(self):
+        self.events = None
+
+
+class Host:
+    """The agent's shell, and its library."""
+
+    def __init__(self, world, name, interface, round_trip_s, **settings):
+        self.world, self.name, self.interface, self.round_trip_s = world, name, interface, round_trip_s
+        self.seats = settings.pop("seats", None)
+        self.config = HostConfig(
+            name=name, supplier=interface.supplier, data=Path(), credentials=Path(), models=Path(),
+            brokers={"broker": "broker:1"}, scouts=interface.scouts, exact_state=interface.exact_state,
+            **{"cores": 1.0, "memory_bytes": 1 << 30, "recovery_target_s": 1.0, **settings},
+        )  # fmt: skip
+        self.agent, self.link, self.cut = None, None, False
+        self.start()
+
+    def start(self):
+        self.files, self.workers, self.numbers = {}, [], itertools.count()
+        self.agent = Agent(self.config, self, self)
+        self.world.after(0, self._tick, self.agent)
+
+    def kill(self):
+        self.agent = None
+        for worker in self.workers:
+            worker.stop()
+        self.hang_up()
+
+    def hang_up(self):
+        if self.link:
+            self.link = None
+            self.world.masters.host_lost(self.name, self.world.now_s)
+            if self.agent:
+                self.agent.disconnected("broker")
+
+    def _tick(self, agent):
+        if agent is self.agent:
+            if not self.link and not self.cut:
+                self.link = object()
+                self.world.masters.host_connected(self.name, self.config.supplier, self.world.now_s)
+                agent.connected("broker")
+            agent.tick()
+            self.world.after(TICK_S, self._tick, agent)
+
+    def carry(self, message, deliver):
+        link, data = self.link, msgspec.msgpack.encode(message)
+        self.world.traffic[type(message).__name__] += 1
+        delay_s = self.round_trip_s / 2 * (3 if getattr(message, "bulk", False) else 1)
+        self.world.after(delay_s, lambda: link and link is self.link and deliver(data))
+
+    def receive(self, data):
+        self.agent.receive("broker", _to_host(data))
+        self.agent.review()
+
+    def send(self, broker, message):
+        world = self.world
+        self.carry(message, lambda data: world.masters.receive(self.name, _from_host(data), world.now_s))
+
+    def now_s(self):
+        return self.world.now_s
+
+    def start_worker(self, events):
+        self.workers = [worker for worker in self.workers if worker.events] + [Worker(self, events)]
+        return self.workers[-1]
+
+    def record(self, event, **fields):
+        return "ref"
+
+    def new_file(self):
+        return Path(str(next(self.numbers)))
+
+    def discard(self, file):
+        self.files.pop(file, None)
+
+    def fetch(self, run, group, at_most_step, to, done):
+        stored = self.world.vault.get((run, group), {})
+        if steps := [step for step in stored if step <= at_most_step]:
+            self.files[to] = stored[max(steps)]
+        agent = self.agent
+        self.world.after(0.3, lambda: agent is self.agent and done(bool(steps)))
+
+    def store(self, run, group, step, file, done):
+        self.world.vault.setdefault((run, group), {})[step] = self.files.pop(file)
+        self.world.after(0.3, done, 0.3)
+
+    def forget(self, run, group):
+        self.world.vault.pop((run, group), None)
+
+    def offers(self):
+        return [Offered(self.interface, 1e-5, 1000, seats=self.seats)]
+
+    def refusal(self, customer, spec, running, of_customer):
+        return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None
+
+    def model(self, name, sha256):
+        return None
+
+    def hang_timeout_s(self, name):
+        return 3.0
+
+
+class World:
+    def __init__(self, seed=0):
+        self.random = Random(seed)
+        self.now_s = 100.0
+        self._events, self._order = [], itertools.count()
+        self.hosts, self.logs, self.vault, self.traffic = {}, [], {}, Counter()
+        self.flaw = lambda what, step: False
+        self.fail_over()
+        self._tick()
+
+    def supplier(self, name, hosts=2, round_trip_s=0.06, scouts=True, exact_state=True, **settings):
+        for number in range(1, hosts + 1):
+            interface = toys.interface(name, scouts, exact_state)
+            self.hosts[f"{name}-{number}"] = Host(
+                self, f"{name}-{number}", interface, round_trip_s, **settings
+            )
+
+    def after(self, delay_s, call, *arguments):
+        heapq.heappush(self._events, (self.now_s + delay_s, next(self._order), call, arguments))
+
+    def _tick(self):
+        self.masters.tick(self.now_s, self.now_s + 1e9)
+        self.after(0.05, self._tick)
+
+    def fail_over(self):
+        """A new master takes over every run, with some of the unsaved records."""
+        for host in self.hosts.values():
+            host.hang_up()
+        self.masters = Masters("broker", lambda h, m: self.hosts[h].carry(m, self.hosts[h].receive), 0)
+        self.masters.is_over = lambda run: any(log.job.id == run and log.last(Kind.END) for log in self.logs)
+        for log in self.logs:
+            log.saved = self.random.randint(log.saved, len(log.records))
+            del log.records[log.saved :]
+            log.epoch += 1
+            if not log.last(Kind.END):
+                self.masters.lead(log.job, log.epoch, log, self.now_s)
+
+    def submit(self, scenario, **settings):
+        plan = resolve(scenario, [host.interface for host in self.hosts.values()])
+        log = Log(self, Job(f"run{len(self.logs)}", "batch", "korvath", plan, self.now_s, **settings))
+        self.logs.append(log)
+        self.masters.lead(log.job, log.epoch, log, self.now_s)
+        return log
+
+    def run(self, seconds):
+        end_s = self.now_s + seconds
+        while self._events[0][0] <= end_s:
+            self.now_s, _, call, arguments = heapq.heappop(self._events)
+            call(*arguments)
+        self.now_s = end_s
+
+    def until(self, condition, limit_s=600):
+        began_s = self.now_s
+        while not condition():
+            assert self.now_s - began_s < limit_s, [log.status() for log in self.logs]
+            self.run(0.1)
+        return self.now_s - began_s
+
+    def finish(self):
+        return self.until(lambda: all(log.last(Kind.END) for log in self.logs))

@@ -1,0 +1,182 @@
+"""Toy integer models in Python, random scenarios of them, and the contract's loop as their oracle.
+
+A toy forgets old inputs by integer division, so its loops reach a bitwise fixed point, as real ones do.
+"""
+
+import copy
+import pickle
+import struct
+from dataclasses import dataclass, field
+
+from convoy.fmi.group import ModelError
+from convoy.scenario.definition import Scenario, Unit, Wire
+from convoy.scenario.interface import Interface, Variable
+
+INPUTS, OUTPUTS = ("a", "b", "c"), ("x", "switch")
+PARAMETERS = ("x0", "memory", "error_at", "crash_at", "hang_at")
+
+
+def interface(supplier, scouts=True, exact_state=True):
+    def variables(names):
+        return tuple(Variable(name, "Int64", start=0) for name in names)
+
+    return Interface(
+        supplier, "toy", "0" * 64, "toy", "3.0", variables(INPUTS), variables(OUTPUTS), variables(PARAMETERS),
+        scouts=scouts, exact_state=exact_state,
+    )  # fmt: skip
+
+
+@dataclass
+class Toy:
+    parameters: dict
+    inputs: dict = field(default_factory=lambda: dict.fromkeys(INPUTS, 0))
+    x: int = 0
+
+    def __post_init__(self):
+        self.x = self.parameters.get("x0", 0)
+
+    def read(self):
+        return {"x": self.x + self.inputs["c"] // 64, "switch": self.x // 997 % 2}
+
+    def step(self, k):
+        pull = self.inputs["a"] - self.inputs["b"] // 2 + 1000 * self.inputs["c"] % 7
+        self.x = (self.x + pull) // self.parameters.get("memory", 4) + k * 7919 % 10_007
+        self.x = (self.x + 2**50) % 2**51 - 2**50
+
+
+def random_scenario(random, suppliers, steps, name="toy"):
+    names = [f"u{n}" for n in range(random.randint(1, 7))]
+    units = {
+        unit: Unit(
+            f"{random.choice(suppliers)}/toy",
+            {"x0": random.randrange(10**6), "memory": random.choice([3, 40, 2000])},
+        )
+        for unit in names
+    }
+    wires = [
+        Wire(
+            f"{random.choice(names)}.{random.choice(OUTPUTS)}",
+            f"{unit}.{target}",
+            random.choice([1, 1, 1, 2, 17]),
+            random.choice([1, 1, 1, 3, 10]),
+        )
+        for unit in names
+        for target in INPUTS
+        if random.random() < 0.6
+    ]
+    return Scenario(name, f"{name}.toml", 1.0, float(steps), units, tuple(wires))
+
+
+def ring(suppliers, steps, delay_steps=1, memory=2000, **parameters):
+    """One unit for each supplier. The parameters are the last unit's."""
+    units = {
+        f"u{n}": Unit(f"{supplier}/toy", {"x0": 1000 * n, "memory": memory})
+        for n, supplier in enumerate(suppliers)
+    }
+    units[f"u{len(units) - 1}"].parameters.update(parameters)
+    wires = [Wire(f"u{n}.x", f"u{(n + 1) % len(units)}.a", delay_steps) for n in range(len(units))]
+    return Scenario("ring", "ring.toml", 1.0, float(steps), units, tuple(wires))
+
+
+def lockstep(scenario):
+    """Rows 0 to N, each a dict by UNIT.VARIABLE."""
+    toys = {name: Toy(unit.parameters) for name, unit in scenario.units.items()}
+
+    def read():
+        return {f"{name}.{key}": value for name, toy in toys.items() for key, value in toy.read().items()}
+
+    def set_inputs(row_of):
+        for wire in scenario.connections:
+            unit, variable = wire.target.split(".")
+            toys[unit].inputs[variable] = row_of(wire)[wire.source]
+
+    reading = read()
+    for _ in toys:
+        set_inputs(lambda _, reading=reading: reading)
+        before, reading = reading, read()
+        if before == reading:
+            break
+    rows = [read()]
+    for k in range(1, round(scenario.stop_s) + 1):
+        set_inputs(lambda w, k=k: rows[max(k - w.delay_steps, 0) // w.sample_steps * w.sample_steps])
+        for toy in toys.values():
+            toy.step(k)
+        rows.append(read())
+    return rows
+
+
+class Crash(BaseException):
+    """The worker's process would end here, or hang."""
+
+    def __init__(self, unit, step, hangs):
+        self.unit, self.step, self.hangs = unit, step, hangs
+
+
+class ToyGroup:
+    """Stands in for fmi.group.Group. `flaw(what, step)` says whether a scout, restore or step goes wrong."""
+
+    scouts_off = None
+
+    def __init__(self, spec, files, flaw=lambda what, step: False):
+        self.spec, self.files, self.flaw = spec, files, flaw
+        self.toys = [Toy(unit.parameters) for unit in spec.units]
+        self.rows = {}  # the last few, by step
+        self.reading = self.failure = None
+        self.step = 0
+
+    def _read(self):
+        units = zip(self.toys, self.spec.units, strict=True)
+        return [toy.read()[name] for toy, unit in units for name in unit.outputs]
+
+    def _set(self, inputs, k):
+        for toy, unit in zip(self.toys, self.spec.units, strict=True):
+            for feed in unit.feeds:
+                row = max(k - feed.delay_steps, 0) // feed.sample_steps * feed.sample_steps
+                toy.inputs[feed.variable] = (self.rows[row] if feed.inside else inputs)[feed.cell]
+
+    def read(self):
+        before, self.reading = self.reading, [toy.read() for toy in self.toys]
+        return self.start(), before != self.reading
+
+    def set(self, inputs):
+        self._set(struct.unpack(f"<{self.spec.input_cells}q", inputs), 0)
+
+    def start(self):
+        self.rows[0] = self._read()
+        return struct.pack(f"<{self.spec.output_cells}q", *self.rows[0])
+
+    def advance(self, inputs, count, budget_s, what="step"):
+        width, cells = self.spec.input_cells, []
+        count = min(count, round(budget_s * 10_000))
+        values = struct.unpack_from(f"<{width * count}q", inputs)
+        for done in range(count):
+            k = self.step + 1
+            self._set(values[done * width : (done + 1) * width], k)
+            for index, (toy, unit) in enumerate(zip(self.toys, self.spec.units, strict=True)):
+                crashes = k in (toy.parameters.get("crash_at"), toy.parameters.get("hang_at"))
+                if crashes and what == "step":
+                    raise Crash(index, k, k == toy.parameters.get("hang_at"))
+                if crashes or k == toy.parameters.get("error_at"):
+                    self.failure = ModelError(unit.name, k, "error", "a secret")
+                    return done, struct.pack(f"<{len(cells)}q", *cells)
+                toy.step(k)
+                toy.x += self.flaw(what, k)
+            self.step, self.rows[k] = k, self._read()
+            self.rows.pop(k - 40, None)
+            cells += self.rows[k]
+        return count, struct.pack(f"<{len(cells)}q", *cells)
+
+    def scout(self, inputs, count, timeout_s):
+        scout = copy.copy(self)
+        scout.toys, scout.rows = copy.deepcopy(self.toys), dict(self.rows)
+        return *scout.advance(inputs, count, 1e3, "scout"), 1e-6 * count
+
+    def save(self, path):
+        self.files[path] = pickle.dumps((self.toys, self.rows, self.step))
+
+    def restore(self, path):
+        self.toys, self.rows, self.step = pickle.loads(self.files[path])
+        self.toys[0].x += 10**12 * self.flaw("restore", self.step)
+
+    def close(self):
+        pass
