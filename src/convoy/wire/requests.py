@@ -123,6 +123,7 @@ class GetStatus(Request):
 class Statuses(Reply):
     runs: list[RunStatus]  # in the order of submission
     older_runs: int = 0  # left out of an answer without targets
+    stale: bool = False  # the broker has no majority, so it may not know the newest batches
 
 
 class GetBatches(Request):
@@ -149,6 +150,7 @@ class Models(Reply):
     models: list[Interface]  # the current version of each, by name
     hosts: dict[str, int]  # SUPPLIER/MODEL: how many connected hosts offer that version
     older: list[Interface] = []  # versions that a scenario can still pin
+    step_costs_s: dict[str, float] = {}  # SUPPLIER/MODEL: the median of what its hosts measured
 
 
 class GetHosts(Request):
@@ -281,7 +283,8 @@ class SetMetricsToken(Request):
 
 
 CustomerRequest = (
-    Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows | Cancel | Delete
+    Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows
+    | Cancel | Delete
 )  # fmt: skip
 OperatorRequest = AddBroker | RemoveBroker | Override | SetRetention | Invite | Revoke | SetMetricsToken
 AnyRequest = CustomerRequest | OperatorRequest

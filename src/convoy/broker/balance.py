@@ -1,0 +1,183 @@
+"""Keeping masters evenly spread, and every log on the brokers that the directory says there are."""
+
+import itertools
+import logging
+from collections.abc import Sequence
+
+from convoy.broker.cluster import Cluster
+from convoy.broker.directory import BrokerLeaving, BrokerRemoved
+from convoy.broker.held import Held
+from convoy.broker.placement import fill, ranked
+from convoy.log.model import DIRECTORY
+
+log = logging.getLogger(__name__)
+
+PERIOD_S = 0.5
+_HAND_OVERS_A_TURN = 8
+_COPIES_AT_ONCE = 8  # logs on their way to a new replica
+_STEADY_S = 3.0  # a broker gets no runs sooner after its return, and a run is not passed on sooner
+_GIVE_UP_S = 60.0
+_AUDIT_S = 60.0
+_LOOKUPS_A_TURN = 1000
+
+
+class Balancer:
+    def __init__(self, cluster: Cluster, held: Held) -> None:
+        self.settled_version = -1  # the list of brokers that every log here was last found to agree with
+        self._cluster = cluster
+        self._held = held
+        self._ready_since_s: dict[str, float] = {}
+        self._moves: dict[str, tuple[list[str], str, float]] = {}  # by run: members, new master, deadline
+        self._misplaced: list[str] = []
+        self._audit_s = 0.0
+
+    # Masters
+
+    async def spread(self) -> None:
+        """Give a few runs to the brokers that lead the fewest, if this one leads clearly more."""
+        cluster, now_s = self._cluster, self._cluster.tasks.now_s
+        machines, ready = cluster.machines(), cluster.peers.willing()
+        hosts = ready[cluster.name].hosts if cluster.name in ready else 0
+        # A master is only of use once the hosts have dialled it.
+        fit = [name for name, beat in ready.items() if name in machines and beat.hosts >= 0.9 * hosts]
+        self._ready_since_s = {name: self._ready_since_s.get(name, now_s) for name in fit}
+        self._continue_moves()
+        loads = {name: ready[name].masters for name in fit if now_s - self._ready_since_s[name] >= _STEADY_S}
+        if cluster.name not in loads:
+            return
+        loads[cluster.name] = len(self._held.led)
+        for _, to, _ in self._moves.values():
+            self._count(loads, to)
+        mean = sum(loads.values()) / len(loads)
+        runs = [run for run, since_s in self._held.led.items() if now_s - since_s >= _STEADY_S]
+        for _ in range(_HAND_OVERS_A_TURN):
+            # Givers that act at once should not all pick the same taker.
+            to = min(ranked(f"{cluster.name} {now_s}", loads), key=loads.__getitem__)
+            if loads[cluster.name] <= mean or loads[cluster.name] - loads[to] < 2 + mean // 10:
+                return
+            if not self._give([run for run in runs if run not in self._moves], to, runs):
+                del loads[to]
+                continue
+            self._count(loads, to)
+
+    def _count(self, loads: dict[str, int], to: str) -> None:
+        loads[self._cluster.name] -= 1
+        if to in loads:
+            loads[to] += 1
+
+    def _give(self, candidates: list[str], to: str, runs: list[str]) -> bool:
+        """Hand over a run that `to` is a replica of; failing that, start to make it a replica of one."""
+        logs = self._cluster.logs
+        shared = [run for run in candidates if to in logs.members(run)]
+        for run in shared:
+            if logs.hand_over(run, to):
+                runs.remove(run)
+                log.info("handing over", extra={"run": run, "to": to})
+                return True
+        if shared or not candidates or len(self._moves) >= _COPIES_AT_ONCE or self._misplaced:
+            return False
+        run = candidates[-1]  # the youngest has the least to copy
+        members = self._with(to, logs.members(run))
+        self._moves[run] = (members, to, self._cluster.tasks.now_s + _GIVE_UP_S)
+        logs.change_members(run, members)
+        return True
+
+    def _with(self, newcomer: str, members: Sequence[str]) -> list[str]:
+        """The members with one swapped: one on the newcomer's machine, or down, or holding the most."""
+        cluster = self._cluster
+        beats, machines = cluster.peers.beats, cluster.machines()
+        stay = [name for name in members if name in machines]
+        stay.sort(
+            key=lambda name: (name not in beats, name != cluster.name, name in beats and beats[name].logs)
+        )
+        return fill([newcomer], stay, machines, len(members))
+
+    def _continue_moves(self) -> None:
+        logs = self._cluster.logs
+        for run, (members, to, deadline_s) in list(self._moves.items()):
+            given_up = run not in self._held.led or self._cluster.tasks.now_s > deadline_s
+            if given_up or (logs.change_members(run, members) and logs.hand_over(run, to)):
+                del self._moves[run]
+                if given_up:
+                    self._audit_s = 0.0  # it may have been left with a member too many
+
+    def hand_over_all(self) -> int:
+        """Before stopping. Returns how many logs this broker still leads that another could."""
+        cluster = self._cluster
+        loads = {name: beat.masters for name, beat in cluster.peers.willing().items() if name != cluster.name}
+        left = 0
+        for name in [*self._held.epochs, *([DIRECTORY] if cluster.directory_log.epoch is not None else [])]:
+            heirs = sorted(
+                (each for each in cluster.logs.members(name) if each in loads), key=loads.__getitem__
+            )
+            left += bool(heirs)
+            if heir := next((each for each in heirs if cluster.logs.hand_over(name, each)), None):
+                loads[heir] += 1
+        return left
+
+    # Members
+
+    async def mend(self) -> None:
+        """Move logs off brokers that are leaving, and give logs with too few replicas their full number."""
+        cluster = self._cluster
+        version = cluster.directory.brokers_version
+        if not self._misplaced and (self.settled_version != version or cluster.tasks.now_s >= self._audit_s):
+            await self._audit(version)
+        waiting = [name for name in self._misplaced if self._wanted(name) is not None]
+        for name in itertools.islice(filter(self._can_move, waiting), _COPIES_AT_ONCE * 4):
+            cluster.logs.change_members(name, self._wanted(name) or ())
+        self._misplaced = waiting
+        await self._retire()
+
+    async def _audit(self, version: int) -> None:
+        cluster = self._cluster
+        misplaced: list[str] = []
+
+        def look(name: str) -> None:
+            if self._wanted(name) is not None:
+                misplaced.append(name)
+
+        await cluster.tasks.sliced(cluster.logs.names(), _LOOKUPS_A_TURN, look)
+        # Every replica takes them in the same order, and those of runs under way first.
+        self._misplaced = sorted(
+            misplaced, key=lambda name: (name != DIRECTORY, cluster.logs.ended(name), name)
+        )
+        self._audit_s = cluster.tasks.now_s + _AUDIT_S
+        if not misplaced:
+            self.settled_version = version
+
+    def _wanted(self, name: str) -> list[str] | None:
+        """The members that a log should have, if they are not the ones that it has."""
+        cluster = self._cluster
+        members, machines = cluster.logs.members(name), cluster.machines()
+        if not members or name in self._moves:
+            return None
+        count = min(cluster.replicas, len(machines))
+        if len(members) == count and all(member in machines for member in members):
+            return None
+        if set(members) - cluster.directory.brokers.keys() - cluster.directory.removed:
+            return None  # this broker's directory is behind
+        order = ranked(name, machines)
+        staying = fill([], [member for member in order if member in members], machines, count)
+        return fill(staying, order, machines, count)
+
+    def _can_move(self, name: str) -> bool:
+        """A log that waits for a broker must not hold up those behind it."""
+        logs, ready = self._cluster.logs, self._cluster.peers.beats
+        newcomers = set(self._wanted(name) or ()).difference(logs.members(name))
+        return newcomers <= ready.keys() and not logs.waiting_for(name)
+
+    async def _retire(self) -> None:
+        """The directory's master forgets a leaving broker once no log names it."""
+        cluster = self._cluster
+        directory, beats = cluster.directory, cluster.peers.beats
+        if cluster.directory_log.epoch is None:
+            return
+        for name in sorted((cluster.logs.written_off() & directory.brokers.keys()) - directory.leaving):
+            await cluster.directory_log.propose(BrokerLeaving(name))
+        version = directory.brokers_version
+        if all(name in beats and beats[name].settled_version == version for name in directory.machines()):
+            for name in sorted(directory.leaving):
+                if name not in beats or beats[name].settled_version == version:
+                    await cluster.directory_log.propose(BrokerRemoved(name))
+                    log.info("broker removed", extra={"removed": name})

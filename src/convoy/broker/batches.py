@@ -1,0 +1,70 @@
+"""What the directory keeps of a batch, and how runs are named."""
+
+import functools
+import re
+
+import msgspec
+import zstandard
+from msgspec import Raw, Struct
+
+_ID = re.compile(r"(b[0-9a-f]{10})(?:-([1-9][0-9]{0,5}))?")
+
+
+class Slot(Struct, frozen=True, array_like=True):
+    """What every broker knows of a run, so that it can speak of one whose replicas are out of reach."""
+
+    name: str
+    steps: int
+    size_bytes: int  # of its log at the end, without compression
+    members: tuple[str, ...]  # its log's first members
+    units: Raw  # an encoded dict of each unit's model
+
+
+class Details(Struct, frozen=True):
+    slots: tuple[Slot, ...]
+    notes: list[str]
+
+
+class Batch(Struct, frozen=True, tag=True, gc=False):
+    """The directory entry that commits a batch. Its runs' jobs are saved before it, and start after it."""
+
+    id: str
+    customer: str
+    key: str
+    digest: bytes  # of the scenarios as they were sent
+    submitted_at: float
+    priority: int
+    runs: int
+    packed: bytes  # Details. They stay packed in memory too, where a night takes a few kB.
+
+    @property
+    def details(self) -> Details:
+        return _unpack(self.packed)
+
+    def run_ids(self) -> list[str]:
+        return [run_id(self.id, index) for index in range(self.runs)]
+
+
+def pack(details: Details) -> bytes:
+    return zstandard.compress(msgspec.msgpack.encode(details))
+
+
+@functools.lru_cache(maxsize=8)
+def _unpack(packed: bytes) -> Details:
+    return msgspec.msgpack.decode(zstandard.decompress(packed), type=Details)
+
+
+def batch_id(random_bits: int) -> str:
+    return f"b{random_bits & (1 << 40) - 1:010x}"
+
+
+def run_id(batch: str, index: int) -> str:
+    return f"{batch}-{index + 1}"
+
+
+def split(name: str) -> tuple[str, int | None]:
+    """The batch and the run's index in it, from the id of either. The batch is "" if this is no id."""
+    found = _ID.fullmatch(name)
+    if not found:
+        return "", None
+    return found[1], int(found[2]) - 1 if found[2] else None

@@ -1,0 +1,105 @@
+"""Which models exist: what connected hosts offer, over what the directory remembers."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+import msgspec
+
+from convoy.broker.directory import Directory, ModelKnown
+from convoy.errors import Refused
+from convoy.scenario import limits
+from convoy.scenario.interface import Interface
+from convoy.scenario.wording import quoted
+from convoy.wire.hosting import Offer, Offered
+
+Version = bytes
+"""An encoded Interface. Comparing these is quick, and holds even where a start value is NaN."""
+
+MAX_MODELS = 5000  # that one host offers
+MAX_INTERFACE_BYTES = 4 << 20
+_REMEMBERED_VERSIONS = 8
+
+
+def check_offer(supplier: str, offer: Offer) -> None:
+    """A host speaks only for its own supplier, and cannot flood the directory with one message."""
+    limits.require(len(offer.models), MAX_MODELS, "models on one host")
+    for offered in offer.models:
+        interface = offered.interface
+        if interface.supplier != supplier:
+            raise Refused(f"a host of {supplier} offered a model of {quoted(interface.supplier)}")
+        size_bytes = len(msgspec.msgpack.encode(interface))
+        limits.require(size_bytes, MAX_INTERFACE_BYTES, f"bytes in the interface of {quoted(interface.name)}")
+
+
+class Catalogue:
+    def __init__(self, directory: Directory) -> None:
+        self._directory = directory
+        self._offers: dict[str, list[tuple[str, Version, bool]]] = {}  # by host: model, version, current
+        self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
+        self._offered: dict[str, Counter[Version]] = {}
+        self._decoded: dict[Version, Interface] = {}
+
+    def offer(self, host: str, models: list[Offered]) -> None:
+        """Replace what a host offers. A lost host offers nothing."""
+        self._count(self._offers.pop(host, []), -1)
+        if models:
+            self._offers[host] = [
+                (m.interface.model, msgspec.msgpack.encode(m.interface), m.current) for m in models
+            ]
+            self._count(self._offers[host], +1)
+        self._decoded.clear()
+
+    def _count(self, offers: list[tuple[str, Version, bool]], change: int) -> None:
+        for model, version, current in offers:
+            for table in (self._offered, self._current) if current else (self._offered,):
+                counts = table.setdefault(model, Counter())
+                counts[version] += change
+                if not counts[version]:
+                    del counts[version]
+                if not counts:
+                    del table[model]
+
+    def versions(self, model: str) -> tuple[Version, ...]:
+        """The current version, then those that a scenario can pin.
+
+        The known current version stays so while any host calls it current, so that hosts that disagree
+        (in the middle of a roll-out, or on two platforms) do not make it flap.
+        """
+        known = self._directory.models.get(model, ())
+        votes = self._current.get(model)
+        if not votes:
+            return known
+        current = known[0] if known and known[0] in votes else max(votes, key=lambda v: (votes[v], v))
+        return (current, *sorted(version for version in self._offered[model] if version != current))
+
+    def news(self) -> Iterator[ModelKnown]:
+        """What the directory lacks. A version that merely went out of reach is no news."""
+        for model in sorted(self._current):
+            known = self._directory.models.get(model, ())
+            versions = self.versions(model)[:_REMEMBERED_VERSIONS]
+            if known[:1] != versions[:1] or not set(versions) <= set(known):
+                yield ModelKnown(model, versions)
+
+    def visible(self, customer: str | None) -> dict[str, list[Interface]]:
+        """By model, the versions that a customer may see, the current one first. None sees all."""
+        visible = {}
+        for model in sorted(self._directory.models.keys() | self._current.keys()):
+            versions = [self._decode(version) for version in self.versions(model)]
+            shared = [
+                v for v in versions if customer is None or v.customers is None or customer in v.customers
+            ]
+            if shared and shared[0] is versions[0]:
+                # Who else may run a model is its owner's business.
+                visible[model] = [
+                    msgspec.structs.replace(v, customers=None) if customer else v for v in shared
+                ]
+        return visible
+
+    def hosts_offering(self, model: str) -> int:
+        """How many connected hosts offer the current version."""
+        return self._offered[model][self.versions(model)[0]] if model in self._current else 0
+
+    def _decode(self, version: Version) -> Interface:
+        if version not in self._decoded:
+            self._decoded[version] = msgspec.msgpack.decode(version, type=Interface)
+        return self._decoded[version]

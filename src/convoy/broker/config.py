@@ -1,0 +1,50 @@
+"""broker.toml. docs/operating.md describes each key."""
+
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+from convoy.broker.directory import Site
+from convoy.errors import Refused
+from convoy.scenario import toml_file
+from convoy.scenario.definition import at
+from convoy.wire.identity import check_name
+from convoy.wire.route import split_address
+
+
+class BrokerConfig(Struct, frozen=True):
+    name: str
+    listen: str
+    data: Path
+    credentials: Path
+    brokers: dict[str, Site]  # the founders: the same on every broker, for ever
+    authority: Path | None = None
+    witness: Path | None = None
+    proxy: str | None = None
+    replicas: Literal[1, 3, 5] = 3
+
+
+def check_site(name: str, site: Site) -> None:
+    check_name(name, "broker")
+    check_name(site.machine, "machine")
+    for address in (site.address, site.public_address):
+        if address is not None and not split_address(address)[1]:
+            raise Refused(f"{address} has port 0, which nobody can dial")
+
+
+def load(path: Path) -> BrokerConfig:
+    config = toml_file.read(path, BrokerConfig)
+    with at(str(path)):
+        check_name(config.name, "name")
+        with at("listen"):
+            split_address(config.listen)
+        if not config.brokers:
+            raise Refused("brokers: is empty; list the founding brokers, each as [brokers.NAME]")
+        owners: dict[str, str] = {}
+        for name, site in config.brokers.items():
+            with at(f"brokers.{name}"):
+                check_site(name, site)
+                if owners.setdefault(site.address, name) != name:
+                    raise Refused(f"has the same address as {owners[site.address]}")
+    return config

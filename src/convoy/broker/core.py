@@ -1,0 +1,331 @@
+"""One broker, without I/O: events come in through its methods, and sends go out through a `Shell`."""
+
+from collections.abc import Callable, Coroutine, Mapping
+from random import Random
+from typing import Any, Protocol, TypeVar
+
+import msgspec
+
+from convoy.broker import batches
+from convoy.broker import directory as entries
+from convoy.broker.balance import PERIOD_S, Balancer
+from convoy.broker.batches import Batch
+from convoy.broker.catalogue import Catalogue, check_offer
+from convoy.broker.cluster import Cluster
+from convoy.broker.desk import Desk
+from convoy.broker.directory import AnyEntry, Directory, Site
+from convoy.broker.directory_log import DirectoryLog
+from convoy.broker.held import Held
+from convoy.broker.office import Office
+from convoy.broker.peers import Peers
+from convoy.broker.placement import fill
+from convoy.broker.submission import Submissions
+from convoy.broker.tasks import Future, Tasks
+from convoy.errors import ConvoyError, Refused
+from convoy.log.logs import Logs
+from convoy.log.model import DIRECTORY
+from convoy.master.masters import Masters
+from convoy.wire import peers as peer_wire
+from convoy.wire import requests as rq
+from convoy.wire.hosting import Brokers, Message, Offer
+from convoy.wire.identity import Identity
+from convoy.wire.peers import Beat, PeerMessage, Question, State
+from convoy.wire.stepping import FromHost
+
+T = TypeVar("T")
+
+TICK_S = 0.05
+_TICKS_A_BEAT = 5
+_STOPPING_S = 5.0
+
+
+class Shell(Protocol):
+    """What a broker needs of the world. A message to a party that has no link is dropped."""
+
+    @property
+    def to_peer(self) -> Callable[[str, PeerMessage, bool], None]:
+        """Takes the peer, the message, and whether it may wait behind the logs' traffic."""
+
+    @property
+    def to_host(self) -> Callable[[str, Message], None]: ...
+
+    def wake(self) -> None:
+        """Call `Broker.work` soon, but after the input that is waiting."""
+
+    def crashed(self, error: Exception) -> None:
+        """A bug ended one piece of work. The rest goes on."""
+
+    def directory_changed(self, directory: Directory) -> None:
+        """Its brokers or its revocations have."""
+
+    def disk_state(self) -> tuple[int, bool]:
+        """The free bytes, and whether the disk is failing."""
+
+
+class Broker:
+    """Also the `Events` of its `Logs`. Call `tick` every TICK_S."""
+
+    def __init__(
+        self,
+        name: str,
+        founders: Mapping[str, Site],
+        replicas: int,
+        logs: Logs,
+        shell: Shell,
+        seed: int,
+        now_s: float,
+        unix_s: float,
+    ) -> None:
+        self.name = name
+        self._logs = logs
+        self._shell = shell
+        self._unix_offset_s = unix_s - now_s
+        self._ticks = 0
+        self._stopping = False
+        self._hosts: set[str] = set()
+        self._linked_peers: set[str] = set()
+        self._log_count = 0
+        random = Random(seed)
+        self._tasks = tasks = Tasks(shell.wake, shell.crashed, now_s)
+        self._masters = masters = Masters(name, shell.to_host, random.getrandbits(64))
+        self._peers = peers = Peers(name, tasks, shell.to_peer, self._answer, random.getrandbits(60))
+        self._directory = directory = Directory(founders)
+        self._directory_log = directory_log = DirectoryLog(directory, logs, peers, tasks, self._applied)
+        self.cluster = cluster = Cluster(
+            name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
+            lambda: tasks.now_s + self._unix_offset_s,
+        )  # fmt: skip
+        self.held = held = Held(cluster)
+        self._balancer = Balancer(cluster, held)
+        self._submissions = Submissions(cluster, random)
+        self._desk = Desk(cluster)
+        self._office = Office(cluster)
+        masters.is_over = held.is_over
+
+    def start(self) -> None:
+        machines = self._directory.machines()  # the founders' still, as no entry has been read
+        self._logs.create(DIRECTORY, fill([], sorted(machines), machines, self.cluster.replicas))
+        self._directory_log.follow()
+        self._brokers_changed()
+        self._beat()
+        self._tasks.repeat(0.25, self._record_models)
+        self._tasks.repeat(PERIOD_S, self._balancer.spread)
+        self._tasks.repeat(PERIOD_S, self._balancer.mend)
+        self._tasks.repeat(2.0, self._take_stock)
+        self._tasks.repeat(30.0, self.held.sweep)
+        self._tasks.repeat(10.0, self._desk.expire)
+
+    def stop(self) -> Future[None]:
+        """Hand every log over to another broker. Done when it is safe to exit without delaying a run."""
+        self._stopping = True
+        self._beat()
+
+        async def hand_over() -> None:
+            deadline_s = self._tasks.now_s + _STOPPING_S
+            while self._balancer.hand_over_all() and self._tasks.now_s < deadline_s:
+                await self._tasks.sleep(TICK_S)
+            await self._tasks.sleep(4 * TICK_S)  # the heirs may need this broker's votes
+
+        return self._tasks.spawn(hand_over())
+
+    @property
+    def state(self) -> State:
+        return self._peers.beats[self.name].state
+
+    # Time
+
+    def tick(self, now_s: float, unix_s: float) -> None:
+        self._unix_offset_s = unix_s - now_s
+        self._ticks += 1
+        self._peers.tick()
+        if not self._ticks % _TICKS_A_BEAT or self.state == "starting":
+            self._beat()
+        self.work(now_s)
+        self._masters.tick(now_s, unix_s)
+
+    def work(self, now_s: float) -> None:
+        self._tasks.run(now_s)
+
+    def _beat(self) -> None:
+        free_bytes, failing = self._shell.disk_state()
+        state: State = "up" if self._logs.caught_up() else "starting"
+        if failing or self._stopping:
+            state = "disk failed" if failing else "stopping"
+        beat = Beat(
+            state, len(self.held.epochs), self._log_count, len(self._hosts), free_bytes,
+            self.held.promised_bytes, self._balancer.settled_version,
+        )  # fmt: skip
+        for peer in sorted(self._linked_peers | {self.name}):
+            self._peers.tell(peer, beat)
+
+    async def _take_stock(self) -> None:
+        self._log_count = await self.held.take_stock()
+
+    # The logs' events
+
+    def became_master(self, log: str, epoch: int) -> None:
+        if log == DIRECTORY:
+            self._directory_log.lead(epoch)
+        else:
+            self.held.became_master(log, epoch)
+
+    def deposed(self, log: str) -> None:
+        if log == DIRECTORY:
+            self._directory_log.lead(None)
+        else:
+            self.held.deposed(log)
+
+    def saved(self, log: str, index: int) -> None:
+        if log == DIRECTORY:
+            self._directory_log.follow()
+        else:
+            self.held.saved(log, index)
+
+    def _applied(self, applied: list[AnyEntry]) -> None:
+        directory = self._directory
+        for entry in applied:
+            if isinstance(entry, Batch) and entry.id in directory.batches:
+                self.held.committed(directory.runs_of(directory.batches[entry.id]))
+            elif isinstance(entry, Batch):
+                self.held.discard(entry.run_ids())
+            elif isinstance(entry, entries.Deleted) and entry.index is not None:
+                self.held.discard([batches.run_id(entry.batch, entry.index)])
+            elif isinstance(entry, entries.Deleted):
+                self.held.discard(directory.batches[entry.batch].run_ids())
+        kinds = {type(entry) for entry in applied}
+        if Batch in kinds:
+            self._beat()  # so that the next submission counts this one
+        if kinds & {entries.BrokerAdded, entries.BrokerRemoved, entries.Revoked}:
+            self._brokers_changed()
+
+    # Other brokers
+
+    def admits(self, peer: Identity) -> bool:
+        if peer.role == "host":  # or it could take over the place of another supplier's host
+            return self._masters.hosts.get(peer.name, peer.company).supplier == peer.company
+        gone = self._directory.removed | self._logs.written_off()
+        return peer.role != "broker" or (peer.name != self.name and peer.name not in gone)
+
+    def peer_connected(self, peer: str) -> None:
+        self._linked_peers.add(peer)
+        self._peers.tell(peer, self._peers.beats[self.name])
+
+    def peer_lost(self, peer: str) -> None:
+        self._linked_peers.discard(peer)
+        self._peers.lose(peer)
+        self._logs.peer_closed(peer)
+
+    def from_peer(self, peer: str, message: PeerMessage) -> None:
+        self._peers.receive(peer, message)
+
+    def _brokers_changed(self) -> None:
+        self._logs.set_peers(self._directory.brokers)
+        self._shell.directory_changed(self._directory)
+        for host in sorted(self._hosts):
+            self._tell_brokers(host)
+
+    async def _answer(self, question: Question) -> object:
+        match question:
+            case peer_wire.Survey():
+                return await self.held.survey(question)
+            case peer_wire.ReadRows():
+                return await self.held.read_rows(question)
+            case peer_wire.ReadJob():
+                return self.held.read_job(question)
+            case peer_wire.Store():
+                return await self.held.store(question)
+            case peer_wire.Propose():
+                return await self._directory_log.serve(question)
+            case peer_wire.AtRisk():
+                return self._office.at_risk(question)
+
+    # Hosts
+
+    def host_connected(self, host: Identity, now_s: float) -> None:
+        """Of a host that it `admits`. A second link replaces the first."""
+        if host.name in self._hosts:
+            self.host_lost(host.name, now_s)
+        self._hosts.add(host.name)
+        self._masters.host_connected(host.name, host.company, now_s)
+        self._tell_brokers(host.name)
+
+    def host_lost(self, host: str, now_s: float) -> None:
+        self._hosts.discard(host)
+        self.cluster.catalogue.offer(host, [])
+        self._masters.host_lost(host, now_s)
+
+    def from_host(self, host: Identity, message: FromHost, now_s: float) -> None:
+        """The hot path. Raises Refused for an offer that the host has no right to make."""
+        if type(message) is Offer:
+            check_offer(host.company, message)
+            self.cluster.catalogue.offer(host.name, message.models)
+        self._masters.receive(host.name, message, now_s)
+
+    def _tell_brokers(self, host: str) -> None:
+        addresses = {
+            name: site.public_address or site.address for name, site in self._directory.brokers.items()
+        }
+        self._shell.to_host(host, Brokers(self._directory.brokers_version, addresses))
+
+    async def _record_models(self) -> None:
+        if self._directory_log.epoch is not None:
+            for entry in list(self.cluster.catalogue.news()):
+                await self._directory_log.propose(entry)
+
+    # Customers and operators
+
+    def ask(self, who: Identity, request: rq.AnyRequest) -> Future[rq.Reply]:
+        def replied(reply: rq.Reply | ConvoyError) -> None:
+            if isinstance(reply, ConvoyError):
+                reply = rq.Failure(str(reply), refused=isinstance(reply, Refused))
+            result.set(msgspec.structs.replace(reply, id=request.id))
+
+        result: Future[rq.Reply] = Future()
+        self._attempt(self._serve(who, request)).then(replied)
+        return result
+
+    def redeem(self, token_sha256: str, name: str, key_sha256: str) -> Future[Identity | ConvoyError]:
+        return self._attempt(self._office.redeem(token_sha256, name, key_sha256))
+
+    def _attempt(self, work: Coroutine[Any, Any, T]) -> Future[T | ConvoyError]:
+        async def attempt() -> T | ConvoyError:
+            try:
+                return await work
+            except ConvoyError as error:
+                return error
+            except Exception as error:
+                self._shell.crashed(error)
+                return ConvoyError(f"an internal error; the log of {self.name} has the details")
+
+        return self._tasks.spawn(attempt())
+
+    async def _serve(self, who: Identity, request: rq.AnyRequest) -> rq.Reply:
+        if who.role not in ("customer", "operator"):
+            raise Refused(f"{who} may make no requests")
+        customer, desk = None if who.role == "operator" else who.company, self._desk
+        match request:
+            case rq.Submit():
+                return await self._submissions.submit(who.company, request)
+            case rq.Check():
+                return await self._submissions.check(who.company, request)
+            case rq.GetStatus():
+                return await desk.status(customer, request)
+            case rq.GetRows():
+                return await desk.rows(customer, request)
+            case rq.GetJob():
+                return await desk.job(customer, request)
+            case rq.GetBatches():
+                return await desk.batches(customer)
+            case rq.GetModels():
+                return await desk.models(customer)
+            case rq.GetHosts():
+                return desk.hosts(customer)
+            case rq.GetBrokers():
+                return self._office.brokers()
+            case rq.Cancel():
+                return await desk.cancel(customer, request)
+            case rq.Delete():
+                return await desk.delete(customer, request)
+        if who.role != "operator":
+            raise Refused(f"only an operator may do that, and these are the credentials of {who}")
+        return await self._office.administer(who, request)

@@ -1,0 +1,191 @@
+"""Customers' requests about runs, models and hosts.
+
+`customer` is the asker's company, or None for an operator, who sees all. Another company's run is
+refused in the same words as one that does not exist.
+"""
+
+import statistics
+from typing import Any
+
+import msgspec
+
+from convoy.broker import batches
+from convoy.broker.batches import Batch
+from convoy.broker.cluster import Cluster
+from convoy.broker.directory import Deleted
+from convoy.broker.status import RIDE_OUT_S, Surveyor
+from convoy.errors import Refused, Unavailable
+from convoy.scenario import limits
+from convoy.scenario.wording import listed, quoted
+from convoy.wire import requests as rq
+from convoy.wire.peers import ReadJob, ReadRows
+from convoy.wire.records import Job
+from convoy.wire.status import ENDED
+
+LISTED_RUNS = 5000  # by a status without targets, unless the newest batch alone has more
+_MAX_STATUS_RUNS = 5 * limits.SCENARIOS
+_READ_S = 5.0
+_RETRY_S = 0.1
+_DAY_S = 86_400
+
+
+class Desk:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._directory = cluster.directory
+        self._surveyor = Surveyor(cluster)
+
+    # Finding
+
+    def _batches(self, customer: str | None) -> list[Batch]:
+        return [b for b in self._directory.batches.values() if b.packed and customer in (None, b.customer)]
+
+    async def _find(self, customer: str | None, target: str) -> list[str]:
+        """The runs that an id names; none if they are deleted."""
+        batch_id, index = batches.split(target)
+        batch = self._directory.batches.get(batch_id)
+        if batch_id and (batch is None or customer not in (None, batch.customer)):
+            await self._cluster.directory_log.catch_up()  # it may have been committed a moment ago
+            batch = self._directory.batches.get(batch_id)
+        if batch is None or customer not in (None, batch.customer) or (index or 0) >= batch.runs:
+            raise Refused(
+                f"there is no run or batch with the id {quoted(target)}; `convoy status` lists yours"
+            )
+        if index is None:
+            return self._directory.runs_of(batch)
+        return [target] if self._directory.fate(target) == "committed" else []
+
+    async def _existing(self, customer: str | None, target: str) -> list[str]:
+        if runs := await self._find(customer, target):
+            return runs
+        raise Refused(f"{target} was deleted")
+
+    # Status
+
+    async def status(self, customer: str | None, request: rq.GetStatus) -> rq.Statuses:
+        if not request.targets:
+            return await self._newest(customer)
+        runs: dict[str, None] = {}
+        for target in dict.fromkeys(request.targets):
+            runs.update(dict.fromkeys(await self._existing(customer, target)))
+            limits.require(len(runs), _MAX_STATUS_RUNS, "runs in one status")
+        order = {batch: number for number, batch in enumerate(self._directory.batches)}
+
+        def submitted(run: str) -> tuple[int, int | None]:
+            batch, index = batches.split(run)
+            return order[batch], index
+
+        return rq.Statuses(await self._surveyor.gather(sorted(runs, key=submitted)))
+
+    async def _newest(self, customer: str | None) -> rq.Statuses:
+        current = await self._cluster.directory_log.try_to_catch_up()
+        older, runs = self._batches(customer), list[str]()
+        if not (older or current):
+            raise Unavailable("it cannot reach a majority of the brokers, and knows of no runs")
+        while older and (not runs or len(runs) + self._directory.count_runs(older[-1]) <= LISTED_RUNS):
+            runs[:0] = self._directory.runs_of(older.pop())
+        older_runs = sum(map(self._directory.count_runs, older))
+        return rq.Statuses(await self._surveyor.gather(runs), older_runs, stale=not current)
+
+    async def batches(self, customer: str | None) -> rq.Batches:
+        if not (await self._cluster.directory_log.try_to_catch_up() or self._batches(customer)):
+            raise Unavailable("it cannot reach a majority of the brokers, and knows of no batches")
+        return rq.Batches(
+            [
+                rq.BatchStatus(b.id, b.customer, self._directory.count_runs(b), b.submitted_at, b.priority)
+                for b in self._batches(customer)
+            ]
+        )
+
+    async def models(self, customer: str | None) -> rq.Models:
+        await self._cluster.directory_log.try_to_catch_up()
+        catalogue = self._cluster.catalogue
+        visible = catalogue.visible(customer)
+        return rq.Models(
+            [versions[0] for versions in visible.values()],
+            {model: catalogue.hosts_offering(model) for model in visible},
+            [version for versions in visible.values() for version in versions[1:]],
+            {model: cost_s for model, cost_s in self._step_costs_s().items() if model in visible},
+        )
+
+    def _step_costs_s(self) -> dict[str, float]:
+        costs_s: dict[str, list[float]] = {}
+        for host in self._cluster.masters.hosts:
+            for offered in host.offer.models:
+                if offered.current:
+                    costs_s.setdefault(offered.interface.model, []).append(offered.step_cost_s)
+        return {model: statistics.median(each) for model, each in costs_s.items()}
+
+    def hosts(self, customer: str | None) -> rq.Hosts:
+        suppliers = {versions[0].supplier for versions in self._cluster.catalogue.visible(customer).values()}
+        hosts = self._cluster.masters.hosts.status()
+        return rq.Hosts([host for host in hosts if customer is None or host.supplier in suppliers])
+
+    # Results
+
+    async def job(self, customer: str | None, request: rq.GetJob) -> rq.RunJob:
+        data = await self._read(customer, ReadJob(request.run), bytes)
+        return rq.RunJob(msgspec.msgpack.decode(data, type=Job))
+
+    async def rows(self, customer: str | None, request: rq.GetRows) -> rq.Rows:
+        if not 0 <= request.first_step <= limits.STEPS + 1:
+            raise Refused(f"a run has no step {request.first_step}")
+        limit_bytes = max(1, min(request.limit_bytes, rq.MAX_PAGE_BYTES))
+        rows: rq.Rows = await self._read(
+            customer, ReadRows(request.run, request.first_step, limit_bytes), rq.Rows
+        )
+        return rows
+
+    async def _read(self, customer: str | None, question: ReadJob | ReadRows, answer_type: Any) -> Any:
+        """Ask the run's replicas in turn, and wait out a failover."""
+        cluster, run = self._cluster, question.run
+        deadline_s = cluster.tasks.now_s + RIDE_OUT_S
+        while await self._existing(customer, run) == [run] and batches.split(run)[1] is not None:
+            holds = cluster.logs.holds(run)
+            members = cluster.logs.members(run) if holds else self._directory.slot(run)[1].members
+            # Any other broker may hold it by now, if a replica has been replaced.
+            for peer in dict.fromkeys([*([cluster.name] if holds else []), *members, *cluster.peers.beats]):
+                if (answer := await cluster.peers.ask(peer, question, answer_type, _READ_S)) is not None:
+                    return answer
+            if cluster.tasks.now_s >= deadline_s:
+                down = [name for name in members if name not in cluster.peers.ready()]
+                raise Unavailable(f"run {run} cannot be read now; waiting for {', '.join(down or members)}")
+            await cluster.tasks.sleep(_RETRY_S)
+        raise Refused(f"{run} is a batch; name one of its runs, such as {batches.run_id(run, 0)}")
+
+    # Ending
+
+    async def cancel(self, customer: str | None, request: rq.Cancel) -> rq.Statuses:
+        runs = await self._existing(customer, request.target)
+        return rq.Statuses(await self._surveyor.gather(runs, cancel=True))
+
+    async def delete(self, customer: str | None, request: rq.Delete) -> rq.Done:
+        statuses = await self._surveyor.gather(await self._find(customer, request.target))
+        if not statuses:
+            return rq.Done(f"{request.target} is deleted")
+        if going := [s.id for s in statuses if s.state not in ENDED and s.saved_step is not None]:
+            raise Refused(
+                f"nothing was deleted, as some runs have not ended: {listed(going)}; cancel them first"
+            )
+        if unknown := [status for status in statuses if status.state not in ENDED]:
+            raise Unavailable(
+                f"nothing was deleted; {unknown[0].id} waits for {listed(unknown[0].waiting_for)}"
+            )
+        await self._cluster.directory_log.propose(Deleted(*batches.split(request.target)))
+        return rq.Done(f"deleted {len(statuses):,} run{'s' * (len(statuses) != 1)}")
+
+    async def expire(self) -> None:
+        """Apply the retention setting. Only the directory's master does."""
+        for batch in self._batches(None):
+            if (limit := self._expiry_unix_s()) is None or batch.submitted_at > limit:
+                continue
+            statuses = await self._surveyor.gather(self._directory.runs_of(batch))
+            limit = self._expiry_unix_s()  # the operator may have thought again meanwhile
+            if limit is not None and all(s.state in ENDED and (s.ended_at or 0.0) <= limit for s in statuses):
+                await self._cluster.directory_log.propose(Deleted(batch.id, None))
+
+    def _expiry_unix_s(self) -> float | None:
+        days = self._directory.retention_days
+        if days is None or self._cluster.directory_log.epoch is None:
+            return None
+        return self._cluster.unix_s() - days * _DAY_S

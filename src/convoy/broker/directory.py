@@ -1,0 +1,248 @@
+"""The directory: what every broker knows, as the sum of its log's entries.
+
+Entries are stored, so a field may be added but never changed or removed. Any broker may propose one,
+twice even, so whether it takes effect is decided here, the same way on every broker.
+"""
+
+from collections.abc import Mapping
+from typing import Literal
+
+from msgspec import Struct, structs
+
+from convoy.broker import batches
+from convoy.broker.batches import Batch, Slot
+
+
+class Site(Struct, frozen=True):
+    """Where a broker is."""
+
+    address: str
+    machine: str
+    public_address: str | None = None  # for hosts and customers, where it differs
+
+
+class Entry(Struct, frozen=True, tag=True):
+    pass
+
+
+class BrokerAdded(Entry, frozen=True):
+    name: str
+    site: Site
+
+
+class BrokerLeaving(Entry, frozen=True):
+    name: str
+
+
+class BrokerRemoved(Entry, frozen=True):
+    name: str
+
+
+class ModelKnown(Entry, frozen=True):
+    model: str
+    versions: tuple[bytes, ...]  # encoded Interfaces, the current one first
+
+
+class Abandoned(Entry, frozen=True):
+    """This batch can no longer be committed, so its logs can go. Too late if it has been."""
+
+    batch: str
+
+
+class Deleted(Entry, frozen=True):
+    batch: str
+    index: int | None  # None: all its runs
+
+
+class Retention(Entry, frozen=True):
+    days: float | None
+
+
+class Invited(Entry, frozen=True):
+    token_sha256: str
+    role: Literal["host", "customer", "operator"]
+    company: str
+    expires_unix_s: float
+    uses: int
+
+
+class Enrolled(Entry, frozen=True):
+    token_sha256: str
+    name: str
+    key_sha256: str
+    unix_s: float
+
+
+class Revoked(Entry, frozen=True):
+    company: str
+    name: str | None  # None: all its hosts and customers
+    unix_s: float
+
+
+class MetricsToken(Entry, frozen=True):
+    token_sha256: str
+
+
+AnyEntry = (
+    Batch | Abandoned | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved | ModelKnown
+    | Invited | Enrolled | Revoked | MetricsToken
+)  # fmt: skip
+
+Fate = Literal["committed", "gone", "undecided"]
+
+
+class Directory:
+    def __init__(self, founders: Mapping[str, Site]) -> None:
+        self.version = 0  # the index of the last entry applied
+        self.brokers = dict(founders)
+        self.brokers_version = 0
+        self.leaving: set[str] = set()
+        self.removed: set[str] = set()
+        self.models: dict[str, tuple[bytes, ...]] = {}
+        self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
+        self.retention_days: float | None = None
+        self.invitations: dict[str, Invited] = {}
+        self.revocations: list[Revoked] = []
+        self.metrics_token_sha256: str | None = None
+        self._by_key: dict[tuple[str, str], str] = {}
+        self._abandoned: set[str] = set()
+        self._deleted: dict[str, set[int]] = {}  # of batches that still have other runs
+        self._enrolled: dict[str, list[Enrolled]] = {}  # by token
+        self._host_keys: dict[str, tuple[str, str]] = {}  # by host: its supplier and key
+        self._void: set[Enrolled | str] = set()  # enrolments and tokens that a revocation has ended
+
+    def apply(self, index: int, entry: AnyEntry) -> None:
+        self.version = index
+        match entry:
+            case Batch():
+                self._commit(entry)
+            case Abandoned() if entry.batch not in self.batches:
+                self._abandoned.add(entry.batch)
+            case Deleted():
+                self._delete(entry)
+            case Retention():
+                self.retention_days = entry.days
+            case BrokerAdded() | BrokerLeaving() | BrokerRemoved():
+                self._change_brokers(entry)
+            case ModelKnown():
+                self.models[entry.model] = entry.versions
+            case Invited():
+                self.invitations.setdefault(entry.token_sha256, entry)
+            case Enrolled():
+                self._enrol(entry)
+            case Revoked():
+                self._revoke(entry)
+            case MetricsToken():
+                self.metrics_token_sha256 = entry.token_sha256
+
+    # Batches
+
+    def batch_of_key(self, customer: str, key: str) -> Batch | None:
+        return self.batches.get(self._by_key.get((customer, key), ""))
+
+    def fate(self, run: str) -> Fate:
+        batch_id, index = batches.split(run)
+        batch = self.batches.get(batch_id)
+        if batch is None:
+            return "gone" if batch_id in self._abandoned else "undecided"
+        return "committed" if batch.packed and index not in self._deleted.get(batch_id, ()) else "gone"
+
+    def runs_of(self, batch: Batch) -> list[str]:
+        """Those that are not deleted."""
+        deleted = self._deleted.get(batch.id, ())
+        return (
+            [run for index, run in enumerate(batch.run_ids()) if index not in deleted] if batch.packed else []
+        )
+
+    def count_runs(self, batch: Batch) -> int:
+        return batch.runs - len(self._deleted.get(batch.id, ())) if batch.packed else 0
+
+    def slot(self, run: str) -> tuple[Batch, Slot]:
+        """Of a committed run."""
+        batch_id, index = batches.split(run)
+        assert index is not None
+        return self.batches[batch_id], self.batches[batch_id].details.slots[index]
+
+    def _commit(self, batch: Batch) -> None:
+        if batch.id in self.batches or batch.id in self._abandoned:
+            return
+        if self._by_key.setdefault((batch.customer, batch.key), batch.id) == batch.id:
+            self.batches[batch.id] = batch
+        else:
+            self._abandoned.add(batch.id)  # a retry through another broker got there first
+
+    def _delete(self, entry: Deleted) -> None:
+        batch = self.batches.get(entry.batch)
+        if batch is None or not batch.packed:
+            return
+        deleted = self._deleted.setdefault(batch.id, set())
+        if entry.index is not None:
+            deleted.add(entry.index)
+        if entry.index is None or len(deleted) == batch.runs:
+            self.batches[batch.id] = structs.replace(batch, packed=b"")
+            del self._deleted[batch.id]
+
+    # Brokers
+
+    def machines(self) -> dict[str, str]:
+        """The machine of each broker that is to hold logs."""
+        return {name: site.machine for name, site in self.brokers.items() if name not in self.leaving}
+
+    def _change_brokers(self, entry: BrokerAdded | BrokerLeaving | BrokerRemoved) -> None:
+        self.brokers_version = self.version
+        if isinstance(entry, BrokerAdded):
+            if entry.name not in self.removed | self.leaving:
+                self.brokers[entry.name] = entry.site
+        elif isinstance(entry, BrokerLeaving):
+            if entry.name in self.brokers and len(self.machines()) > 1:
+                self.leaving.add(entry.name)
+        elif entry.name in self.leaving:
+            self.leaving.remove(entry.name)
+            self.removed.add(entry.name)
+            del self.brokers[entry.name]
+
+    # Enrolment
+
+    def is_enrolled(self, entry: Enrolled) -> bool:
+        """Whether this token has been spent on this name and key."""
+        return any(
+            (earlier.name, earlier.key_sha256) == (entry.name, entry.key_sha256) and earlier not in self._void
+            for earlier in self._enrolled.get(entry.token_sha256, ())
+        )
+
+    def objection(self, entry: Enrolled) -> str | None:
+        """Why this enrolment cannot be granted."""
+        invitation = self.invitations.get(entry.token_sha256)
+        if invitation is None:
+            return "this cluster knows no such invitation; ask the operator for a new one"
+        if entry.token_sha256 in self._void:
+            return "the invitation was revoked; ask the operator for a new one"
+        if entry.unix_s > invitation.expires_unix_s:
+            return "the invitation has expired; ask the operator for a new one"
+        if len(self._enrolled.get(entry.token_sha256, ())) >= invitation.uses:
+            return "the invitation has been used; ask the operator for a new one"
+        holder = (invitation.company, entry.key_sha256)
+        if invitation.role == "host" and self._host_keys.get(entry.name, holder) != holder:
+            return f"a host named {entry.name} is enrolled; choose another name, or have that one revoked"
+        return None
+
+    def _enrol(self, entry: Enrolled) -> None:
+        if self.is_enrolled(entry) or self.objection(entry):
+            return
+        self._enrolled.setdefault(entry.token_sha256, []).append(entry)
+        invitation = self.invitations[entry.token_sha256]
+        if invitation.role == "host":
+            self._host_keys[entry.name] = (invitation.company, entry.key_sha256)
+
+    def _revoke(self, entry: Revoked) -> None:
+        """Also voids the invitations that the revoked party holds, or it could simply enrol again."""
+        self.revocations.append(entry)
+        for token, invitation in self.invitations.items():
+            if invitation.company != entry.company or (entry.name is None and invitation.role == "operator"):
+                continue
+            covered = [e for e in self._enrolled.get(token, ()) if entry.name in (None, e.name)]
+            if covered or entry.name is None:
+                self._void.update([token, *covered])
+        for name, (supplier, _) in list(self._host_keys.items()):
+            if supplier == entry.company and entry.name in (None, name):
+                del self._host_keys[name]

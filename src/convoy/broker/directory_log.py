@@ -1,0 +1,111 @@
+"""Following the directory's log, and adding to it from any broker."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from convoy.broker.directory import AnyEntry, Directory
+from convoy.broker.peers import Peers
+from convoy.broker.placement import majority
+from convoy.broker.tasks import Future, Signal, Tasks
+from convoy.errors import Unavailable
+from convoy.log.logs import Logs
+from convoy.log.model import DIRECTORY
+from convoy.wire.peers import Propose
+
+_ENTRY_KIND = 32  # apart from the log's own kinds, and from those of runs
+_READ_BYTES = 1 << 20
+_TRY_S = 2.0
+_RETRY_S = 0.05
+_HOPELESS_S = 0.5
+_decode = msgspec.msgpack.Decoder(AnyEntry).decode
+
+
+def confirmed(logs: Logs, names: list[str]) -> Future[set[str]]:
+    """Those of the logs that this broker is proven to lead, at a moment after this call."""
+    proven: Future[set[str]] = Future()
+    if names:
+        logs.confirm(names, proven.set)
+    else:
+        proven.set(set())
+    return proven
+
+
+class DirectoryLog:
+    def __init__(
+        self,
+        directory: Directory,
+        logs: Logs,
+        peers: Peers,
+        tasks: Tasks,
+        applied: Callable[[list[AnyEntry]], None],
+    ) -> None:
+        self.epoch: int | None = None  # while this broker is the directory's master
+        self._directory = directory
+        self._logs = logs
+        self._peers = peers
+        self._tasks = tasks
+        self._applied = applied
+        self._changed = Signal(tasks)
+
+    def follow(self) -> None:
+        """Apply the entries that have been saved since the last call."""
+        entries = []
+        while records := self._logs.read_from(DIRECTORY, self._directory.version + 1, _READ_BYTES):
+            for record in records:
+                entries.append(_decode(record.data))
+                self._directory.apply(record.index, entries[-1])
+        if entries:
+            self._applied(entries)
+            self._changed.fire()
+
+    def lead(self, epoch: int | None) -> None:
+        self.follow()
+        self.epoch = epoch
+        self._changed.fire()
+
+    async def reach(self, version: int, timeout_s: float) -> bool:
+        return await self._changed.until(lambda: self._directory.version >= version, timeout_s)
+
+    async def propose(self, entry: AnyEntry | None, timeout_s: float = 8.0) -> None:
+        """Save an entry, and apply it here. After Unavailable it may yet be saved."""
+        question = Propose(None if entry is None else msgspec.msgpack.encode(entry))
+        started_s = self._tasks.now_s
+        while (left_s := started_s + timeout_s - self._tasks.now_s) > 0:
+            master = self._logs.master(DIRECTORY)
+            version = (
+                await self._peers.ask(master, question, int, min(left_s, 2 * _TRY_S)) if master else None
+            )
+            if version is not None and await self.reach(version, left_s):
+                return
+            members = self._logs.members(DIRECTORY)
+            up = [name for name in members if name in self._peers.beats]
+            if len(up) < majority(members) and self._tasks.now_s - started_s > _HOPELESS_S:
+                break
+            await self._tasks.sleep(_RETRY_S)
+        down = [name for name in self._logs.members(DIRECTORY) if name not in self._peers.ready()]
+        waiting_for = ", ".join(self._logs.waiting_for(DIRECTORY) or down) or "a new master"
+        raise Unavailable(f"a majority of the brokers is out of reach; waiting for {waiting_for}")
+
+    async def catch_up(self) -> None:
+        """Apply all that was saved before now, or raise Unavailable."""
+        await self.propose(None)
+
+    async def try_to_catch_up(self) -> bool:
+        """For answers that are worth giving even from an old directory."""
+        try:
+            await self.propose(None, timeout_s=4.0)
+        except Unavailable:
+            return False
+        return True
+
+    async def serve(self, question: Propose) -> int | None:
+        epoch = self.epoch
+        if epoch is None:
+            return None
+        if question.entry is None:
+            return self._directory.version if await confirmed(self._logs, [DIRECTORY]) else None
+        index = self._logs.append(DIRECTORY, _ENTRY_KIND, 0, question.entry)
+        await self._changed.until(lambda: self.epoch != epoch or self._directory.version >= index, _TRY_S)
+        # Under another epoch, the entry at that index may be another master's.
+        return index if self.epoch == epoch and 0 < index <= self._directory.version else None

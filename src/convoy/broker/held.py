@@ -1,0 +1,268 @@
+"""The runs whose logs this broker holds: storing their jobs, leading them, and answering for them."""
+
+import logging
+from collections.abc import Iterable
+
+import msgspec
+
+from convoy.broker.batches import split
+from convoy.broker.cluster import Cluster
+from convoy.broker.directory import Abandoned
+from convoy.broker.directory_log import confirmed
+from convoy.broker.status import outline
+from convoy.broker.tasks import Signal
+from convoy.errors import Unavailable
+from convoy.log.logs import Logs
+from convoy.log.model import DIRECTORY
+from convoy.master.runlog import Unreadable
+from convoy.wire.peers import Findings, ReadJob, ReadRows, Store, Survey
+from convoy.wire.records import Job, Kind
+from convoy.wire.requests import Rows
+
+log = logging.getLogger(__name__)
+
+STORE_S = 3.0
+ORPHAN_S = 120.0  # well beyond the time that a submission may take from its first log to its commit
+_LEADS_A_TURN = 8
+_REPORTS_A_TURN = 200
+_LOOKUPS_A_TURN = 2000
+_decode_job = msgspec.msgpack.Decoder(Job).decode
+
+
+class _RunLog:
+    """One log, as a master sees it."""
+
+    def __init__(self, logs: Logs, run: str) -> None:
+        self._logs = logs
+        self._run = run
+
+    def append(self, kind: int, mark: int, data: bytes) -> int:
+        return self._logs.append(self._run, kind, mark, data)
+
+    def last(self, kind: int) -> tuple[int, bytes] | None:
+        try:
+            record = self._logs.last(self._run, kind)
+        except Unavailable as error:
+            raise Unreadable from error
+        return None if record is None else (record.mark, record.data)
+
+    def read(self, kind: int, from_mark: int, limit_bytes: int) -> list[tuple[int, bytes]]:
+        return [
+            (record.mark, record.data) for record in self._logs.read(self._run, kind, from_mark, limit_bytes)
+        ]
+
+
+class Held:
+    """Keeps nothing in memory for a run that has ended."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.led: dict[str, float] = {}  # runs that `masters` has, and since when
+        self.epochs: dict[str, int] = {}  # unended logs that this broker leads
+        self.promised_bytes = 0  # what the runs held here have yet to write
+        self._name = cluster.name
+        self._logs = cluster.logs
+        self._masters = cluster.masters
+        self._directory = cluster.directory
+        self._directory_log = cluster.directory_log
+        self._tasks = cluster.tasks
+        self._unix_s = cluster.unix_s
+        self._arriving: dict[
+            str, tuple[bytes, set[str]]
+        ] = {}  # a job to save, and what its Store still lacks
+        self._appended: set[str] = set()  # logs given a first record in this epoch
+        self._due: dict[str, None] = {}
+        self._unwritten_bytes: dict[str, int] = {}  # of the unended runs held here
+        self._undecided_since_s: dict[str, float] = {}  # by batch
+        self._progress = Signal(cluster.tasks)
+
+    # Events
+
+    def became_master(self, run: str, epoch: int) -> None:
+        if not self._logs.ended(run):
+            self.epochs[run] = epoch
+            self._look_at([run])
+
+    def deposed(self, run: str) -> None:
+        self.epochs.pop(run, None)
+        self._appended.discard(run)
+        if self.led.pop(run, None) is not None:
+            self._masters.depose(run, self._tasks.now_s)
+            self._progress.fire()
+
+    def saved(self, run: str, index: int) -> None:
+        if run in self.led:
+            self._masters.saved(run, index, self._tasks.now_s)
+        elif run in self.epochs or run in self._arriving:
+            self._look_at([run])
+        if self._logs.ended(run):
+            self._promise(run, 0)
+            if run in self.epochs:
+                log.info("run ended", extra={"run": run})
+                self.deposed(run)
+
+    def committed(self, runs: list[str]) -> None:
+        for run in runs:
+            _, slot = self._directory.slot(run)
+            if self._name in slot.members:
+                self._logs.create(run, slot.members)  # it may have been down when the others did
+            if self._logs.holds(run) and not self._logs.ended(run):
+                self._promise(run, slot.size_bytes)
+        self._look_at([run for run in runs if run in self.epochs])
+
+    def discard(self, runs: Iterable[str]) -> None:
+        for run in runs:
+            if self._logs.holds(run):
+                self.deposed(run)
+                self._logs.delete(run)
+
+    def is_over(self, run: str) -> bool:
+        return self._logs.ended(run) or self._directory.fate(run) == "gone"
+
+    async def take_stock(self) -> int:
+        """Bring `promised_bytes` up to date, and count the runs held here."""
+
+        def measure(run: str) -> None:
+            unwritten_bytes = 0
+            if self._logs.holds(run) and not self.is_over(run):
+                _, slot = self._directory.slot(run)
+                unsaved_rows = slot.steps - self._logs.last_mark(run, Kind.ROWS)
+                unwritten_bytes = slot.size_bytes * unsaved_rows // (slot.steps + 1)
+            self._promise(run, unwritten_bytes)
+
+        await self._tasks.sliced(list(self._unwritten_bytes), _REPORTS_A_TURN, measure)
+        return len(self._logs.names()) - self._logs.holds(DIRECTORY)
+
+    def _promise(self, run: str, size_bytes: int) -> None:
+        self.promised_bytes += size_bytes - self._unwritten_bytes.get(run, 0)
+        self._unwritten_bytes[run] = size_bytes
+        if not size_bytes:
+            del self._unwritten_bytes[run]
+
+    # From an empty log to a run with a master
+
+    def _look_at(self, runs: list[str]) -> None:
+        if runs and not self._due:
+            self._tasks.spawn(self._work())
+        self._due.update(dict.fromkeys(runs))
+
+    async def _work(self) -> None:
+        turn = [run for run, _ in zip(self._due, range(_LEADS_A_TURN), strict=False)]
+        for run in turn:
+            del self._due[run]
+        if self._due:
+            self._tasks.spawn(self._work())
+        for run in turn:
+            try:
+                self._advance(run)
+            except Unavailable:
+                continue  # the job is being repaired, after which `saved` fires
+            except Exception as error:
+                self._tasks.crashed(error)  # one run's trouble must not strand the others
+        self._progress.fire()
+
+    def _advance(self, run: str) -> None:
+        if run in self.led or not self._logs.holds(run):
+            return
+        fate, record = self._directory.fate(run), self._logs.last(run, Kind.JOB)
+        if fate == "gone":
+            self.discard([run])
+        elif record is not None:
+            if run in self._arriving:
+                self._arriving.pop(run)[1].discard(run)
+            if fate == "committed" and run in self.epochs and not self._logs.ended(run):
+                self.led[run] = self._tasks.now_s
+                job = _decode_job(record.data)
+                self._masters.lead(job, self.epochs[run], _RunLog(self._logs, run), self._tasks.now_s)
+        elif run in self.epochs and run not in self._appended:
+            if run in self._arriving:
+                self._logs.append(run, Kind.JOB, 0, self._arriving[run][0])
+                self._appended.add(run)
+            elif fate == "committed":  # its job was saved, so only an override can have lost it
+                end = outline(self._directory, run, lost=True)
+                end.ended_at = self._unix_s()
+                self._logs.append(run, Kind.END, 0, msgspec.msgpack.encode(end))
+                self._appended.add(run)
+
+    async def store(self, question: Store) -> list[str]:
+        wanted = [run.id for run in question.runs if run.job is not None]
+        lacking = set(wanted)
+        for run in question.runs:
+            if self._directory.fate(run.id) != "gone":
+                self._logs.create(run.id, run.members)
+                if run.job is not None:
+                    self._arriving[run.id] = (run.job, lacking)
+        self._look_at(wanted)
+        await self._progress.until(lambda: not lacking, STORE_S)
+        for run_id in lacking:
+            if run_id in self._arriving and self._arriving[run_id][1] is lacking:
+                del self._arriving[run_id]
+        return [run_id for run_id in wanted if run_id not in lacking]
+
+    async def sweep(self) -> None:
+        """Free the logs of deleted runs, and of submissions whose broker died before the commit."""
+        undecided: dict[str, float] = {}
+
+        def judge(run: str) -> None:
+            fate = self._directory.fate(run)
+            if fate == "gone":
+                self.discard([run])
+            elif fate == "undecided" and run != DIRECTORY:
+                batch = split(run)[0]
+                undecided[batch] = self._undecided_since_s.get(batch, self._tasks.now_s)
+
+        await self._tasks.sliced(self._logs.names(), _LOOKUPS_A_TURN, judge)
+        self._undecided_since_s = undecided
+        for batch, since_s in undecided.items():
+            if self._tasks.now_s - since_s > ORPHAN_S:
+                await self._directory_log.propose(Abandoned(batch))
+
+    # Questions
+
+    async def survey(self, question: Survey) -> Findings:
+        await self._directory_log.reach(question.version, 0.5)
+        runs = [run for run in question.runs if self._logs.holds(run)]
+        await self._progress.until(lambda: not any(run in self._due for run in runs), 1.0)
+        if question.cancel:
+            await self._cancel([run for run in runs if run in self.led])
+        proven = await confirmed(self._logs, [run for run in runs if run in self.led])
+        findings = Findings({}, {})
+
+        def report(run: str) -> None:
+            if self._logs.ended(run) and (end := self._logs.read(run, Kind.END, -1, 1)):
+                findings.statuses[run] = end[0].data
+            elif run in proven and not question.cancel and (status := self._masters.status(run)):
+                findings.statuses[run] = msgspec.msgpack.encode(status)
+            elif self._logs.holds(run):
+                findings.unsure[run] = (self._logs.members(run), self._logs.waiting_for(run))
+
+        await self._tasks.sliced(runs, _REPORTS_A_TURN, report)
+        return findings
+
+    async def _cancel(self, runs: list[str]) -> None:
+        def cancel(run: str) -> None:
+            if run in self.led:
+                self._masters.cancel(run, self._tasks.now_s)
+
+        await self._tasks.sliced(runs, _REPORTS_A_TURN // 4, cancel)
+        await self._progress.until(lambda: not any(run in self.led for run in runs), 1.0)
+
+    def read_job(self, question: ReadJob) -> bytes | None:
+        records = self._logs.read(question.run, Kind.JOB, 0, 1) if self._logs.holds(question.run) else []
+        return records[0].data if records else None
+
+    async def read_rows(self, question: ReadRows) -> Rows | None:
+        """Any replica can give rows that it knows are saved. That there are none takes more proof."""
+        run, first_step = question.run, question.first_step
+        if not self._logs.holds(run):
+            return None
+        unsaved = self._logs.last_mark(run, Kind.ROWS) < first_step
+        if unsaved and not self._logs.ended(run):
+            proven = run in self.epochs and await confirmed(self._logs, [run])
+            if not (proven or self._logs.ended(run)):
+                return None
+        records = self._logs.read(run, Kind.ROWS, first_step, question.limit_bytes)
+        next_step = records[-1].mark + 1 if records else first_step
+        more = self._logs.last_mark(run, Kind.ROWS) >= next_step
+        if more and not records:
+            return None  # being repaired
+        return Rows([record.data for record in records], next_step, self._logs.ended(run) and not more)

@@ -1,0 +1,138 @@
+"""A broker's links, by the role of the party at the other end. Each role's messages are a type of its own,
+so a party that speaks out of its role only gets its link closed."""
+
+import logging
+import time
+from collections import deque
+
+from convoy.broker.core import Broker
+from convoy.errors import Refused
+from convoy.log.messages import Envelope
+from convoy.wire.hosting import Message
+from convoy.wire.link import Link
+from convoy.wire.peers import PeerMessage
+from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, Reply, Rows
+from convoy.wire.stepping import FromHost
+
+log = logging.getLogger(__name__)
+
+_REQUESTS_AT_ONCE = 8
+_UNREAD_BYTES = 8 << 20
+
+
+class PeerLinks:
+    """Both brokers of a pair dial, as either may know of the other first. The newest link is used."""
+
+    message_type = Envelope | PeerMessage
+    broker: Broker
+
+    def __init__(self) -> None:
+        self._links: dict[str, list[Link]] = {}
+
+    def send(self, peer: str, message: Envelope | PeerMessage, bulk: bool = False) -> None:
+        if links := self._links.get(peer):
+            (links[-1].send_bulk if bulk else links[-1].send)(message)
+
+    def close_unwelcome(self) -> None:
+        for link in [link for links in self._links.values() for link in links]:
+            if not self.broker.admits(link.peer):
+                link.close("this broker was removed from the cluster")
+
+    def connected(self, link: Link) -> None:
+        self._links.setdefault(link.peer.name, []).append(link)
+        self.broker.peer_connected(link.peer.name)
+
+    def received(self, link: Link, message: Envelope | PeerMessage) -> None:
+        if isinstance(message, Envelope):
+            self.broker.cluster.logs.receive(link.peer.name, message)
+        else:
+            self.broker.from_peer(link.peer.name, message)
+
+    def disconnected(self, link: Link) -> None:
+        links = self._links[link.peer.name]
+        links.remove(link)
+        if not links:
+            del self._links[link.peer.name]
+            self.broker.peer_lost(link.peer.name)
+
+
+class HostLinks:
+    message_type = FromHost
+    broker: Broker
+
+    def __init__(self) -> None:
+        self._links: dict[str, Link] = {}
+
+    def send(self, host: str, message: Message) -> None:
+        if link := self._links.get(host):
+            if getattr(message, "bulk", False):
+                link.send_bulk(message)
+            else:
+                link.send(message)
+
+    def connected(self, link: Link) -> None:
+        if earlier := self._links.get(link.peer.name):
+            earlier.close("the host connected again; are two hosts using the same credentials?")
+        self._links[link.peer.name] = link
+        self.broker.host_connected(link.peer, time.monotonic())
+        log.info("host connected", extra={"host": link.peer.name, "supplier": link.peer.company})
+
+    def received(self, link: Link, message: FromHost) -> None:
+        try:
+            self.broker.from_host(link.peer, message, time.monotonic())
+        except Refused as error:
+            link.close(str(error))
+
+    def disconnected(self, link: Link) -> None:
+        if self._links.get(link.peer.name) is link:
+            del self._links[link.peer.name]
+            self.broker.host_lost(link.peer.name, time.monotonic())
+            log.warning("host lost", extra={"host": link.peer.name, "reason": link.close_reason})
+
+
+class _Client:
+    def __init__(self) -> None:
+        self.waiting: deque[AnyRequest] = deque()
+        self.working = 0
+
+
+class ClientLinks:
+    """Customers and operators. One that does not read its replies waits, with only a few held here."""
+
+    message_type = AnyRequest
+    broker: Broker
+
+    def __init__(self) -> None:
+        self._clients: dict[Link, _Client] = {}
+
+    def connected(self, link: Link) -> None:
+        self._clients[link] = _Client()
+
+    def received(self, link: Link, request: AnyRequest) -> None:
+        client = self._clients[link]
+        if len(client.waiting) + client.working >= MAX_OPEN_REQUESTS:
+            link.send(
+                Failure(f"more than {MAX_OPEN_REQUESTS} requests are open", refused=False, id=request.id)
+            )
+        else:
+            client.waiting.append(request)
+            self._serve(link, client)
+
+    def disconnected(self, link: Link) -> None:
+        del self._clients[link]
+
+    def tick(self) -> None:
+        for link, client in self._clients.items():
+            self._serve(link, client)
+
+    def _serve(self, link: Link, client: _Client) -> None:
+        def replied(reply: Reply) -> None:
+            client.working -= 1
+            (link.send_bulk if isinstance(reply, Rows) else link.send)(reply)
+            self._serve(link, client)
+
+        while client.waiting and client.working < _REQUESTS_AT_ONCE and link.backlog_bytes < _UNREAD_BYTES:
+            if link.closed:
+                return
+            client.working += 1
+            self.broker.ask(link.peer, client.waiting.popleft()).then(replied)

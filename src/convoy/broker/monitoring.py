@@ -1,0 +1,118 @@
+"""What an operator's tools read: the health check, Prometheus metrics, and log lines as JSON."""
+
+import datetime
+import hashlib
+import hmac
+import logging
+from collections import Counter
+from collections.abc import Iterator
+
+import msgspec
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from convoy.broker.core import Broker
+from convoy.wire.http import Request, Response
+
+_HOST_GAUGES = {
+    "connected": ("connected", "1 if this broker hears the host"),
+    "draining": ("draining", "1 if the host is being emptied"),
+    "cores": ("cores", "Cores that the host offers"),
+    "busy_cores": ("busy_cores", "Cores that its workers use"),
+    "units": ("units", "Units on the host"),
+    "round_trip_s": ("round_trip_seconds", "Round trip between this broker and the host"),
+}
+_HOST_COUNTERS = {
+    "step_cpu_s": ("step_cpu_seconds", "CPU spent on real steps"),
+    "scout_cpu_s": ("scout_cpu_seconds", "CPU spent on scouts"),
+}
+_RUNS_A_TURN = 50
+_STANDARD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
+
+
+class Monitor(Collector):
+    def __init__(self, broker: Broker) -> None:
+        self.late_s = 0.0  # summed over ticks
+        self.errors = 0
+        self._broker = broker
+        self._states: Counter[str] = Counter()
+        self._stalled: Counter[str] = Counter()
+        self._steps_per_s = 0.0
+        self._registry = CollectorRegistry(auto_describe=False)
+        self._registry.register(self)
+        ProcessCollector(registry=self._registry)
+
+    def health(self) -> Response:
+        state = self._broker.state
+        return Response(200 if state == "up" else 503, f"{state}\n".encode())
+
+    def may_scrape(self, request: Request) -> bool:
+        wanted = self._broker.cluster.directory.metrics_token_sha256
+        scheme, _, token = request.headers.get("authorization", "").partition(" ")
+        given = hashlib.sha256(token.strip().encode()).hexdigest()
+        return wanted is not None and scheme.lower() == "bearer" and hmac.compare_digest(given, wanted)
+
+    async def metrics(self) -> Response:
+        """A coroutine for the broker's own scheduler."""
+        cluster = self._broker.cluster
+        states = Counter({"queued": 0, "running": 0, "stalled": 0})
+        stalled: Counter[str] = Counter()
+        paces: list[float] = []
+
+        def count(run: str) -> None:
+            if status := cluster.masters.status(run):
+                states[status.state] += 1
+                stalled.update(status.waiting_for)
+                paces.append(status.steps_per_s or 0.0)
+
+        await cluster.tasks.sliced(list(self._broker.held.led), _RUNS_A_TURN, count)
+        self._states, self._stalled, self._steps_per_s = states, stalled, sum(paces)
+        return Response(200, generate_latest(self._registry), CONTENT_TYPE_LATEST)
+
+    def collect(self) -> Iterator[Metric]:
+        cluster = self._broker.cluster
+        beat = cluster.peers.beats[cluster.name]
+        up = {name: name in cluster.peers.beats for name in cluster.directory.brokers}
+        yield _labelled("runs", "Runs that this broker leads", "state", self._states)
+        yield _labelled("stalled_runs", "Of those, how many wait for whom", "waiting_for", self._stalled)
+        yield _labelled("broker_up", "1 if this broker hears that one", "peer", up)
+        for name, text, value in (
+            ("steps_per_second", "Steps saved lately by the runs that it leads", self._steps_per_s),
+            ("caught_up", "1 if it holds all that it should", beat.state == "up"),
+            ("disk_failed", "1 if its disk takes no writes", beat.state == "disk failed"),
+            ("disk_free_bytes", "Room for more results", beat.free_bytes),
+            ("disk_promised_bytes", "What unended runs may still write", beat.promised_bytes),
+            ("logs", "Runs that it holds a replica of", beat.logs),
+        ):
+            yield GaugeMetricFamily(f"convoy_{name}", text, value=value)
+        yield CounterMetricFamily("convoy_loop_late_seconds", "How late its ticks came", value=self.late_s)
+        yield CounterMetricFamily("convoy_internal_errors", "Bugs that it met and logged", value=self.errors)
+        hosts = cluster.masters.hosts.status()
+        for family, table in ((GaugeMetricFamily, _HOST_GAUGES), (CounterMetricFamily, _HOST_COUNTERS)):
+            for field, (name, text) in table.items():
+                metric = family(f"convoy_host_{name}", text, labels=["supplier", "host"])
+                for host in hosts:
+                    metric.add_metric([host.supplier, host.name], getattr(host, field))
+                yield metric
+
+
+def _labelled(name: str, text: str, label: str, values: dict[str, int] | dict[str, bool]) -> Metric:
+    metric = GaugeMetricFamily(f"convoy_{name}", text, labels=[label])
+    for key, value in sorted(values.items()):
+        metric.add_metric([key], value)
+    return metric
+
+
+class JsonLines(logging.Formatter):
+    """One JSON object a line, with whatever was passed as `extra`."""
+
+    def format(self, record: logging.LogRecord) -> str:
+        when = datetime.datetime.fromtimestamp(record.created, datetime.UTC).isoformat(
+            timespec="milliseconds"
+        )
+        line = {"time": when, "level": record.levelname.lower(), "event": record.getMessage()}
+        line |= {key: value for key, value in vars(record).items() if key not in _STANDARD_FIELDS}
+        if record.exc_info:
+            line["traceback"] = self.formatException(record.exc_info)
+        return msgspec.json.encode(line, enc_hook=str).decode()

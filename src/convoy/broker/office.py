@@ -1,0 +1,212 @@
+"""What operators ask for, and enrolment."""
+
+import logging
+import math
+import re
+
+from convoy.broker import directory as entries
+from convoy.broker.cluster import Cluster
+from convoy.broker.config import check_site
+from convoy.broker.directory import Site
+from convoy.errors import Refused, Unavailable
+from convoy.log.model import DIRECTORY
+from convoy.scenario.wording import listed, quoted, suggestion
+from convoy.wire import requests as rq
+from convoy.wire.identity import Identity, check_name
+from convoy.wire.peers import AtRisk
+
+log = logging.getLogger(__name__)
+
+_ENROLLING_S = 3.5  # a handshake has only a little longer
+_MAX_USES = 10_000
+
+
+class Office:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._directory = cluster.directory
+        self._propose = cluster.directory_log.propose
+
+    def brokers(self) -> rq.BrokerList:
+        rows = []
+        for name, site in sorted(self._directory.brokers.items()):
+            row = rq.BrokerStatus(name, site.public_address or site.address, site.machine, "down")
+            row.leaving = name in self._directory.leaving
+            if beat := self._cluster.peers.beats.get(name):
+                row.state, row.masters, row.logs = beat.state, beat.masters, beat.logs
+                row.free_bytes = beat.free_bytes
+            rows.append(row)
+        return rq.BrokerList(rows)
+
+    async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Done:
+        log.info("operator request", extra={"operator": operator.name, "request": repr(request)[:500]})
+        match request:
+            case rq.AddBroker():
+                return await self._add(request)
+            case rq.RemoveBroker():
+                return await self._remove(request.name)
+            case rq.Override():
+                return await self._override(request)
+            case rq.SetRetention():
+                return await self._set_retention(request.days)
+            case rq.Invite():
+                return await self._invite(request)
+            case rq.Revoke():
+                return await self._revoke(operator, request)
+            case rq.SetMetricsToken():
+                await self._propose(entries.MetricsToken(_digest(request.token_sha256)))
+                return rq.Done()
+
+    # Brokers
+
+    async def _add(self, request: rq.AddBroker) -> rq.Done:
+        name, site = request.name, Site(request.address, request.machine, request.public_address)
+        check_site(name, site)
+        await self._cluster.directory_log.catch_up()
+        if name in self._directory.removed | self._directory.leaving | self._cluster.logs.written_off():
+            raise Refused(f"{name} was removed, and a broker's name is never used again; choose a new one")
+        for other, known in self._directory.brokers.items():
+            if other != name and known.address == site.address and other not in self._directory.leaving:
+                raise Refused(f"{other} has the address {site.address}; remove it first, or choose another")
+        known_before = name in self._directory.brokers
+        await self._propose(entries.BrokerAdded(name, site))
+        return rq.Done(f"{name} is {'now' if known_before else 'added,'} at {site.address}")
+
+    def _require_broker(self, name: str) -> None:
+        if name not in self._directory.brokers:
+            raise Refused(f"there is no broker {quoted(name)}{suggestion(name, self._directory.brokers)}")
+
+    async def _remove(self, name: str) -> rq.Done:
+        await self._cluster.directory_log.catch_up()
+        if name in self._directory.removed:
+            return rq.Done(f"{name} is removed")
+        self._require_broker(name)
+        before = self._directory.machines()
+        after = {other: machine for other, machine in before.items() if other != name}
+        replicas = self._cluster.replicas
+        machines = min(replicas, len(set(before.values())))
+        if name in before and (len(after) < replicas or len(set(after.values())) < machines):
+            raise Refused(
+                f"without {name}, too few brokers or machines are left for {replicas} replicas of each log; "
+                "add another first, with `convoy broker add`"
+            )
+        await self._propose(entries.BrokerLeaving(name))
+        return rq.Done(f"the logs of {name} are moving; `convoy broker list` drops it when all have moved")
+
+    def at_risk(self, question: AtRisk) -> list[str]:
+        return [risk.log for risk in self._cluster.logs.at_risk(question.lost)]
+
+    async def _override(self, request: rq.Override) -> rq.Done:
+        cluster, lost = self._cluster, sorted(set(request.lost))
+        if not lost:
+            raise Refused("name the brokers that are gone for good")
+        if cluster.logs.written_off().issuperset(lost):
+            return rq.Done(f"{listed(lost)}: written off")
+        for name in lost:
+            self._require_broker(name)
+            if name in cluster.peers.beats:
+                raise Refused(
+                    f"{name} is up, so it cannot be written off; `convoy broker remove` loses nothing"
+                )
+        asked = {
+            peer: cluster.tasks.spawn(cluster.peers.ask(peer, AtRisk(lost), list[str], 5.0))
+            for peer in cluster.peers.beats
+        }
+        at_risk: set[str] = set()
+        for peer, answer in asked.items():
+            if (names := await answer) is None:
+                raise Unavailable(f"{peer} did not say which of its logs are at risk")
+            at_risk.update(names)
+        statement = self._statement(lost, at_risk)
+        if not request.accept_loss:
+            return rq.Done(f"{statement}\nNothing was changed. To go ahead, repeat with --accept-loss.")
+        cluster.logs.override(lost)
+        log.warning("brokers written off", extra={"lost": lost, "logs_at_risk": len(at_risk)})
+        return rq.Done(f"{statement}\nDone. Never start {listed(lost)} again; add new brokers instead.")
+
+    def _statement(self, lost: list[str], at_risk: set[str]) -> str:
+        directory, who = self._directory, listed(lost)
+        lines = [f"Writing off {who} lets the logs that wait for them go on from the best copy that is left."]
+        if runs := sorted(at_risk - {DIRECTORY}):
+            lines.append(
+                f"{len(runs):,} runs may lose their newest saved steps, so their saved_step may go down; "
+                f"the steps are computed again, and a cancellation may be undone: {listed(runs)}."
+            )
+        if DIRECTORY in at_risk:
+            lines.append(
+                "The directory may lose its newest entries: a batch accepted just then, a deletion, "
+                "an enrolment or a revocation. Check recent ones, and repeat them."
+            )
+        gone = set(lost) | self._cluster.logs.written_off()
+        if len(gone) >= self._cluster.replicas:
+            doomed = [
+                run
+                for batch in directory.batches.values()
+                for run in directory.runs_of(batch)
+                if gone.issuperset(directory.slot(run)[1].members)
+            ]
+            if doomed:
+                lines.append(f"{len(doomed):,} runs began on these brokers only, and fail: {listed(doomed)}.")
+        if down := sorted(directory.brokers.keys() - self._cluster.peers.beats.keys() - gone):
+            lines.append(f"These brokers are down too, and their logs are not counted here: {listed(down)}.")
+        if len(lines) == 1:
+            lines.append("No log is at risk; `convoy broker remove` would do as well.")
+        return "\n".join(lines)
+
+    async def _set_retention(self, days: float | None) -> rq.Done:
+        if days is not None and not (math.isfinite(days) and days > 0):
+            raise Refused("the retention must be a positive number of days")
+        await self._propose(entries.Retention(days))
+        if days is None:
+            return rq.Done("batches are kept until they are deleted")
+        return rq.Done(f"a batch is deleted {days:g} days after its last run ended")
+
+    # Credentials
+
+    async def _invite(self, request: rq.Invite) -> rq.Done:
+        company = check_name(request.company, "company")
+        if not 1 <= request.uses <= _MAX_USES:
+            raise Refused(f"an invitation has 1 to {_MAX_USES:,} uses")
+        if not self._cluster.unix_s() < request.expires_unix_s < math.inf:
+            raise Refused("an invitation must expire, and in the future; check the clocks")
+        token = _digest(request.token_sha256)
+        await self._propose(
+            entries.Invited(token, request.role, company, request.expires_unix_s, request.uses)
+        )
+        return rq.Done()
+
+    async def _revoke(self, operator: Identity, request: rq.Revoke) -> rq.Done:
+        company, name = check_name(request.company, "company"), request.name
+        if name is not None:
+            check_name(name, "name")
+        if (company, name) == (operator.company, operator.name):
+            raise Refused("an operator cannot revoke its own credentials; have another operator do it")
+        if name in self._directory.brokers:
+            raise Refused(f"{name} is a broker; take it out with `convoy broker remove`")
+        await self._propose(entries.Revoked(company, name, self._cluster.unix_s()))
+        return rq.Done(f"revoked {name or 'all hosts and customers'} of {company}")
+
+    async def redeem(self, token_sha256: str, name: str, key_sha256: str) -> Identity:
+        """Spend an invitation on a newcomer's name and key. The same newcomer may ask again."""
+        directory = self._directory
+        entry = entries.Enrolled(token_sha256, name, key_sha256, self._cluster.unix_s())
+        await self._propose(None, _ENROLLING_S)
+        if not directory.is_enrolled(entry) and not directory.objection(entry):
+            invitation = directory.invitations[token_sha256]
+            # Hosts whose credentials were issued directly are in no directory, but they have been met.
+            others = {
+                host.name for host in self._cluster.masters.hosts if host.supplier != invitation.company
+            }
+            if invitation.role == "host" and name in others:
+                raise Refused(f"another supplier has a host named {name}; choose another name")
+            await self._propose(entry, _ENROLLING_S)
+        if not directory.is_enrolled(entry):
+            raise Refused(directory.objection(entry))
+        invitation = directory.invitations[token_sha256]
+        return Identity(invitation.role, invitation.company, name)
+
+
+def _digest(text: str) -> str:
+    if not re.fullmatch("[0-9a-f]{64}", text):
+        raise Refused("a token must be given as its SHA-256, in hexadecimal")
+    return text

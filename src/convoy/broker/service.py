@@ -1,0 +1,207 @@
+"""Runs a `Broker` under asyncio, on real sockets, a real disk and the real clock."""
+
+import asyncio
+import gc
+import logging
+import resource
+import secrets
+import signal
+import time
+from typing import Any, TypeVar
+
+import uvloop
+
+from convoy.broker.config import BrokerConfig
+from convoy.broker.core import TICK_S, Broker
+from convoy.broker.directory import Directory
+from convoy.broker.disk_driver import DiskDriver
+from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
+from convoy.broker.monitoring import Monitor
+from convoy.broker.tasks import Future
+from convoy.errors import ConvoyError, Refused
+from convoy.wire.http import Request, Response
+from convoy.wire.identity import Authority, Credentials, Identity
+from convoy.wire.link import Dialer, Handler, Route, Server, listen
+from convoy.wire.server import Applicant, Revocation
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+# A night's runs are long-lived objects by the million, and a full collection holds up heartbeats.
+_GC_THRESHOLDS = (50_000, 20, 100)
+_SLOW_TICK_S = 0.5
+
+
+async def outcome(future: Future[T]) -> T:
+    """Await one of the broker's futures from asyncio."""
+    done = asyncio.Event()
+    future.then(lambda _: done.set())
+    await done.wait()
+    return future.value
+
+
+class Service:
+    """The broker's `Shell`, and the go-between for its logs' events, as each needs the other to exist."""
+
+    def __init__(self, config: BrokerConfig) -> None:
+        self._config = config
+        self._credentials = Credentials.load(config.credentials)
+        identity = self._credentials.identity
+        if (identity.role, identity.name) != ("broker", config.name):
+            raise Refused(
+                f"{config.credentials} holds the credentials of {identity}, not of broker {config.name}"
+            )
+        self._authority = Authority.load(config.authority) if config.authority else None
+        if self._authority and self._authority.ca != self._credentials.ca:
+            raise Refused(f"{config.authority} is not the authority that issued {config.credentials}")
+        self._route = Route(config.proxy)
+        self._loop = asyncio.get_running_loop()
+        self._server: Server | None = None
+        self._dialers: dict[str, Dialer] = {}
+        self._peers, self._hosts, self._clients = PeerLinks(), HostLinks(), ClientLinks()
+        self.to_peer, self.to_host = self._peers.send, self._hosts.send
+        self._disk = DiskDriver(config.name, config.data, config.witness, self._peers.send, self)
+        self.broker = broker = Broker(
+            config.name, config.brokers, config.replicas, self._disk.logs, self,
+            secrets.randbits(128), time.monotonic(), time.time(),
+        )  # fmt: skip
+        self._peers.broker = self._hosts.broker = self._clients.broker = broker
+        self._monitor = Monitor(broker)
+
+    async def run(self, stop: asyncio.Event) -> None:
+        """Serve until `stop` is set, then hand over and close."""
+        jobs: list[asyncio.Task[Any]] = []
+        try:
+            self.broker.start()
+            self._server = await listen(
+                self._config.listen,
+                self._credentials,
+                self._accept,
+                self._http,
+                self._authority,
+                self._redeem,
+            )
+            self.directory_changed(self.broker.cluster.directory)
+            log.info("listening", extra={"broker": self._config.name, "address": self._server.address})
+            jobs += map(asyncio.create_task, (self._disk.run(), self._tick(), self._stop_on(stop)))
+            done, _ = await asyncio.wait(jobs, return_when=asyncio.FIRST_COMPLETED)
+            for job in done:
+                job.result()
+        finally:
+            for dialer in self._dialers.values():
+                dialer.stop()
+            if self._server:
+                self._server.close()
+            for job in jobs:
+                job.cancel()
+            await asyncio.gather(*jobs, return_exceptions=True)
+            self._server = None
+            self._disk.close()
+
+    async def _stop_on(self, stop: asyncio.Event) -> None:
+        await stop.wait()
+        log.info("stopping", extra={"runs": len(self.broker.held.led)})
+        await outcome(self.broker.stop())
+        log.info("stopped", extra={"runs_not_handed_over": len(self.broker.held.led)})
+
+    async def _tick(self) -> None:
+        due_s = time.monotonic()
+        while True:
+            now_s = time.monotonic()
+            self._monitor.late_s += max(now_s - due_s, 0.0)
+            if now_s - due_s > _SLOW_TICK_S:
+                log.warning("the broker was busy or paused", extra={"seconds": round(now_s - due_s, 2)})
+            due_s = now_s + TICK_S
+            try:
+                self.broker.tick(now_s, time.time())
+            except Exception as error:  # were one run able to end a broker, it would end its heirs too
+                self.crashed(error)
+            self._clients.tick()
+            await asyncio.sleep(max(due_s - time.monotonic(), 0.0))
+
+    # Who gets in
+
+    def _accept(self, peer: Identity) -> tuple[Handler, Any] | None:
+        if not self.broker.admits(peer):
+            return None
+        links: dict[str, PeerLinks | HostLinks] = {"broker": self._peers, "host": self._hosts}
+        handler = links.get(peer.role, self._clients)
+        return handler, handler.message_type
+
+    async def _redeem(self, applicant: Applicant) -> Identity:
+        granted = await outcome(
+            self.broker.redeem(applicant.token_sha256, applicant.name, applicant.key_sha256)
+        )
+        if isinstance(granted, ConvoyError):
+            raise granted
+        return granted
+
+    async def _http(self, request: Request) -> Response:
+        if request.path == "/health":
+            return self._monitor.health()
+        if request.path != "/metrics":
+            return Response(404, b"Not found\n")
+        if not self._monitor.may_scrape(request):
+            advice = b"Send the token from `convoy broker metrics-token` as a bearer token\n"
+            return Response(401, advice, headers={"WWW-Authenticate": "Bearer"})
+        return await outcome(self.broker.cluster.tasks.spawn(self._monitor.metrics()))
+
+    # Shell
+
+    def wake(self) -> None:
+        self._loop.call_soon(self._work)
+
+    def _work(self) -> None:
+        if self._server:  # until then the first tick does it, and afterwards the disk is closed
+            self.broker.work(time.monotonic())
+
+    def crashed(self, error: Exception) -> None:
+        self._monitor.errors += 1
+        log.error("internal error", exc_info=error)
+
+    def disk_state(self) -> tuple[int, bool]:
+        return self._disk.free_bytes(), self._disk.trouble is not None
+
+    def directory_changed(self, directory: Directory) -> None:
+        if self._server is None:
+            return
+        self._server.set_revocations(Revocation(r.company, r.name, r.unix_s) for r in directory.revocations)
+        self._peers.close_unwelcome()
+        wanted = {name: site.address for name, site in directory.brokers.items() if name != self._config.name}
+        for name, dialer in list(self._dialers.items()):
+            if wanted.get(name) != dialer.address:
+                self._dialers.pop(name).stop()
+        for name in wanted.keys() - self._dialers.keys():
+            self._dialers[name] = dialer = Dialer(
+                name, wanted[name], self._credentials, self._peers, self._peers.message_type, self._route
+            )
+            dialer.start()
+
+    # The logs' events
+
+    def became_master(self, log: str, epoch: int) -> None:
+        self.broker.became_master(log, epoch)
+
+    def deposed(self, log: str) -> None:
+        self.broker.deposed(log)
+
+    def saved(self, log: str, index: int) -> None:
+        self.broker.saved(log, index)
+
+
+def serve(config: BrokerConfig) -> None:
+    """Run a broker as this process's only job, until SIGTERM or SIGINT."""
+
+    async def main() -> None:
+        stop = asyncio.Event()
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, stop.set)
+        service = Service(config)
+        gc.freeze()
+        gc.set_threshold(*_GC_THRESHOLDS)
+        await service.run(stop)
+
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each host and client
+    uvloop.run(main())

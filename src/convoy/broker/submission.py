@@ -1,0 +1,278 @@
+"""Accepting a batch: all of its runs or none, whichever broker dies when.
+
+1. Resolve every scenario, under a new random batch id.
+2. Save each job as the first record of its own log. Nothing runs yet, and no customer can see it.
+3. Commit the batch with one directory entry. The first entry for a customer's key wins.
+
+A try that never gets to 3 leaves logs that belong to no batch; `Held.sweep` frees them.
+"""
+
+import hashlib
+import logging
+from collections import Counter
+from random import Random
+
+import msgspec
+from msgspec import Raw, Struct
+
+from convoy.broker import batches
+from convoy.broker.batches import Batch, Details, Slot
+from convoy.broker.cluster import Cluster
+from convoy.broker.directory import Abandoned
+from convoy.broker.held import ORPHAN_S, STORE_S
+from convoy.broker.placement import Placer
+from convoy.errors import Refused, Unavailable
+from convoy.log.model import MAX_RECORD_BYTES
+from convoy.scenario.definition import Scenario, at
+from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.plan import Plan
+from convoy.scenario.resolve import notes, resolve_all
+from convoy.wire.peers import NewRun, Store
+from convoy.wire.records import Job
+from convoy.wire.requests import (
+    MAX_BATCH_BYTES,
+    Accepted,
+    Check,
+    Checked,
+    Submit,
+    Submitted,
+    unpack_scenarios,
+)
+
+log = logging.getLogger(__name__)
+
+MAX_PRIORITY = 1000
+_MAX_KEY_LENGTH = 200
+_MAX_NOTES = 50
+_MAX_CHECKED_BYTES = 128 << 20  # of the jobs in one reply
+_TURN_SCENARIOS = 8
+_TURN_BYTES = 256 << 10
+_PARCEL_RUNS = 100
+_PARCEL_BYTES = 4 << 20
+_PARCELS_AT_ONCE = 4
+_STORING_S = ORPHAN_S / 2
+_PARCEL_S = 15.0
+_SETTLING_S = 5.0  # after its start, a broker may not have met all hosts and peers
+_decode_scenario = msgspec.msgpack.Decoder(Scenario).decode
+
+
+class _Run(Struct, gc=False):
+    """A resolved scenario. Its plan stays encoded, so that a large batch is a few objects a run."""
+
+    job: bytes
+    name: str
+    steps: int
+    result_bytes: int
+    units: bytes
+
+
+class Submissions:
+    def __init__(self, cluster: Cluster, random: Random) -> None:
+        self._cluster = cluster
+        self._random = random
+        self._settled_s = cluster.tasks.now_s + _SETTLING_S
+
+    async def check(self, customer: str, request: Check) -> Checked:
+        await self._cluster.directory_log.try_to_catch_up()
+        runs, said = await self._resolve(customer, "", request.scenarios, 0, request.scouts)
+        await self._place("", runs)
+        if request.jobs and sum(len(run.job) for run in runs) > _MAX_CHECKED_BYTES:
+            raise Refused("the resolved scenarios are too large to send back; take fewer at a time")
+        jobs: list[Job] = []
+        await self._cluster.tasks.sliced(
+            runs if request.jobs else [],
+            50,
+            lambda run: jobs.append(msgspec.msgpack.decode(run.job, type=Job)),
+        )
+        return Checked(said, sum(run.result_bytes for run in runs), jobs)
+
+    async def submit(self, customer: str, request: Submit) -> Submitted:
+        if not 0 < len(request.key) <= _MAX_KEY_LENGTH:
+            raise Refused(f"a submission's key has 1 to {_MAX_KEY_LENGTH} characters")
+        if abs(request.priority) > MAX_PRIORITY:
+            raise Refused(f"the priority must lie between -{MAX_PRIORITY} and {MAX_PRIORITY}")
+        directory = self._cluster.directory
+        digest = hashlib.sha256(request.scenarios).digest()[:16]
+        await self._cluster.directory_log.catch_up()
+        if directory.batch_of_key(customer, request.key) is None:
+            await self._accept(customer, request, digest)
+        batch = directory.batch_of_key(customer, request.key)
+        if batch is None:
+            raise Unavailable("the batch was given up before it could be committed")
+        if batch.digest != digest:
+            raise Refused(f"this key was used for other scenarios, in batch {batch.id}; choose a new key")
+        if not batch.packed:
+            raise Refused(f"this key was used for batch {batch.id}, which is deleted; choose a new key")
+        details = batch.details
+        runs = [Accepted(run, slot.name) for run, slot in zip(batch.run_ids(), details.slots, strict=True)]
+        return Submitted(batch.id, runs, details.notes)
+
+    async def _accept(self, customer: str, request: Submit, digest: bytes) -> None:
+        cluster = self._cluster
+        batch_id, submitted_at = batches.batch_id(self._random.getrandbits(64)), cluster.unix_s()
+        if cluster.directory.fate(batch_id) != "undecided":
+            raise Unavailable("the batch's random id was taken")
+        runs, said = await self._resolve(
+            customer, batch_id, request.scenarios, request.priority, request.scouts
+        )
+        slots = await self._place(batch_id, runs)
+        new = [
+            NewRun(batches.run_id(batch_id, index), slot.members, run.job)
+            for index, (run, slot) in enumerate(zip(runs, slots, strict=True))
+        ]
+        if not await self._store_all(new):
+            await cluster.directory_log.propose(Abandoned(batch_id))
+            raise Unavailable("the brokers could not store the batch in time; nothing was accepted")
+        packed = batches.pack(Details(tuple(slots), said))
+        batch = Batch(
+            batch_id, customer, request.key, digest, submitted_at, request.priority, len(runs), packed
+        )
+        await cluster.directory_log.propose(batch)
+        log.info("batch submitted", extra={"batch": batch_id, "customer": customer, "runs": len(runs)})
+
+    # Resolving
+
+    async def _resolve(
+        self, customer: str, batch: str, packed: bytes, priority: int, scouts: bool
+    ) -> tuple[list[_Run], list[str]]:
+        cluster = self._cluster
+        visible = cluster.catalogue.visible(customer)
+        models = [version for versions in visible.values() for version in versions]
+        submitted_at, size_bytes = cluster.unix_s(), 0
+        runs: list[_Run] = []
+        said: Counter[str] = Counter()
+        used: set[str] = set()
+        encoded = unpack_scenarios(packed)
+        for first, end in _parts([len(each) for each in encoded], _TURN_SCENARIOS, _TURN_BYTES):
+            if first:
+                await cluster.tasks.pause()
+            scenarios = [_decode(number, encoded[number]) for number in range(first, end)]
+            for scenario, plan in zip(scenarios, resolve_all(scenarios, models), strict=True):
+                run_id = batch and batches.run_id(batch, len(runs))
+                with at(scenario.origin):
+                    self._require_fit(plan)
+                    runs.append(_encode(Job(run_id, batch, customer, plan, submitted_at, priority, scouts)))
+                said.update(notes(plan))
+                used.update(unit.model for unit in scenario.units.values())
+                size_bytes += len(runs[-1].job)
+            if size_bytes > MAX_BATCH_BYTES:
+                raise Refused(f"the resolved batch is over {MAX_BATCH_BYTES >> 20:,} MiB; submit it in parts")
+        shown = [note for note, _ in said.most_common(_MAX_NOTES)]
+        if len(said) > len(shown):
+            shown.append(
+                f"and {len(said) - len(shown):,} more notes like these; `convoy status RUN` has a run's"
+            )
+        return runs, [*self._warnings(used), *shown]
+
+    def _require_fit(self, plan: Plan) -> None:
+        if reason := self._cluster.masters.hosts.never_fits(plan):
+            if self._cluster.tasks.now_s < self._settled_s:
+                raise Unavailable("it has only just started, and has not met all hosts")
+            raise Refused(f"this run could never start: {reason}")
+
+    def _warnings(self, models: set[str]) -> list[str]:
+        cluster, said = self._cluster, []
+        if absent := sorted(model for model in models if not cluster.catalogue.hosts_offering(model)):
+            said.append(f"no connected host offers {', '.join(absent)}; runs will wait until one does")
+        if (machines := len(set(cluster.machines().values()))) < 3:
+            said.append(
+                f"the brokers are on only {machines} of the 3 machines that it takes to survive losing one"
+            )
+        return said
+
+    # Placing and storing
+
+    async def _place(self, batch: str, runs: list[_Run]) -> list[Slot]:
+        cluster = self._cluster
+        machines = cluster.machines()
+        if cluster.tasks.now_s < self._settled_s:  # or the first brokers to start would get every run
+            await cluster.peers.changed.until(lambda: machines.keys() <= cluster.peers.beats.keys(), 1.0)
+        beats = {name: beat for name, beat in cluster.peers.beats.items() if name in machines}
+        free_bytes: dict[str, int] = {}
+        promised_bytes: Counter[str] = Counter()
+        for name, beat in beats.items():
+            if beat.state != "disk failed":  # it is placed on last, and counted as down
+                # Brokers on one machine are taken to share a disk.
+                free_bytes[machines[name]] = max(beat.free_bytes, free_bytes.get(machines[name], 0))
+                promised_bytes[machines[name]] += beat.promised_bytes
+        room_bytes = {machine: free - promised_bytes[machine] for machine, free in free_bytes.items()}
+        masters = {name: beat.masters for name, beat in cluster.peers.willing().items() if name in machines}
+        placer = Placer(machines, cluster.replicas, masters, room_bytes)
+        slots: list[Slot] = []
+
+        def place(run: _Run) -> None:
+            size_bytes = run.result_bytes + len(run.job)
+            members = placer.place(batches.run_id(batch, len(slots)), size_bytes)
+            slots.append(Slot(run.name, run.steps, size_bytes, members, Raw(run.units)))
+
+        await cluster.tasks.sliced(runs, 200, place)
+        return slots
+
+    async def _store_all(self, runs: list[NewRun]) -> bool:
+        tasks = self._cluster.tasks
+        deadline_s = tasks.now_s + _STORING_S
+        parts = _parts([len(run.job or b"") for run in runs], _PARCEL_RUNS, _PARCEL_BYTES)
+        parcels = [runs[first:end] for first, end in reversed(parts)]
+
+        async def carry() -> bool:
+            while parcels:
+                if not await self._store(parcels.pop(), min(deadline_s, tasks.now_s + _PARCEL_S)):
+                    parcels.clear()
+                    return False
+            return True
+
+        carriers = [tasks.spawn(carry()) for _ in range(min(_PARCELS_AT_ONCE, len(parcels)))]
+        return all([await carrier for carrier in carriers])
+
+    async def _store(self, runs: list[NewRun], deadline_s: float) -> bool:
+        """Send each job to its intended master; if that fails, to all members, as any may have taken over."""
+        tasks, peers = self._cluster.tasks, self._cluster.peers
+        lacking, first_try = {run.id: run for run in runs}, True
+        while lacking and tasks.now_s < deadline_s:
+            questions: dict[str, Store] = {}
+            for run in lacking.values():
+                for member in run.members:
+                    leads = member == run.members[0] or not first_try
+                    share = run if leads else NewRun(run.id, run.members, None)
+                    questions.setdefault(member, Store([])).runs.append(share)
+            answers = [
+                (tasks.spawn(peers.ask(member, question, list[str], 2 * STORE_S)), question)
+                for member, question in questions.items()
+            ]
+            for answer, question in answers:
+                if any(run.job and run.id in lacking for run in question.runs):
+                    for run_id in await answer or ():
+                        lacking.pop(run_id, None)
+            if lacking:
+                first_try = False
+                await tasks.sleep(0.05)
+        return not lacking
+
+
+def _parts(sizes_bytes: list[int], count: int, limit_bytes: int) -> list[tuple[int, int]]:
+    """Consecutive ranges of at most `count` items, each ending once it has `limit_bytes`."""
+    parts, first, total_bytes = [], 0, 0
+    for end, size_bytes in enumerate(sizes_bytes, 1):
+        total_bytes += size_bytes
+        if end - first == count or total_bytes >= limit_bytes or end == len(sizes_bytes):
+            parts.append((first, end))
+            first, total_bytes = end, 0
+    return parts
+
+
+def _decode(index: int, encoded: Raw) -> Scenario:
+    try:
+        return _decode_scenario(encoded)
+    except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
+        raise Refused(f"scenario {index + 1} of the batch is malformed: {error}") from None
+
+
+def _encode(job: Job) -> _Run:
+    plan, data = job.plan, msgspec.msgpack.encode(job)
+    if len(data) > MAX_RECORD_BYTES:
+        raise Refused(f"resolved, it is larger than the limit of {MAX_RECORD_BYTES >> 20} MiB")
+    models = {
+        unit.name: f"{group.supplier}/{unit.model}" for group in plan.groups for unit in group.spec.units
+    }
+    units = msgspec.msgpack.encode({name: models[name] for name in plan.units})
+    return _Run(data, plan.name, plan.steps, (plan.steps + 1) * plan.row_cells * CELL_BYTES, units)

@@ -1,0 +1,153 @@
+"""Coroutines without I/O or a clock.
+
+Submitting a batch or gathering a status takes several exchanges with other brokers. Written as `async`
+functions they read from top to bottom; run by this scheduler instead of asyncio's, they depend only on
+the events and times passed in, so a seeded simulation repeats exactly.
+"""
+
+import heapq
+import itertools
+from collections import deque
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Sequence
+from typing import Any, Generic, TypeVar
+
+from convoy.errors import Unavailable
+
+T = TypeVar("T")
+
+
+class Future(Generic[T]):
+    """A value that comes later. The first `set` counts."""
+
+    __slots__ = ("_waiters", "done", "value")
+    value: T
+
+    def __init__(self) -> None:
+        self.done = False
+        self._waiters: list[Callable[[T], None]] = []
+
+    def set(self, value: T) -> None:
+        if not self.done:
+            self.done, self.value = True, value
+            waiters, self._waiters = self._waiters, []
+            for waiter in waiters:
+                waiter(value)
+
+    def then(self, waiter: Callable[[T], None]) -> None:
+        if self.done:
+            waiter(self.value)
+        else:
+            self._waiters.append(waiter)
+
+    def __await__(self) -> Generator["Future[T]", None, T]:
+        if not self.done:
+            yield self
+        return self.value
+
+
+class Tasks:
+    """Runs coroutines, only ever from `run`, so that none resumes inside another part's callback.
+
+    `wake` asks the owner to call `run` soon, after whatever input is waiting. An exception that a
+    coroutine lets out is a bug: it ends that coroutine alone, and goes to `crashed`.
+    """
+
+    def __init__(self, wake: Callable[[], None], crashed: Callable[[Exception], None], now_s: float) -> None:
+        self.now_s = now_s
+        self.crashed = crashed
+        self._wake = wake
+        self._ready: deque[Callable[[], None]] = deque()
+        self._timers: list[tuple[float, int, Future[Any]]] = []
+        self._order = itertools.count()
+
+    def spawn(self, work: Coroutine[Any, Any, T]) -> Future[T]:
+        result: Future[T] = Future()
+
+        def step() -> None:
+            try:
+                awaited = work.send(None)
+            except StopIteration as stop:
+                result.set(stop.value)
+            except Exception as error:
+                self.crashed(error)
+            else:
+                awaited.then(lambda _: self.soon(step))
+
+        self.soon(step)
+        return result
+
+    def repeat(self, period_s: float, chore: Callable[[], Awaitable[None]]) -> None:
+        """Do a chore for ever, with this long between turns. One that lacks other brokers waits its turn."""
+
+        async def loop() -> None:
+            while True:
+                await self.sleep(period_s)
+                try:
+                    await chore()
+                except Unavailable:
+                    continue
+                except Exception as error:
+                    self.crashed(error)
+
+        self.spawn(loop())
+
+    async def sliced(self, items: Sequence[T], count: int, each: Callable[[T], object]) -> None:
+        """Call `each` for all the items, pausing after every `count`."""
+        for number, item in enumerate(items):
+            if number and not number % count:
+                await self.pause()
+            each(item)
+
+    def soon(self, action: Callable[[], None]) -> None:
+        if not self._ready:
+            self._wake()
+        self._ready.append(action)
+
+    def pause(self) -> Future[None]:
+        """Await this between slices of long work, to let heartbeats and steps through."""
+        resumed: Future[None] = Future()
+        self.soon(lambda: resumed.set(None))
+        return resumed
+
+    def sleep(self, duration_s: float) -> Future[None]:
+        elapsed: Future[None] = Future()
+        heapq.heappush(self._timers, (self.now_s + duration_s, next(self._order), elapsed))
+        return elapsed
+
+    async def within(self, future: Future[T], timeout_s: float) -> T | None:
+        """The future's value, or None if it takes too long."""
+        if not future.done:
+            over = self.sleep(timeout_s)
+            future.then(lambda _: over.set(None))  # the timer must not keep a large value alive
+            await over
+        return future.value if future.done else None
+
+    def run(self, now_s: float) -> None:
+        """Do one turn: what is due and ready now, but not what that makes ready."""
+        self.now_s = now_s
+        while self._timers and self._timers[0][0] <= now_s:
+            heapq.heappop(self._timers)[2].set(None)
+        ready, self._ready = self._ready, deque()
+        for action in ready:
+            action()
+
+
+class Signal:
+    """Something that happens again and again."""
+
+    def __init__(self, tasks: Tasks) -> None:
+        self._tasks = tasks
+        self._next: Future[None] = Future()
+
+    def fire(self) -> None:
+        fired, self._next = self._next, Future()
+        fired.set(None)
+
+    async def until(self, holds: Callable[[], bool], timeout_s: float) -> bool:
+        """Wait until `holds`, which is tested whenever this fires. False if the time runs out."""
+        deadline_s = self._tasks.now_s + timeout_s
+        while not holds():
+            if self._tasks.now_s >= deadline_s:
+                return False
+            await self._tasks.within(self._next, deadline_s - self._tasks.now_s)
+        return True

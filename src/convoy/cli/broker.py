@@ -1,0 +1,161 @@
+"""`convoy broker`: run a broker, or administer the brokers as an operator."""
+
+import hashlib
+import logging
+import secrets
+import time
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import typer
+
+from convoy.cli.options import Json, Profile
+from convoy.cli.output import complain, print_json, say, table
+from convoy.errors import Refused
+from convoy.wire import requests as rq
+
+R = TypeVar("R", bound=rq.Reply)
+
+app = typer.Typer(no_args_is_help=True)
+
+Name = Annotated[str, typer.Argument(metavar="NAME", help="A broker's name.")]
+Address = Annotated[str, typer.Argument(metavar="HOST:PORT", help="Where the other brokers reach it.")]
+Machine = Annotated[
+    str | None, typer.Option(help="Brokers on one machine share no log's replicas [default: its HOST].")
+]
+PublicAddress = Annotated[
+    str | None, typer.Option(metavar="HOST:PORT", help="Where hosts and customers reach it, if elsewhere.")
+]
+Wait = Annotated[bool, typer.Option("--wait", help="Return once all its logs have moved.")]
+
+
+def _ask(profile: Path | None, request: rq.Request, expected: type[R]) -> R:
+    from convoy.client.api import Client
+
+    with Client(profile) as client:
+        return client.session.ask(request, expected)
+
+
+def _order(profile: Path | None, request: rq.Request) -> None:
+    for line in _ask(profile, request, rq.Done).text.splitlines():
+        say(line)
+
+
+@app.callback(invoke_without_command=True)
+def run(
+    context: typer.Context,
+    config: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Run a broker from its broker.toml.")
+    ] = None,
+) -> None:
+    """Run a broker with --config. The commands take an operator's profile."""
+    if config is None:
+        return
+    if context.invoked_subcommand:
+        raise Refused(f"--config runs a broker; `{context.invoked_subcommand}` takes an operator's --profile")
+    from convoy.broker.config import load
+    from convoy.broker.monitoring import JsonLines
+    from convoy.broker.service import serve
+
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonLines())
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
+    serve(load(config))
+
+
+@app.command("list")
+def list_brokers(profile: Profile = None, json: Json = False) -> None:
+    """Show each broker, and what it leads and holds."""
+    brokers = _ask(profile, rq.GetBrokers(), rq.BrokerList).brokers
+    if json:
+        print_json({"brokers": brokers})
+        return
+    table(
+        ["broker", "state", "address", "machine", ">leads", ">holds", ">free"],
+        [
+            [
+                *(b.name, b.state + ", leaving" * b.leaving, b.address, b.machine, b.masters, b.logs),
+                None if b.free_bytes is None else f"{b.free_bytes / 1e9:,.1f} GB",
+            ]
+            for b in brokers
+        ],
+    )
+
+
+@app.command()
+def add(
+    name: Name,
+    address: Address,
+    machine: Machine = None,
+    public_address: PublicAddress = None,
+    profile: Profile = None,
+) -> None:
+    """Take a new broker into the cluster, or change a broker's address."""
+    from convoy.wire.route import split_address
+
+    machine = machine or split_address(address)[0].replace(":", "_")
+    _order(profile, rq.AddBroker(name, address, machine, public_address))
+
+
+@app.command()
+def remove(name: Name, wait: Wait = False, profile: Profile = None) -> None:
+    """Move a live or dead broker's logs to the others, and forget it."""
+    _order(profile, rq.RemoveBroker(name))
+    if wait:
+        while any(broker.name == name for broker in _ask(profile, rq.GetBrokers(), rq.BrokerList).brokers):
+            time.sleep(0.5)
+        say(f"{name} is removed")
+
+
+@app.command()
+def replace(
+    old: Annotated[str, typer.Argument(metavar="OLD", help="The broker to remove.")],
+    name: Annotated[str, typer.Argument(metavar="NEW", help="The broker that takes its place.")],
+    address: Address,
+    machine: Machine = None,
+    public_address: PublicAddress = None,
+    wait: Wait = False,
+    profile: Profile = None,
+) -> None:
+    """Add a broker, then remove another."""
+    known = [broker.name for broker in _ask(profile, rq.GetBrokers(), rq.BrokerList).brokers]
+    if old == name or old not in known:
+        raise Refused(f"OLD must be one of {', '.join(known)}, and NEW another name")
+    add(name, address, machine, public_address, profile)
+    remove(old, wait, profile)
+
+
+@app.command()
+def override(
+    lost: Annotated[list[str], typer.Argument(metavar="NAME...", help="Brokers that are gone for good.")],
+    accept_loss: Annotated[
+        bool, typer.Option("--accept-loss", help="Go ahead, and not only say what may be lost.")
+    ] = False,
+    profile: Profile = None,
+) -> None:
+    """End a stall by writing off lost brokers. Saved steps may be lost."""
+    _order(profile, rq.Override(lost, accept_loss))
+
+
+@app.command()
+def retention(
+    days: Annotated[
+        str, typer.Argument(metavar="DAYS|off", help="Counted from the end of a batch's last run.")
+    ],
+    profile: Profile = None,
+) -> None:
+    """Delete old batches by themselves. Off until it is set."""
+    try:
+        request = rq.SetRetention(None if days == "off" else float(days))
+    except ValueError:
+        raise Refused(f"{days!r} is neither a number of days nor `off`") from None
+    _order(profile, request)
+
+
+@app.command("metrics-token")
+def metrics_token(profile: Profile = None) -> None:
+    """Print a new bearer token for /metrics, and void the last one."""
+    token = secrets.token_urlsafe(24)
+    _ask(profile, rq.SetMetricsToken(hashlib.sha256(token.encode()).hexdigest()), rq.Done)
+    say(token)
+    complain("This opens /metrics on every broker. It is not stored, so keep it now.")

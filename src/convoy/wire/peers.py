@@ -1,0 +1,93 @@
+"""What brokers say to each other, apart from the replica protocol of `convoy.log`."""
+
+from typing import Literal
+
+from msgspec import Raw, Struct
+
+State = Literal["up", "starting", "stopping", "disk failed"]
+
+
+class Part(Struct, tag=True, array_like=True):
+    """The base of all messages and questions."""
+
+
+class Beat(Part):
+    """A broker's heartbeat, with what others need in order to place and spread runs."""
+
+    state: State
+    masters: int
+    logs: int
+    hosts: int
+    free_bytes: int
+    promised_bytes: int  # of that, what the runs that it holds will still write
+    settled_version: int  # the newest list of brokers that all its logs' members agree with
+
+
+class NewRun(Struct, array_like=True):
+    id: str
+    members: tuple[str, ...]
+    job: bytes | None  # None: only make the log, as another member is expected to lead it
+
+
+class Store(Part):
+    """Make these runs' logs, and save each job as the first record. Answer: the ids that are saved."""
+
+    runs: list[NewRun]
+
+
+class Propose(Part):
+    """To the directory's master: save this entry, or with None, just prove to be the master.
+
+    Answer: the directory's version after that, or None from a broker that is not its master.
+    """
+
+    entry: bytes | None
+
+
+class Survey(Part):
+    """Answer: Findings, for those of the runs that the broker holds."""
+
+    version: int  # of the directory, as the asker has it
+    runs: list[str]
+    cancel: bool
+
+
+class Findings(Struct, array_like=True):
+    statuses: dict[str, bytes]  # an encoded RunStatus: final, or from a master that has proven itself
+    unsure: dict[str, tuple[tuple[str, ...], list[str]]]  # the log's members, and whom it waits for
+
+
+class ReadJob(Part):
+    """Answer: the encoded Job, or None."""
+
+    run: str
+
+
+class ReadRows(Part):
+    """Answer: `requests.Rows`, or None from a broker that cannot tell."""
+
+    run: str
+    first_step: int
+    limit_bytes: int
+
+
+class AtRisk(Part):
+    """Answer: the logs here that cannot go on safely without these brokers."""
+
+    lost: list[str]
+
+
+Question = Store | Propose | Survey | ReadJob | ReadRows | AtRisk
+
+
+class Ask(Part):
+    id: int
+    question: Question
+
+
+class Answer(Part):
+    id: int
+    value: Raw  # its type depends on the question
+
+
+PeerMessage = Beat | Ask | Answer
