@@ -28,6 +28,7 @@ from convoy.wire.status import RunStatus
 _KILL_HOST_AT = 0.2  # of the night's steps
 _KILL_BROKER_AT = 0.5
 _STANDSTILL_S = 120.0
+_SHOWN = ("pack.voltage", "pack.temperature", "body.speed")  # at their last values
 
 
 def demo(
@@ -58,9 +59,7 @@ def demo(
             raise ConvoyError(f"these runs did not finish: {', '.join(unfinished)}")
         say("4. Checking each result against a plain loop over the same FMUs", bold=True)
         _check([client.result(run) for run in ended], files, home)
-    say(
-        f"Every result is bit-identical to the reference. The demo took {duration(time.monotonic() - began_s)}."
-    )
+    say(f"Every result is bit-identical to the reference. It took {duration(time.monotonic() - began_s)}.")
     if folder:
         say(f"The fleet is stopped, and the results are in {folder / 'results'}.")
     else:
@@ -118,9 +117,6 @@ def _check(results: Sequence[Result], files: Sequence[Path], home: Path) -> None
     table(["name", ">units", ">signals", ">rows", *(f">{s}" for s in _SHOWN), "digest", "result"], rows, "  ")
     if wrong:
         raise ConvoyError(f"these results differ from the reference: {', '.join(wrong)}")
-
-
-_SHOWN = ("pack.voltage", "pack.temperature", "vehicle.speed")
 
 
 def _last_values(result: Result) -> list[str | None]:

@@ -100,8 +100,11 @@ def build(asked: str | None) -> typer.Typer:
 def main(arguments: Sequence[str] | None = None) -> None:
     """Run a command and exit. This is the one place where an error becomes a message and a status."""
     words = list(sys.argv[1:] if arguments is None else arguments)
+    asked = _asked_command(words)
+    if asked != "host":  # whose models inherit the environment
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing numpy spins a thread on every core
     try:
-        build(_asked_command(words))(words, prog_name="convoy")
+        build(asked)(words, prog_name="convoy")
     except ConvoyError as error:
         from convoy.cli.output import complain, print_json
 

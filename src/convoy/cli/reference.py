@@ -130,7 +130,8 @@ def _blocks(plan: Plan, models: Mapping[str, Model], _first_wanted: int) -> Iter
             [sys.executable, "-P", "-m", __name__, scratch],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
-            env=os.environ | {"TMPDIR": scratch, "OPENBLAS_NUM_THREADS": "1"},
+            cwd=scratch,  # models write where they stand
+            env=os.environ | {"TMPDIR": scratch},
         )
         with child:
             assert child.stdout

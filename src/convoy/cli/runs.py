@@ -116,6 +116,8 @@ def status(
         else:
             newest = client.statuses()
             runs, older_runs = newest.runs, newest.older_runs
+            if newest.stale:
+                complain("The broker that answered has no majority, so the newest batches may be missing.")
     if as_json:
         print_json({"runs": runs, "older_runs": older_runs} if older_runs else {"runs": runs})
     elif not runs:

@@ -142,7 +142,7 @@ class Client:
         return self.session.ask(
             requests.GetStatus(list(ids)),
             requests.Statuses,
-            doubtful=lambda reply: any(run.saved_step is None for run in reply.runs),
+            doubtful=lambda reply: reply.stale or any(run.saved_step is None for run in reply.runs),
         )
 
     def _id_of(self, target: str) -> str:

@@ -119,7 +119,13 @@ def _write_mdf(result: "Result", path: Path) -> None:
             if not signals:
                 raise Refused(f"{result.plan.name}: an MDF file needs at least one signal besides time")
             mdf.append(signals, acq_name=result.plan.name, comment="", common_timebase=True)
-        mdf.attach(result.manifest().to_json(), "manifest.json", MANIFEST_KEY, mime="application/json")
+        mdf.attach(
+            result.manifest().to_json(),
+            "manifest.json",
+            MANIFEST_KEY,
+            compression=False,
+            mime="application/json",
+        )
         mdf.save(path, overwrite=True)
 
 

@@ -1,7 +1,7 @@
 """When runs will finish, and why not sooner. No I/O, and nothing here changes a scenario."""
 
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
@@ -110,10 +110,10 @@ def forecast(
 
 def _shared_limits(runs: Sequence["_Run"], conditions: Conditions) -> list[tuple[float, str]]:
     """The times that runs need because they share hosts, each with its reason."""
-    demand_s: Counter[str] = Counter()
+    demand_s: dict[str, float] = defaultdict(float)
     for run in runs:
         for group, cost_s in zip(run.graph.plan.groups, run.graph.step_costs_s, strict=True):
-            demand_s[group.supplier] += round(cost_s * run.steps_left)
+            demand_s[group.supplier] += cost_s * run.steps_left
     limits = [
         (cpu_s / cores, f"{supplier} has {duration(cpu_s)} of stepping to do on {cores:g} cores")
         for supplier, cpu_s in demand_s.items()

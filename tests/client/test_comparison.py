@@ -1,0 +1,59 @@
+from support.client import result_of, status_of, variable
+
+from convoy.client.comparison import Change, Difference, compare, paired
+
+X, COUNT, WORDS = variable("x"), variable("count", "Int64"), variable("words", "String", (2,))
+ROWS = [(float(k), k, ["a", "b"]) for k in range(10)]
+
+
+def compared(old, new, state="finished", signals=()):
+    results = {"b1-0": old, "b2-0": new}
+    return compare(status_of(), status_of(id="b2-0", state=state), lambda run: results[run.id], signals)
+
+
+def result(changes=(), rows=ROWS, **options):
+    rows = [list(row) for row in rows]
+    for step, column, value in changes:
+        rows[step][column] = value
+    return result_of([X, COUNT, WORDS], rows, **options)
+
+
+def test_a_new_build_with_the_same_bits_is_identical_and_named():
+    found = compared(result(), result(sha256="b" * 64, parameters={"gain": 2.0}, block_rows=7))
+    assert (found.verdict, found.rows) == ("identical", 10)
+    assert found.models == [Change("u", f"acme/m {'a' * 12} on here", f"acme/m {'b' * 12} on here")]
+    assert found.changes == [Change("parameter u.gain", None, "2.0")]
+
+
+def test_each_signals_first_difference_is_found_across_batches(monkeypatch):
+    monkeypatch.setattr("convoy.client.result.BATCH_BYTES", 300)
+    found = compared(result(), result([(8, 0, 8.5), (9, 0, 7.0), (5, 1, -(2**63)), (7, 2, ["a", "c"])]))
+    assert found.verdict == "different"
+    assert found.differences == [
+        Difference("u.count", 5, 0.5, 5, -(2**63), 1, float(2**63 + 5)),
+        Difference("u.words", 7, 7 * 0.1, ["a", "b"], ["a", "c"], 1, None),
+        Difference("u.x", 8, 0.8, 8.0, 8.5, 2, 2.0),
+    ]
+
+
+def test_bits_count_and_not_values():
+    assert compared(result(), result([(0, 0, -0.0)])).differences[0].largest == 0
+    assert compared(result([(1, 1, 2**62)]), result([(1, 1, 2**62 + 1)])).differences[0].largest == 1
+
+
+def test_only_the_chosen_signals_count():
+    assert compared(result(), result([(3, 0, 0.5)]), signals=["u.count"]).verdict == "identical"
+
+
+def test_what_cannot_be_compared_is_never_called_identical():
+    assert compared(result(), result(rows=ROWS[:4], steps=9), "failed").verdict == "incomplete"
+    assert compared(result(), result(step_s=0.2)).verdict == "not comparable"
+    fewer = compared(result(), result_of([X], [row[:1] for row in ROWS]))
+    assert (fewer.verdict, fewer.changes) == ("incomplete", [Change("signals", "u.count, u.words", None)])
+
+
+def test_batches_are_paired_by_name():
+    before = [status_of(name, id=f"b1-{index}") for index, name in enumerate("aab")]
+    after = [status_of(name, id=f"b2-{index}") for index, name in enumerate("caa")]
+    ids = [tuple(run and run.id for run in pair) for pair in paired(before, after)]
+    assert ids == [(None, "b2-0"), ("b1-0", "b2-1"), ("b1-1", "b2-2"), ("b1-2", None)]

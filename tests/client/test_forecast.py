@@ -1,0 +1,99 @@
+import itertools
+import random
+
+import pytest
+from support.client import status_of, wired_plan
+
+from convoy.client.cycles import Edge, slowest_cycle, steps_per_lap
+from convoy.client.forecast import forecast
+from convoy.client.pace import Conditions
+from convoy.wire.records import Job
+from convoy.wire.status import HostStatus, LoopStatus
+
+TRIPS_S = {"a-co": 0.02, "b-co": 0.04, "c-co": 0.08}
+STAR = [("a", "b"), ("b", "a"), ("a", "c"), ("c", "a")]
+
+
+def conditions(costs_s=None, earlier=()):
+    hosts = [HostStatus(f"{s}-1", s, True, False, 1, 0, 0, trip_s, 0, 0) for s, trip_s in TRIPS_S.items()]
+    return Conditions.of(hosts, costs_s or {}, earlier)
+
+
+def job(wires=STAR, scouts=True, **options):
+    return Job("b1-0", "b1", "me", wired_plan(wires, **options), 0.0, scouts=scouts)
+
+
+def ratio(cycle, seconds):
+    return sum(seconds[edge.consumer] for edge in cycle) / sum(edge.delay_steps for edge in cycle)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_the_slowest_cycle_is_the_slowest_of_all_cycles(seed):
+    dice = random.Random(seed)
+    seconds = {node: dice.uniform(0.02, 0.08) for node in range(5)}
+    edges = {pair: Edge(*pair, dice.choice([1, 1, 3, 50]), 1) for pair in itertools.permutations(seconds, 2)}
+    edges = dict(dice.sample(list(edges.items()), 9))
+    laps = (itertools.pairwise((*p, p[0])) for n in range(2, 6) for p in itertools.permutations(seconds, n))
+    cycles = [cycle for lap in laps if all(cycle := [edges.get(pair) for pair in lap])]
+    found = slowest_cycle(list(edges.values()), seconds)
+    assert (found in cycles) if cycles else not found
+    assert all(ratio(cycle, seconds) <= ratio(found, seconds) + 1e-9 for cycle in cycles)
+
+
+@pytest.mark.parametrize(
+    ("timings", "steps"),
+    [([(1, 1), (1, 1)], 2), ([(7, 1), (1, 1)], 8), ([(1, 10), (1, 1)], 10), ([(5, 10)] * 2, 20)],
+)
+def test_delays_and_bus_periods_let_steps_through(timings, steps):
+    assert steps_per_lap([Edge(0, 0, *timing) for timing in timings]) == steps
+
+
+def test_lockstep_costs_the_mean_round_trip_of_the_slowest_cycle():
+    run = forecast([job(scouts=False)], None, conditions()).runs[0]
+    assert run.total_s == pytest.approx(1000 * (0.02 + 0.08) / 2)
+    assert (run.cause, run.suppliers, run.basis) == ("delay", ["c-co"], "model")
+    assert [hop.connection.target for hop in run.cycle] == ["c.from_a", "a.from_c"]
+
+
+def test_a_supplier_without_scouts_is_named_even_if_it_is_near():
+    run = forecast([job(without_scouts=["b"])], None, conditions()).runs[0]
+    assert (run.cause, run.suppliers) == ("no scouts", ["b-co"])
+
+
+def test_a_costly_model_downstream_is_the_limit():
+    run = forecast([job([("a", "b"), ("b", "a"), ("b", "c")])], None, conditions({"c-co/m": 0.1})).runs[0]
+    assert (run.cause, run.suppliers, run.cycle, run.savings) == ("cpu", ["c-co"], [], [])
+    assert run.total_s == pytest.approx(100)
+
+
+def test_a_saving_is_what_the_changed_scenario_would_take():
+    near, everywhere = forecast([job(scouts=False)], None, conditions(), delay_steps=10).runs[0].savings
+    assert near.connections == ["c.from_a"]
+    assert near.total_s == pytest.approx(30)  # the cycle of a and b is left
+    changed = job([(*wire, 10, 1) for wire in STAR], scouts=False)
+    assert everywhere.total_s == pytest.approx(forecast([changed], None, conditions()).remaining_s)
+    assert everywhere.saved_s == pytest.approx(45)
+
+
+def test_what_scouts_gained_before_replaces_the_guess():
+    loop = LoopStatus(["a", "b", "c"], TRIPS_S, 40.0, 256, 12.0, 3.0, 1000, None)
+    assert forecast([job()], None, conditions()).runs[0].basis == "guess"
+    run = forecast([job()], None, conditions(earlier=[status_of(units="abc", loops=[loop])])).runs[0]
+    assert (run.basis, run.total_s) == ("earlier runs", pytest.approx(1000 * 0.08 / 40))
+
+
+def test_a_live_run_is_forecast_from_its_own_pace():
+    status = status_of(state="running", saved_step=100, started_at=50.0, steps_per_s=10.0)
+    whole = forecast([job()], [status], conditions(), now_s=60.0)
+    assert (whole.remaining_s, whole.finish_at) == (pytest.approx(90), pytest.approx(150))
+
+
+def test_a_stalled_run_has_no_forecast():
+    whole = forecast([job()], [status_of(state="stalled", waiting_for=["c-co"])], conditions())
+    assert (whole.remaining_s, whole.reason) == (None, "stalled, waiting for c-co")
+
+
+def test_a_batch_is_limited_by_the_cores_that_its_runs_share():
+    whole = forecast([job([("a", "b")])] * 400, None, conditions({"b-co/m": 1e-4}))
+    assert whole.remaining_s == pytest.approx(40)
+    assert whole.reason.startswith("b-co has")
