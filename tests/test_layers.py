@@ -1,0 +1,74 @@
+"""Imports point down the layers. That brokers and customers cannot import model code is part of promise 4."""
+
+import ast
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import convoy
+
+ROOT = Path(convoy.__file__).parent
+BASE = {"errors", "scenario", "wire"}
+MAY_IMPORT = {
+    "scenario": {"errors"},
+    "wire": {"errors", "scenario"},
+    "fmi": BASE,
+    "vault": BASE,
+    "log": BASE,
+    "master": BASE,
+    "broker": BASE | {"log", "master"},
+    "host": BASE | {"fmi", "vault"},
+    "client": BASE,
+    "examples": BASE,
+    "fleet": BASE | {"client", "examples", "host"},
+    "web": BASE | {"client"},
+}
+INPUT_AND_OUTPUT = {"asyncio", "socket", "time", "os", "sqlite3", "threading", "subprocess"}
+
+
+def imports(package):
+    for path in (ROOT / package).rglob("*.py"):
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Import):
+                yield from ((path, alias.name) for alias in node.names)
+            elif isinstance(node, ast.ImportFrom):
+                assert node.level == 0, f"{path} has a relative import"
+                yield from ((path, f"{node.module}.{alias.name}") for alias in node.names)
+
+
+def test_every_package_has_a_layer():
+    assert {path.parent.name for path in ROOT.glob("*/__init__.py")} == {*MAY_IMPORT, "cli"}
+
+
+@pytest.mark.parametrize("package", MAY_IMPORT)
+def test_imports_point_down(package):
+    allowed = MAY_IMPORT[package] | {package}
+    upward = [
+        f"{path.relative_to(ROOT)}: {name}"
+        for path, name in imports(package)
+        if name.startswith("convoy.") and name.split(".")[1] not in allowed
+    ]
+    assert upward == []
+
+
+@pytest.mark.parametrize("package", ["log", "master"])
+def test_protocol_logic_has_no_clock_and_does_no_input_or_output(package):
+    assert [
+        f"{path}: {name}" for path, name in imports(package) if name.split(".")[0] in INPUT_AND_OUTPUT
+    ] == []
+
+
+@pytest.mark.parametrize(
+    ("module", "unwanted"),
+    [
+        ("convoy.host.nursery", {"numpy", "fmpy", "asyncio", "cryptography"}),
+        ("convoy.host.service", {"numpy", "fmpy", "convoy.fmi.group"}),
+        ("convoy.broker.service", {"fmpy", "convoy.fmi", "convoy.vault"}),
+    ],
+)
+def test_processes_stay_lean(module, unwanted):
+    script = f"import sys, {module}; print(*sys.modules)"
+    loaded = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout
+    assert unwanted & set(loaded.split()) == set()
