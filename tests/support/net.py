@@ -1,9 +1,22 @@
-"""Credentials and a recording handler, for tests that open real links."""
+"""Credentials, brokers' ports and relays, for tests that open real connections."""
 
 import asyncio
+import base64
+import functools
+import socket
+import time
+from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 
+import uvloop
+from msgspec import Struct
+
+from convoy.fleet import processes
+from convoy.fleet.fleet import Fleet
+from convoy.fleet.layout import RELAY_FOLDER, Layout, Node
 from convoy.wire.identity import Authority, Identity
+from convoy.wire.link import listen
+from convoy.wire.route import split_address
 
 
 class Keys:
@@ -40,3 +53,68 @@ async def until(condition, timeout_s=60):
     async with asyncio.timeout(timeout_s):
         while not condition():
             await asyncio.sleep(0.005)
+
+
+class Note(Struct, tag=True, array_like=True):
+    number: int
+    data: bytes = b""
+
+
+@asynccontextmanager
+async def broker(keys, handler=None, name="broker-1", message_type=Note, **options):
+    """A listening broker that gives every proven peer to one handler."""
+    handler = handler or Recorder()
+    credentials = keys.issue("broker", name)
+    server = await listen("127.0.0.1:0", credentials, lambda peer: (handler, message_type), **options)
+    try:
+        yield server
+    finally:
+        server.close()
+
+
+def on_uvloop(test):
+    """Runs an async test on the event loop that production uses."""
+
+    @functools.wraps(test)
+    def run(*arguments, **options):
+        uvloop.run(test(*arguments, **options))
+
+    return run
+
+
+@contextmanager
+def relay(folder, broker_addresses, lines, hosts=1):
+    """A fleet with only its relay running. The caller plays the brokers and the hosts SUPPLIER-N."""
+    nodes = [Node(f"broker-{n}", "broker", "convoy", at) for n, at in enumerate(broker_addresses, 1)]
+    nodes += [Node(f"{name}-{n + 1}", "host", name) for name in lines for n in range(hosts)]
+    port = free_port()
+    (folder / RELAY_FOLDER).mkdir(parents=True)
+    Layout(f"127.0.0.1:{port}", len(broker_addresses), nodes, lines).save(folder)
+    processes.start(folder / RELAY_FOLDER, "convoy.fleet.relay", str(folder))
+    with Fleet(folder) as fleet:
+        wait_for_port(port, lambda: processes.is_running(folder / RELAY_FOLDER))
+        yield fleet
+
+
+def ask_relay(fleet, dialler, address):
+    """A socket on which a CONNECT has been sent."""
+    connection = socket.create_connection(split_address(fleet.layout.relay), timeout=60)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    secret = base64.b64encode(f"{dialler}:fleet".encode()).decode()
+    head = f"CONNECT {address} HTTP/1.1\r\nHost: {address}\r\nProxy-Authorization: Basic {secret}\r\n\r\n"
+    connection.sendall(head.encode())
+    return connection
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return probe.getsockname()[1]
+
+
+def wait_for_port(port, is_alive):
+    while True:
+        assert is_alive(), "the server ended before it listened"
+        with socket.socket() as probe:
+            if probe.connect_ex(("127.0.0.1", port)) == 0:
+                return
+        time.sleep(0.02)
