@@ -1,4 +1,4 @@
-"""Links through the proxies that companies run. squid and mitmdump must be on PATH, or their tests skip."""
+"""Links through the proxies that companies run. A test skips if its proxy is not installed."""
 
 import os
 import shutil
@@ -13,6 +13,7 @@ from support.net import Keys, Note, Recorder, broker, free_port, on_uvloop, unti
 from convoy.errors import Refused, Unavailable
 from convoy.wire.link import Denied, Route, dial
 
+TOOLS = Path(__file__).parents[2] / ".tools"
 USER = "ann:p%40ss%2Fword"  # p@ss/word
 
 SQUID = """
@@ -48,7 +49,7 @@ def keys(tmp_path):
 
 
 def program(name, how):
-    path = shutil.which(name, path=f"{os.environ['PATH']}:/usr/sbin")
+    path = shutil.which(name, path=f"{os.environ['PATH']}:/usr/sbin:{TOOLS}/mitmproxy/bin")
     return path or pytest.skip(f"{name} is not installed ({how})")
 
 
@@ -77,7 +78,7 @@ def squid():
 
 @pytest.fixture
 def mitmproxy(keys, tmp_path):
-    mitmdump, port = program("mitmdump", "pip install mitmproxy, in a venv of its own"), free_port()
+    mitmdump, port = program("mitmdump", "pip install mitmproxy, in the venv .tools/mitmproxy"), free_port()
     options = [f"confdir={tmp_path}", f"ssl_verify_upstream_trusted_ca={keys.folder}/authority/ca.pem"]
     options += ["listen_host=127.0.0.1", f"listen_port={port}", "proxyauth=ann:p@ss/word"]
     with running(port, mitmdump, "-q", *(f"--set={option}" for option in options)) as address:

@@ -40,6 +40,10 @@ COMMANDS = {
     "fleet": Command("fleet", "app", "Run a whole deployment on this machine."),
     "broker": Command("broker", "app", "Run a broker."),
     "host": Command("host", "app", "Run a supplier's host agent."),
+    "deploy": Command("deploy", "deploy", "Write each machine's files for a real deployment."),
+    "invite": Command("invite", "invite", "Invite a supplier's hosts, a customer or an operator."),
+    "join": Command("invite", "join", "Turn an invitation into a profile."),
+    "revoke": Command("invite", "revoke", "Void a party's credentials."),
     "qualify": Command("host", "qualify", "Test whether a model repeats and restores exactly."),
 }
 

@@ -5,8 +5,9 @@ A fleet and a real deployment both come from here, so they cannot drift apart.
 
 import contextlib
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
+from types import GenericAlias
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -22,6 +23,7 @@ from convoy.wire.route import split_address
 T = TypeVar("T", bound=Struct)
 Settings = dict[str, Any]
 
+OPERATOR = Identity("operator", "convoy", "operator")
 CREDENTIALS = "credentials"
 _OWN_HOST_KEYS = ("name", "supplier", "credentials", "brokers")
 
@@ -29,21 +31,26 @@ _OWN_HOST_KEYS = ("name", "supplier", "credentials", "brokers")
 class Peer(Struct):
     address: str
     machine: str
+    public_address: str | None = None  # for hosts and customers, where it differs
 
 
-def with_host_keys(base: type[T], without: Iterable[str] = ()) -> type[T]:
-    """`base`, plus every other key of host.toml as an optional one, checked as the host would check it."""
-    taken = {*base.__struct_fields__, *_OWN_HOST_KEYS, *without}
+def read_with_suppliers(path: Path, document: type[T], supplier: type[Struct], without: Iterable[str]) -> T:
+    """Reads a file whose [suppliers.NAME] tables may hold keys of host.toml besides those of `supplier`."""
+    taken = {*supplier.__struct_fields__, *_OWN_HOST_KEYS, *without}
     fields = [
         (field.name, field.type, msgspec.UNSET)
         for field in msgspec.structs.fields(HostConfig)
         if field.name not in taken
     ]
-    return cast(type[T], msgspec.defstruct(base.__name__, fields, bases=(base,), kw_only=True))
+    table = msgspec.defstruct("Supplier", fields, bases=(supplier,), kw_only=True)
+    suppliers: tuple[str, Any, Any] = ("suppliers", GenericAlias(dict, (str, table)), {})
+    return cast(
+        T, toml_file.read(path, msgspec.defstruct("File", [suppliers], bases=(document,), kw_only=True))
+    )
 
 
 def host_settings(section: Struct) -> Settings:
-    """The keys of host.toml that are set in a section made by `with_host_keys`."""
+    """The keys of host.toml that are set in a supplier's table."""
     settings = _plain(msgspec.to_builtins(section, enc_hook=str))
     return {key: value for key, value in settings.items() if key in HostConfig.__struct_fields__}
 
@@ -61,11 +68,12 @@ def write_broker(
     folder: Path,
     authority: Authority,
     identity: Identity,
-    address: str,
+    own: Peer,
     founders: Mapping[str, Peer],
     settings: Settings,
 ) -> None:
-    _ensure_credentials(folder / CREDENTIALS, authority, identity, split_address(address)[0])
+    hostnames = {split_address(address)[0] for address in (own.address, own.public_address) if address}
+    _ensure_credentials(folder / CREDENTIALS, authority, identity, sorted(hostnames))
     head = {"name": identity.name, "credentials": CREDENTIALS}
     _write(folder / "broker.toml", head | settings | {"brokers": msgspec.to_builtins(founders)})
 
@@ -94,10 +102,9 @@ def write_profile(path: Path, brokers: Mapping[str, str], settings: Settings) ->
 
 
 def _ensure_credentials(
-    folder: Path, authority: Authority, identity: Identity, hostname: str | None = None
+    folder: Path, authority: Authority, identity: Identity, hostnames: Sequence[str] = ()
 ) -> None:
     """Keeps those that fit, so that writing again neither replaces keys nor undoes a revocation."""
-    hostnames = [hostname] if hostname else []
     with contextlib.suppress(Refused):
         held = Credentials.load(folder)
         if held.identity == identity and held.ca == authority.ca and held.certificate.serves(hostnames):

@@ -1,17 +1,15 @@
 """fleet.toml: what a person writes to describe a fleet."""
 
 from pathlib import Path
-from types import GenericAlias
-from typing import Annotated, Any, Literal
+from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
-from msgspec import Meta, Struct, defstruct
+from msgspec import Meta, Struct
 
 from convoy.errors import Refused
 from convoy.fleet import configs
 from convoy.fleet.layout import Line
 from convoy.host.config import Positive
-from convoy.scenario import toml_file
 from convoy.scenario.wording import quoted
 from convoy.wire.identity import check_name
 from convoy.wire.route import join_address
@@ -54,10 +52,9 @@ class Description(Struct, kw_only=True):
 
 def read(path: Path) -> Description:
     """The checked file, with absolute paths."""
-    section = configs.with_host_keys(Supplier, without=("data", "proxy", "ca_file", "audit"))
-    suppliers: tuple[str, Any, Any] = ("suppliers", GenericAlias(dict, (str, section)), {})
-    description = toml_file.read(path, defstruct("Fleet", [suppliers], bases=(Description,), kw_only=True))
-    assert isinstance(description, Description)
+    description = configs.read_with_suppliers(
+        path, Description, Supplier, ("data", "proxy", "ca_file", "audit")
+    )
     if (hosts := sum(supplier.hosts for supplier in description.suppliers.values())) > MAX_HOSTS:
         raise Refused(f"{path}: a fleet has at most {MAX_HOSTS:,} hosts, and this one has {hosts:,}")
 

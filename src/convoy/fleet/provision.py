@@ -6,13 +6,13 @@ from pathlib import Path
 
 from convoy.errors import ConvoyError, Refused
 from convoy.fleet import configs
+from convoy.fleet.configs import OPERATOR
 from convoy.fleet.description import MAX_BROKERS, Description
 from convoy.fleet.layout import AUTHORITY_FOLDER, CLIENT, Layout, Node, node_folder, witness_root
 from convoy.scenario import toml_file
 from convoy.wire.identity import Authority, Identity
 from convoy.wire.route import join_address, split_address
 
-OPERATOR = Identity("operator", "convoy", "operator")
 CUSTOMER = Identity("customer", "korvath", "engineer")
 _PORTS = range(10_000, 30_000)  # below those that the kernel gives to outgoing connections
 
@@ -93,7 +93,7 @@ def _write_broker(folder: Path, layout: Layout, node: Node, replicas: int, witne
         node_folder(folder, node.name),
         Authority.load(folder / AUTHORITY_FOLDER),
         Identity("broker", node.company, node.name),
-        node.address,
+        configs.Peer(node.address, machine=node.name),
         {name: configs.Peer(address, machine=name) for name, address in founders},
         {
             "listen": node.address,

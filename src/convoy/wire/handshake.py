@@ -8,6 +8,7 @@
 The proofs travel inside the WebSocket because a proxy that inspects TLS cannot pass a client certificate on.
 """
 
+import hashlib
 from typing import Literal
 
 from msgspec import Struct, msgpack
@@ -56,6 +57,11 @@ class Refusal(_Step):
 
 FromDialler = Proof | Enrol
 FromBroker = Challenge | Welcome | Enrolled | Refusal
+
+
+def token_sha256(token: str) -> str:
+    """All that brokers store of a token."""
+    return hashlib.sha256(token.encode()).hexdigest()
 
 
 def statement(

@@ -14,10 +14,9 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.channel import Link
 from convoy.wire.dialer import Greeter, greet
-from convoy.wire.handshake import Enrol, Enrolled, Welcome
+from convoy.wire.handshake import Enrol, Enrolled, Welcome, token_sha256
 from convoy.wire.identity import (
     CERTIFICATE_FILE,
-    KEY_FILE,
     Credentials,
     Denied,
     Identity,
@@ -25,10 +24,12 @@ from convoy.wire.identity import (
     new_key,
     read_key,
     write_key,
+    write_secret,
 )
 from convoy.wire.route import Route, split_address
 
 _PREFIX = "convoy1_"
+_SPENT_FILE = "invitation.sha256"
 _TEXT_LIMIT = 100_000
 
 
@@ -77,18 +78,23 @@ async def join(invitation: Invitation, name: str, folder: Path, route: Route) ->
     """Makes a key in `folder`, and has a broker certify it. Safe to repeat, also after it has succeeded."""
     ca = x509.load_der_x509_certificate(invitation.ca_der)
     wanted = Identity(invitation.role, invitation.company, check_name(name, "name"))
+    digest = token_sha256(invitation.token)
     if (folder / CERTIFICATE_FILE).exists():
         held = Credentials.load(folder)
         if held.ca != ca or held.identity != wanted:
             whose = held.identity if held.ca == ca else "another cluster"
             raise Refused(f"{folder} holds the credentials of {whose}; choose another folder")
-    # The key is saved first: if the answer is lost, only the same key can use the spent token again.
-    if not (folder / KEY_FILE).exists():
+        if (folder / _SPENT_FILE).exists() and (folder / _SPENT_FILE).read_bytes() == digest.encode():
+            return held
+    # Each invitation gets a new key, as the old one may be why the party was revoked. It is saved first:
+    # if the answer is lost, only the same key can use the spent token again.
+    pending = folder / f"pending-{digest[:16]}.pem"
+    if not pending.exists():
         try:
-            write_key(folder / KEY_FILE, new_key())
+            write_key(pending, new_key())
         except OSError as error:
             raise Refused(f"{folder}: cannot write a key there: {error.strerror}") from None
-    key = read_key(folder / KEY_FILE)
+    key = read_key(pending)
     point = key.public_key().public_bytes(Encoding.X962, PublicFormat.CompressedPoint)
     request = Enrol(invitation.token, name, point)
     granted: list[Credentials] = []
@@ -107,6 +113,8 @@ async def join(invitation: Invitation, name: str, folder: Path, route: Route) ->
             problems.append(error)
         else:
             granted[0].save()
+            write_secret(folder / _SPENT_FILE, digest.encode())
+            pending.unlink()
             return granted[0]
     late = " The invitation has also expired." if time.time() > invitation.expires_unix_s else ""
     raise Unavailable("\n  ".join([f"No broker could enrol {name}.{late}", *map(str, problems[:5])]))

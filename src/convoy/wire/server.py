@@ -20,7 +20,7 @@ from convoy.errors import ConvoyError, Refused
 from convoy.wire import handshake
 from convoy.wire.channel import FRAME_LIMIT_BYTES, HANDSHAKE_LIMIT_S, Handler, Link
 from convoy.wire.dialer import picows_log
-from convoy.wire.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome
+from convoy.wire.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome, token_sha256
 from convoy.wire.http import Gate, Http
 from convoy.wire.identity import (
     CERTIFICATE_FILE,
@@ -67,10 +67,6 @@ class Revocation(Struct, frozen=True):
         identity = certificate.identity
         named = identity.role in ("host", "customer") if self.name is None else identity.name == self.name
         return named and identity.company == self.company and certificate.enrolled_unix_s <= self.unix_s
-
-
-def token_sha256(token: str) -> str:
-    return hashlib.sha256(token.encode()).hexdigest()
 
 
 class Server:

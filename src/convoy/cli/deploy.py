@@ -1,0 +1,37 @@
+"""`convoy deploy`: the files for a deployment on real machines."""
+
+import shlex
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from convoy.cli import options
+from convoy.cli.output import print_json, say, table
+from convoy.fleet.deploy import write
+from convoy.scenario.wording import listed
+
+
+def deploy(
+    description: Annotated[Path, typer.Argument(metavar="SITES.toml")],
+    out: Annotated[Path, typer.Option("--output", "-o", help="The folder to write.")] = Path("deployment"),
+    as_json: options.Json = False,
+) -> None:
+    """Write each machine's configuration, credentials and systemd units.
+
+    Run it again, with the same folder, after a change: keys stay as they are.
+    """
+    deployment = write(description, out)
+    if as_json:
+        print_json(deployment)
+        return
+    table(["folder", "nodes"], ([out / "machines" / m, listed(n)] for m, n in deployment.machines.items()))
+    say(f"Copy each folder to its machine and enable its units. {out} holds every key: keep it private.")
+    say(f"  export CONVOY_PROFILE={shlex.quote(str((out / 'operator.toml').absolute()))}")
+    if deployment.added:
+        say("Tell the running cluster of the brokers that did not found it:")
+    for name, peer in deployment.added.items():
+        public = ["--public-address", peer.public_address] if peer.public_address else []
+        say(f"  convoy broker add {shlex.join([name, peer.address, '--machine', peer.machine, *public])}")
+    if deployment.left_over:
+        say(f"No longer described, so remove or revoke them, then delete: {listed(deployment.left_over)}")

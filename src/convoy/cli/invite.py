@@ -1,0 +1,105 @@
+"""`convoy invite`, `convoy join` and `convoy revoke`: who belongs to a cluster."""
+
+import asyncio
+import getpass
+import re
+import shlex
+import socket
+import sys
+import time
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from convoy.cli import options
+from convoy.cli.output import print_json, say
+from convoy.client import profile as profiles
+from convoy.client.api import Client
+from convoy.errors import Refused
+from convoy.wire import joining, requests
+from convoy.wire.handshake import token_sha256
+from convoy.wire.identity import Credentials, check_name
+from convoy.wire.route import Route
+
+_MAX_HOURS = 90 * 24
+_ROLE_HELP = "host: for a supplier's machines; customer: to submit runs; operator: to run the cluster."
+
+
+def invite(
+    role: Annotated[Literal["host", "customer", "operator"], typer.Argument(metavar="ROLE", help=_ROLE_HELP)],
+    company: Annotated[str, typer.Argument(help="The supplier or customer that it is for.")],
+    uses: Annotated[int, typer.Option(min=1, max=10_000, help="How many may join with it.")] = 1,
+    hours: Annotated[float, typer.Option(help="How long it can be used.")] = 72,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
+    """Print an invitation. It is a secret: whoever has it can join, until it is used up or expires."""
+    check_name(company, "company")
+    if not 0 < hours <= _MAX_HOURS:
+        raise Refused(f"--hours must be more than 0 and at most {_MAX_HOURS}")
+    ca_der = Credentials.load(profiles.load(profile).credentials).ca.public_bytes(Encoding.DER)
+    token, expires_unix_s = joining.new_token(), time.time() + hours * 3600
+    with Client(profile) as client:
+        listing = client.session.ask(requests.GetBrokers(), requests.BrokerList)
+        client.request(requests.Invite(token_sha256(token), role, company, expires_unix_s, uses))
+    brokers = {broker.name: broker.address for broker in listing.brokers if not broker.leaving}
+    text = joining.Invitation(role, company, token, expires_unix_s, brokers, ca_der).text()
+    if as_json:
+        print_json({"invitation": text, "expires_unix_s": expires_unix_s, "uses": uses})
+        return
+    say(text)
+    command = "convoy host --invitation TEXT --models FOLDER" if role == "host" else "convoy join TEXT"
+    until = time.strftime("%Y-%m-%d %H:%M %Z", time.localtime(expires_unix_s))
+    say(f"Send this privately to {company}. Up to {uses} may join until {until}, with: {command}", err=True)
+
+
+def join(
+    text: Annotated[
+        str, typer.Argument(metavar="INVITATION", help="Or `-`, to read it from standard input.")
+    ],
+    path: Annotated[Path, typer.Option("--output", "-o", help="The profile to write.")] = Path(
+        "profile.toml"
+    ),
+    name: Annotated[
+        str | None, typer.Option(help="Your name in the cluster [default: USER-HOSTNAME].")
+    ] = None,
+    proxy: Annotated[str | None, typer.Option(help="A proxy's URL [default: $HTTPS_PROXY].")] = None,
+    ca_file: Annotated[Path | None, typer.Option(help="The authority of a proxy that inspects TLS.")] = None,
+) -> None:
+    """Join a cluster as a customer or an operator: make a key here, and write a profile."""
+    from convoy.fleet import configs
+
+    invitation = joining.Invitation.parse(sys.stdin.read() if text == "-" else text)
+    if invitation.role == "host":
+        raise Refused("this invitation is for a host: `convoy host --invitation TEXT --models FOLDER`")
+    path = path.absolute()
+    folder, route = configs.credentials_of(path), Route(proxy, ca_file and ca_file.absolute())
+    if path.exists():
+        earlier = profiles.load(path)
+        if earlier.credentials != folder:
+            raise Refused(f"{path}: is another profile; choose a new file with --output")
+        route = Route(earlier.proxy if proxy is None else proxy, route.ca_file or earlier.ca_file)
+    name = name or re.sub(r"[^A-Za-z0-9]", "_", getpass.getuser())[:30] + "-" + _machine()
+    credentials = asyncio.run(joining.join(invitation, name, folder, route))
+    configs.write_profile(path, invitation.brokers, {"proxy": route.proxy, "ca_file": route.ca_file})
+    say(f"Joined as {credentials.identity}. To use it:")
+    say(f"  export CONVOY_PROFILE={shlex.quote(str(path))}")
+
+
+def revoke(
+    company: Annotated[str, typer.Argument()],
+    name: Annotated[str | None, typer.Argument(help="One host, customer or operator of the company.")] = None,
+    everyone: Annotated[bool, typer.Option("--all", help="All the company's hosts and customers.")] = False,
+    profile: options.Profile = None,
+) -> None:
+    """Void credentials and close their connections. Only a new invitation lets the party back."""
+    if everyone == (name is not None):
+        raise Refused("give either a name or --all")
+    with Client(profile) as client:
+        say(client.session.ask(requests.Revoke(company, name), requests.Done).text)
+
+
+def _machine() -> str:
+    return re.sub(r"[^A-Za-z0-9-]", "-", socket.gethostname().partition(".")[0])[:30]

@@ -1,0 +1,167 @@
+"""Writes what each machine of a real deployment needs. It touches no machine itself.
+
+OUT/machines/MACHINE/   goes to that machine: a folder for each node, and systemd/
+OUT/customers/          profiles for customers
+OUT/operator.toml       the operator's profile
+OUT/authority/          the key that signs all credentials
+"""
+
+from pathlib import Path, PurePosixPath
+
+import msgspec
+from msgspec import Struct
+
+from convoy.errors import Refused
+from convoy.fleet import configs, sites
+from convoy.fleet.configs import OPERATOR, Peer
+from convoy.fleet.sites import Sites
+from convoy.wire.identity import Authority, Identity, write_secret
+
+_FOUNDING_FILE = "founding.json"
+_AUTHORITY = "authority"
+
+_UNIT = """\
+[Unit]
+Description=Convoy {role} {name}
+Wants=network-online.target
+After=network-online.target
+StartLimitIntervalSec=0
+RequiresMountsFor={data}
+
+[Service]
+User={user}
+ExecStart={program} {role} --config {home}/{role}.toml
+Restart=always
+RestartSec=1
+LimitNOFILE=65536
+NoNewPrivileges=yes
+{special}
+[Install]
+WantedBy=multi-user.target
+"""
+_BROKER = """\
+AmbientCapabilities=CAP_NET_BIND_SERVICE
+PrivateTmp=yes
+ProtectSystem=full
+"""
+_WITNESS = """\
+RuntimeDirectory={}
+RuntimeDirectoryPreserve=yes
+"""
+_HOST = """\
+# A model that runs out of memory takes down its worker, not the agent.
+OOMPolicy=continue
+TasksMax=infinity
+KillMode=mixed
+"""
+
+
+class _Founding(Struct):
+    """What every broker must agree on for as long as the cluster lives."""
+
+    replicas: int
+    brokers: dict[str, Peer]
+
+
+class Deployment(Struct):
+    machines: dict[str, list[str]]  # each one's nodes
+    added: dict[str, Peer]  # brokers that are not founders: the cluster must be told of them
+    left_over: list[str]  # MACHINE/NODE of an earlier description; their files were not touched
+
+
+def write(path: Path, out: Path) -> Deployment:
+    """Safe to repeat after a change to the description: keys and founders stay."""
+    described = sites.read(path)
+    try:
+        return _write(described, _found(described, path, out), out)
+    except OSError as error:
+        raise Refused(f"{error.filename or out}: cannot write there: {error.strerror}") from None
+
+
+def _found(described: Sites, path: Path, out: Path) -> _Founding:
+    peers, record = described.peers(), out / _FOUNDING_FILE
+    if not record.exists():
+        if out.exists() and any(out.iterdir()):
+            raise Refused(f"{out}: is not empty, and holds no deployment; choose another folder")
+        out.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_secret(record, msgspec.json.format(msgspec.json.encode(_Founding(described.replicas, peers))))
+    try:
+        founding = msgspec.json.decode(record.read_bytes(), type=_Founding)
+    except msgspec.MsgspecError as error:
+        raise Refused(f"{record}: is damaged: {error}") from None
+    fresh = "to found a new cluster, write to another folder"
+    if founding.replicas != described.replicas:
+        raise Refused(f"{path}: replicas: the cluster in {out} was founded with {founding.replicas}; {fresh}")
+    for name, founder in founding.brokers.items():
+        if peers.get(name, founder) != founder:
+            raise Refused(
+                f"{path}: brokers.{founder.machine}: {name} founded the cluster in {out} at other addresses; "
+                f"to move it, add a broker of a new name and remove this one; {fresh}"
+            )
+    return founding
+
+
+def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
+    authority, peers = Authority.create(out / _AUTHORITY), described.peers()
+    public = {name: peer.public_address or peer.address for name, peer in peers.items()}
+    machines: dict[str, list[str]] = {}
+
+    for machine, section in described.brokers.items():
+        folder = out / "machines" / machine
+        authority.save(folder / _AUTHORITY)
+        for index, listen in enumerate(section.listeners()):
+            name = sites.broker_name(machine, index)
+            witness = PurePosixPath(described.witness, name)
+            settings = {
+                "listen": listen,
+                "data": _data(section.data, name),
+                "authority": f"../{_AUTHORITY}",
+                "witness": str(witness),
+                "replicas": described.replicas,
+            }
+            identity = Identity("broker", OPERATOR.company, name)
+            configs.write_broker(folder / name, authority, identity, peers[name], founding.brokers, settings)
+            runtime = _WITNESS.format(witness.relative_to("/run")) if witness.is_relative_to("/run") else ""
+            _write_unit(folder, described, identity, section.data, _BROKER + runtime)
+            machines.setdefault(machine, []).append(name)
+
+    for company, supplier in described.suppliers.items():
+        for machine, name in supplier.hosts(company):
+            folder, identity = out / "machines" / machine, Identity("host", company, name)
+            settings = configs.host_settings(supplier) | {"data": _data(supplier.data, name)}
+            configs.write_host(folder / name, authority, identity, public, settings)
+            _write_unit(folder, described, identity, supplier.data, _HOST)
+            machines.setdefault(machine, []).append(name)
+
+    configs.write_client(out / "operator.toml", authority, OPERATOR, public, {})
+    for company in described.customers:
+        profile = out / "customers" / f"{company}.toml"
+        configs.write_client(profile, authority, Identity("customer", company, company), public, {})
+
+    homes = sorted(path.parent for path in out.glob(f"machines/*/*/{configs.CREDENTIALS}"))
+    return Deployment(
+        machines,
+        added={name: peer for name, peer in peers.items() if name not in founding.brokers},
+        left_over=[
+            f"{h.parent.name}/{h.name}" for h in homes if h.name not in machines.get(h.parent.name, ())
+        ],
+    )
+
+
+def _data(root: str | None, name: str) -> str:
+    return str(PurePosixPath(root, name)) if root else "data"
+
+
+def _write_unit(folder: Path, described: Sites, node: Identity, data_root: str | None, special: str) -> None:
+    home = PurePosixPath(described.folder, node.name)
+    text = _UNIT.format(
+        role=node.role,
+        name=node.name,
+        user=described.user,
+        program=described.program,
+        home=home,
+        data=home / _data(data_root, node.name),
+        special=special,
+    )
+    (folder / "systemd").mkdir(exist_ok=True)
+    (folder / "systemd" / f"convoy-{node.name}.service").write_text(text)

@@ -1,0 +1,152 @@
+"""SITES.toml: what an operator writes to describe a deployment on real machines."""
+
+import re
+from collections import Counter
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from convoy.errors import Refused
+from convoy.fleet import configs
+from convoy.scenario.wording import quoted
+from convoy.wire.identity import check_name
+from convoy.wire.route import join_address, split_address
+
+Addresses = str | list[str]  # one for each process, or the first process's, with ports counting up
+Processes = Annotated[int, Meta(ge=1, le=256)]
+
+_UNIT_PATH = re.compile(r"(/[\w.+-]+)+/?", re.ASCII)  # nothing that a systemd unit would interpret
+
+
+class BrokerMachine(Struct):
+    address: Addresses  # as other brokers reach it
+    processes: Processes | None = None
+    public_address: Addresses | None = None  # as hosts and customers do, if that differs
+    listen: Addresses | None = None
+    data: str | None = None
+
+    def __post_init__(self) -> None:
+        _check_paths(data=self.data)
+        try:
+            self.peers("")
+            self.listeners()
+        except Refused as error:
+            raise ValueError(str(error)) from None
+
+    def peers(self, machine: str) -> list[configs.Peer]:
+        own = self._each("address", self.address)
+        if self.public_address is None:
+            return [configs.Peer(address, machine) for address in own]
+        public = self._each("public_address", self.public_address)
+        return [configs.Peer(address, machine, other) for address, other in zip(own, public, strict=True)]
+
+    def listeners(self) -> list[str]:
+        """All interfaces, unless processes share a port and so are told apart by address."""
+        if self.listen is not None:
+            return self._each("listen", self.listen)
+        own = self._each("address", self.address)
+        parts = [split_address(address) for address in own]
+        if len({port for _, port in parts}) < len(parts):
+            return own
+        return [join_address("::" if ":" in host else "0.0.0.0", port) for host, port in parts]
+
+    def _each(self, key: str, addresses: Addresses) -> list[str]:
+        count = self.processes or (len(self.address) if isinstance(self.address, list) else 1)
+        if isinstance(addresses, str):
+            host, first_port = split_address(addresses)
+            addresses = [join_address(host, first_port + index) for index in range(count)]
+        if not addresses or len(addresses) != count:
+            raise ValueError(f"{key}: has {len(addresses)} addresses, and needs one for each broker process")
+        for address in addresses:
+            if split_address(address)[1] == 0:
+                raise ValueError(f"{key}: {quoted(address)} needs a port other than 0")
+        return addresses
+
+
+class Supplier(Struct, kw_only=True):
+    """Besides these, it takes the other keys of host.toml. All paths are on the supplier's machines."""
+
+    machines: Annotated[list[str], Meta(min_length=1)]
+    models: str
+    processes: Processes = 1  # host agents on each machine
+    data: str | None = None
+    ca_file: str | None = None
+
+    def __post_init__(self) -> None:
+        _check_paths(data=self.data)
+        vault = getattr(self, "vault", "")
+        for key, path in ("models", self.models), ("ca_file", self.ca_file), ("vault", vault):
+            if path and not path.startswith(("/", "s3://")):
+                raise ValueError(f"{key}: must be an absolute path on those machines, not {quoted(path)}")
+
+    def hosts(self, supplier: str) -> list[tuple[str, str]]:
+        """Each host's machine and name."""
+        suffixes = ["", *(f"-{number}" for number in range(2, self.processes + 1))]
+        return [(at, f"{supplier}-{at}{suffix}") for at in self.machines for suffix in suffixes]
+
+
+class Sites(Struct, kw_only=True):
+    brokers: Annotated[dict[str, BrokerMachine], Meta(min_length=1)]  # by machine
+    suppliers: dict[str, Supplier] = {}
+    customers: list[str] = []
+    replicas: Literal[1, 3, 5] = 3
+    folder: str = "/var/lib/convoy"  # where each machine gets its files
+    program: str = "/opt/convoy/bin/convoy"
+    user: str = "convoy"
+    witness: str = "/run/convoy"
+
+    def __post_init__(self) -> None:
+        _check_paths(folder=self.folder, program=self.program, witness=self.witness)
+        if len(self.brokers) < self.replicas:
+            raise ValueError(
+                f"{self.replicas} replicas need as many broker machines, not {len(self.brokers)}; "
+                "add machines, or set replicas = 1 for a trial that survives no loss"
+            )
+
+    def peers(self) -> dict[str, configs.Peer]:
+        """Every broker process, by name."""
+        return {
+            broker_name(machine, index): peer
+            for machine, section in self.brokers.items()
+            for index, peer in enumerate(section.peers(machine))
+        }
+
+
+def broker_name(machine: str, index: int) -> str:
+    return f"{machine}-{index + 1}"
+
+
+def read(path: Path) -> Sites:
+    sites = configs.read_with_suppliers(path, Sites, Supplier, without=("audit",))
+    hosts = [host for name, supplier in sites.suppliers.items() for host in supplier.hosts(name)]
+    peers = sites.peers()
+    nodes = [*peers, *(name for _, name in hosts)]
+    for what, names in (
+        ("user", [sites.user]),
+        ("machine", [*sites.brokers, *(machine for machine, _ in hosts)]),
+        ("supplier", list(sites.suppliers)),
+        ("customer", sites.customers),
+        ("node", nodes),
+    ):
+        for name in names:
+            check_name(name, f"{path}: {what}")
+    for what, values in (
+        ("nodes would be named", nodes),
+        ("brokers have the address", [peer.address for peer in peers.values()]),
+        ("brokers have the public address", [peer.public_address or peer.address for peer in peers.values()]),
+    ):
+        value, count = Counter(values).most_common(1)[0]
+        if count > 1:
+            raise Refused(f"{path}: {count} {what} {quoted(value)}; each needs its own")
+    for name, supplier in sites.suppliers.items():
+        configs.check_host_settings(configs.host_settings(supplier), f"{path}: suppliers.{name}")
+    return sites
+
+
+def _check_paths(**paths: str | None) -> None:
+    for key, path in paths.items():
+        if path is not None and not _UNIT_PATH.fullmatch(path):
+            raise ValueError(
+                f"{key}: must be an absolute path of letters, digits and _.+-, not {quoted(path)}"
+            )
