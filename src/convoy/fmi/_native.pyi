@@ -1,5 +1,7 @@
 """The native block loop. A size or offset that is out of range raises ValueError."""
 
+from mmap import mmap
+
 from convoy.fmi.layout import Batch
 
 class Failure(Exception):
@@ -62,6 +64,10 @@ class Loop:
     def get_state(self) -> bytes:
         """All that the loop holds outside its FMUs: the step, the history and each unit's surroundings."""
     def set_state(self, state: bytes, /) -> None: ...
+    def fork_scout(
+        self, shared: mmap, capacity_rows: int, request_fd: int, reply_fd: int, rewinds: bool, /
+    ) -> int:
+        """Starts a scout, and gives its process id."""
     def close(self) -> None: ...
 
 def maths_features() -> str:

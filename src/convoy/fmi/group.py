@@ -1,5 +1,6 @@
 """Steps one group's units, exactly as the contract's loop would with each in a process of its own."""
 
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -8,6 +9,7 @@ from convoy.errors import ConvoyError, Refused
 from convoy.fmi import _native, state
 from convoy.fmi.assemble import assemble
 from convoy.fmi.model import Model
+from convoy.fmi.scouts import Scouts, thread_ids
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.plan import GroupSpec
 
@@ -44,13 +46,22 @@ class Group:
         self.failure: ModelError | None = None
         self._spec = spec
         self._reading: bytes | None = None
+        self._input_bytes = spec.input_cells * CELL_BYTES
+        other_threads = thread_ids()
         try:
             with self._naming_failures():
                 self._loop = assemble(spec, models, work_dir, -1 if progress_fd is None else progress_fd)
         except (ValueError, OverflowError) as error:
             names = ", ".join(unit.name for unit in spec.units)
             raise Refused(f"the group of {names} cannot run: {error}") from error
-        self.scouts_off: str | None = "not built"
+        self._scouts = Scouts(self._loop, self._input_bytes, spec.output_cells * CELL_BYTES, other_threads)
+        if any(model.needs_tool for model in models):
+            self._scouts.off = "a model needs an external tool, which its copies would share"
+
+    @property
+    def scouts_off(self) -> str | None:
+        """Why this group can have no scouts. `start` and `scout` may find a reason; it then stays."""
+        return self._scouts.off
 
     @property
     def step(self) -> int:
@@ -71,7 +82,9 @@ class Group:
     def start(self) -> bytes:
         """Leaves initialisation mode, and gives row 0."""
         with self._naming_failures():
-            return self._loop.start()
+            row = self._loop.start()
+        self._scouts.check_threads()
+        return row
 
     def advance(self, inputs: Rows, count: int, budget_s: float) -> tuple[int, bytes]:
         """Takes up to `count` steps, one for each input row, and gives their number and their rows.
@@ -79,13 +92,28 @@ class Group:
         It stops early, after at least one step, once the budget is spent. If a step fails, it gives the
         steps before it and sets `failure`.
         """
-        done, rows = self._loop.advance(inputs, count, budget_s)
+        if self._scouts.process:
+            before_s = time.thread_time()
+            done, rows = self._loop.advance(inputs, count, budget_s)
+            self._scouts.follow(self._first_rows(inputs, done), done, time.thread_time() - before_s)
+        else:
+            done, rows = self._loop.advance(inputs, count, budget_s)
         if done < count and (failure := self._loop.failure()):
             self._fail(*failure)
         return done, rows
 
     def scout(self, inputs: Rows, count: int, timeout_s: float) -> tuple[int, bytes, float]:
-        return 0, b"", 0.0
+        """What `advance` would give for these input rows, from a sealed copy, and the CPU seconds it took.
+
+        The group is left as it is. A copy that fails, hangs or runs out of time gives fewer steps.
+        """
+        if count < 1 or self.failure or self._scouts.off:
+            return 0, b"", 0.0
+        return self._scouts.window(self._first_rows(inputs, count), count, timeout_s)
+
+    def end_scout(self) -> None:
+        """Frees the process that `scout` keeps between calls. A later call starts another."""
+        self._scouts.drop()
 
     def save(self, path: Path) -> None:
         with self._naming_failures():
@@ -93,15 +121,25 @@ class Group:
 
     def restore(self, path: Path) -> None:
         """Legal after `start`. A file that is damaged or another group's is refused, and changes nothing."""
+        self._scouts.drop()
         with self._naming_failures():
             state.restore(self._loop, self._spec, path)
 
     def close(self) -> None:
         """Terminates, frees and unloads the units. A model may block here."""
+        self._scouts.close()
         self._loop.close()
+
+    def _first_rows(self, inputs: Rows, count: int) -> bytes:
+        size = count * self._input_bytes
+        rows = inputs[:size] if isinstance(inputs, bytes) else bytes(inputs)[:size]
+        if len(rows) < size:
+            raise ValueError("there are fewer input rows than steps")
+        return rows
 
     def _fail(self, unit_index: int, step: int, kind: str, detail: str) -> ModelError:
         self.failure = ModelError(self._spec.units[unit_index].name, step, kind, detail)
+        self._scouts.drop()
         return self.failure
 
     @contextmanager

@@ -1,5 +1,6 @@
 /* The Python type Loop; see _native.pyi. */
 #include "module.h"
+#include "scout.h"
 
 static PyObject *FailureError;
 
@@ -152,6 +153,25 @@ static PyObject *set_state(LoopObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *fork_scout(LoopObject *self, PyObject *args) {
+    Loop *loop = &self->loop;
+    Py_buffer shared;
+    Py_ssize_t capacity;
+    int request_fd, reply_fd, rewinds;
+    if (!ready(self, STEPPING) || !PyArg_ParseTuple(args, "w*niip", &shared, &capacity, &request_fd, &reply_fd, &rewinds))
+        return NULL;
+    size_t row_bytes = (loop->input_cells + loop->output_cells) * sizeof(Cell);
+    PyObject *result;
+    if (capacity < 0 || capacity > MOST_BLOCK_BYTES || (size_t)shared.len < sizeof(Board) + capacity * row_bytes) {
+        result = invalid("the shared memory is too small for the timeline");
+    } else {
+        pid_t child = scout_fork((Scout){loop, shared.buf, capacity, request_fd, reply_fd, rewinds});
+        result = child < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(child);
+    }
+    PyBuffer_Release(&shared);
+    return result;
+}
+
 static PyObject *close_units(LoopObject *self, PyObject *unused) {
     Loop *loop = &self->loop;
     if (!in_phase(self, loop->phase)) return NULL;
@@ -180,6 +200,7 @@ static PyMethodDef METHODS[] = {
     METHOD("deserialize", deserialize, METH_VARARGS),
     METHOD("get_state", get_state, METH_NOARGS),
     METHOD("set_state", set_state, METH_VARARGS),
+    METHOD("fork_scout", fork_scout, METH_VARARGS),
     METHOD("close", close_units, METH_NOARGS),
     {NULL},
 };

@@ -1,0 +1,154 @@
+/* Seals a scout: it can change nothing outside its own memory, and an attempt ends it.
+ *
+ * This keeps an honest model from harming its real instance. It is no sandbox for a hostile one, which
+ * already runs unsealed in the worker.
+ */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/futex.h>
+#include <linux/seccomp.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "scout.h"
+
+#if defined(__x86_64__)
+#define ARCHITECTURE AUDIT_ARCH_X86_64
+#else
+#define ARCHITECTURE AUDIT_ARCH_AARCH64
+#endif
+
+#ifndef SYS_close_range
+#define SYS_close_range 436
+#endif
+
+/* In mprotect's unused fourth argument. Without it, a model could make a shared mapping writable again. */
+enum { OUR_MPROTECT = 0x5c0a7ed };
+
+bool protect(uintptr_t start, uintptr_t end, int protection) {
+    return start >= end || !syscall(SYS_mprotect, start, end - start, protection, (long)OUR_MPROTECT);
+}
+
+/* Allocates nothing, as that could change the map that it reads. */
+bool each_mapping(bool (*visit)(Mapping, void *), void *argument) {
+    int fd = open("/proc/self/maps", O_RDONLY);
+    if (fd < 0) return false;
+    char text[16384];
+    size_t held = 0;
+    ssize_t size;
+    bool ok = true;
+    while (ok && (size = read(fd, text + held, sizeof text - held)) > 0) {
+        char *line = text, *end = text + held + size;
+        for (char *stop; ok && (stop = memchr(line, '\n', end - line)); line = stop + 1) {
+            char *at;
+            Mapping mapping = {.start = strtoull(line, &at, 16)};
+            mapping.end = strtoull(at + 1, &at, 16);
+            mapping.protection =
+                (at[1] == 'r' ? PROT_READ : 0) | (at[2] == 'w' ? PROT_WRITE : 0) | (at[3] == 'x' ? PROT_EXEC : 0);
+            mapping.shared = at[4] == 's';
+            ok = visit(mapping, argument);
+        }
+        memmove(text, line, held = end - line);
+    }
+    close(fd);
+    return ok && size == 0;
+}
+
+static bool freeze_if_shared(Mapping mapping, void *board) {
+    if (!mapping.shared || !(mapping.protection & PROT_WRITE) || mapping.start == (uintptr_t)board) return true;
+    return protect(mapping.start, mapping.end, mapping.protection & ~PROT_WRITE);
+}
+
+static void close_between(unsigned first, unsigned last) {
+    if (first > last || !syscall(SYS_close_range, first, last, 0)) return;
+    for (unsigned fd = first; fd <= last && fd < 4096; fd++) close(fd); /* before Linux 5.9 */
+}
+
+/* What a scout prints is dropped, so that a talkative model can have scouts too. */
+bool seal_memory_and_files(const Scout *scout) {
+    unsigned low = scout->request_fd, high = scout->reply_fd;
+    if (low > high) low = scout->reply_fd, high = scout->request_fd;
+    if (low <= STDERR_FILENO) return errno = EBADF, false;
+    int null = open("/dev/null", O_WRONLY);
+    if (null < 0 || dup2(null, STDOUT_FILENO) < 0 || dup2(null, STDERR_FILENO) < 0) return false;
+    close(STDIN_FILENO);
+    close_between(STDERR_FILENO + 1, low - 1);
+    close_between(low + 1, high - 1);
+    close_between(high + 1, ~0u);
+    return each_mapping(freeze_if_shared, (void *)scout->board);
+}
+
+static bool map_is_fixed;
+
+static void on_forbidden_call(int signal, siginfo_t *call, void *context) {
+    switch (call->si_syscall) {
+    case SYS_tgkill: scout_end(CRASHED, SIGABRT);
+    case SYS_brk: case SYS_mmap: case SYS_munmap: case SYS_mremap: case SYS_madvise: case SYS_rt_sigaction:
+        if (map_is_fixed) scout_end(MAP_CHANGED, call->si_syscall);
+    }
+    scout_end(FORBIDDEN_CALL, call->si_syscall);
+}
+
+#define LOAD(field) BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, field))
+#define RETURN(action) BPF_STMT(BPF_RET | BPF_K, action)
+#define SKIP_UNLESS(value, count) BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, count)
+#define ALWAYS(call, action) SKIP_UNLESS(SYS_##call, 1), RETURN(action)
+/* Looks at an argument's low 32 bits, and leaves the call's number loaded for the next rule. */
+#define WHEN(call, argument, mask, value, action)                                                     \
+    SKIP_UNLESS(SYS_##call, 5), LOAD(args[argument]), BPF_STMT(BPF_ALU | BPF_AND | BPF_K, mask), \
+        SKIP_UNLESS(value, 1), RETURN(action), LOAD(nr)
+#define ON_FD(call, fd, action) WHEN(call, 0, ~0u, fd, action)
+#define ON_OUTPUT(call, action) ON_FD(call, STDOUT_FILENO, action), ON_FD(call, STDERR_FILENO, action)
+
+bool seal_calls(const Scout *scout) {
+    const uint32_t allow = SECCOMP_RET_ALLOW, end = SECCOMP_RET_TRAP, fail = SECCOMP_RET_ERRNO | ENOTTY;
+    const uint32_t unless_fixed = scout->rewinds ? end : allow;
+    struct sock_filter rules[] = {
+        LOAD(arch),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ARCHITECTURE, 1, 0),
+        RETURN(end),
+        LOAD(nr),
+        ON_FD(read, scout->request_fd, allow),
+        ON_FD(write, scout->reply_fd, allow),
+        WHEN(mprotect, 3, ~0u, OUR_MPROTECT, allow),
+        ALWAYS(rt_sigreturn, allow),
+        ALWAYS(exit_group, allow),
+        ON_OUTPUT(write, allow),
+        ON_OUTPUT(writev, allow),
+        ON_OUTPUT(fstat, fail), /* stdio asks before its first write */
+        ON_OUTPUT(newfstatat, fail),
+        ON_OUTPUT(ioctl, fail),
+        ALWAYS(brk, unless_fixed),
+        ALWAYS(munmap, unless_fixed),
+        ALWAYS(mremap, unless_fixed),
+        WHEN(mmap, 3, MAP_ANONYMOUS | MAP_TYPE, MAP_ANONYMOUS | MAP_PRIVATE, unless_fixed),
+        WHEN(madvise, 2, ~0u, MADV_DONTNEED, unless_fixed),
+        ALWAYS(rt_sigaction, unless_fixed),
+        ALWAYS(rt_sigprocmask, allow),
+        WHEN(futex, 1, ~0u, FUTEX_WAKE_PRIVATE, allow), /* pthread_once does this, even with one thread */
+        ALWAYS(clock_gettime, allow),
+        ALWAYS(gettimeofday, allow),
+        ALWAYS(getrusage, allow),
+        ALWAYS(times, allow),
+        ALWAYS(clock_nanosleep, allow),
+        ALWAYS(nanosleep, allow),
+        ALWAYS(restart_syscall, allow),
+        ALWAYS(sched_yield, allow),
+        ALWAYS(getpid, allow),
+        ALWAYS(gettid, allow),
+        RETURN(end),
+    };
+    map_is_fixed = scout->rewinds;
+    struct sigaction action = {.sa_sigaction = on_forbidden_call, .sa_flags = SA_SIGINFO | SA_ONSTACK};
+    struct sock_fprog program = {sizeof rules / sizeof *rules, rules};
+    return !sigaction(SIGSYS, &action, NULL) && !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) &&
+           !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+}

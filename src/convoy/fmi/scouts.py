@@ -1,0 +1,160 @@
+"""Keeps a group supplied with a scout, by the cheapest means that its models allow.
+
+A scout has computed a timeline of rows. For each window there are three ways to go on:
+
+- resume: the real steps and the new guesses agree with all that it has computed, so it only adds rows;
+- rewind: it goes back to its checkpoint, repeats the real steps since then, and takes the guesses;
+- fork: a new scout starts from the real units. This always works, and costs far more than a rewind.
+"""
+
+import os
+import time
+
+from convoy.fmi._native import Loop
+from convoy.fmi.scout_process import Ending, ScoutProcess
+
+FORK_COST_S = 0.002  # a scout that would need longer than this to catch up is replaced
+MOST_TIMELINE_BYTES = 256 << 20
+STRIKES = 3
+REWINDS_THAT_PAY = 8  # for the cost of setting a scout up to rewind
+
+
+def thread_ids() -> set[str]:
+    return set(os.listdir("/proc/self/task"))
+
+
+class Scouts:
+    def __init__(self, loop: Loop, input_bytes: int, output_bytes: int, other_threads: set[str]) -> None:
+        """`other_threads` were there before the models were loaded."""
+        self.off: str | None = None
+        self.process: ScoutProcess | None = None
+        self._loop = loop
+        self._input_bytes = input_bytes
+        self._output_bytes = output_bytes
+        self._other_threads = other_threads
+        self._dying: list[ScoutProcess] = []
+        # Places in the timeline. `_front` is where the last window began: the real units stood there.
+        self._checkpoint = self._front = self._done = 0
+        self._taken: list[bytes] = []  # the real units' input rows since then
+        self._taken_steps = 0
+        self._behind_s = 0.0  # what the real steps since the checkpoint cost
+        self._usually_behind_s = 0.0  # the same, averaged over the last rounds
+        self._rewinds = 0  # of this process
+        self._map_changes = 0  # that came soon after a fork, in a row
+        self._forbidden_calls = 0  # in a row
+
+    def check_threads(self) -> None:
+        if thread_ids() - self._other_threads:
+            self.off = "a model uses threads, which a copy of its process would lack"
+
+    def follow(self, inputs: bytes, steps: int, cost_s: float) -> None:
+        """The real units have taken these steps. Legal while there is a process."""
+        self._taken.append(inputs)
+        self._taken_steps += steps
+        self._behind_s += cost_s
+        if self.process and self._front + self._taken_steps > self.process.capacity:
+            self.drop()
+
+    def window(self, inputs: bytes, count: int, timeout_s: float) -> tuple[int, bytes, float]:
+        deadline_s = time.monotonic() + timeout_s
+        own_cpu_s = time.thread_time()
+        done, rows, cpu_s, ending = self._attempt(inputs, count, deadline_s, may_rewind=True)
+        if ending is Ending.MAP_CHANGED:
+            done, rows, more_cpu_s, _ = self._attempt(inputs, count, deadline_s, may_rewind=False)
+            cpu_s += more_cpu_s
+        return done, rows, cpu_s + self._reap(wait=False) + time.thread_time() - own_cpu_s
+
+    def drop(self) -> None:
+        """Ends the scout, if there is one. The next window forks another."""
+        if self.process:
+            self.process.kill()
+            self._dying.append(self.process)
+            self.process = None
+            self._taken.clear()
+
+    def close(self) -> None:
+        self.drop()
+        self._reap(wait=True)
+
+    def _attempt(
+        self, inputs: bytes, count: int, deadline_s: float, may_rewind: bool
+    ) -> tuple[int, bytes, float, Ending]:
+        rewind = False
+        if not self._resume(inputs, count):
+            self._usually_behind_s += (min(self._behind_s, 4 * FORK_COST_S) - self._usually_behind_s) / 8
+            rewind = self._plan_rewind(inputs, count)
+            if not rewind:
+                self._fork(inputs, count, may_rewind)
+            self._behind_s = 0.0
+        if not (process := self.process):
+            return 0, b"", 0.0, Ending.NONE
+        self._taken.clear()
+        self._taken_steps = 0
+        end = self._front + count
+        if self._done < end:
+            self._done = process.run(rewind, self._checkpoint if rewind else -1, end, deadline_s)
+        done = max(min(self._done, end) - self._front, 0)
+        result = done, process.outputs(self._front, self._front + done), process.take_cpu_s()
+        if self._done < end:
+            self._done = -1  # it may have failed in mid-step, so it cannot resume
+        ending, detail = (Ending.NONE, 0) if process.answers else process.ending
+        self._judge(ending, detail)
+        if not process.answers or (rewind and done == 0):  # then it may not have reached its checkpoint
+            self.drop()
+        return *result, ending
+
+    def _resume(self, inputs: bytes, count: int) -> bool:
+        process, front = self.process, self._front + self._taken_steps
+        if not process or self._done < front or front + count > process.capacity:
+            return False
+        wanted = b"".join([*self._taken, inputs])
+        if not wanted.startswith(process.inputs(self._front, min(self._done, front + count))):
+            return False
+        process.put_inputs(self._front, wanted)
+        self._front = front
+        return True
+
+    def _plan_rewind(self, inputs: bytes, count: int) -> bool:
+        process, behind = self.process, self._front - self._checkpoint + self._taken_steps
+        if not process or not process.rewinds or behind + count > process.capacity:
+            return False
+        if self._behind_s > 2 * FORK_COST_S:
+            return False
+        process.put_inputs(0, b"".join([process.inputs(self._checkpoint, self._front), *self._taken, inputs]))
+        self._checkpoint = self._front = behind
+        self._done = 0
+        self._rewinds += 1
+        return True
+
+    def _fork(self, inputs: bytes, count: int, may_rewind: bool) -> None:
+        self.drop()
+        self.check_threads()
+        if self.off:
+            return
+        rewinds = may_rewind and self._map_changes < STRIKES and self._usually_behind_s < FORK_COST_S
+        row_bytes = max(self._input_bytes + self._output_bytes, 1)
+        capacity = max(min(max(4 * count, 16_384), MOST_TIMELINE_BYTES // row_bytes), count)
+        try:
+            self.process = ScoutProcess(self._loop, self._input_bytes, self._output_bytes, capacity, rewinds)
+        except OSError:  # out of processes or memory just now: this window is empty
+            return
+        self.process.put_inputs(0, inputs)
+        self._checkpoint = self._front = self._done = self._rewinds = 0
+
+    def _judge(self, ending: Ending, detail: int) -> None:
+        """One forbidden call may come from a wild guess, or from a table that is loaded once."""
+        if ending is Ending.MAP_CHANGED:
+            self._map_changes = self._map_changes + 1 if self._rewinds < REWINDS_THAT_PAY else 0
+            return
+        self._forbidden_calls = self._forbidden_calls + 1 if ending is Ending.FORBIDDEN_CALL else 0
+        if self._forbidden_calls >= STRIKES:
+            self.off = f"a model uses files, threads or other processes while it steps (system call {detail})"
+        elif ending is Ending.NOT_SEALED:
+            self.off = f"this host cannot seal a copy of a process ({os.strerror(detail)})"
+
+    def _reap(self, wait: bool) -> float:
+        if not self._dying:
+            return 0.0
+        reaped = [(process, process.reap(wait)) for process in self._dying]
+        self._dying = [process for process, cpu_s in reaped if cpu_s is None]
+        return sum(cpu_s or 0.0 for _, cpu_s in reaped)
