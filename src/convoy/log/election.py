@@ -3,7 +3,7 @@
 from hashlib import blake2b
 
 from convoy.log.merge import Merge
-from convoy.log.messages import Canvass, Resign, Retire, Seek, Vote
+from convoy.log.messages import Canvass, Resign, Seek, Vote
 from convoy.log.model import DIRECTORY, START, Members, Position
 from convoy.log.node import Node
 from convoy.log.replica import Ballot, Replica
@@ -30,6 +30,8 @@ class Elections:
         node = self._node
         if replica.master is not None:
             replica.wanted, replica.tries = False, 0
+            if not replica.lead:
+                replica.wished_members = None
         if replica.head.deleted or (replica.resting and not replica.wanted and not replica.lead):
             replica.master = replica.ballot = None
             node.active.pop(replica.log, None)
@@ -69,9 +71,9 @@ class Elections:
             replica.store()
 
     def on_seek(self, peer: str, replica: Replica) -> None:
-        members = replica.head.successors or replica.settled_members
-        if members and peer not in members.now and replica.log != DIRECTORY:
-            self._node.outbox.send(peer, Retire(replica.log, replica.known, members))
+        retire = replica.retirement()
+        if retire and peer not in retire.members.now:
+            self._node.outbox.send(peer, retire)
         elif replica.lead:
             self._replication.remind(replica, peer)
         elif replica.head.successors is None:

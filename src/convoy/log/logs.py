@@ -145,17 +145,19 @@ class Logs(Engine):
         return True
 
     def change_members(self, log: str, members: Sequence[str]) -> bool:
-        """Moves towards these members. Repeat it on every broker that holds the log, until it is True."""
+        """Moves towards these members. Repeat it on every broker that holds the log, until it is True.
+
+        Nothing changes while a majority of them is not alive: that would stall the log beyond recall.
+        """
         wished, replica = _checked(members), self._held(log)
         if replica is None or replica.settled_members == Members(wished):
             return True
-        if not replica.lead:
+        replica.wished_members = wished
+        if replica.lead:
+            self._advance(replica)
+        else:
             replica.wanted = True
             self._elections.review(replica)
-        # A change that no majority can save would stall the log, and could not be taken back.
-        elif self._node.majority(Members(wished), self._node.peers.alive):
-            replica.wished_members = wished
-            self._advance(replica)
         return False
 
     def at_risk(self, lost: Iterable[str]) -> list[Risk]:

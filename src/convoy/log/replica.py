@@ -7,7 +7,8 @@ from operator import itemgetter
 
 from msgspec import msgpack
 
-from convoy.log.model import START, Cut, Head, Members, OwnKind, Position, Put, Reader, Record
+from convoy.log.messages import Retire
+from convoy.log.model import DIRECTORY, START, Cut, Head, Members, OwnKind, Position, Put, Reader, Record
 from convoy.log.outbox import Outbox
 from convoy.wire.records import Kind
 
@@ -97,6 +98,15 @@ class Replica:
     def resting(self) -> bool:
         head = self.head
         return head.successors is not None or (0 < head.rest == head.length == head.saved and not self.behind)
+
+    def retirement(self) -> Retire | None:
+        """What to tell a broker that is not a member. Nobody retires from the directory."""
+        if self.head.successors:
+            return Retire(self.log, self.head.known, self.head.successors)
+        if self.log != DIRECTORY and (members := self.settled_members):
+            # Not `known`: that may come from a merge, and lie beyond a change that we have not seen.
+            return Retire(self.log, self.position_at(self.head.saved), members)
+        return None
 
     def position_at(self, index: int) -> Position:
         return (self.epoch_start(index)[0], index) if index else START

@@ -6,7 +6,7 @@ from functools import partial
 
 from msgspec import msgpack
 
-from convoy.log.messages import Ack, Append, Resign, Retire
+from convoy.log.messages import Ack, Append, Resign
 from convoy.log.model import DIRECTORY, Members, OwnKind, Record
 from convoy.log.node import Node
 from convoy.log.repair import Repairs
@@ -131,12 +131,15 @@ class Replication:
 
     def _next_step(self, replica: Replica, lead: Lead, members: Members, held: dict[str, int]) -> None:
         node, head = self._node, replica.head
+        if lead.retired_for != members and (retire := replica.retirement()):
+            lead.retired_for = members
+            node.tell_involved(replica, retire, but=members.now)
         wished, replica.wished_members = replica.wished_members, None
         if members.before:
             self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(members.now)))
         elif node.name not in members.now:
             self.step_down(replica, max(members.now, key=lambda name: held.get(name, 0)))
-        elif wished and wished != members.now:
+        elif wished and wished != members.now and node.majority(Members(wished), node.peers.alive):
             self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(wished, members.now)))
         elif lead.successor and held.get(lead.successor) == head.length:
             self.step_down(replica, lead.successor)
@@ -145,9 +148,6 @@ class Replication:
                 self.append(replica, OwnKind.REST, 0, b"")
         elif replica.resting and all(p.saved == head.length for p in lead.progress.values()):
             self.step_down(replica)
-        if not members.before and lead.retired_for != members and replica.log != DIRECTORY:
-            lead.retired_for = members
-            node.tell_involved(replica, Retire(replica.log, replica.known, members), but=members.now)
 
     def _choose_targets(self, replica: Replica, lead: Lead) -> None:
         node = self._node
