@@ -53,7 +53,8 @@ def test_what_the_broker_resolves_is_accepted():
     units = {name: Unit("voltcell/cells", values) for name in "ab"}
     wires = [Wire("a.voltage", "b.current", delay_steps=3), Wire("b.state", "a.gear")]
     (group,) = resolve(
-        Scenario(name="run", step_s=0.01, stop_s=1, units=units, connections=wires), [CELLS]
+        Scenario(name="run", origin="run.toml", step_s=0.01, stop_s=1, units=units, connections=wires),
+        [CELLS],
     ).groups
     assert check(group=structs.asdict(group.spec))
 

@@ -72,7 +72,8 @@ def seaweedfs(folder: Path):
         deadline_s = time.monotonic() + 120
         while True:
             try:
-                store.put("ready", bytes(100_000))  # an administrator's first write makes the bucket
+                for _ in range(2):  # the first write makes the bucket, and the second waits for its volumes
+                    store.put("ready", b"ready")
                 store.delete(["ready"])
                 break
             except OSError:

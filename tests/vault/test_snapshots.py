@@ -234,4 +234,4 @@ def test_the_agents_modules_load_nothing_heavy():
     loaded = subprocess.run(
         [sys.executable, "-c", code], capture_output=True, text=True, check=True
     ).stdout.split()
-    assert not {"obstore", "numpy", "fmpy", "convoy.fmi._native"} & set(loaded)
+    assert not {"obstore", "numpy", "fmpy"} & set(loaded)

@@ -72,6 +72,7 @@ def check(context: typer.Context, path: ConfigFile = None, as_json: Json = False
     settings = _load(context, path)
     masking.restart_masked(settings.mask_cpu_features)
     logging.disable()  # whatever would be logged is a finding
+    context.call_on_close(lambda: logging.disable(logging.NOTSET))
     found: list[Finding] = []
 
     async def examine() -> None:
@@ -115,9 +116,10 @@ def drain(
         float | None, typer.Option("--timeout", min=0, help="Seconds to wait at most.")
     ] = None,
 ) -> None:
-    """Take no new units, move the others away, and wait until none is left. It lasts until `undrain`."""
+    """Take no new units, move the others away, and wait until none is left."""
     settings = _load(context, path)
     report.set_draining(settings, True)
+    say(f"{settings.name} takes no new units until `convoy host undrain`, even after a restart")
     started_s = time.monotonic()
     shown = None
     while not ((now := report.read(settings)).draining and now.units == 0):

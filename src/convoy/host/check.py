@@ -156,7 +156,8 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
         "ok",
         name,
         f"FMI {interface.fmi_version}, {offer.step_cost_s * 1e6:.1f} µs a step, open to {customers}; "
-        f"publishes {len(interface.inputs)} inputs, {len(interface.outputs)} of {len(model.outputs)} outputs and "
+        f"publishes {len(interface.inputs)} inputs, "
+        f"{len(interface.outputs)} of {len(model.outputs)} outputs and "
         f"{len(interface.parameters)} of {len(model.parameters)} parameters; "
         f"recovers {'from snapshots' if interface.exact_state else 'by replay'}; "
         f"scouts {'on' if interface.scouts else 'off'}",

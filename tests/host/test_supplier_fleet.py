@@ -1,0 +1,84 @@
+"""A supplier's day on a real fleet."""
+
+import json
+import shutil
+import subprocess
+import sys
+import time
+import tomllib
+import zipfile
+from contextlib import contextmanager
+
+import tomli_w
+from support.fleets import Night, convoy
+
+from convoy.client.api import Client
+from convoy.examples.write import make, save
+from convoy.fleet.fleet import Fleet
+
+
+@contextmanager
+def running(folder, steps, **eastwork):
+    scenarios = save(make("exact", 1, steps, 1), folder)
+    document = tomllib.loads((folder / "fleet.toml").read_text())
+    document["suppliers"]["eastwork"] |= {"scouts": False, **eastwork}
+    (folder / "fleet.toml").write_text(tomli_w.dumps(document))
+    with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet, Client(fleet.profile) as client:
+        yield Night(folder, scenarios, fleet, client)
+
+
+def until(condition, timeout_s=120):
+    deadline_s = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline_s
+        time.sleep(0.05)
+
+
+def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
+    def in_vault(kind):
+        return list((tmp_path / "vault").glob(f"eastwork/{kind}/*/*.whole"))
+
+    with running(tmp_path, 1000, vault="vault", exact_state=True, recovery_target_s=1e-4) as night:
+        batch = night.client.submit(night.scenarios).batch
+        until(lambda: in_vault("snapshots") and in_vault("models"))
+        night.fleet.kill("eastwork")
+        fmu = tmp_path / "models" / "eastwork" / "linear2.fmu"
+        original = fmu.read_bytes()
+        with zipfile.ZipFile(fmu, "a") as archive:
+            archive.writestr("documentation/changes.txt", "another build")
+        for node in night.fleet.status("eastwork"):
+            shutil.rmtree(node.data)
+        night.fleet.start("eastwork")
+
+        (run,) = night.client.wait(batch)
+        assert run.recoveries[-1].from_step > 0
+        until(lambda: not in_vault("snapshots"))
+        fmu.write_bytes(original)
+        night.assert_matches_reference([run])
+
+
+def test_a_host_joins_with_one_command_and_takes_over_from_one_that_is_drained(tmp_path):
+    with running(tmp_path, 1000, hosts=1) as night:
+        batch = night.client.submit(night.scenarios).batch
+        run = night.until(batch, lambda run: (run.saved_step or 0) > 0)
+        invitation = convoy("invite", "host", "eastwork", profile=night.fleet.operator_profile).stdout
+        config = tmp_path / "new" / "host.toml"
+        command = [sys.executable, "-m", "convoy", "host", "--config", config, "--name", "eastwork-new"]
+        with subprocess.Popen(
+            [*command, "--invitation", invitation, "--models", tmp_path / "models/eastwork"]
+        ) as new:
+            try:
+                until(lambda: new.poll() is not None or (config.parent / "data" / "ready").exists())
+                (old,) = night.fleet.status("eastwork-1")
+                convoy("host", "drain", "--timeout", 120, "--config", old.config)
+                assert night.client.status(batch)[0].units["east"].host == "eastwork-new"
+                night.fleet.kill("eastwork-1")
+                convoy("host", "check", "--config", config)
+                night.assert_matches_reference(night.client.wait(batch))
+                entries = json.loads(convoy("host", "audit", run.id, "--json", "--config", config).stdout)
+                assert (entries["entries"][0]["customer"], entries["entries"][0]["event"]) == (
+                    "korvath",
+                    "started",
+                )
+            finally:
+                new.terminate()
