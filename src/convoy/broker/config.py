@@ -1,7 +1,6 @@
 """broker.toml. docs/operating.md describes each key."""
 
 from pathlib import Path
-from typing import Literal
 
 from msgspec import Struct
 
@@ -22,7 +21,7 @@ class BrokerConfig(Struct, frozen=True):
     authority: Path | None = None
     witness: Path | None = None
     proxy: str | None = None
-    replicas: Literal[1, 3, 5] = 3
+    replicas: int = 3
 
 
 def check_site(name: str, site: Site) -> None:
@@ -39,6 +38,8 @@ def load(path: Path) -> BrokerConfig:
         check_name(config.name, "name")
         with at("listen"):
             split_address(config.listen)
+        if config.replicas not in (1, 3, 5):
+            raise Refused(f"replicas: must be 1, 3 or 5, not {config.replicas}")
         if not config.brokers:
             raise Refused("brokers: is empty; list the founding brokers, each as [brokers.NAME]")
         owners: dict[str, str] = {}

@@ -1,0 +1,142 @@
+"""Brokers come and go while runs go on."""
+
+import pytest
+from support import toys
+from support.front import OPERATOR, Cluster, ring
+
+from convoy.log.model import DIRECTORY
+from convoy.wire import requests as rq
+
+
+def listed(cluster):
+    return [broker.name for broker in cluster.demand(rq.GetBrokers()).brokers]
+
+
+def add(cluster, name):
+    cluster.demand(rq.AddBroker(name, f"{name}:443", name), who=OPERATOR)
+    cluster.start_machine(name)
+
+
+def is_even(cluster, runs):
+    masters = cluster.masters().values()
+    return sum(masters) == len(runs) and max(masters) - min(masters) <= 1
+
+
+def test_masters_spread_again_when_a_broker_returns_and_then_stay():
+    cluster = Cluster()
+    cluster["b2"].kill()
+    runs = cluster.submit([ring(10_000)] * 9)
+    cluster["b2"].boot()
+    cluster.until(lambda: is_even(cluster, runs), 15)
+    cluster.run(1)
+    epochs = [dict(machine.broker.held.epochs) for machine in cluster.machines.values()]
+    cluster.run(5)
+    assert [machine.broker.held.epochs for machine in cluster.machines.values()] == epochs
+    assert not any(status.recoveries for status in cluster.status(runs))
+
+
+def test_an_added_broker_takes_its_share_of_the_runs_under_way():
+    cluster = Cluster()
+    runs = cluster.submit([ring(300)] * 8)
+    add(cluster, "b4")
+    cluster.until(lambda: is_even(cluster, runs), 15)
+    cluster.finish(runs)
+    for run in runs:
+        assert sum(run in machine.runs() for machine in cluster.machines.values()) == 3
+        assert cluster.rows(run) == toys.lockstep(ring(300))
+
+
+@pytest.mark.parametrize("dead", [True, False])
+def test_a_replaced_brokers_logs_move_while_runs_go_on(dead):
+    cluster = Cluster()
+    runs = cluster.submit([ring(2)] * 40 + [ring(300)] * 3)
+    cluster.finish(runs[:40])
+    if dead:
+        cluster["b1"].kill()
+    assert "add another first" in cluster.refusal(rq.RemoveBroker("b1"), who=OPERATOR)
+    add(cluster, "b4")
+    cluster.demand(rq.RemoveBroker("b1"), "b2", OPERATOR)
+    cluster.until(lambda: "b1" not in cluster["b2"].broker.cluster.directory.brokers, 20)
+    assert cluster["b4"].runs() == set(runs) and "b4" in cluster["b4"].logs.members(DIRECTORY)
+    for name in ("b1", "b2"):
+        cluster[name].kill()
+    assert listed(cluster) == ["b2", "b3", "b4"]
+    runs += cluster.submit([ring(2)])
+    assert {status.state for status in cluster.finish(runs)} == {"finished"}
+    assert cluster.rows(runs[42], "b4") == toys.lockstep(ring(300))
+    assert "never used again" in cluster.refusal(rq.AddBroker("b1", "new:443", "new"), who=OPERATOR)
+
+
+def test_a_single_broker_grows_into_three_replicas():
+    cluster = Cluster(brokers=1)
+    reply = cluster.demand(cluster.submission([ring(2), ring(200)], scouts=False))
+    assert "only 1 of the 3 machines" in reply.notes[0]
+    add(cluster, "b2")
+    add(cluster, "b3")
+    cluster.run(5)
+    cluster["b1"].kill()
+    assert {status.state for status in cluster.finish([reply.batch])} == {"finished"}
+
+
+def test_a_rolling_restart_never_leaves_a_run_without_a_master_for_long():
+    cluster = Cluster()
+    runs = cluster.submit([ring(200)] * 4)
+    for machine in cluster.machines.values():
+        cluster.run(1)
+        stopped = machine.broker.stop()
+        cluster.until(lambda stopped=stopped: stopped.done, 1)
+        machine.kill()
+        assert sum(cluster.masters().values()) == len(runs)
+        machine.boot()
+        cluster.until(lambda machine=machine: machine.broker.state == "up")
+    assert not any(status.recoveries for status in cluster.finish(runs))
+    assert cluster.rows(runs[0]) == toys.lockstep(ring(200))
+
+
+def test_a_full_disk_stops_that_replica_only():
+    cluster = Cluster()
+    runs = cluster.submit([ring(60)] * 3)
+    cluster["b1"].disk.full = True
+    cluster.run(1)
+    assert cluster.demand(rq.GetBrokers(), "b2").brokers[0].state == "disk failed"
+    runs += cluster.submit([ring(2)], "b2")
+    cluster.until(lambda: all(cluster["b2"].logs.ended(run) for run in runs))
+    assert {status.state for status in cluster.status(runs[:3], "b1")} == {"finished"}
+    cluster["b1"].disk.full = False
+    cluster.until(lambda: all(cluster["b1"].logs.ended(run) for run in runs))
+
+
+def test_an_override_says_what_may_be_lost_and_then_ends_the_stall():
+    cluster = Cluster()
+    runs = cluster.submit([ring(100)])
+    cluster.run(2)
+    assert "is up" in cluster.refusal(rq.Override(["b1"], True), who=OPERATOR)
+    for name in ("b1", "b2"):
+        cluster[name].kill()
+    cluster.run(1)
+    assert "no broker" in cluster.refusal(rq.Override(["b7"], True), who=OPERATOR)
+    statement = cluster.demand(rq.Override(["b1", "b2"]), who=OPERATOR).text
+    assert runs[0] in statement and "directory may lose" in statement and "Nothing was changed" in statement
+    cluster.run(3)
+    assert [(s.state, s.waiting_for) for s in cluster.status(runs)] == [("stalled", ["b1", "b2"])]
+    cluster.demand(rq.Override(["b1", "b2"], True), who=OPERATOR)
+    runs += cluster.submit([ring(100)])
+    add(cluster, "b4")
+    add(cluster, "b5")
+    cluster.finish(runs)
+    assert cluster.rows(runs[0]) == toys.lockstep(ring(100))
+    cluster.until(lambda: cluster["b5"].runs() == set(runs) and listed(cluster) == ["b3", "b4", "b5"])
+
+
+def test_a_run_whose_replicas_are_all_written_off_fails_and_can_be_deleted():
+    cluster = Cluster(brokers=5)
+    runs = cluster.submit([ring(1000)])
+    holders = [name for name, machine in cluster.machines.items() if machine.runs()]
+    cluster.run(1)
+    for name in holders:
+        cluster[name].kill()
+    cluster.run(2)
+    assert "and fail" in cluster.demand(rq.Override(holders, True), who=OPERATOR).text
+    cluster.run(5)
+    assert "was lost" in cluster.status(runs)[0].error
+    cluster.demand(rq.Delete(runs[0]))

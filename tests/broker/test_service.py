@@ -1,0 +1,112 @@
+"""The broker as a process, on a real fleet: its port, its signals and its commands."""
+
+import asyncio
+import http.client
+import json
+import os
+import signal
+import ssl
+import time
+
+import pytest
+from support.fleets import convoy, running
+from support.net import Recorder
+
+from convoy.client.api import Client
+from convoy.errors import ConvoyError
+from convoy.wire import requests as rq
+from convoy.wire.identity import CA_FILE, Authority, Identity
+from convoy.wire.link import Route, dial
+from convoy.wire.peers import Ask, Propose
+
+
+@pytest.fixture
+def night(tmp_path):
+    with running(tmp_path, "exact", runs=3, steps=300) as night:
+        yield night
+        for node in night.fleet.status():
+            assert "internal error" not in open_log(node), node.name
+
+
+def open_log(node):
+    with open(node.log) as file:
+        return file.read()
+
+
+def operate(night, *arguments, expect=0):
+    return convoy("broker", *arguments, profile=night.fleet.operator_profile, expect=expect)
+
+
+def authority_folder(night):
+    return night.fleet.folder / "authority"
+
+
+def get(night, broker, path, token=None):
+    context = ssl.create_default_context(cafile=authority_folder(night) / CA_FILE)
+    connection = http.client.HTTPSConnection(night.fleet.status(broker)[0].address, context=context)
+    connection.request("GET", path, headers={"Authorization": f"Bearer {token}"} if token else {})
+    response = connection.getresponse()
+    return response.status, response.read().decode()
+
+
+def until(condition):
+    deadline_s = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline_s
+        time.sleep(0.05)
+
+
+def test_the_port_answers_each_party_only_within_its_role(night, tmp_path):
+    assert get(night, "broker-2", "/health") == (200, "up\n")
+    assert get(night, "broker-2", "/metrics")[0] == 401
+    token = operate(night, "metrics-token").stdout.strip()
+    until(lambda: get(night, "broker-2", "/metrics", token)[0] == 200)
+    assert (
+        'convoy_host_cores{host="eastwork-1",supplier="eastwork"} 1.0'
+        in get(night, "broker-2", "/metrics", token)[1]
+    )
+    assert get(night, "broker-2", "/metrics", token + "x")[0] == 401
+    assert "only an operator" in night.convoy("broker", "retention", "7", expect=2).stderr
+
+    async def speak(identity, message):
+        credentials = Authority.load(authority_folder(night)).issue(identity, tmp_path / identity.name)
+        address = night.fleet.status("broker-1")[0].address
+        link = await dial("broker-1", address, credentials, Recorder(), object, Route(""))
+        link.send(message)
+        await link.wait_closed()
+        return link.close_reason
+
+    for identity, message in [
+        (Identity("customer", "rival", "bob"), Ask(1, Propose(b""))),
+        (Identity("host", "cedar", "cedar-1"), Ask(1, Propose(b""))),
+        (Identity("host", "cedar", "cedar-2"), rq.GetStatus()),
+    ]:
+        assert "malformed" in asyncio.run(speak(identity, message))
+
+    night.client.hosts()
+    with Client(night.fleet.operator_profile) as operator:
+        operator.request(rq.Revoke("korvath"))
+        operator.request(rq.Revoke("eastwork", "eastwork-1"))
+        until(lambda: not next(host for host in operator.hosts() if host.name == "eastwork-1").connected)
+    with pytest.raises(ConvoyError, match="revoked"):
+        until(lambda: not night.client.hosts())
+
+
+def test_a_rolling_restart_and_a_replacement_lose_nothing(night):
+    batch = night.client.submit(night.scenarios, scouts=False).batch
+    night.until(batch, lambda run: run.saved_step > 0)
+    for name in ("broker-1", "broker-2", "broker-3"):
+        [node] = night.fleet.status(name)
+        os.kill(node.pids[0], signal.SIGTERM)
+        until(lambda name=name: not night.fleet.status(name)[0].pids)
+        events = [json.loads(line) for line in open_log(node).splitlines()]
+        assert [event["runs_not_handed_over"] for event in events if event["event"] == "stopped"] == [0]
+        night.fleet.start(name)
+        night.fleet.wait_ready(name)
+    night.fleet.add_broker()
+    night.fleet.kill("broker-1")
+    assert "broker-1 is removed" in operate(night, "remove", "broker-1", "--wait").stdout
+    brokers = json.loads(operate(night, "list", "--json").stdout)["brokers"]
+    assert [broker["name"] for broker in brokers] == ["broker-2", "broker-3", "broker-4"]
+    night.fleet.kill("broker-2")
+    night.assert_matches_reference(night.client.wait(batch))
