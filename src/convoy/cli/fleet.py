@@ -29,6 +29,8 @@ def up(description: Annotated[Path, typer.Argument(metavar="FLEET.toml")], folde
     for number in signal.SIGTERM, signal.SIGHUP:  # so that an interrupted start cleans up
         signal.signal(number, signal.default_int_handler)
     fleet = Fleet.up(description, folder, show_progress)
+    for problem in fleet.model_problems():
+        say(f"Not on offer: {problem}", colour="yellow", err=True)
     layout = fleet.layout
     brokers = len(layout.brokers)
     say(f"The fleet is up. Brokers: {brokers}. Hosts: {len(layout.nodes) - brokers}. To use it:")

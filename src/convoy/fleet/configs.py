@@ -14,6 +14,7 @@ import msgspec
 import tomli_w
 from msgspec import Struct
 
+from convoy.broker.directory import Site
 from convoy.errors import Refused
 from convoy.host.config import HostConfig
 from convoy.scenario import toml_file
@@ -26,12 +27,6 @@ Settings = dict[str, Any]
 OPERATOR = Identity("operator", "convoy", "operator")
 CREDENTIALS = "credentials"
 _OWN_HOST_KEYS = ("name", "supplier", "credentials", "brokers")
-
-
-class Peer(Struct):
-    address: str
-    machine: str
-    public_address: str | None = None  # for hosts and customers, where it differs
 
 
 def read_with_suppliers(path: Path, document: type[T], supplier: type[Struct], without: Iterable[str]) -> T:
@@ -68,8 +63,8 @@ def write_broker(
     folder: Path,
     authority: Authority,
     identity: Identity,
-    own: Peer,
-    founders: Mapping[str, Peer],
+    own: Site,
+    founders: Mapping[str, Site],
     settings: Settings,
 ) -> None:
     hostnames = {split_address(address)[0] for address in (own.address, own.public_address) if address}

@@ -11,9 +11,10 @@ from pathlib import Path, PurePosixPath
 import msgspec
 from msgspec import Struct
 
+from convoy.broker.directory import Site
 from convoy.errors import Refused
 from convoy.fleet import configs, sites
-from convoy.fleet.configs import OPERATOR, Peer
+from convoy.fleet.configs import OPERATOR
 from convoy.fleet.sites import Sites
 from convoy.wire.identity import Authority, Identity, write_secret
 
@@ -60,12 +61,12 @@ class _Founding(Struct):
     """What every broker must agree on for as long as the cluster lives."""
 
     replicas: int
-    brokers: dict[str, Peer]
+    brokers: dict[str, Site]
 
 
 class Deployment(Struct):
     machines: dict[str, list[str]]  # each one's nodes
-    added: dict[str, Peer]  # brokers that are not founders: the cluster must be told of them
+    added: dict[str, Site]  # brokers that are not founders: the cluster must be told of them
     left_over: list[str]  # MACHINE/NODE of an earlier description; their files were not touched
 
 

@@ -12,17 +12,19 @@ import os
 import shutil
 import signal
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Literal, Self
 
 from msgspec import Struct
 
-from convoy.errors import ConvoyError, Refused
+from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.fleet import processes, startup
 from convoy.fleet.layout import (
     AUTHORITY_FOLDER,
     LAYOUT_FILE,
+    OPERATOR_PROFILE,
+    PROFILE,
     RELAY_FOLDER,
     SWITCHBOARD_FILE,
     Layout,
@@ -60,8 +62,8 @@ class Fleet:
 
     def __init__(self, folder: Path | str) -> None:
         self.folder = Path(folder).resolve()
-        self.profile = self.folder / "profile.toml"
-        self.operator_profile = self.folder / "operator.toml"
+        self.profile = self.folder / PROFILE
+        self.operator_profile = self.folder / OPERATOR_PROFILE
         self._relay = self.folder / RELAY_FOLDER
 
     @classmethod
@@ -142,6 +144,20 @@ class Fleet:
                 totals[node.company].sent_bytes += switchboard.sent_bytes(slots[node.name])
                 totals[node.company].received_bytes += switchboard.received_bytes(slots[node.name])
         return totals
+
+    def model_problems(self) -> list[str]:
+        """Why models are not on offer, as each supplier's first host reports."""
+        from convoy.host import config, report
+
+        problems = []
+        for supplier in self.layout.lines:
+            settings = config.load(node_folder(self.folder, f"{supplier}-1") / "host.toml")
+            with suppress(Unavailable):
+                now = report.read(settings)
+                problems += [f"{settings.models / name}.fmu: {why}" for name, why in now.problems.items()]
+                if not (now.models or now.problems):
+                    problems.append(f"{settings.models}: holds no .fmu file")
+        return problems
 
     def kill(self, *names: str, lose_memory: bool = False) -> None:
         """SIGKILL. With `lose_memory`, a broker's witness goes too, as when its machine restarts."""
@@ -233,8 +249,8 @@ class Fleet:
             raise Refused(f"{self.folder}: cannot be the fleet's folder: {error.strerror}") from None
         if not (self.folder / LAYOUT_FILE).exists():
             for name in (
-                "profile.toml",
-                "operator.toml",
+                PROFILE,
+                OPERATOR_PROFILE,
                 AUTHORITY_FOLDER,
                 "nodes",
                 RELAY_FOLDER,

@@ -10,6 +10,8 @@ from msgspec import Struct
 from convoy.errors import Refused
 
 LAYOUT_FILE = "fleet.json"
+PROFILE = "profile.toml"
+OPERATOR_PROFILE = "operator.toml"
 RELAY_FOLDER = "relay"
 AUTHORITY_FOLDER = "authority"
 SWITCHBOARD_FILE = "switchboard"

@@ -4,11 +4,21 @@ import random
 import socket
 from pathlib import Path
 
+from convoy.broker.directory import Site
 from convoy.errors import ConvoyError, Refused
 from convoy.fleet import configs
 from convoy.fleet.configs import OPERATOR
 from convoy.fleet.description import MAX_BROKERS, Description
-from convoy.fleet.layout import AUTHORITY_FOLDER, CLIENT, Layout, Node, node_folder, witness_root
+from convoy.fleet.layout import (
+    AUTHORITY_FOLDER,
+    CLIENT,
+    OPERATOR_PROFILE,
+    PROFILE,
+    Layout,
+    Node,
+    node_folder,
+    witness_root,
+)
 from convoy.scenario import toml_file
 from convoy.wire.identity import Authority, Identity
 from convoy.wire.route import join_address, split_address
@@ -93,8 +103,8 @@ def _write_broker(folder: Path, layout: Layout, node: Node, replicas: int, witne
         node_folder(folder, node.name),
         Authority.load(folder / AUTHORITY_FOLDER),
         Identity("broker", node.company, node.name),
-        configs.Peer(node.address, machine=node.name),
-        {name: configs.Peer(address, machine=name) for name, address in founders},
+        Site(node.address, machine=node.name),
+        {name: Site(address, machine=name) for name, address in founders},
         {
             "listen": node.address,
             "data": "data",
@@ -108,7 +118,7 @@ def _write_broker(folder: Path, layout: Layout, node: Node, replicas: int, witne
 
 def _write_profiles(folder: Path, layout: Layout) -> None:
     authority = Authority.load(folder / AUTHORITY_FOLDER)
-    for name, identity in ("profile.toml", CUSTOMER), ("operator.toml", OPERATOR):
+    for name, identity in (PROFILE, CUSTOMER), (OPERATOR_PROFILE, OPERATOR):
         settings = {"proxy": layout.proxy_for(CLIENT)}
         configs.write_client(folder / name, authority, identity, layout.brokers, settings)
 

@@ -1,6 +1,7 @@
 """Starting a fleet's nodes, and telling when they are ready or why they are not."""
 
 import os
+import signal
 import ssl
 import time
 from collections import deque
@@ -10,10 +11,18 @@ from pathlib import Path
 
 from convoy.errors import ConvoyError
 from convoy.fleet import processes
-from convoy.fleet.layout import AUTHORITY_FOLDER, RELAY_FOLDER, Node, node_folder, witness_root
+from convoy.fleet.layout import (
+    AUTHORITY_FOLDER,
+    OPERATOR_PROFILE,
+    RELAY_FOLDER,
+    Node,
+    node_folder,
+    witness_root,
+)
 from convoy.scenario.wording import listed
 
 _PROGRESS_LIMIT_S = 300.0  # without one more node getting ready; a host may be compiling its models
+_DOUBT_S = 3.0
 _POLL_S = 0.05
 _LOG_TAIL_LINES = 8
 
@@ -35,20 +44,25 @@ def bring_up(
     at_once = max(12, 2 * len(os.sched_getaffinity(0)))
     tls = ssl.create_default_context(cafile=folder / AUTHORITY_FOLDER / "ca.pem")
     unready, waiting = list(started), deque(unstarted)
-    deadline_s = time.monotonic() + _PROGRESS_LIMIT_S
+    needed: list[Node] = []  # brokers that were ready: no host gets ready without them
+    progress_s = asked_s = time.monotonic()
     while unready or waiting:
         while waiting and len(unready) < at_once:
             unready.append(waiting.popleft())
             start(folder, unready[-1])
         time.sleep(_POLL_S)
-        for home in folder / RELAY_FOLDER, *(node_folder(folder, n.name) for n in {*started, *unready}):
+        for home in folder / RELAY_FOLDER, *(node_folder(folder, n.name) for n in unready + needed):
             if not processes.is_running(home):
                 raise ConvoyError(f"{home.name} has ended. {_log_tail(home)}")
-        before, unready = len(unready), [node for node in unready if not _is_ready(folder, node, tls)]
+        before, ready = len(unready), [node for node in unready if _is_ready(folder, node, tls)]
+        needed += [node for node in ready if node.address]
+        unready = [node for node in unready if node not in ready]
+        if all(node.address for node in unready) and time.monotonic() > max(progress_s, asked_s) + _DOUBT_S:
+            unready, asked_s = _stop_removed(folder, unready), time.monotonic()
         if len(unready) < before:
-            deadline_s = time.monotonic() + _PROGRESS_LIMIT_S
+            progress_s = time.monotonic()
             report_left(len(unready) + len(waiting))
-        elif time.monotonic() > deadline_s:
+        elif time.monotonic() > progress_s + _PROGRESS_LIMIT_S:
             names, tail = listed(n.name for n in unready), _log_tail(node_folder(folder, unready[0].name))
             raise ConvoyError(f"not ready after {_PROGRESS_LIMIT_S:g} s: {names}. {tail}")
 
@@ -64,6 +78,23 @@ def _is_ready(folder: Path, node: Node, tls: ssl.SSLContext) -> bool:
         return False
     finally:
         connection.close()
+
+
+def _stop_removed(folder: Path, brokers: list[Node]) -> list[Node]:
+    """A broker that an operator has removed from the cluster will never be healthy. Returns the rest."""
+    from convoy.client.api import Client
+    from convoy.wire.requests import BrokerList, GetBrokers
+
+    try:
+        with Client(folder / OPERATOR_PROFILE, _DOUBT_S) as operator:
+            listing = operator.session.ask(GetBrokers(), BrokerList).brokers
+    except ConvoyError:
+        return brokers
+    if any(member.state != "up" for member in listing):
+        return brokers  # the list may be out of date
+    members = {member.name for member in listing}
+    processes.send([node_folder(folder, n.name) for n in brokers if n.name not in members], signal.SIGKILL)
+    return [node for node in brokers if node.name in members]
 
 
 def _log_tail(home: Path) -> str:

@@ -1,0 +1,132 @@
+import configparser
+import shlex
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from support.fleets import convoy
+from support.supplier import free_ports
+
+from convoy.broker import config as broker_config
+from convoy.client.api import Client
+from convoy.errors import Refused
+from convoy.examples.write import write as write_example
+from convoy.fleet import deploy, processes
+from convoy.host import config as host_config
+from convoy.wire.identity import Credentials
+
+SITES = """
+customers = ["korvath"]
+
+[brokers.a]
+address = "a.test:7000"
+public_address = "gate.test:443"
+processes = 2
+data = "/mnt/fast"
+
+[brokers.b]
+address = ["192.0.2.1:443", "192.0.2.2:443"]
+
+[brokers.c]
+address = "c.test:443"
+
+[suppliers.voltcell]
+machines = ["v1", "v2"]
+models = "/srv/fmus"
+scouts = true
+"""
+
+
+def write(folder, text):
+    (folder / "sites.toml").write_text(text)
+    return deploy.write(folder / "sites.toml", folder / "out")
+
+
+def command_of(unit):
+    parser = configparser.ConfigParser()
+    parser.read(unit)
+    return shlex.split(parser["Service"]["ExecStart"])
+
+
+def test_each_machine_gets_its_own_files_and_no_others_secrets(tmp_path):
+    deployment, machines = write(tmp_path, SITES), tmp_path / "out" / "machines"
+    assert deployment.machines["a"] == ["a-1", "a-2"] and deployment.machines["v2"] == ["voltcell-v2"]
+    a2, b2 = (broker_config.load(machines / name[0] / name / "broker.toml") for name in ("a-2", "b-2"))
+    assert (a2.listen, b2.listen, a2.data) == ("0.0.0.0:7001", "192.0.2.2:443", Path("/mnt/fast/a-2"))
+    assert a2.brokers == b2.brokers and [site.machine for site in a2.brokers.values()] == list("aabbc")
+    assert Credentials.load(a2.credentials).certificate.serves(["a.test", "gate.test"])
+    host = host_config.load(machines / "v1" / "voltcell-v1" / "host.toml")
+    assert (host.brokers["a-2"], host.scouts, host.models) == ("gate.test:444", True, Path("/srv/fmus"))
+    assert {path.relative_to(machines).parts[0] for path in machines.rglob("ca-key.pem")} == {"a", "b", "c"}
+    assert not any(path.stat().st_mode & 0o077 for path in (tmp_path / "out").rglob("*key.pem"))
+
+
+def test_writing_again_keeps_keys_and_founders(tmp_path):
+    write(tmp_path, SITES)
+    keys = {path: path.read_bytes() for path in tmp_path.rglob("*key.pem")}
+    deployment = write(tmp_path, SITES.replace("processes = 2", "processes = 3").replace(', "v2"', ""))
+    assert (list(deployment.added), deployment.left_over) == (["a-3"], ["v2/voltcell-v2"])
+    assert keys == {path: path.read_bytes() for path in keys}
+    assert "a-3" not in broker_config.load(tmp_path / "out/machines/a/a-3/broker.toml").brokers
+    with pytest.raises(Refused, match="c-1 founded the cluster"):
+        write(tmp_path, SITES.replace("c.test", "d.test"))
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("c.test:443", "c.test", "brokers.c: 'c.test' is not an address"),
+        ("c.test:443", "a.test:7001", '2 brokers have the address "a.test:7001"'),
+        ("[brokers.b]", "[brokers.b]\nprocesses = 3", "brokers.b: address: has 2 addresses"),
+        ("[brokers.c]", '[brokers."../c"]', "is not a valid name"),
+        ("customers", "replicas = 5\ncustomers", "5 replicas need as many broker machines"),
+        ("customers", 'program = "/bin/x\\nUser=root"\ncustomers', "program: must be an absolute path"),
+        ('"/srv/fmus"', '"fmus"', "models: must be an absolute path"),
+        ('"v2"', '"v1"', '2 nodes would be named "voltcell-v1"'),
+        ("scouts", "scout", 'unknown key "scout"'),
+    ],
+)
+def test_a_bad_description_is_refused_by_place_and_writes_nothing(tmp_path, old, new, message):
+    with pytest.raises(Refused, match=f"^{tmp_path}/sites.toml: .*{message}"):
+        write(tmp_path, SITES.replace(old, new))
+    assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd-analyze is not installed")
+def test_systemd_accepts_the_units(tmp_path):
+    write(tmp_path, 'program = "/bin/true"' + SITES)
+    units = list(tmp_path.rglob("*.service"))
+    done = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
+    assert len(units) == 7 and done.returncode == 0 and "convoy-" not in done.stderr, done.stderr
+
+
+def test_the_units_commands_run_a_scenario_from_copied_folders(tmp_path):
+    scenarios, installed = write_example("exact", tmp_path / "example", steps=20), tmp_path / "installed"
+    lines = [f'folder = "{installed}"', f'witness = "{tmp_path}/witness"', 'customers = ["korvath"]']
+    for machine, port in zip("abc", free_ports(3), strict=True):
+        lines += [f"[brokers.{machine}]", f'address = "127.0.0.1:{port}"', f'listen = "127.0.0.1:{port}"']
+    for supplier in "eastwork", "westwork":
+        lines += [
+            f"[suppliers.{supplier}]",
+            'machines = ["m"]',
+            f'models = "{tmp_path}/example/models/{supplier}"',
+        ]
+    (tmp_path / "sites.toml").write_text("\n".join(lines))
+    convoy("deploy", "sites.toml", cwd=tmp_path)
+    for machine in (tmp_path / "deployment" / "machines").iterdir():
+        shutil.copytree(machine, installed, dirs_exist_ok=True)
+    commands = [command_of(unit) for unit in (installed / "systemd").iterdir()]
+    homes = [Path(command[-1]).parent for command in commands]
+    try:
+        for home, command in zip(homes, commands, strict=True):
+            processes.start(home, "convoy", *command[1:])
+        while len(list(installed.glob("*/data/ready"))) < 2:
+            assert all(map(processes.is_running, homes))
+            time.sleep(0.05)
+        with Client(tmp_path / "deployment" / "customers" / "korvath.toml") as client:
+            assert [run.state for run in client.wait(client.submit(scenarios).batch)] == ["finished"]
+    finally:
+        processes.send(homes, signal.SIGKILL)
