@@ -17,8 +17,10 @@ from convoy.log.model import Batch, Put, Record, Stored
 
 FORMAT_VERSION = 1
 STAMP_BYTES = 16
+SWEEP_BYTES = 16 << 20
+_SWEEP_ROWS = 512
 _FIND_ROWS = 256
-_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 _SCHEMA = f"""
 PRAGMA page_size = 16384;
@@ -28,6 +30,7 @@ CREATE TABLE records (log TEXT, idx INT, epoch INT, kind INT, mark INT, crc INT,
 CREATE UNIQUE INDEX by_index ON records (log, idx);
 CREATE INDEX by_mark ON records (log, kind, mark, idx);
 CREATE TABLE heads (name TEXT PRIMARY KEY, crc INTEGER, data BLOB) WITHOUT ROWID;
+CREATE TABLE litter (name TEXT PRIMARY KEY, crc INTEGER, data BLOB) WITHOUT ROWID;
 CREATE TABLE broker (name TEXT PRIMARY KEY, crc INTEGER, data BLOB) WITHOUT ROWID;
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
@@ -51,6 +54,7 @@ class Disk:
         self._witness = witness
         self._stamp = bytes(STAMP_BYTES)
         self._logs: set[str] = set()
+        self.litter: dict[str, int] = {}  # for each log, the index from which its rows are yet to be removed
         self.damage: Damaged | None = None
         self._folder_fd = os.open(folder, os.O_RDONLY)
         try:
@@ -64,10 +68,12 @@ class Disk:
         if not self._damage_note.exists():
             try:
                 return self._load()
-            except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
-                if not _is_damage(error):
+            except UnicodeDecodeError:  # SQLite's complaint quoted a damaged schema
+                pass
+            except sqlite3.DatabaseError as error:
+                if _code(error) not in (*_DAMAGE_CODES, sqlite3.SQLITE_ERROR):  # the last: no such table
                     raise ConvoyError(f"{self._path} cannot be opened: {error}") from error
-                self._writer.close()
+            self._writer.close()
         logger.error("%s is damaged; it is set aside, and will be filled again from the peers", self._path)
         for suffix in ("-shm", "-wal", ""):
             with suppress(FileNotFoundError):
@@ -83,12 +89,13 @@ class Disk:
 
     def commit(self, batch: Batch) -> None:
         """Makes a batch durable with one fsync. After an OSError the same batch may be tried again."""
-        stamp = os.urandom(STAMP_BYTES)
+        stamp, litter = os.urandom(STAMP_BYTES), dict(self.litter)
         try:
             with self._writer:
-                self._write(batch, stamp)
+                self._write(batch, stamp, litter)
         except sqlite3.DatabaseError as error:
-            raise (self._note_damage(error) if _is_damage(error) else OSError(str(error))) from error
+            raise self._failure(error) from error
+        self.litter = litter
         if self._witness:
             self._witness.write(stamp)
         self._stamp = stamp
@@ -145,6 +152,7 @@ class Disk:
                 f"{self._path} belongs to {own['name'].decode()}, not to {self._name}; check `data`"
             )
         self._logs = set(heads)
+        self.litter = {log: int(index) for log, index in self._intact_rows("litter").items()}
         self._reader = sqlite3.connect(self._path)
         whole = own.get("logs") == b"%d" % len(heads) and "ledger" in own
         # A crash between a commit and its witness leaves the witness one behind, with nothing acknowledged.
@@ -159,41 +167,63 @@ class Disk:
         rows = self._writer.execute(f"SELECT CAST(name AS BLOB), crc, CAST(data AS BLOB) FROM {table}")
         return {name.decode(): data for name, crc, data in rows if name and data and crc == _crc(name, data)}
 
-    def _write(self, batch: Batch, stamp: bytes) -> None:
-        execute = self._writer.execute
+    def _write(self, batch: Batch, stamp: bytes, litter: dict[str, int]) -> None:
         for change in batch.changes:
+            log = change.log
             if isinstance(change, Put):
                 r = change.record
-                row = (change.log, r.index, r.epoch, int(r.kind), r.mark, _record_crc(change.log, r), r.data)
-                execute("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+                row = (log, r.index, r.epoch, int(r.kind), r.mark, _record_crc(log, r), r.data)
+                self._writer.execute("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+                if log in litter:
+                    litter[log] = max(litter[log], r.index + 1)
             else:
-                execute("DELETE FROM records WHERE log = ? AND idx >= ?", (change.log, change.first_index))
+                litter[log] = min(litter.get(log, change.first_index), change.first_index)
+        self._put_rows("litter", {log: b"%d" % i for log, i in litter.items() if i != self.litter.get(log)})
+        self._sweep(litter)
         self._logs.update(batch.heads)
         own = {"name": self._name.encode(), "logs": b"%d" % len(self._logs)}
         own |= {"stamp": stamp, "stamp before": self._stamp}
         if batch.ledger is not None:
             own["ledger"] = batch.ledger
-        for table, rows in (("heads", batch.heads), ("broker", own)):
-            self._writer.executemany(
-                f"INSERT OR REPLACE INTO {table} VALUES (?, ?, ?)",
-                [(name, _crc(name.encode(), data), data) for name, data in rows.items()],
-            )
+        self._put_rows("heads", batch.heads)
+        self._put_rows("broker", own)
+
+    def _sweep(self, litter: dict[str, int]) -> None:
+        """Removes some dropped records. All at once, a deleted night would hold up every commit for long."""
+        execute, budget_bytes = self._writer.execute, SWEEP_BYTES
+        for log, first_index in list(litter.items()):
+            sql = f"SELECT rowid, length(data) FROM records WHERE log = ? AND idx >= ? LIMIT {_SWEEP_ROWS}"
+            for rowid, size_bytes in execute(sql, (log, first_index)).fetchall():
+                execute("DELETE FROM records WHERE rowid = ?", (rowid,))
+                budget_bytes -= max(size_bytes or 0, SWEEP_BYTES // _SWEEP_ROWS)
+                if budget_bytes <= 0:
+                    return
+            execute("DELETE FROM litter WHERE name = ?", (log,))
+            del litter[log]
+
+    def _put_rows(self, table: str, rows: dict[str, bytes]) -> None:
+        self._writer.executemany(
+            f"INSERT OR REPLACE INTO {table} VALUES (?, ?, ?)",
+            [(name, _crc(name.encode(), data), data) for name, data in rows.items()],
+        )
 
     def _query(self, sql: str, *parameters: object) -> list[Any]:
         try:
             return self._reader.execute(sql, parameters).fetchall()
         except sqlite3.DatabaseError as error:
-            raise (self._note_damage(error) if _is_damage(error) else OSError(str(error))) from error
+            raise self._failure(error) from error
 
-    def _note_damage(self, error: Exception) -> Damaged:
+    def _failure(self, error: sqlite3.DatabaseError) -> Exception:
+        if _code(error) not in _DAMAGE_CODES:
+            return OSError(f"{self._path}: {error}")
         with suppress(OSError):
             self._damage_note.write_text(f"{error}\n")
         self.damage = Damaged(f"{self._path} is damaged ({error}); start the broker again to refill it")
         return self.damage
 
 
-def _is_damage(error: Exception) -> bool:
-    return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF in _DAMAGE_CODES
+def _code(error: sqlite3.DatabaseError) -> int:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF
 
 
 def _crc(key: bytes, data: bytes) -> int:

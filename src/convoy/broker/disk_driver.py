@@ -76,8 +76,11 @@ class DiskDriver:
 
     async def _write(self) -> None:
         while True:
-            await self._commit(await self._batches.get())
-            self.logs.written()
+            if self._disk.litter and self._batches.empty():
+                await self._commit(Batch([], {}, None))
+            else:
+                await self._commit(await self._batches.get())
+                self.logs.written()
 
     async def _commit(self, batch: Batch) -> None:
         while True:

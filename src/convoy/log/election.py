@@ -7,7 +7,7 @@ from convoy.log.messages import Canvass, Resign, Seek, Vote
 from convoy.log.model import DIRECTORY, START, Members, Position
 from convoy.log.node import Node
 from convoy.log.replica import Ballot, Replica
-from convoy.log.replication import Replication
+from convoy.log.replication import HAND_OVER_S, Replication
 
 TURN_S = 0.6  # how long each replica leaves to the one before it
 FIRST_RETRY_S = 0.2
@@ -42,21 +42,20 @@ class Elections:
             replica.ballot = None
             self._due_s.pop(replica, None)
         elif replica not in self._due_s:
-            self._due_s[replica] = node.now_s + TURN_S * self._turn(replica)
+            self._due_s[replica] = self._turn_at_s(replica)
 
     def hurry(self, replica: Replica) -> None:
         """Starts the timer afresh, because an election that failed might now succeed."""
         replica.tries = 0
         if replica in self._due_s and (replica.ballot is None or replica.ballot.trial):
-            turn_s = self._node.now_s + TURN_S * self._turn(replica)
-            self._due_s[replica] = min(self._due_s[replica], turn_s)
+            self._due_s[replica] = min(self._due_s[replica], self._turn_at_s(replica))
 
     def doubt(self, replica: Replica) -> None:
         """Asks the master whether it still is one, since its resignation may have been lost."""
         assert replica.master
         self._node.outbox.send(replica.master, Seek(replica.log))
         replica.master = None
-        self._due_s[replica] = self._node.now_s + TURN_S * (1 + self._turn(replica))
+        self._due_s[replica] = self._turn_at_s(replica) + TURN_S
 
     def poll(self) -> None:
         for replica in [replica for replica, at_s in self._due_s.items() if at_s <= self._node.now_s]:
@@ -113,10 +112,10 @@ class Elections:
     def on_resign(self, peer: str, replica: Replica, resign: Resign) -> None:
         if replica.master == peer and resign.epoch == replica.head.promised:
             replica.master = None
-            if resign.successor is not None:
-                self._wait(replica, BALLOT_S)
             if resign.successor == self._node.name:
-                self._due_s[replica] = self._node.now_s
+                self._campaign(replica)
+            elif resign.successor:
+                replica.yields_until_s = self._node.now_s + HAND_OVER_S
 
     def _campaign(self, replica: Replica) -> None:
         node, members = self._node, replica.members
@@ -177,6 +176,9 @@ class Elections:
         wait_s = max(least_s, min(FIRST_RETRY_S * 2 ** min(replica.tries, 8), LONGEST_RETRY_S))
         replica.tries += 1
         self._due_s[replica] = self._node.now_s + wait_s * (1 + self._node.random.random() / 2)
+
+    def _turn_at_s(self, replica: Replica) -> float:
+        return max(self._node.now_s, replica.yields_until_s) + TURN_S * self._turn(replica)
 
     def _turn(self, replica: Replica) -> int:
         """The preferred member goes first. The rest go by a hash, which spreads a dead master's logs."""

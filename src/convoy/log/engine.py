@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from random import Random
+from typing import Any
 
 from msgspec import msgpack
 
@@ -58,8 +59,11 @@ class Engine:
         # What we read may never have been synced. This write makes sure of it before anything is said.
         node.outbox.store_ledger(ledger)
         decoder = msgpack.Decoder(Head)
+        shared: dict[Any, Any] = {}  # many logs have the same members, and need only one copy of their names
         for log, data in stored.heads.items():
             head = decoder.decode(data)
+            head.involved = shared.setdefault(head.involved, head.involved)
+            head.members = shared.setdefault(head.members, head.members)
             if head.deleted:
                 self._deleted.add(log)
             else:
@@ -130,6 +134,7 @@ class Engine:
     def write_failed(self) -> None:
         """The shell will try the batch again. Until it is written, this broker passes for dead."""
         self._node.peers.mute = True
+        self._node.outbox.store_ledger(self._node.ledger)  # if the write was the shell's own, a batch is due
         self._review_all()
 
     def written(self) -> None:

@@ -80,7 +80,7 @@ class Merge:
         if ask.again and not recovered_for:
             return
         summaries = [
-            Summary(log, r.head.promised, max(r.position, r.head.floor), r.known, r.head.involved)
+            Summary(log, r.head.promised, max(r.position, r.head.floor), r.known, r.head.involved, r.members)
             for log, r in self._node.replicas.items()
             if peer in r.head.involved
         ]
@@ -99,6 +99,9 @@ class Merge:
         if not self.covers(circle):
             self._ledger.circles = [old for old in self._ledger.circles if not old <= circle] + [circle]
             self._node.outbox.store_ledger(self._ledger)
+        for members in dict.fromkeys(summary.members for summary in answer.summaries):
+            if members:
+                self.recovered(members)  # or else ask for it now, while the peers that can help are alive
         return True
 
     def _recovered_for(self, names: frozenset[str]) -> bool:

@@ -104,6 +104,7 @@ class Summary(Struct, frozen=True, array_like=True):
     floor: Position
     known: Position
     involved: tuple[str, ...]
+    members: Members | None
 
 
 class Answer(_Message, frozen=True):

@@ -86,7 +86,7 @@ class Put(Struct, frozen=True):
 
 
 class Cut(Struct, frozen=True):
-    """Remove the records from an index on."""
+    """The records from an index on will not be read again, unless they are put anew."""
 
     log: str
     first_index: int

@@ -61,6 +61,7 @@ class Replica:
     lead: Lead | None = None
     ballot: Ballot | None = None
     tries: int = 0
+    yields_until_s: float = 0.0  # until then, it leaves the election to a chosen successor
     wanted: bool = False  # it rests, but somebody needs a master
     wished_members: tuple[str, ...] | None = None
 

@@ -13,6 +13,7 @@ from convoy.log.repair import Repairs
 from convoy.log.replica import Lead, Progress, Replica
 
 PROBE_AGAIN_S = 0.5
+HAND_OVER_S = 1.0
 APPEND_BYTES = 2 << 20
 APPEND_RECORDS = 512
 PEER_WINDOW_BYTES = 8 << 20
@@ -52,6 +53,8 @@ class Replication:
         for peer in lead.progress:
             self._release(replica, peer)
         replica.lead = replica.master = replica.wished_members = None
+        if successor:
+            replica.yields_until_s = node.now_s + HAND_OVER_S
         node.tell_involved(replica, Resign(replica.log, lead.epoch, successor))
         if lead.announced:
             node.notify(partial(node.events.deposed, replica.log))

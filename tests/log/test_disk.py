@@ -1,0 +1,248 @@
+"""The real store, its witness, and the driver that runs the log on it."""
+
+import asyncio
+import resource
+import shutil
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing, contextmanager
+from random import Random
+
+import pytest
+
+from convoy.broker.disk import SWEEP_BYTES, Damaged, Disk
+from convoy.broker.disk_driver import DiskDriver
+from convoy.broker.witness import Witness
+from convoy.errors import ConvoyError, Refused
+from convoy.log.model import Batch, Cut, Put, Record
+from convoy.wire.records import Kind
+
+NOTHING = Batch([], {}, None)
+
+
+@contextmanager
+def opened(folder, name="a"):
+    with closing(Disk(name, folder / "data", Witness(folder / "witness", name))) as disk:
+        yield disk, disk.open()
+
+
+def record(index, data=b"rows", epoch=1):
+    return Record(index, epoch, Kind.ROWS, 10 * index, data)
+
+
+def batch(*records, log="run"):
+    return Batch([Put(log, one) for one in records], {log: b"head %d" % records[-1].index}, b"ledger")
+
+
+def spoil(folder, text):
+    path = folder / "data" / "logs.sqlite"
+    content = path.read_bytes()
+    assert text in content
+    path.write_bytes(content.replace(text, text.swapcase()))
+
+
+def test_what_is_committed_is_found_after_a_restart(tmp_path):
+    records = [record(index) for index in range(1, 1001)]
+    with opened(tmp_path) as (disk, stored):
+        assert not stored.current
+        disk.commit(batch(*records))
+    with opened(tmp_path) as (disk, stored):
+        assert (stored.heads, stored.ledger, stored.current) == ({"run": b"head 1000"}, b"ledger", True)
+        assert [disk.record("run", index) for index in (1, 1000, 1001)] == [records[0], records[-1], None]
+        assert list(disk.find("run", Kind.ROWS, 15, 900)) == list(range(2, 901))
+        assert disk.find_last("run", Kind.ROWS, 7) == (7, 70)
+        assert disk.find_last("run", Kind.END, 1000) is None
+
+
+def test_the_witness_fails_a_disk_copied_earlier_and_a_machine_that_lost_power(tmp_path):
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1)))
+        shutil.copytree(tmp_path / "data", tmp_path / "other" / "data")
+        disk.commit(batch(record(2)))
+    shutil.move(tmp_path / "witness", tmp_path / "other" / "witness")
+    for folder, head in ((tmp_path / "other", b"head 1"), (tmp_path, b"head 2")):
+        with opened(folder) as (_, stored):
+            assert (stored.heads["run"], stored.current) == (head, False)
+
+
+def test_a_crash_between_a_commit_and_its_witness_leaves_the_disk_current(tmp_path):
+    witness = tmp_path / "witness" / "a.witness"
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1)))
+        earlier = witness.read_bytes()
+        disk.commit(batch(record(2)))
+    latest = witness.read_bytes()
+    witness.write_bytes(earlier)
+    with opened(tmp_path) as (_, stored):
+        assert stored.current
+    assert witness.read_bytes() == latest
+
+
+def test_a_torn_commit_is_undone_whole_and_the_witness_notices(tmp_path):
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1)))
+        disk.commit(batch(record(2), record(3, bytes(100_000))))
+        shutil.copytree(tmp_path, tmp_path / "torn", ignore=shutil.ignore_patterns("torn", "*-shm"))
+    journal = tmp_path / "torn" / "data" / "logs.sqlite-wal"
+    journal.write_bytes(journal.read_bytes()[:-5000])
+    with opened(tmp_path / "torn") as (disk, stored):
+        assert (stored.heads, stored.current) == ({"run": b"head 1"}, False)
+        assert (disk.record("run", 1), disk.record("run", 2)) == (record(1), None)
+
+
+def test_a_damaged_record_reads_as_missing_until_it_is_put_again(tmp_path):
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1), record(2, b"precious")))
+    spoil(tmp_path, b"precious")
+    with opened(tmp_path) as (disk, _):
+        assert (disk.record("run", 1), disk.record("run", 2)) == (record(1), None)
+        disk.commit(batch(record(2, b"precious")))
+        assert disk.record("run", 2) == record(2, b"precious")
+
+
+def test_a_damaged_head_costs_one_log_and_the_witness(tmp_path):
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1)))
+        disk.commit(batch(record(1), record(2), log="other"))
+    spoil(tmp_path, b"head 2")
+    with opened(tmp_path) as (_, stored):
+        assert (stored.heads, stored.current) == ({"run": b"head 1"}, False)
+
+
+def test_a_wholly_damaged_store_is_set_aside_and_counts_as_empty(tmp_path):
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1)))
+    (tmp_path / "data" / "logs.sqlite").write_bytes(b"garbage" * 10_000)
+    with opened(tmp_path) as (disk, stored):
+        assert (stored.heads, stored.current) == ({}, False)
+        disk.commit(batch(record(1)))
+    assert (tmp_path / "data" / "damaged.sqlite").read_bytes().startswith(b"garbage")
+
+
+def test_damage_anywhere_never_gives_a_wrong_or_skipped_record(tmp_path):
+    random = Random(1)
+    records = [record(index, random.randbytes(random.choice([20, 9000]))) for index in range(1, 41)]
+    with opened(tmp_path / "good") as (disk, _):
+        disk.commit(batch(*records))
+    content = (tmp_path / "good" / "data" / "logs.sqlite").read_bytes()
+    used = [offset for offset, byte in enumerate(content[: 7 * 16384]) if byte]
+    for trial in range(150):
+        folder = shutil.copytree(tmp_path / "good", tmp_path / str(trial))
+        spoilt = bytearray(content)
+        for offset in random.sample(used, 20):
+            spoilt[offset] ^= 1 << random.randrange(8)
+        (folder / "data" / "logs.sqlite").write_bytes(spoilt)
+        try:
+            with opened(folder) as (disk, stored):
+                assert stored.heads == {"run": b"head 40"} or (stored.heads, stored.current) == ({}, False)
+                if stored.heads:
+                    assert all(disk.record("run", one.index) in (one, None) for one in records)
+        except Damaged:
+            with opened(folder) as (_, stored):
+                assert (stored.heads, stored.current) == ({}, False)
+        shutil.rmtree(folder)
+
+
+def test_dropped_records_are_removed_bit_by_bit_even_over_a_restart(tmp_path):
+    size_bytes = SWEEP_BYTES // 2
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(*(record(index, bytes(size_bytes)) for index in range(1, 9))))
+        disk.commit(Batch([Cut("run", 2), Put("run", record(2, epoch=2))], {}, None))
+        assert disk.litter == {"run": 3}
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(3, epoch=2)))
+        while disk.litter:
+            disk.commit(NOTHING)
+        assert [disk.record("run", index).epoch for index in disk.find("run", Kind.ROWS, 0, 99)] == [1, 2, 2]
+
+
+def test_a_store_of_another_format_broker_or_process_is_refused(tmp_path):
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1)))
+        with pytest.raises(Refused, match="in use by another broker"), opened(tmp_path):
+            pass
+    with pytest.raises(Refused, match="belongs to a, not to b"), opened(tmp_path, "b"):
+        pass
+    with closing(sqlite3.connect(tmp_path / "data" / "logs.sqlite")) as database:
+        database.execute("PRAGMA user_version = 2")
+    with pytest.raises(ConvoyError, match="has format 2"), opened(tmp_path):
+        pass
+
+
+class Deaf:
+    def __getattr__(self, event):
+        return lambda *_: None
+
+
+async def until(condition):
+    async with asyncio.timeout(120):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+def test_three_drivers_save_and_refill_an_emptied_disk(tmp_path):
+    drivers, tasks = {}, {}
+
+    def start(name):
+        def send(peer, envelope):
+            asyncio.get_running_loop().call_soon(lambda: drivers[peer].logs.receive(name, envelope))
+
+        drivers[name] = DiskDriver(name, tmp_path / name, tmp_path / "witness", send, Deaf())
+        drivers[name].logs.set_peers("abc")
+        tasks[name] = asyncio.create_task(drivers[name].run())
+
+    async def stop(name):
+        tasks[name].cancel()
+        await asyncio.wait([tasks[name]])
+        drivers[name].close()
+
+    def end():
+        return any(driver.logs.append("run", Kind.END, 0, b"the end") for driver in drivers.values())
+
+    async def story():
+        for name in "abc":
+            start(name)
+            drivers[name].logs.create("run", "abc")
+        await until(end)
+        await until(lambda: all(driver.logs.ended("run") for driver in drivers.values()))
+        await stop("b")
+        shutil.rmtree(tmp_path / "b")
+        start("b")
+        await until(lambda: drivers["b"].logs.ended("run"))
+        assert drivers["b"].logs.last("run", Kind.END).data == b"the end"
+        for name in "abc":
+            await stop(name)
+
+    asyncio.run(story())
+
+
+async def fill_the_disk(folder):
+    """A limit on file size stands in for a full disk. It holds for a whole process, so this needs its own."""
+    driver = DiskDriver("a", folder, None, lambda *_: None, Deaf())
+    running = asyncio.create_task(driver.run())
+    driver.logs.create("run", "a")
+    await until(lambda: driver.logs.leads("run"))
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, limits[1]))
+    index = driver.logs.append("run", Kind.ROWS, 1, bytes(4 << 20))
+    await until(lambda: driver.trouble)
+    assert driver.logs.saved_index("run") < index
+    assert driver.logs.waiting_for("run") == ["a"]
+    resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    await until(lambda: driver.logs.leads("run"))
+    assert driver.trouble is None
+    assert driver.logs.last("run", Kind.ROWS).data == bytes(4 << 20)
+    running.cancel()
+
+
+def test_a_full_disk_stops_the_replica_until_there_is_room(tmp_path):
+    child = subprocess.run([sys.executable, __file__, tmp_path], capture_output=True, text=True)
+    assert child.returncode == 0, child.stderr
+    assert "the disk takes no writes" in child.stderr
+
+
+if __name__ == "__main__":
+    from pathlib import Path
+
+    asyncio.run(fill_the_disk(Path(sys.argv[1])))

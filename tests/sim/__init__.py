@@ -1,0 +1,1 @@
+"""A seeded simulator: the real protocol code on a fake clock, network and disk."""

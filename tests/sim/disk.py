@@ -1,0 +1,102 @@
+"""A fake store for the log, with a page cache that a power cut empties, and a witness."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+from convoy.log.model import Batch, Put, Record, Stored
+
+
+@dataclass
+class Image:
+    """The contents of a disk. A damaged record is None."""
+
+    records: dict[str, dict[int, tuple[int, int, Record | None]]] = field(default_factory=dict)
+    heads: dict[str, bytes] = field(default_factory=dict)
+    ledger: bytes | None = None
+    stamps: tuple[int, ...] = ()  # of the last two commits
+
+    def copy(self):
+        records = {log: dict(rows) for log, rows in self.records.items()}
+        return Image(records, dict(self.heads), self.ledger, self.stamps)
+
+    def apply(self, batch: Batch, stamp: int):
+        for change in batch.changes:
+            rows = self.records.setdefault(change.log, {})
+            if isinstance(change, Put):
+                rows[change.record.index] = (change.record.kind, change.record.mark, change.record)
+            else:
+                self.records[change.log] = {i: row for i, row in rows.items() if i < change.first_index}
+        self.heads |= batch.heads
+        self.ledger = batch.ledger or self.ledger
+        self.stamps = (*self.stamps[-1:], stamp)
+
+
+class FakeDisk:
+    def __init__(self, random: Random, witness: bool):
+        self.random = random
+        self.sync_s = 0.004
+        self.full = False
+        self.syncs = 0
+        self.ever_synced: set[tuple[str, int, int]] = set()  # log, epoch, index
+        self._has_witness = witness
+        self._witness = None
+        self.swap(Image())
+
+    def swap(self, image: Image):
+        """Puts in another disk. The witness, which is in the machine's memory, stays."""
+        self.cache, self.platter, self._unsynced = image.copy(), image.copy(), []
+
+    def open(self) -> Stored:
+        current = self._witness in self.cache.stamps
+        if current:
+            self.witness()
+        return Stored(dict(self.cache.heads), self.cache.ledger, current)
+
+    def write(self, batch: Batch):
+        stamp = self.random.getrandbits(64)
+        self.cache.apply(batch, stamp)
+        self._unsynced.append((batch, stamp))
+
+    def sync(self):
+        self.syncs += 1
+        self._flush(len(self._unsynced))
+
+    def witness(self):
+        if self._has_witness:
+            self._witness = self.cache.stamps[-1]
+
+    def lose_power(self, tear=False):
+        """Some unsynced commits may have reached the disk. With `tear`, the last has a torn record."""
+        landed = self._unsynced[: self.random.randint(tear, max(tear, len(self._unsynced)))]
+        self._flush(len(landed))
+        self.swap(self.platter)
+        self._witness = None
+        if tear and landed and (puts := [c for c in landed[-1][0].changes if isinstance(c, Put)]):
+            self.damage(puts[-1].log, puts[-1].record.index)
+
+    def damage(self, log, index):
+        for image in (self.cache, self.platter):
+            if row := image.records.get(log, {}).get(index):
+                image.records[log][index] = (row[0], row[1], None)
+
+    def damaged(self):
+        return [(log, i) for log, rows in self.cache.records.items() for i, r in rows.items() if r[2] is None]
+
+    def record(self, log, index):
+        row = self.cache.records.get(log, {}).get(index)
+        return row and row[2]
+
+    def find(self, log, kind, from_mark, up_to_index):
+        rows = self.cache.records.get(log, {}).items()
+        return iter(sorted(i for i, r in rows if r[0] == kind and r[1] >= from_mark and i <= up_to_index))
+
+    def find_last(self, log, kind, up_to_index):
+        index = max(self.find(log, kind, -(1 << 63), up_to_index), default=None)
+        return index and (index, self.cache.records[log][index][1])
+
+    def _flush(self, count):
+        for batch, stamp in self._unsynced[:count]:
+            self.platter.apply(batch, stamp)
+            puts = (change for change in batch.changes if isinstance(change, Put))
+            self.ever_synced.update((put.log, put.record.epoch, put.record.index) for put in puts)
+        del self._unsynced[:count]
