@@ -13,8 +13,8 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-from support.net import Keys, Note, Recorder, broker, relay
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests" / "support"))
+from net import Keys, Note, Recorder, broker, relay
 
 from convoy.fleet.layout import Line
 from convoy.wire import channel

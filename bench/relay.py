@@ -16,8 +16,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-from support.net import ask_relay, relay
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests" / "support"))
+from net import ask_relay, relay
 
 from convoy.fleet import processes
 from convoy.fleet.layout import Line
