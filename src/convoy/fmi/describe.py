@@ -73,11 +73,12 @@ def _read(folder: Path) -> tuple[Any, ElementTree.Element]:
     try:
         root = ElementTree.parse(folder / "modelDescription.xml").getroot()
         # Working FMUs of well-known exporters break the schema, so it is not enforced.
-        description = read_model_description(folder, validate=False)
+        is_first = root.get("fmiVersion") == "1.0"
+        description = None if is_first else read_model_description(folder, validate=False)
     except Exception as error:  # FMPy raises whatever a malformed file leads it to
         raise ValueError(f"its modelDescription.xml cannot be read ({error}); export it again") from error
     advice = "export it as an FMI 2.0 or 3.0 co-simulation FMU"
-    if description.fmiVersion == "1.0":
+    if description is None:
         raise ValueError(f"it is an FMI 1.0 model; {advice}")
     if description.coSimulation is None:
         kind = "scheduled execution" if description.scheduledExecution else "model exchange"

@@ -100,6 +100,7 @@ class Group:
             done, rows = self._loop.advance(inputs, count, budget_s)
         if done < count and (failure := self._loop.failure()):
             self._fail(*failure)
+            self._scouts.drop()
         return done, rows
 
     def scout(self, inputs: Rows, count: int, timeout_s: float) -> tuple[int, bytes, float]:
@@ -139,7 +140,6 @@ class Group:
 
     def _fail(self, unit_index: int, step: int, kind: str, detail: str) -> ModelError:
         self.failure = ModelError(self._spec.units[unit_index].name, step, kind, detail)
-        self._scouts.drop()
         return self.failure
 
     @contextmanager

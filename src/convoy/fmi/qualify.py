@@ -54,13 +54,19 @@ class Evidence(Struct, frozen=True):
 def probe(model: Model, timeout_s: float = 60) -> Probe:
     """Two short-lived processes. A model that fails, crashes or hangs is reported in the result."""
     with _trials(model, model.default_step_s, timeout_s) as trials:
-        first = trials.baseline(Pass(100, budget_s=0.02))
-        plain = Pass(max(first.rows, default=0))
-        if first.problem or not model.can_serialize:
-            (second,) = trials.run(plain) if first.rows else [first]
-            return _verdict(first, second, first.problem or NOT_DECLARED)
-        second, saving = trials.run(plain, Pass(plain.steps, save_at=(50,)))
-        return _verdict(first, second, _restore_problem(first, saving, trials.restores(first, saving)))
+        saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
+        first, *saving = trials.baseline(Pass(100, budget_s=0.02), *saves)
+        if not first.rows:
+            return _verdict(first, first, first.problem)
+        plain = Pass(max(first.rows))
+        saved = saving[0].saved if saving else {}
+        second, *restored = trials.run(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
+        restores = [
+            Restore(*state, _difference(first, one))
+            for state, one in zip(saved.items(), restored, strict=True)
+        ]
+        problem = _restore_problem(first, saving[0], restores) if saving else NOT_DECLARED
+        return _verdict(first, second, problem or first.problem)
 
 
 def evidence(
@@ -69,7 +75,7 @@ def evidence(
     """Up to `steps` steps, or as many as fit in `budget_s`, with restores from five of them."""
     step_s = step_s or model.default_step_s
     with _trials(model, step_s, timeout_s + 2 * budget_s) as trials:
-        first = trials.baseline(Pass(steps, budget_s=budget_s))
+        (first,) = trials.baseline(Pass(steps, budget_s=budget_s))
         steps = max(first.rows, default=0)
         time.sleep(1)  # a model that seeds itself from the clock must see another second
         (second,) = trials.run(Pass(steps))
@@ -121,17 +127,19 @@ class _Trials:
         self._hung = False
         self.varies = bool(model.inputs)
 
-    def baseline(self, one: Pass) -> Outcome:
+    def baseline(self, *passes: Pass) -> list[Outcome]:
         """With moving inputs, unless the model cannot take them."""
-        (outcome,) = self.run(one)
-        if outcome.problem and self.varies and not self._hung:
+        outcomes = self.run(*passes)
+        if outcomes[0].problem and self.varies and not self._hung:
             self.varies = False
-            (outcome,) = self.run(one)
-        return outcome
+            return self.run(*passes)
+        return outcomes
 
     def restores(self, first: Outcome, saving: Outcome) -> list[Restore]:
         return [
-            Restore(step, size, _difference(first, *self.run(Pass(max(first.rows), restore_from=step))))
+            Restore(
+                step, size, _difference(first, *self.run(Pass(max(first.rows, default=0), restore_from=step)))
+            )
             for step, size in saving.saved.items()
         ]
 

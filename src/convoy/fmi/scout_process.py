@@ -18,13 +18,15 @@ _SHARE_BEFORE_KILL = 0.9  # of the time allowed: a scout that is only slow stops
 
 
 class Ending(enum.IntEnum):
-    """Why a scout ended itself."""
+    """Why a scout is gone. It reports the first few itself."""
 
     NONE = 0
     CRASHED = 1
     FORBIDDEN_CALL = 2
     MAP_CHANGED = 3
     NOT_SEALED = 4
+    VANISHED = 5  # killed, or it exited, or it had blocked the signal that would have told why
+    HUNG = 6
 
 
 class ScoutProcess:
@@ -36,7 +38,8 @@ class ScoutProcess:
     def __init__(self, loop: Loop, input_bytes: int, output_bytes: int, capacity: int, rewinds: bool) -> None:
         self.capacity = capacity
         self.rewinds = rewinds
-        self.answers = True  # False once it has died or hung
+        self.ending = Ending.NONE
+        self.detail = 0  # the forbidden call's number, or errno
         self._input_bytes = input_bytes
         self._output_bytes = output_bytes
         self._outputs_at = _BOARD.size + capacity * input_bytes
@@ -44,17 +47,11 @@ class ScoutProcess:
         self._shared = mmap.mmap(-1, self._outputs_at + capacity * output_bytes)
         requests, self._requests = _pipe()
         self._replies, replies = _pipe()
-        # Holding the requests' reading end keeps a write to a dead scout from raising SIGPIPE.
-        self._held = requests
+        self._held = requests  # so that a write to a dead scout raises no SIGPIPE
         with replies:
             self.pid = loop.fork_scout(self._shared, capacity, requests.fileno(), replies.fileno(), rewinds)
         self._poll = select.poll()
         self._poll.register(self._replies, select.POLLIN)
-
-    @property
-    def ending(self) -> tuple[Ending, int]:
-        _, ending, detail = _BOARD.unpack_from(self._shared)
-        return Ending(ending if 0 <= ending <= max(Ending) else Ending.CRASHED), detail
 
     def inputs(self, first: int, end: int) -> bytes:
         return self._shared[_BOARD.size + first * self._input_bytes : _BOARD.size + end * self._input_bytes]
@@ -70,13 +67,17 @@ class ScoutProcess:
     def run(self, rewind: bool, checkpoint: int, rows: int, deadline_s: float) -> int:
         """Has it compute the timeline up to `rows`, and gives how many rows of it are done."""
         if rewind:
-            _BOARD.pack_into(self._shared, 0, 0, *self.ending)
+            self._shared[:8] = bytes(8)
         now_s = time.monotonic()
         left_s = min(max(deadline_s - now_s, 0.0), 86_400.0)
         self._requests.write(_REQUEST.pack(rewind, checkpoint, rows, now_s + left_s * _SHARE_BEFORE_KILL))
-        self.answers = bool(self._poll.poll(left_s * 1000) and self._replies.read(1))
-        done: int = _BOARD.unpack_from(self._shared)[0]
-        return min(max(done, 0), rows)
+        reply = self._replies.read(1) if self._poll.poll(left_s * 1000) else None
+        done, ending, self.detail = _BOARD.unpack_from(self._shared)
+        if reply is None:
+            self.ending = Ending.HUNG
+        elif not reply:
+            self.ending = Ending(ending) if 0 < ending < Ending.VANISHED else Ending.VANISHED
+        return min(max(int(done), 0), rows)
 
     def take_cpu_s(self) -> float:
         """The CPU time that it has used since the last call."""

@@ -40,8 +40,8 @@ class Scouts:
         self._behind_s = 0.0  # what the real steps since the checkpoint cost
         self._usually_behind_s = 0.0  # the same, averaged over the last rounds
         self._rewinds = 0  # of this process
-        self._map_changes = 0  # that came soon after a fork, in a row
-        self._forbidden_calls = 0  # in a row
+        self._failed_rewinders = 0  # that ended soon after their fork, in a row
+        self._strikes = 0  # in a row
 
     def check_threads(self) -> None:
         if thread_ids() - self._other_threads:
@@ -58,8 +58,8 @@ class Scouts:
     def window(self, inputs: bytes, count: int, timeout_s: float) -> tuple[int, bytes, float]:
         deadline_s = time.monotonic() + timeout_s
         own_cpu_s = time.thread_time()
-        done, rows, cpu_s, ending = self._attempt(inputs, count, deadline_s, may_rewind=True)
-        if ending is Ending.MAP_CHANGED:
+        done, rows, cpu_s, again = self._attempt(inputs, count, deadline_s, may_rewind=True)
+        if again:
             done, rows, more_cpu_s, _ = self._attempt(inputs, count, deadline_s, may_rewind=False)
             cpu_s += more_cpu_s
         return done, rows, cpu_s + self._reap(wait=False) + time.thread_time() - own_cpu_s
@@ -78,7 +78,8 @@ class Scouts:
 
     def _attempt(
         self, inputs: bytes, count: int, deadline_s: float, may_rewind: bool
-    ) -> tuple[int, bytes, float, Ending]:
+    ) -> tuple[int, bytes, float, bool]:
+        """The steps done, their rows, the CPU time, and whether to try again with a plain fork."""
         rewind = False
         if not self._resume(inputs, count):
             self._usually_behind_s += (min(self._behind_s, 4 * FORK_COST_S) - self._usually_behind_s) / 8
@@ -87,7 +88,7 @@ class Scouts:
                 self._fork(inputs, count, may_rewind)
             self._behind_s = 0.0
         if not (process := self.process):
-            return 0, b"", 0.0, Ending.NONE
+            return 0, b"", 0.0, False
         self._taken.clear()
         self._taken_steps = 0
         end = self._front + count
@@ -97,11 +98,10 @@ class Scouts:
         result = done, process.outputs(self._front, self._front + done), process.take_cpu_s()
         if self._done < end:
             self._done = -1  # it may have failed in mid-step, so it cannot resume
-        ending, detail = (Ending.NONE, 0) if process.answers else process.ending
-        self._judge(ending, detail)
-        if not process.answers or (rewind and done == 0):  # then it may not have reached its checkpoint
+        self._judge(process, done)
+        if process.ending or (rewind and done == 0):  # then it may not have reached its checkpoint
             self.drop()
-        return *result, ending
+        return *result, _rewinding_failed(process)
 
     def _resume(self, inputs: bytes, count: int) -> bool:
         process, front = self.process, self._front + self._taken_steps
@@ -131,7 +131,7 @@ class Scouts:
         self.check_threads()
         if self.off:
             return
-        rewinds = may_rewind and self._map_changes < STRIKES and self._usually_behind_s < FORK_COST_S
+        rewinds = may_rewind and self._failed_rewinders < STRIKES and self._usually_behind_s < FORK_COST_S
         row_bytes = max(self._input_bytes + self._output_bytes, 1)
         capacity = max(min(max(4 * count, 16_384), MOST_TIMELINE_BYTES // row_bytes), count)
         try:
@@ -141,16 +141,23 @@ class Scouts:
         self.process.put_inputs(0, inputs)
         self._checkpoint = self._front = self._done = self._rewinds = 0
 
-    def _judge(self, ending: Ending, detail: int) -> None:
+    def _judge(self, process: ScoutProcess, done: int) -> None:
         """One forbidden call may come from a wild guess, or from a table that is loaded once."""
-        if ending is Ending.MAP_CHANGED:
-            self._map_changes = self._map_changes + 1 if self._rewinds < REWINDS_THAT_PAY else 0
+        ending = process.ending
+        if _rewinding_failed(process):
+            self._failed_rewinders = self._failed_rewinders + 1 if self._rewinds < REWINDS_THAT_PAY else 0
             return
-        self._forbidden_calls = self._forbidden_calls + 1 if ending is Ending.FORBIDDEN_CALL else 0
-        if self._forbidden_calls >= STRIKES:
-            self.off = f"a model uses files, threads or other processes while it steps (system call {detail})"
+        # A window's first row is no guess. A crash there is most likely a write to shared memory.
+        struck = ending is Ending.FORBIDDEN_CALL or (
+            done == 0 and ending in (Ending.CRASHED, Ending.VANISHED)
+        )
+        self._strikes = self._strikes + 1 if struck else 0
+        if self._strikes >= STRIKES:
+            self.off = "a model uses files, threads, shared memory or other processes while it steps"
+            if ending is Ending.FORBIDDEN_CALL:
+                self.off += f" (system call {process.detail})"
         elif ending is Ending.NOT_SEALED:
-            self.off = f"this host cannot seal a copy of a process ({os.strerror(detail)})"
+            self.off = f"this host cannot seal a copy of a process ({os.strerror(process.detail)})"
 
     def _reap(self, wait: bool) -> float:
         if not self._dying:
@@ -158,3 +165,8 @@ class Scouts:
         reaped = [(process, process.reap(wait)) for process in self._dying]
         self._dying = [process for process, cpu_s in reaped if cpu_s is None]
         return sum(cpu_s or 0.0 for _, cpu_s in reaped)
+
+
+def _rewinding_failed(process: ScoutProcess) -> bool:
+    """Whether it ended in a way that a plain fork might not."""
+    return process.rewinds and process.ending in (Ending.MAP_CHANGED, Ending.VANISHED)

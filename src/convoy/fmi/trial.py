@@ -28,7 +28,7 @@ SCOUTED_STEPS = 20
 class Pass(Struct):
     """One life of an instance."""
 
-    steps: int
+    steps: int | None  # None: as many as the pass before took
     budget_s: float = math.inf  # it stops early once this is spent
     save_at: tuple[int, ...] = ()  # fractions of the steps, in percent
     restore_from: int | None = None  # the step of a state that an earlier pass saved
@@ -55,12 +55,14 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     folder = Path.cwd()  # a model may change it
     task = msgspec.msgpack.decode((folder / "task").read_bytes(), type=Task)
+    steps = 0
     for index, one in enumerate(task.passes):
         outcome = Outcome()
         try:
-            _Life(task, folder, outcome).run(one)
+            _Life(task, folder, outcome).run(one, steps if one.steps is None else one.steps)
         except ConvoyError as error:
             outcome.problem = str(error)
+        steps = max(outcome.rows, default=0)
         (folder / "partial").write_bytes(msgspec.msgpack.encode(outcome))
         (folder / "partial").rename(folder / f"outcome-{index}")
     os._exit(0)  # a model may block while it is unloaded
@@ -81,7 +83,7 @@ class _Life:
         self._resident_before = _resident_bytes()
         self._group = Group(spec, [model], folder)
 
-    def run(self, one: Pass) -> None:
+    def run(self, one: Pass, steps: int) -> None:
         group, outcome = self._group, self._outcome
         deadline_s = time.monotonic() + one.budget_s
         group.read()
@@ -93,9 +95,9 @@ class _Life:
         else:
             group.restore(self._folder / f"state-{one.restore_from}")
         # Outputs are read only after a step, so a state saved at the very end would prove nothing.
-        save_at = {min(one.steps * percent // 100, one.steps - 1) for percent in one.save_at}
+        save_at = {min(steps * percent // 100, steps - 1) for percent in one.save_at}
         costs_s = []
-        while group.step < one.steps and (group.step < 4 or time.monotonic() < deadline_s):
+        while group.step < steps and (group.step < 4 or time.monotonic() < deadline_s):
             if group.step in save_at:
                 group.save(path := self._folder / f"state-{group.step}")
                 outcome.saved[group.step] = path.stat().st_size

@@ -1,0 +1,13 @@
+import pytest
+from support.fmi import Bench
+
+
+@pytest.fixture(scope="session")
+def bench(tmp_path_factory):
+    return Bench(tmp_path_factory.mktemp("fmus"))
+
+
+@pytest.fixture(autouse=True)
+def _in_a_scratch_folder(tmp_path, monkeypatch):
+    """Models write to their working folder."""
+    monkeypatch.chdir(tmp_path)

@@ -1,0 +1,93 @@
+"""The reference loop against plain FMPy calls."""
+
+import random
+
+import pytest
+from support import plain_fmpy
+from support.fmi import bits, interface, lag, plan_of, values_of
+from support.plain_fmpy import Link
+
+from convoy.fmi import reference
+from convoy.fmi.group import ModelError
+from convoy.scenario import file, resolve
+
+
+def both_ways(bench, folder, units, links, steps):
+    plan = plan_of(folder, units, links, steps)
+    ours = values_of(plan, reference.run(plan, {model.sha256: model for _, model, _ in units.values()}))
+    fmus = {name: (bench.folder / f"{model.name}.fmu", values) for name, (_, model, values) in units.items()}
+    return bits(ours), bits(plain_fmpy.run(fmus, links, plan.step_s, steps))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_random_graph_gives_what_fmpy_gives(bench, tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(reference, "BLOCK_BYTES", 1000)
+    rng = random.Random(seed)
+    units = {
+        f"unit{index}": (
+            rng.choice(["acme", "bolt"]),
+            bench.model(rng.choice(["plain", "feedthrough", "global_gain"]), rng.choice([2, 3])),
+            {"gain": rng.uniform(-2, 2), "y0": rng.random()},
+        )
+        for index in range(rng.randint(1, 6))
+    }
+    links = [
+        Link(
+            f"{rng.choice(list(units))}.y",
+            f"{name}.u",
+            rng.choice([1, 1, 2, 9, 500]),
+            rng.choice([1, 1, 3, 8]),
+            rng.choice([None, rng.random()]),
+            rng.random(),
+        )
+        for name in units
+        if rng.random() < 0.9
+    ]
+    ours, theirs = both_ways(bench, tmp_path, units, links, 90)
+    assert ours == theirs
+
+
+def test_values_that_are_not_floats_give_what_fmpy_gives(bench, tmp_path):
+    model = bench.model("echo", 2)
+    starts = {"Int32_start": -5, "Boolean_start": True, "String_start": "grüß", "Enumeration_start": 40}
+    units = {"a": ("acme", model, starts), "b": ("bolt", model, {})}
+    links = [
+        Link(f"{source}.{kind}_out", f"{target}.{kind}_in", delay)
+        for kind in ("Int32", "Boolean", "String", "Enumeration")
+        for source, target, delay in (("a", "b", 1), ("b", "a", 2))
+    ]
+    ours, theirs = both_ways(bench, tmp_path, units, links, 9)
+    assert ours == theirs
+    assert {row["b.String_out"] for row in ours} == {b"", "grüß".encode()}
+
+
+def test_a_python_model_gives_what_fmpy_gives(bench, tmp_path):
+    units = {"a": ("acme", bench.model("python"), {"gain": 2.0}), "b": ("bolt", bench.model("plain"), {})}
+    ours, theirs = both_ways(bench, tmp_path, units, [Link("a.y", "b.u"), Link("b.y", "a.u")], 30)
+    assert ours == theirs
+
+
+def test_a_table_is_read_like_a_unit(bench, tmp_path):
+    model = bench.model("plain")
+    (tmp_path / "steps.csv").write_text("time,u\n0,1\n0.025,5\n1,5\n")
+    (tmp_path / "s.toml").write_text("""
+        step = 0.01
+        stop = 0.06
+        units.a.model = "acme/plain"
+        tables.given = { file = "steps.csv", interpolation = "hold" }
+        connections = [{ from = "given.u", to = "a.u" }]
+    """)
+    plan = resolve.resolve(file.load(tmp_path / "s.toml")[0], [interface(model, "acme")])
+    rows = values_of(plan, reference.run(plan, {model.sha256: model}))
+    assert [row["a.y"] for row in rows[1:]] == lag([1, 1, 1, 5, 5, 5])
+
+
+def test_a_failure_comes_after_the_rows_before_it(bench, tmp_path):
+    model = bench.model("nan")
+    plan = plan_of(tmp_path, {"a": ("acme", model, {})}, [], 20)
+    blocks = []
+    with pytest.raises(ModelError) as caught:
+        for block in reference.run(plan, {model.sha256: model}):
+            blocks.append(block)
+    assert (caught.value.unit, caught.value.step, caught.value.kind) == ("a", 5, "nan")
+    assert len(values_of(plan, blocks)) == 5

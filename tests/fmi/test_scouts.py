@@ -1,0 +1,216 @@
+"""A scout gives what the real units would, and never harms them."""
+
+import math
+import os
+import random
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+import pytest
+from msgspec.structs import replace
+from support.fmi import floats, lag, pack, started, take, unit
+
+from convoy.fmi import scouts
+from convoy.scenario.plan import Feed
+
+INPUTS = [math.cos(step) for step in range(40)]
+
+
+def scouted(group, inputs, timeout_s=60):
+    done, rows, _ = group.scout(pack(inputs), len(inputs), timeout_s)
+    assert len(rows) == 0 or len(rows) % done == 0
+    return floats(rows)
+
+
+def scout_pid(group):
+    return group._scouts.process.pid
+
+
+@pytest.fixture
+def always_rewind(monkeypatch):
+    """Whether to rewind or to fork goes by measured time, which a test cannot rely on."""
+    monkeypatch.setattr(scouts, "FORK_COST_S", 1e6)
+
+
+@pytest.fixture(params=[1e6, -1.0], ids=["rewinding", "forking"])
+def either_way(request, monkeypatch):
+    monkeypatch.setattr(scouts, "FORK_COST_S", request.param)
+
+
+@pytest.mark.usefixtures("either_way")
+@pytest.mark.parametrize(
+    "quirk",
+    [
+        "plain",
+        "global_gain",
+        "bundled",
+        "random",
+        "rounds_up",
+        "events",
+        "leaks",
+        "allocates",
+        "large",
+        "python",
+    ],
+)
+def test_every_window_is_what_the_real_units_then_give(bench, quirk):
+    """Each round keeps some of the guesses, and the real units take some, right or wrong."""
+    feedback = Feed("u", 0, inside=True, delay_steps=3, sample_steps=2)
+    group = started(bench.group(unit(bench.model(quirk)), unit(bench.model("plain"), "b", [feedback])))
+    rng, guesses = random.Random(quirk), []
+    for _ in range(60):
+        guesses = guesses[: rng.choice([0, 3, 1000, 1000])]
+        guesses += [rng.random() for _ in range(rng.randrange(1, 50))]
+        window = guesses[: rng.randrange(1, 2 * len(guesses))]
+        rows = scouted(group, window)
+        assert len(rows) == 2 * len(window)
+        proven = rng.randrange(len(window) + 1)
+        assert take(group, guesses[:proven]) == rows[: 2 * proven]
+        take(group, [rng.random() for _ in range(rng.choice([0, 0, 1, 70]))])
+        del guesses[:proven]
+    assert group.scouts_off is None
+    group.close()
+
+
+@pytest.mark.usefixtures("always_rewind")
+def test_one_process_serves_round_after_round(bench):
+    group, pids = bench.lag("plain"), set()
+    for step, value in enumerate(INPUTS):
+        assert scouted(group, [value, step]) == lag([*INPUTS[: step + 1], step])[-2:]
+        pids.add(scout_pid(group))
+        take(group, [value])
+    (pid,) = pids
+    assert psutil.Process(pid).nice() == min(os.nice(0) + 5, 19)
+    group.close()
+    assert not psutil.pid_exists(pid)
+
+
+@pytest.mark.usefixtures("either_way")
+def test_rows_whose_inputs_did_not_change_are_not_computed_again(bench):
+    group = bench.lag("plain")
+    scouted(group, INPUTS)
+    take(group, INPUTS[:10])
+    os.kill(scout_pid(group), signal.SIGSTOP)
+    assert scouted(group, INPUTS[10:]) == lag(INPUTS)[10:]
+    group.close()
+
+
+def test_a_scout_outlives_a_full_timeline_and_a_restore(bench, tmp_path):
+    group = bench.lag("plain")
+    group.save(tmp_path / "state")
+    scouted(group, INPUTS)
+    take(group, [1.0] * 20_000)
+    assert scouted(group, INPUTS) == take(group, INPUTS)
+    assert scouted(group, [2.0] * 20_000) == take(group, [2.0] * 20_000)
+    group.restore(tmp_path / "state")
+    assert scouted(group, INPUTS) == lag(INPUTS)
+    group.close()
+
+
+@pytest.mark.usefixtures("either_way")
+@pytest.mark.parametrize("quirk", ["crash", "abort", "exit", "error", "fatal", "discard", "terminate", "nan"])
+def test_a_wild_guess_only_shortens_the_window(bench, quirk):
+    group = bench.lag(quirk, at_step=-1, limit=10.0)
+    for step in range(5):
+        assert scouted(group, [*INPUTS[step : step + 3], 1e9, 0.0]) == lag(INPUTS)[step : step + 3]
+        assert scouted(group, INPUTS[step:]) == lag(INPUTS)[step:]
+        assert take(group, [INPUTS[step]]) == [lag(INPUTS)[step]]
+    assert (group.failure, group.scouts_off) == (None, None)
+    group.close()
+
+
+@pytest.mark.parametrize("quirk", ["hang", "spin"])
+def test_a_hanging_scout_is_killed_and_its_rows_are_kept(bench, quirk):
+    group = bench.lag(quirk, at_step=-1, limit=10.0)
+    assert scouted(group, INPUTS[:3]) == lag(INPUTS[:3])
+    pid = scout_pid(group)
+    assert scouted(group, [*INPUTS[:3], 1e9, 0.0], timeout_s=0.2) == lag(INPUTS[:3])
+    assert scouted(group, INPUTS) == take(group, INPUTS) == lag(INPUTS)
+    group.close()
+    assert not psutil.pid_exists(pid)
+
+
+def test_a_slow_scout_gives_what_it_has(bench):
+    group = bench.lag("slow")
+    rows = scouted(group, INPUTS * 100, timeout_s=0.1)
+    assert len(rows) <= 20
+    assert rows == lag(INPUTS)[: len(rows)]
+    assert scouted(group, INPUTS[:5]) == lag(INPUTS[:5])
+    group.close()
+
+
+def test_a_scout_that_is_killed_costs_one_window(bench):
+    group = bench.lag("plain")
+    scouted(group, [0.0])
+    os.kill(scout_pid(group), signal.SIGKILL)
+    scouted(group, INPUTS)
+    assert scouted(group, INPUTS) == lag(INPUTS)
+    group.close()
+
+
+@pytest.mark.usefixtures("either_way")
+@pytest.mark.parametrize("quirk", ["threads", "reads_file", "writes_file", "maps_file"])
+def test_a_model_that_reaches_outside_its_memory_gets_no_scouts_and_no_harm(bench, quirk):
+    results = []
+    for scouts_wanted in (False, True):
+        Path("quirky.dat").write_bytes(bytes(range(100)))
+        group, rows = bench.lag(quirk), []
+        for value in INPUTS[:20]:
+            assert not scouts_wanted or scouted(group, [value, 0.0]) == []
+            rows += take(group, [value])
+        group.close()
+        results.append((rows, Path("quirky.dat").read_bytes()))
+    assert results[0] == results[1]
+    assert group.scouts_off
+
+
+def test_a_model_that_keeps_a_thread_gets_no_scouts(bench):
+    group = bench.lag("thread_pool")  # never closed, as its thread runs the library's code
+    assert "threads" in group.scouts_off
+    assert scouted(group, INPUTS) == []
+
+
+def test_a_model_with_an_external_tool_gets_no_scouts(bench):
+    group = started(bench.group(unit(replace(bench.model("plain"), needs_tool=True))))
+    assert "tool" in group.scouts_off
+    assert scouted(group, INPUTS) == []
+
+
+@pytest.mark.usefixtures("either_way")
+def test_what_a_scout_prints_is_dropped(bench, capfd):
+    group = bench.lag("prints")
+    assert scouted(group, INPUTS) == lag(INPUTS)
+    assert capfd.readouterr() == ("", "")
+    group.close()
+
+
+def test_a_scout_holds_none_of_the_workers_files(bench):
+    reading, writing = os.pipe()
+    group = bench.lag("plain")
+    scouted(group, INPUTS)
+    os.close(writing)
+    assert os.read(reading, 1) == b""
+    os.close(reading)
+    group.close()
+
+
+def test_a_busy_scout_dies_with_its_worker(tmp_path):
+    script = """
+import pathlib, sys
+from support.fmi import Bench, pack
+group = Bench(pathlib.Path(sys.argv[1])).lag("spin", at_step=2)
+group.scout(pack([0]), 1, 60)
+print(group._scouts.process.pid, flush=True)
+group.scout(pack([0, 0]), 2, 600)
+"""
+    command = [sys.executable, "-c", script, tmp_path]
+    with subprocess.Popen(command, cwd=Path(__file__).parents[1], stdout=subprocess.PIPE) as worker:
+        scout = psutil.Process(int(worker.stdout.readline()))
+        while scout.cpu_times().user < 0.05:
+            assert worker.poll() is None
+        worker.kill()
+    while scout.is_running() and scout.status() != psutil.STATUS_ZOMBIE:
+        assert scout.cpu_times().user < 20

@@ -1,0 +1,77 @@
+"""The contract's loop in plain FMPy calls. It uses nothing of Convoy's."""
+
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
+
+import fmpy
+from fmpy.simulation import instantiate_fmu
+
+
+class Link(NamedTuple):
+    source: str  # UNIT.VARIABLE
+    target: str
+    delay_steps: int = 1
+    sample_steps: int = 1
+    factor: float | None = None
+    offset: float = 0.0
+
+
+class _Unit:
+    def __init__(self, fmu: Path, folder: Path, parameters: dict):
+        description = fmpy.read_model_description(fmu, validate=False)
+        self.version = description.fmiVersion[0]
+        self.variables = {variable.name: variable for variable in description.modelVariables}
+        self.outputs = [variable for variable in description.modelVariables if variable.causality == "output"]
+        self.instance = instantiate_fmu(fmpy.extract(fmu, folder), description, "CoSimulation")
+        for name, value in parameters.items():
+            self.set(name, value)
+        if self.version == "2":
+            self.instance.setupExperiment(startTime=0.0)
+        self.instance.enterInitializationMode()
+
+    def _call(self, verb: str, variable):
+        enumeration = "Integer" if self.version == "2" else "Int64"
+        return getattr(self.instance, verb + variable.type.replace("Enumeration", enumeration))
+
+    def set(self, name: str, value) -> None:
+        variable = self.variables[name]
+        value = value.decode() if isinstance(value, bytes) and variable.type == "String" else value
+        self._call("set", variable)([variable.valueReference], [value])
+
+    def read(self) -> dict:
+        return {v.name: self._call("get", v)([v.valueReference])[0] for v in self.outputs}
+
+
+def run(fmus: dict[str, tuple[Path, dict]], links: list[Link], step_s: float, steps: int) -> list[dict]:
+    """Rows 0 to `steps`, each by UNIT.VARIABLE. `fmus` has each unit's file and parameters. Scalars only."""
+    with tempfile.TemporaryDirectory() as folder:
+        units = {name: _Unit(fmu, Path(folder, name), values) for name, (fmu, values) in fmus.items()}
+
+        def read() -> dict:
+            return {
+                f"{name}.{key}": value for name, unit in units.items() for key, value in unit.read().items()
+            }
+
+        def feed(link: Link, row: dict) -> None:
+            name, variable = link.target.split(".", 1)
+            value = row[link.source]
+            units[name].set(variable, value if link.factor is None else link.factor * value + link.offset)
+
+        reading = read()
+        for _ in units:
+            for link in links:
+                feed(link, reading)
+            before, reading = reading, read()
+            if repr(before) == repr(reading):
+                break
+        for unit in units.values():
+            unit.instance.exitInitializationMode()
+        rows = [read()]
+        for k in range(1, steps + 1):
+            for link in links:
+                feed(link, rows[max(k - link.delay_steps, 0) // link.sample_steps * link.sample_steps])
+            for unit in units.values():
+                unit.instance.doStep((k - 1) * step_s, step_s, False)
+            rows.append(read())
+        return rows
