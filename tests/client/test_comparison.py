@@ -21,7 +21,7 @@ def result(changes=(), rows=ROWS, **options):
 def test_a_new_build_with_the_same_bits_is_identical_and_named():
     found = compared(result(), result(sha256="b" * 64, parameters={"gain": 2.0}, block_rows=7))
     assert (found.verdict, found.rows) == ("identical", 10)
-    assert found.models == [Change("u", f"acme/m {'a' * 12} on here", f"acme/m {'b' * 12} on here")]
+    assert found.models == [Change("u", f"acme/m {'a' * 12}", f"acme/m {'b' * 12}")]
     assert found.changes == [Change("parameter u.gain", None, "2.0")]
 
 

@@ -71,15 +71,19 @@ def test_a_saving_is_what_the_changed_scenario_would_take():
     assert near.connections == ["c.from_a"]
     assert near.total_s == pytest.approx(30)  # the cycle of a and b is left
     changed = job([(*wire, 10, 1) for wire in STAR], scouts=False)
-    assert everywhere.total_s == pytest.approx(forecast([changed], None, conditions()).remaining_s)
+    assert everywhere.total_s == pytest.approx(forecast([changed], None, conditions()).runs[0].total_s)
     assert everywhere.saved_s == pytest.approx(45)
 
 
 def test_what_scouts_gained_before_replaces_the_guess():
     loop = LoopStatus(["a", "b", "c"], TRIPS_S, 40.0, 256, 12.0, 3.0, 1000, None)
     assert forecast([job()], None, conditions()).runs[0].basis == "guess"
-    run = forecast([job()], None, conditions(earlier=[status_of(units="abc", loops=[loop])])).runs[0]
-    assert (run.basis, run.total_s) == ("earlier runs", pytest.approx(1000 * 0.08 / 40))
+    run = forecast(
+        [job()],
+        None,
+        conditions(earlier=[status_of(units="abc", loops=[loop], started_at=1.0, ended_at=3.0)]),
+    ).runs[0]
+    assert (run.basis, run.total_s) == ("earlier runs", pytest.approx(2))
 
 
 def test_a_live_run_is_forecast_from_its_own_pace():

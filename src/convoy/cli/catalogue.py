@@ -1,6 +1,7 @@
 """`convoy models`, `hosts` and `batches`: what there is."""
 
 import statistics
+import textwrap
 from typing import Annotated
 
 import typer
@@ -65,10 +66,12 @@ def _summary(model: Interface, offered: Models) -> list[object]:
         len(model.inputs),
         len(model.outputs),
         offered.hosts.get(model.model, 0),
-        cost_s and duration(cost_s),
+        duration(cost_s) if cost_s else None,
         "yes" if model.scouts else "no",
         "snapshot" if model.exact_state else "replay",
-        model.description[:60] if model.repeatable else "REFUSED: it does not repeat itself",
+        textwrap.shorten(model.description, 60, placeholder=" …")
+        if model.repeatable
+        else "REFUSED: it does not repeat itself",
     ]
 
 

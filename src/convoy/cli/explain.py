@@ -85,7 +85,7 @@ def _show_run(run: RunForecast) -> None:
         _show_hop(hop, "┌─▶" if index == 0 else "│  ", "└──" if hop is run.cycle[-1] else "│  ")
     say()
     if not run.savings:
-        say("No declared delay of up to 1,000 steps in this loop is sure to halve the time.")
+        say("No declared delay of up to 1,000 steps is sure to halve the time.")
         return
     say("A declared delay changes the results, so declare only one that the real system has:", bold=True)
     for saving in run.savings:

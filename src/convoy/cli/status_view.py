@@ -109,9 +109,9 @@ def show_run(run: RunStatus) -> None:
                 name,
                 unit.model,
                 unit.host,
-                unit.step_cost_s and duration(unit.step_cost_s),
+                duration(unit.step_cost_s) if unit.step_cost_s else None,
                 unit.recovers_by,
-                unit.expected_recovery_s and duration(unit.expected_recovery_s),
+                duration(unit.expected_recovery_s) if unit.expected_recovery_s else None,
             ]
             for name, unit in run.units.items()
         ),

@@ -82,7 +82,8 @@ def compare(
     old, new = result_of(before), result_of(after)
     scenarios = describe(old.plan), describe(new.plan)
     found = Comparison(after.name, before.id, after.id, "not comparable")
-    found.models = _changes(*map(_builds, scenarios))
+    platforms = {unit.platform for scenario in scenarios for unit in scenario.units.values()}
+    found.models = _changes(*(_builds(scenario, len(platforms) > 1) for scenario in scenarios))
     found.changes = _changes(*map(_settings, scenarios))
     if before.state != after.state:
         found.changes.append(Change("state", before.state, after.state))
@@ -112,8 +113,11 @@ def _changes(before: Mapping[str, str], after: Mapping[str, str]) -> list[Change
     ]
 
 
-def _builds(scenario: ScenarioManifest) -> dict[str, str]:
-    return {name: f"{u.model} {u.sha256[:12]} on {u.platform}" for name, u in scenario.units.items()}
+def _builds(scenario: ScenarioManifest, with_platforms: bool) -> dict[str, str]:
+    return {
+        name: f"{unit.model} {unit.sha256[:12]}" + (f" on {unit.platform}" if with_platforms else "")
+        for name, unit in scenario.units.items()
+    }
 
 
 def _settings(scenario: ScenarioManifest) -> dict[str, str]:

@@ -71,17 +71,11 @@ class Forecast(Struct):
 class _Stage(NamedTuple):
     groups: list[int]
     lockstep: Lockstep
-    network_step_s: float
-    cpu_step_s: float
+    step_s: float
+    cpu_step_s: float  # the part of that for which its costliest group computes
     basis: Basis
     scouts_off: str | None
     steps_per_trip: float
-
-    @property
-    def step_s(self) -> float:
-        if self.scouts_off or not self.lockstep.cycle:
-            return max(self.network_step_s, self.cpu_step_s)
-        return min(self.network_step_s + self.cpu_step_s, self.lockstep.step_s)
 
 
 def forecast(
@@ -117,7 +111,7 @@ def _shared_limits(runs: Sequence["_Run"], conditions: Conditions) -> list[tuple
     limits = [
         (cpu_s / cores, f"{supplier} has {duration(cpu_s)} of stepping to do on {cores:g} cores")
         for supplier, cpu_s in demand_s.items()
-        if (cores := conditions.cores.get(supplier))
+        if cpu_s and (cores := conditions.cores.get(supplier))
     ]
     states = Counter(run.status.state for run in runs if run.status)
     if states["queued"] and states["running"]:
@@ -133,15 +127,17 @@ class _Run:
         self.job = job
         self.status = status
         self.graph = Graph(job.plan, conditions, status)
+        self.measured_s = _measured_step_s(status, now_s) if status else None
         self.stages = [self._stage(groups, conditions) for groups in self.graph.stages.values()]
         self.limit = max(self.stages, key=lambda stage: stage.step_s)
-        measured_s = _measured_step_s(status, now_s) if status else None
-        self.step_s = measured_s or self.limit.step_s
-        self.basis: Basis = "measured" if measured_s else self.limit.basis
+        self.step_s = self.measured_s or self.limit.step_s
+        self.basis: Basis = "measured" if self.measured_s else self.limit.basis
         self.steps_left = job.plan.steps
         if status:
             self.steps_left = 0 if status.state in ENDED else status.steps - max(status.saved_step or 0, 0)
         self.remaining_s = None if status and status.state == "stalled" else self.steps_left * self.step_s
+        if self.remaining_s and not self.measured_s:
+            self.remaining_s += self.graph.start_s()
 
     def _stage(self, groups: list[int], conditions: Conditions) -> _Stage:
         plain = self.graph.lockstep(groups)
@@ -151,13 +147,20 @@ class _Run:
         )
         scouts_off = self._why_no_scouts(groups, live)
         if not plain.cycle or scouts_off:
-            return _Stage(groups, plain, plain.network_step_s, plain.cpu_step_s, "model", scouts_off, 0.0)
-        seen = live if live and live.steps_per_round_trip else conditions.scouted.get(self.graph.key(groups))
-        gain = seen.steps_per_round_trip if seen else _GUESSED_STEPS_PER_TRIP
-        cpu_s = plain.cpu_step_s * (1 + (seen.scout_steps_per_step if seen else _GUESSED_SCOUT_STEPS))
+            return _Stage(groups, plain, plain.step_s, plain.cpu_step_s, "model", scouts_off, 0.0)
         trip_s = max(self.graph.round_trips_s[index] for index in groups)
-        basis: Basis = "guess" if seen is None else "measured" if seen is live else "earlier runs"
-        return _Stage(groups, plain, min(trip_s / gain, plain.network_step_s), cpu_s, basis, None, gain)
+        basis: Basis = "guess"
+        cpu_s = plain.cpu_step_s * (1 + _GUESSED_SCOUT_STEPS)
+        step_s = trip_s / _GUESSED_STEPS_PER_TRIP + cpu_s
+        if earlier_s := conditions.scouted_step_s.get(self.graph.key(groups)):
+            basis, step_s = "earlier runs", earlier_s
+        if live and live.steps_per_round_trip:
+            cpu_s = plain.cpu_step_s * (1 + live.scout_steps_per_step)
+            ended_s = self.measured_s if self.status and self.status.state in ENDED else None
+            basis, step_s = "measured", ended_s or trip_s / live.steps_per_round_trip
+        step_s = min(step_s, plain.step_s)
+        cpu_s = min(cpu_s, step_s) if step_s < plain.step_s else min(plain.cpu_step_s, step_s)
+        return _Stage(groups, plain, step_s, cpu_s, basis, None, trip_s / step_s if step_s else 0.0)
 
     def _without_scouts(self, groups: Sequence[int]) -> list[str]:
         return sorted({group.supplier for i in groups if not (group := self.job.plan.groups[i]).scouts})
@@ -202,7 +205,7 @@ class _Run:
 
     def _cause(self) -> tuple[Cause, list[str], str]:
         graph, limit, groups = self.graph, self.limit, self.job.plan.groups
-        if limit.cpu_step_s >= limit.network_step_s:
+        if limit.cpu_step_s >= limit.step_s / 2:
             index = max(limit.groups, key=graph.step_costs_s.__getitem__)
             supplier, cost = groups[index].supplier, duration(graph.step_costs_s[index])
             scouting = ", many times over for scouts" if limit.cpu_step_s > limit.lockstep.cpu_step_s else ""
@@ -213,7 +216,7 @@ class _Run:
         delay = f"the {duration(graph.round_trips_s[far])} round trip to {supplier}"
         if limit.scouts_off is None:
             return "delay", [supplier], f"{delay}, at {limit.steps_per_trip:,.1f} steps a trip with scouts"
-        pace = f"{duration(limit.network_step_s)} a step"
+        pace = f"{duration(limit.step_s)} a step"
         if lacking := self._without_scouts(limit.groups):
             return "no scouts", lacking, f"missing scouts at {listed(lacking)}: {delay} makes it {pace}"
         return "delay", [supplier], f"{delay}, at {pace} without scouts: {limit.scouts_off}"
@@ -229,18 +232,28 @@ class _Run:
             f"the loop's connections into {listed(graph.units([far]))}": into_far,
             "all the loop's connections between suppliers": list(in_loop),
         }
-        others_s = max((stage.step_s for stage in self.stages if stage is not self.limit), default=0.0)
+        if len(in_loop) < len(graph.crossings):
+            choices["every loop's connections between suppliers"] = list(graph.crossings)
         savings = []
         for where, connections in choices.items():
             for steps in (delay_steps,) if delay_steps else _DELAYS_STEPS:
-                delayed_s = graph.lockstep(self.limit.groups, set(connections), steps).step_s
-                step_s = min(max(delayed_s, others_s), self.step_s)
+                step_s = self._delayed_step_s(set(connections), steps)
                 if delay_steps or step_s <= self.step_s * _WORTHWHILE:
                     total_s, saved_s = plan.steps * step_s, plan.steps * (self.step_s - step_s)
                     inputs = [connection.target for connection in connections]
                     savings.append(Saving(where, inputs, steps, steps * plan.step_s, total_s, saved_s))
                     break
         return savings
+
+    def _delayed_step_s(self, connections: set[Connection], delay_steps: int) -> float:
+        """Scouts are given no credit for what they might make of the delay."""
+        stages_s = []
+        for stage in self.stages:
+            now_s = self.step_s if stage is self.limit else min(stage.step_s, self.step_s)
+            if any(self.graph.crossings[each].consumer in stage.groups for each in connections):
+                now_s = min(now_s, self.graph.lockstep(stage.groups, connections, delay_steps).step_s)
+            stages_s.append(now_s)
+        return max(stages_s)
 
 
 def _measured_step_s(status: RunStatus, now_s: float) -> float | None:

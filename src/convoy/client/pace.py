@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from convoy.client.cycles import Edge, slowest_cycle, steps_per_lap
 from convoy.scenario.plan import Connection, Plan
-from convoy.wire.status import HostStatus, LoopStatus, RunStatus
+from convoy.wire.status import HostStatus, RunStatus
 
 LoopKey = tuple[tuple[str, str], ...]  # a loop's units, each with its model
 
@@ -20,7 +20,7 @@ class Conditions(Struct):
     round_trips_s: dict[str, float]  # by supplier
     cores: dict[str, float]  # by supplier, of the hosts that take work
     step_costs_s: dict[str, float]  # by model
-    scouted: dict[LoopKey, LoopStatus]  # a typical earlier run of each loop that had scouts
+    scouted_step_s: dict[LoopKey, float]  # the median pace of earlier runs in which each loop had scouts
 
     @classmethod
     def of(
@@ -32,17 +32,16 @@ class Conditions(Struct):
                 suppliers[host.supplier].append(host)
         loops = defaultdict(list)
         for run in earlier:
-            for loop in run.loops:
-                if loop.scout_cpu_s and loop.steps_per_round_trip:
-                    loops[tuple(sorted((name, run.units[name].model) for name in loop.units))].append(loop)
+            if run.state == "finished" and run.started_at and run.ended_at:
+                for loop in run.loops:
+                    if loop.scout_cpu_s:
+                        key = tuple(sorted((name, run.units[name].model) for name in loop.units))
+                        loops[key].append((run.ended_at - run.started_at) / run.steps)
         return cls(
             {name: statistics.median(h.round_trip_s for h in own) for name, own in suppliers.items()},
             {name: sum(h.cores for h in own if not h.draining) for name, own in suppliers.items()},
             dict(step_costs_s),
-            {
-                key: sorted(seen, key=lambda loop: loop.steps_per_round_trip)[len(seen) // 2]
-                for key, seen in loops.items()
-            },
+            {key: statistics.median(steps_s) for key, steps_s in loops.items()},
         )
 
 
@@ -93,6 +92,11 @@ class Graph:
     def key(self, groups: Sequence[int]) -> LoopKey:
         members = (self.plan.groups[index] for index in groups)
         return tuple(sorted((u.name, f"{g.supplier}/{u.model}") for g in members for u in g.spec.units))
+
+    def start_s(self) -> float:
+        """Roughly: finding places, then the initial values and the first rows passing every stage."""
+        trips_s = self.round_trips_s
+        return 3 * max(trips_s) + 2 * sum(max(trips_s[i] for i in groups) for groups in self.stages.values())
 
     def lockstep(
         self, groups: Sequence[int], delayed: Collection[Connection] = (), delay_steps: int = 1
