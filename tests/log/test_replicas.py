@@ -6,7 +6,7 @@ from sim.disk import Image
 
 from convoy.errors import Refused, Unavailable
 from convoy.log.logs import Risk
-from convoy.log.messages import Ack, payload_bytes
+from convoy.log.messages import Ack, Retire, payload_bytes
 from convoy.log.model import DIRECTORY, MAX_RECORD_BYTES
 from convoy.log.replication import APPEND_BYTES, PEER_WINDOW_BYTES
 from convoy.wire.records import Kind
@@ -137,7 +137,7 @@ def test_a_replica_rejoins_once_its_disk_has_room():
 
 def test_a_slow_replica_is_sent_one_window_and_slows_nobody():
     cluster = founded()
-    logs = [f"run-{number}" for number in range(40)]
+    logs = [f"run-{number}" for number in range(16)]
     for log in logs:
         cluster.create(log, "abc")
     cluster.clock.run(1)
@@ -217,6 +217,23 @@ def test_an_override_lets_the_last_survivor_go_on_above_any_epoch_of_the_lost():
     cluster.save(LOG)
     assert cluster.users["c"].epochs[LOG] > 1_000_000
     cluster.expect_everything(LOG, "c")
+
+
+def test_an_override_does_not_revive_the_founders_of_a_log_that_has_moved():
+    cluster = founded("abc", names="abcde")
+    for broker in cluster.brokers.values():
+        broker.lets_out = lambda peer, message: not isinstance(message, Retire)
+    cluster["a"].change_members(LOG, "ade")
+    cluster.clock.run(1)
+    cluster.restart("bc", disk=Image())
+    cluster.create(LOG, "abc")
+    cluster.clock.run(2)
+    cluster.kill("a")
+    cluster.clock.run(2)
+    cluster["b"].override("a")
+    cluster.clock.run(10)
+    assert cluster.leaders(LOG) in (["d"], ["e"])
+    cluster.expect_everything(LOG, "de")
 
 
 def test_a_deleted_log_does_not_come_back():

@@ -2,11 +2,12 @@
 
 import pytest
 
-from convoy.log.election import Elections
 from convoy.log.engine import Engine
 from convoy.log.follow import on_append
 from convoy.log.merge import Merge
+from convoy.log.messages import Trust
 from convoy.log.outbox import Outbox
+from convoy.log.replica import Replica
 from sim.__main__ import failure
 from sim.checker import Violation
 from sim.disk import FakeDisk
@@ -47,7 +48,7 @@ def no_fencing(patch):
 
 
 def voting_for_any_log(patch):
-    patch.setattr(Elections, "_fit", lambda *_: True)
+    patch.setattr(Replica, "trust", lambda *_: Trust.SURE)
 
 
 def a_witness_that_passes_any_disk(patch):

@@ -3,8 +3,8 @@
 from hashlib import blake2b
 
 from convoy.log.merge import Merge
-from convoy.log.messages import Canvass, Resign, Seek, Vote
-from convoy.log.model import DIRECTORY, START, Members, Position
+from convoy.log.messages import Canvass, Resign, Seek, Trust, Vote
+from convoy.log.model import DIRECTORY, START, Members
 from convoy.log.node import Node
 from convoy.log.replica import Ballot, Replica
 from convoy.log.replication import HAND_OVER_S, Replication
@@ -81,30 +81,30 @@ class Elections:
     def on_canvass(self, peer: str, replica: Replica, canvass: Canvass) -> None:
         if canvass.position == START:
             replica.found(canvass.members)
-        granted = canvass.epoch > replica.head.promised and self._fit(
-            replica, canvass.position, canvass.members
-        )
+        trust = replica.trust(canvass.position) if canvass.epoch > replica.head.promised else Trust.REFUSED
         if canvass.trial:
             if replica.master == peer:
                 replica.master = None
-            granted = granted and replica.master is None
-            self.on_seek(peer, replica)
-            if canvass.position < replica.position and replica.master is None and replica.ballot is None:
+            if replica.master is not None:
+                trust = Trust.REFUSED
+            elif canvass.position < replica.position and replica.ballot is None:
                 self._due_s[replica] = self._node.now_s
+            self.on_seek(peer, replica)
         else:
             self.promise(replica, canvass.epoch)
-            if granted:
+            if trust:
                 self._wait(replica, BALLOT_S)
-        sure = canvass.position >= replica.head.floor
-        vote = Vote(replica.log, canvass.epoch, canvass.trial, granted, sure, replica.head.promised)
+        head = replica.head
+        vote = Vote(replica.log, canvass.epoch, canvass.trial, trust, head.promised, head.involved)
         self._node.outbox.send(peer, vote)
 
     def on_vote(self, peer: str, replica: Replica, vote: Vote) -> None:
         ballot = replica.ballot
         if ballot is None or (ballot.epoch, ballot.trial) != (vote.epoch, vote.trial):
             return
-        if vote.granted:
-            ballot.votes[peer] = vote.sure
+        if vote.trust:
+            replica.involve(vote.involved)
+            ballot.votes[peer] = vote.trust
             self._count(replica, ballot)
         else:
             self.promise(replica, vote.promised)
@@ -125,7 +125,7 @@ class Elections:
             epoch = replica.head.promised + 1
             if node.overridden(members):
                 epoch = max(epoch, OVERRIDE_EPOCHS * len(node.ledger.written_off))
-            if replica.log != DIRECTORY:
+            elif replica.log != DIRECTORY:
                 node.tell_involved(replica, Seek(replica.log), but=members.everyone)
             self._canvass(replica, members, epoch, trial=True)
         else:
@@ -138,32 +138,37 @@ class Elections:
         return (
             (node.name in members.everyone or being_removed)
             and self._merge.recovered(members)
-            and self._fit(replica, replica.position, members)
+            and (replica.position >= head.known or node.overridden(members))
             and node.majority(members, node.peers.alive)
         )
 
-    def _fit(self, replica: Replica, position: Position, members: Members) -> bool:
-        """Whether a candidate's log is as good as ours, and as all that we know to be saved."""
-        excused = self._node.overridden(members) and replica.head.successors is None
-        return position >= replica.position and (excused or position >= replica.head.known)
-
     def _canvass(self, replica: Replica, members: Members, epoch: int, trial: bool) -> None:
         node = self._node
-        replica.ballot = Ballot(epoch, trial, {node.name: replica.position >= replica.head.floor})
-        for peer in members.everyone:
+        replica.ballot = Ballot(epoch, trial, {node.name: replica.trust(replica.position)})
+        for peer in replica.head.involved if node.overridden(members) else members.everyone:
             if peer != node.name and peer in node.peers.alive:
                 node.outbox.send(peer, Canvass(replica.log, epoch, trial, replica.position, members))
         self._count(replica, replica.ballot)
 
+    def _won(self, replica: Replica, members: Members, votes: dict[str, Trust]) -> bool:
+        """Doubts are set aside only when everybody who could hold a better log has said that it does not."""
+        node = self._node
+
+        def carried(names: tuple[str, ...]) -> bool:
+            trusts = [votes.get(name, Trust.REFUSED) for name in node.survivors(names)]
+            return trusts.count(Trust.SURE) >= node.needed(names) or min(trusts, default=0) >= Trust.UNSURE
+
+        if all(carried(names) for names in members.sets):
+            return True
+        return node.overridden(members) and all(
+            name in votes for name in node.survivors(replica.head.involved)
+        )
+
     def _count(self, replica: Replica, ballot: Ballot) -> None:
-        """A set decides by a majority of sure votes, or by all its votes: then no better log exists."""
-        node, members = self._node, replica.members
+        members = replica.members
         assert members
-        for names in members.sets:
-            voters = node.survivors(names)
-            sure = sum(ballot.votes.get(name, False) for name in voters)
-            if sure < node.needed(names) and not (voters and all(name in ballot.votes for name in voters)):
-                return
+        if not self._won(replica, members, ballot.votes):
+            return
         if ballot.trial:
             self.promise(replica, ballot.epoch)
             self._wait(replica, BALLOT_S)

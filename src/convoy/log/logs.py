@@ -115,7 +115,8 @@ class Logs(Engine):
                 return []
         elif replica.master is not None:
             return []
-        names = replica.members.everyone if replica.members else replica.head.involved
+        members = replica.members
+        names = members.everyone if members and not node.overridden(members) else replica.head.involved
         return sorted(name for name in node.survivors(names) if name not in node.peers.alive)
 
     def alive(self) -> set[str]:

@@ -1,5 +1,7 @@
 """What brokers say to each other about their logs. Any message may be lost or late."""
 
+from enum import IntEnum
+
 from msgspec import Struct
 
 from convoy.log.model import Members, Position, Record
@@ -24,14 +26,23 @@ class Canvass(AboutLog, frozen=True):
     members: Members
 
 
+class Trust(IntEnum):
+    """How far a voter stands behind a candidate's log."""
+
+    REFUSED = 0
+    LOSSY = 1  # it is as good as the voter's, but lacks records that are known to be saved
+    UNSURE = 2  # it lacks only records that the voter may once have acknowledged
+    SURE = 3
+
+
 class Vote(AboutLog, frozen=True):
-    """Answers a Canvass. `sure` says that the candidate also has all that the voter may have lost."""
+    """Answers a Canvass."""
 
     epoch: int
     trial: bool
-    granted: bool
-    sure: bool
+    trust: Trust
     promised: int
+    involved: tuple[str, ...]
 
 
 class Append(AboutLog, frozen=True):

@@ -7,7 +7,7 @@ from operator import itemgetter
 
 from msgspec import msgpack
 
-from convoy.log.messages import Retire
+from convoy.log.messages import Retire, Trust
 from convoy.log.model import DIRECTORY, START, Cut, Head, Members, OwnKind, Position, Put, Reader, Record
 from convoy.log.outbox import Outbox
 from convoy.wire.records import Kind
@@ -40,11 +40,11 @@ class Lead:
 
 @dataclass(slots=True)
 class Ballot:
-    """The state of a candidate: who has voted for it, and whether they are sure."""
+    """The state of a candidate: who has voted for it, and how."""
 
     epoch: int
     trial: bool
-    votes: dict[str, bool]
+    votes: dict[str, Trust]
 
 
 @dataclass(slots=True, eq=False)
@@ -99,6 +99,13 @@ class Replica:
     def resting(self) -> bool:
         head = self.head
         return head.successors is not None or (0 < head.rest == head.length == head.saved and not self.behind)
+
+    def trust(self, candidate: Position) -> Trust:
+        if candidate < self.position:
+            return Trust.REFUSED
+        if candidate < self.head.known:
+            return Trust.LOSSY
+        return Trust.UNSURE if candidate < self.head.floor else Trust.SURE
 
     def retirement(self) -> Retire | None:
         """What to tell a broker that is not a member. Nobody retires from the directory."""
