@@ -144,6 +144,13 @@ def test_check_names_each_problem(write, convoy, tmp_path, fmus):
         assert words in text
 
 
+def test_another_hosts_credentials_are_refused_at_the_start(write, convoy, tmp_path):
+    write()
+    Keys(tmp_path).issue("host", "voltcell-1", "driveline")
+    status, text = convoy("host")
+    assert status == 2 and "of driveline, not of" in text
+
+
 def test_check_does_not_dial_while_the_agent_runs(write, tmp_path):
     settings = write()
     Keys(tmp_path).issue("host", "voltcell-1", "voltcell")

@@ -66,6 +66,12 @@ def test_a_broken_fmu_is_named_and_the_others_are_offered(tmp_path, fmus):
     assert "lag" not in library.model("my lag (v2) 100%", sha256(fmus["lag2"])).folder
 
 
+def test_a_misspelt_policy_is_reported(tmp_path, fmus):
+    config = host_config(tmp_path, policy={"lga": Policy(customers=())})
+    (config.models / "lag.fmu").write_bytes(fmus["lag2"])
+    assert 'did you mean "lag"' in asyncio.run(opened(config)).problems["lga"]
+
+
 def test_exact_state_needs_both_the_owner_and_the_probe(tmp_path, fmus):
     config = host_config(tmp_path, exact_state=("lag2", "bms"), scouts=("lag3",))
     for name, data in fmus.items():

@@ -59,6 +59,7 @@ def host(
         raise Refused(f"{path}: not found; give --config, or join with --invitation TEXT --models FOLDER")
     settings = config.load(path)
     masking.restart_masked(settings.mask_cpu_features)
+    settings.load_credentials()
     from convoy.host.service import serve
 
     serve(settings)

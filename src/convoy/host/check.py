@@ -20,7 +20,7 @@ from convoy.vault.store import VaultDown
 from convoy.wire.channel import Link
 from convoy.wire.dialer import dial
 from convoy.wire.hosting import Offered
-from convoy.wire.identity import Credentials, Identity
+from convoy.wire.identity import Credentials
 from convoy.wire.route import Route, describe_proxy
 
 
@@ -51,15 +51,10 @@ async def findings(config: HostConfig) -> AsyncIterator[Finding]:
 async def network(config: HostConfig) -> list[Finding]:
     route = Route(config.proxy, config.ca_file)
     try:
-        credentials = Credentials.load(config.credentials)
+        credentials = config.load_credentials()
         proxies = {route.proxy_for(address) for address in config.brokers.values()}
     except ConvoyError as error:
         return [Finding("problem", "network", str(error))]
-    if credentials.identity != Identity("host", config.supplier, config.name):
-        text = (
-            f"they are those of {credentials.identity}, but the file says {config.name} of {config.supplier}"
-        )
-        return [Finding("problem", "credentials", text)]
     found = [Finding("ok", "credentials", str(credentials.identity))]
     ways = (
         f"through {describe_proxy(proxy)}" if proxy else "none: connections are direct" for proxy in proxies
@@ -124,18 +119,8 @@ async def models(config: HostConfig) -> list[Finding]:
     found = [Finding("problem", name, problem) for name, problem in sorted(library.problems.items())]
     for offer in library.offers():
         found += _model(config, library, offer)
-    names = {offer.interface.name for offer in library.offers()} | library.problems.keys()
-    if not names:
+    if not found:
         found.append(Finding("problem", "models", f"{config.models} holds no .fmu file"))
-    for key, named in (
-        ("policy", config.policy),
-        ("scouts", config.scouts),
-        ("exact_state", config.exact_state),
-    ):
-        for name in () if isinstance(named, bool) else sorted(set(named) - names):
-            found.append(
-                Finding("problem", key, f"there is no model {quoted(name)}{suggestion(name, names)}")
-            )
     return found
 
 

@@ -11,7 +11,7 @@ from msgspec import Meta, Struct, field, structs
 from convoy.errors import Refused
 from convoy.scenario import toml_file
 from convoy.scenario.wording import quoted
-from convoy.wire.identity import check_name
+from convoy.wire.identity import Credentials, Identity, check_name
 from convoy.wire.route import split_address
 
 Positive = Annotated[float, Meta(gt=0, le=1e12)]
@@ -114,6 +114,20 @@ class HostConfig(Struct, kw_only=True):
     @property
     def vault_is_s3(self) -> bool:
         return self.vault.startswith("s3://")
+
+    def named_models(self) -> set[str]:
+        """Those that the file mentions."""
+        lists = (
+            names for names in (self.policy, self.scouts, self.exact_state) if not isinstance(names, bool)
+        )
+        return {name for names in lists for name in names}
+
+    def load_credentials(self) -> Credentials:
+        held = Credentials.load(self.credentials)
+        wanted = Identity("host", self.supplier, self.name)
+        if held.identity != wanted:
+            raise Refused(f"{self.credentials}: holds the credentials of {held.identity}, not of {wanted}")
+        return held
 
     def policy_of(self, model: str) -> Policy:
         own = structs.asdict(self.policy.get(model, Policy()))

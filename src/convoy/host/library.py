@@ -24,7 +24,7 @@ from convoy.host.shelf import Prepared, Shelf
 from convoy.scenario import limits
 from convoy.scenario.interface import Interface
 from convoy.scenario.plan import GroupSpec
-from convoy.scenario.wording import printable, quoted
+from convoy.scenario.wording import printable, quoted, suggestion
 from convoy.vault.access import in_thread
 from convoy.vault.store import VaultDown
 from convoy.wire.hosting import Offered
@@ -158,8 +158,13 @@ class Library:
             await self._reopen(files)
         self._seen = files
         current = {version.name: version for version in self._versions.values() if version.stamp}
-        for name in self.problems.keys() - files.keys() - {FOLDER}:
+        missing = self._config.named_models() - files.keys()  # a misspelt policy leaves its model open
+        for name in self.problems.keys() - files.keys() - missing - {FOLDER}:
             del self.problems[name]
+        for name in missing:
+            self._report(
+                name, f"the host's file names it, but there is no such FMU{suggestion(name, sorted(files))}"
+            )
         for name in current.keys() - files.keys():
             self._retire(current[name])
         changed = [

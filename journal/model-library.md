@@ -1,0 +1,38 @@
+# The model library and the owner's policy
+
+## Keeping the agent light
+
+A fleet starts hundreds of agents at once, and an agent must survive any FMU. So one low-priority helper process unpacks
+and probes all new files, and the results are kept by hash and platform. With the example models, on a shared 32-core
+x86-64 machine, measured once with a script that was not kept:
+
+| | CPU |
+| --- | --- |
+| First start, one model | 0.41 s |
+| First start, three models | 0.79 s |
+| Later starts | 3 ms of wall time |
+| A look at an unchanged folder | 0.35 ms |
+
+The folder is polled, as inotify does not see another machine's writes to a network mount. A file is taken once two
+looks agree, but that is only a courtesy: the helper hashes and unpacks a private copy, and half an archive has no
+directory, so it is refused and the previous version stays.
+
+## A replaced version on a host that never had it
+
+A run pins a hash. If the owner replaces the file and the run's host then dies, a successor with a new or emptied disk has
+only the new file. Keeping old versions on each host does not cover that. Copying a version to the vault when it is replaced
+fails if its hosts are down at that moment. Copying every FMU at every start wastes the link. So a version is copied when a
+run first uses it. The price is that the vault becomes a source of code, which the guide says, and which
+`models_in_vault = false` turns off.
+
+## Which parameters to publish by default
+
+Publishing none would be safest, but then a supplier that has just joined could run no scenario that sets anything.
+Publishing all gives away a Modelica export's structure and calibration, as it lists inner components' parameters with their
+values. The default is the top level: names with no dot. Binary parameters are left out, since nothing can be checked about them.
+
+## Text that names a file
+
+Hiding all String variables would break honest labels and mode names. They are published, and a value with a slash or a
+backslash, or equal to `..`, is refused unless the owner lists the variable under `paths`. The agent checks parameters. Inputs
+arrive in rows that it does not read, so the native loop checks those. The cost is that "m/s" needs the owner's leave too.
