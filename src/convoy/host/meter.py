@@ -1,6 +1,6 @@
 """How hard a host works, and how much of each window its scouts may afford."""
 
-_NOTICEABLE_S = 0.002  # a delay far below this, in each answer, slows no run
+ANSWER_CPU_S = 0.0002  # about what the agent and a worker spend on one exchange, apart from its steps
 
 
 class Meter:
@@ -9,25 +9,31 @@ class Meter:
         self.step_cpu_s = 0.0
         self.scout_cpu_s = 0.0
         self.busy_cores = 0.0
-        self.slowdown = 1.0
+        self.slowdown = 1.0  # how many times more CPU time the same work takes than it did at best
+        self.lag_s = 0.0
         self.scout_share = 0.0 if scout_cores == 0 else 1.0  # of each window
-        self._taken_s = self._needed_s = 0.0
+        self._answers, self._lags_s = 0, 0.0
+        self._probe_s = self._best_probe_s = 0.0
         self._before = 0.0, 0.0
 
     def note_answer(self, taken_s: float, cpu_s: float) -> None:
-        self._taken_s += taken_s + _NOTICEABLE_S
-        self._needed_s += cpu_s + _NOTICEABLE_S
+        self._answers += 1
+        self._lags_s += max(taken_s - cpu_s / self.slowdown, 0.0)
+
+    def note_probe(self, cpu_s: float) -> None:
+        """What a fixed piece of work has just cost. It shows a throttled or shared processor."""
+        self._probe_s += (cpu_s - self._probe_s) / 4 if self._probe_s else cpu_s
+        self._best_probe_s = min(self._best_probe_s or self._probe_s, self._probe_s)
+        self.slowdown = self._probe_s / self._best_probe_s if self._best_probe_s else 1.0
 
     def tick(self, elapsed_s: float) -> None:
         step_cores = (self.step_cpu_s - self._before[0]) / elapsed_s
         scout_cores = (self.scout_cpu_s - self._before[1]) / elapsed_s
         self._before = self.step_cpu_s, self.scout_cpu_s
-        self.busy_cores += (step_cores + scout_cores - self.busy_cores) / 2
-        if self._needed_s:
-            self.slowdown += (max(self._taken_s / self._needed_s, 1.0) - self.slowdown) / 4
-        else:
-            self.slowdown += (1.0 - self.slowdown) / 100  # an idle host earns another try
-        self._taken_s = self._needed_s = 0.0
+        cores = step_cores + scout_cores + self._answers * ANSWER_CPU_S / elapsed_s
+        self.busy_cores += (cores - self.busy_cores) / 6
+        self.lag_s += (self._lags_s / max(self._answers, 1) - self.lag_s) / 6
+        self._answers, self._lags_s = 0, 0.0
         if self._scout_cores:
             affordable = self._scout_cores / scout_cores if scout_cores else 2.0
             self.scout_share = min(self.scout_share * min(affordable, 1.25), 1.0)

@@ -33,6 +33,7 @@ from convoy.wire.stepping import Guess, Inputs, Outputs, ToHost
 logger = logging.getLogger(__name__)
 
 _CHORES_S = 2.0
+_PROBE_SIZE = 10_000  # about 0.1 ms of work
 
 
 class Service:
@@ -150,6 +151,9 @@ class Service:
         while True:
             await asyncio.sleep(TICK_S)
             self._agent.draining = report.drain_file(self._config).exists()
+            began_s = time.thread_time()
+            sum(range(_PROBE_SIZE))
+            self._agent.meter.note_probe(time.thread_time() - began_s)
             self._agent.tick()
             if not self._ready and self._agent.heard_from(self._dialers):
                 self._ready = True

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from convoy.fmi.model import Model
 from convoy.host.config import chosen
+from convoy.host.meter import ANSWER_CPU_S
 from convoy.host.pipe import Broke, Create, FromWorker, Saved, ToWorker
 from convoy.host.snapshotting import Snapshotting
 from convoy.scenario.interface import CELL_BYTES
@@ -52,7 +53,7 @@ class Tenant:
         self._gone = False
         self._asked_s: float | None = None
         self._calls, self._stuck_s = 0, 0.0
-        self._outlook_s = 0.0
+        self._outlook_s, self._cpu_s = shell.now_s(), 0.0  # when its master last heard its cost, and since
         self._reference: str | None = None
         if self.has_snapshots and start.snapshot_step > 0:
             file = self._restoring = shell.new_file()
@@ -124,6 +125,7 @@ class Tenant:
         if self._asked_s is not None and cpu_s:
             meter.note_answer(self._shell.now_s() - self._asked_s, cpu_s)
         self._asked_s = None
+        self._cpu_s += cpu_s + ANSWER_CPU_S
         if self._restoring:
             self._discard_restored()
 
@@ -164,9 +166,11 @@ class Tenant:
             return
         if self.has_snapshots and step > 0:
             self._snapshotting.take_if_due(replay_budget_s / crowd)
-        if step > 0 and (now_s := self._shell.now_s()) >= self._outlook_s:
-            self._outlook_s = now_s + _OUTLOOK_S
-            self._tell(Outlook(self.place.copy, round(self._snapshotting.recovery_s, 2)))
+        if step > 0 and (span_s := self._shell.now_s() - self._outlook_s) >= _OUTLOOK_S:
+            self._tell(
+                Outlook(self.place.copy, round(self._snapshotting.recovery_s, 2), self._cpu_s / span_s)
+            )
+            self._outlook_s, self._cpu_s = self._outlook_s + span_s, 0.0
 
     def close(self) -> None:
         self._gone = True

@@ -14,6 +14,7 @@ from convoy.master.runlog import ExchangeRecord, Place, PlacesRecord
 from convoy.wire.status import Recovery
 from convoy.wire.stepping import Start
 
+TEND_S = 0.2  # between ticks
 _SNAPSHOT_MARGIN_STEPS = 64  # replayed at least, so that a wrongly restored state shows
 _STEADY_S = 2.5  # a supplier's hosts come back one by one, so the first must not inherit the others' groups
 _SHUN_S = 5.0  # how long a host that declined a group is not asked again
@@ -81,7 +82,7 @@ class Crew:
                 self._tend(node)
 
     def _tend(self, node: Node) -> None:
-        copy, now_s = node.copy, self._context.now_s
+        copy, now_s, random = node.copy, self._context.now_s, self._context.hosts.random
         if copy is None:
             if now_s >= self.histories[node].retry_s:
                 self._rebuild(node)
@@ -91,10 +92,10 @@ class Crew:
         elif copy.session != copy.host.session:
             if copy.host.connected:
                 self._roster.attach(copy)
-        elif node.successor is None and moves.may_be_due(copy, now_s):
-            host = moves.destination(copy, self._candidates(node), self._context)
-            if host:
-                node.successor = self._start(node, host)
+        elif node.successor is None and moves.is_due(copy, TEND_S, now_s, random):
+            node.successor = self._start(
+                node, moves.destinations(copy, self._candidates(node), now_s, random)
+            )
 
     def _tend_successor(self, copy: Copy) -> None:
         node = copy.node
@@ -107,7 +108,10 @@ class Crew:
         else:
             self._roster.release(copy)
 
-    def _start(self, node: Node, host: Host) -> Copy:
+    def _start(self, node: Node, candidates: list[Host]) -> Copy | None:
+        if not candidates:
+            return None
+        host = self._context.hosts.choose(node.group, candidates, self._context.now_s)
         copy = self._roster.reserve(node, host, urgent=True)
         copy.may_restore = node.group.exact_state and node.index not in self._record.unfaithful_groups
         snapshot_step = max(self._flow.saved_step - _SNAPSHOT_MARGIN_STEPS, 0)
@@ -120,11 +124,9 @@ class Crew:
         history.lost_at = history.lost_at or self._context.unix_s
         if node.successor:
             node.copy, node.successor = node.successor, None
-        elif candidates := self._candidates(node):
-            node.copy = self._start(node, self._context.hosts.choose(node.group, candidates))
         else:
-            return
-        self.changed = True
+            node.copy = self._start(node, self._candidates(node))
+        self.changed |= node.copy is not None
 
     def replace(self, copy: Copy, silent_s: float = 0.0) -> None:
         """Give up on a copy. The group gets another at once, unless copies keep being lost."""

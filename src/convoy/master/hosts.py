@@ -35,11 +35,21 @@ class Host:
     load: Load = field(default_factory=lambda: Load(0.0))
     round_trip_s: float = 0.0
     promised_cores: float = 0.0  # asked of it by this broker, and perhaps not in its load yet
-    moved_s: float = float("-inf")  # when a group last began to move to or from it
+    late_s: float = 0.0  # what its heartbeats take beyond the round trip
+    # As `moves.review` last judged it:
+    lagging_reviews: int = 0
+    slow_until_s: float = float("-inf")
+    leaving_per_s: float = 0.0  # the share of its groups that should move away
+    spare_cores: float = 0.0  # how far it is below its supplier's mean load
 
     @property
     def reachable(self) -> bool:
         return self.connected and self.quiet_s < UNREACHABLE_S
+
+    @property
+    def lag_s(self) -> float:
+        """What it adds to each exchange, beyond the work itself."""
+        return self.late_s + self.load.lag_s
 
     def runs(self, group: Group) -> bool:
         return all(_version(unit) in self.models for unit in group.spec.units)
@@ -49,11 +59,6 @@ class Host:
         offers = [self.models[_version(unit)] for unit in group.spec.units]
         cores = _WORKER_CORES + _PACE_STEPS_PER_S * sum(offered.step_cost_s for offered in offers)
         return cores, _WORKER_BYTES + sum(offered.memory_bytes for offered in offers)
-
-    def crowding(self, more_cores: float = 0.0) -> float:
-        """The share of its CPU that its groups ask for, allowing for how slowly it works."""
-        cores = self.load.reserved_cores + self.promised_cores + more_cores
-        return cores / self.offer.cores * self.load.slowdown
 
     def could_hold(self, group: Group) -> bool:
         """Whether it has the memory and the seats for the group, once it is empty."""
@@ -67,9 +72,9 @@ class Host:
 
 class Hosts:
     def __init__(self, seed: int) -> None:
-        self._random = Random(seed)
+        self.random = Random(seed)
         self._by_name: dict[str, Host] = {}
-        self._by_supplier: defaultdict[str, list[Host]] = defaultdict(list)
+        self.by_supplier: defaultdict[str, list[Host]] = defaultdict(list)
 
     def __iter__(self) -> Iterator[Host]:
         return iter(self._by_name.values())
@@ -81,7 +86,7 @@ class Hosts:
         """A host that has not been heard of is taken to have fallen silent just now."""
         if name not in self._by_name:
             self._by_name[name] = Host(name, supplier)
-            self._by_supplier[supplier].append(self._by_name[name])
+            self.by_supplier[supplier].append(self._by_name[name])
         return self._by_name[name]
 
     def note_offer(self, host: Host, offer: Offer) -> None:
@@ -95,7 +100,8 @@ class Hosts:
         host.promised_cores /= 2
         if load.echo_s and (sample_s := now_s - load.echo_s) > 0:
             # Queues only ever add to a round trip, so follow it down at once and up slowly.
-            host.round_trip_s = min(sample_s, host.round_trip_s * 1.02 or sample_s)
+            host.round_trip_s = min(sample_s, host.round_trip_s * 1.002 or sample_s)
+            host.late_s += (min(sample_s - host.round_trip_s, 0.25) - host.late_s) / 10
 
     def age(self, elapsed_s: float) -> None:
         for host in self:
@@ -106,22 +112,28 @@ class Hosts:
         """The hosts that would take the group now."""
         return [
             host
-            for host in self._by_supplier[group.supplier]
+            for host in self.by_supplier[group.supplier]
             if host.reachable and not host.load.draining and host.name not in avoid and host.runs(group)
         ]
 
-    def choose(self, group: Group, candidates: list[Host]) -> Host:
+    def choose(self, group: Group, candidates: list[Host], now_s: float) -> Host:
         """The one that would be least crowded. A little chance keeps masters from all picking the same."""
+        # Places are sized from a short probe. What they turn out to use, scouts included, says by how much.
+        reserved_cores = sum(host.load.reserved_cores for host in candidates)
+        scale = max(sum(host.load.busy_cores for host in candidates) / (reserved_cores or 1.0), 1.0)
 
-        def cost(host: Host) -> tuple[bool, float]:
-            cores, memory_bytes = host.demand(group)
-            full = host.load.reserved_bytes + memory_bytes > host.offer.memory_bytes
-            return full, host.crowding(cores) * self._random.uniform(1.0, 1.05)
+        def cost(host: Host) -> tuple[bool, bool, float]:
+            load, (cores, memory_bytes) = host.load, host.demand(group)
+            full = load.reserved_bytes + memory_bytes > host.offer.memory_bytes
+            expected_cores = scale * load.reserved_cores
+            used_cores = max(expected_cores, (expected_cores + load.busy_cores) / 2)
+            crowding = (used_cores + scale * (host.promised_cores + cores)) / host.offer.cores
+            return full, host.slow_until_s > now_s, crowding * self.random.uniform(1.0, 1.05)
 
         return min([host for host in candidates if host.could_hold(group)] or candidates, key=cost)
 
     def reachable(self, supplier: str) -> bool:
-        return any(host.reachable for host in self._by_supplier[supplier])
+        return any(host.reachable for host in self.by_supplier[supplier])
 
     def offers(self) -> list[Offered]:
         """Each version that a connected host offers, current ones first."""
@@ -136,7 +148,7 @@ class Hosts:
     def never_fits(self, plan: Plan) -> str | None:
         """Why no wait would get this run its places, as far as the connected hosts show."""
         for supplier in dict.fromkeys(group.supplier for group in plan.groups):
-            hosts = self._by_supplier[supplier]
+            hosts = self.by_supplier[supplier]
             if not hosts or not all(host.connected for host in hosts):
                 continue
             groups = [group for group in plan.groups if group.supplier == supplier]

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from contextlib import suppress
 
-from convoy.master import report
+from convoy.master import moves, report
 from convoy.master.context import Context
 from convoy.master.hosts import Host, Hosts
 from convoy.master.run import Run
@@ -13,7 +13,7 @@ from convoy.wire.records import Job
 from convoy.wire.status import RunStatus
 from convoy.wire.stepping import ForCopy, FromHost, Release, Strays
 
-_SHIFTS = 4  # each run is tended at every fourth tick
+_SHIFTS = 4  # each run is tended at every fourth tick, which makes crew.TEND_S
 _PULSE_S = 1.0
 _LONGEST_TICK_S = 0.25  # time that this broker spent paused or starved does not count against hosts
 _AFTER_EVERY_EPOCH = 1 << 62
@@ -39,6 +39,8 @@ class Masters:
             for host in self.hosts:
                 if host.connected:
                     self._context.send(host.name, Pulse(now_s))
+            for hosts in self.hosts.by_supplier.values():
+                moves.review(hosts, now_s)
             for job, epoch, log in list(self._unreadable.values()):
                 self.lead(job, epoch, log, now_s)
         for run in list(self._runs.values())[self._ticks % _SHIFTS :: _SHIFTS]:

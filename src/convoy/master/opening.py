@@ -68,7 +68,7 @@ class Opening:
         if self.phase != "reserving":
             return
         if candidates := hosts.candidates(node.group, refusals):
-            host = hosts.choose(node.group, candidates)
+            host = hosts.choose(node.group, candidates, self._context.now_s)
             if node.copy and node.copy.host is host:
                 node.copy.placed_s = self._context.now_s
                 return

@@ -177,7 +177,7 @@ class Run:
                 crew.shun(copy)
                 crew.replace(copy)
             case Outlook():
-                copy.recovery_s = message.recovery_s
+                copy.recovery_s, copy.cores = message.recovery_s, message.cores
 
     def _take_loss(self, crew: Crew, copy: Copy, lost: Lost) -> None:
         node = copy.node

@@ -34,7 +34,8 @@ class Load(Message):
     reserved_cores: float = 0.0
     reserved_bytes: int = 0
     busy_cores: float = 0.0
-    slowdown: float = 1.0  # how many times longer work takes than it would on this host at its best
+    slowdown: float = 1.0  # how many times more CPU time the same work takes than it did at best
+    lag_s: float = 0.0  # how much longer a worker takes to answer than it would on this host at its best
     units: int = 0
     draining: bool = False
     step_cpu_s: float = 0.0

@@ -166,9 +166,10 @@ class Lost(ForCopy):
 
 
 class Outlook(ForCopy):
-    """How long rebuilding this copy would take now."""
+    """How long rebuilding this copy would take now, and the CPU that it has used lately."""
 
     recovery_s: float
+    cores: float
 
 
 class Strays(Message):
