@@ -67,6 +67,10 @@ only on a fake clock.
 Four 50 MB states came back in 8.3 s, at 97% of the link, with 24 requests in flight. That is the floor for a host
 that holds none of the bytes, and leaves over 6 s of the 15 for noticing the death and replaying.
 
+On a real fleet (once, under a load average of about 60, with a script that was not kept), a host with four `cells_heavy`
+packs was killed, and all four runs were saving again after 13.3 s, each from a snapshot and 2,200 replayed steps. The
+snapshots had to be forced with a tiny `recovery_target_s`: at 6 µs a step, replay alone would have been quicker.
+
 A local chunk cache was not built. The host that takes over has never run the group, so its cache is cold; it would help
 only when a worker crashes and is rebuilt in place. Prefetching to a standby host would send every upload over the
 link a second time, halving the snapshots that the share allows, and needs to know the successor beforehand. Sharing chunks between runs

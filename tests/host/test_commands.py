@@ -11,6 +11,7 @@ from typing import Any
 
 import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
+from support.fmus import build as build_quirk
 from support.net import Keys, Recorder
 
 from convoy.cli.main import main
@@ -211,6 +212,19 @@ def test_qualify_offers_the_line_only_for_a_model_that_restores(convoy, tmp_path
     status, text = convoy("qualify", str(tmp_path / "bms.fmu"), "--steps", "100")
     assert status == 0 and "exact_state = " not in text and "replay" in text
     assert convoy("qualify", str(tmp_path / "missing.fmu"))[0] == 2
+
+
+@pytest.mark.parametrize(
+    ("quirk", "status", "words"),
+    [("restores_wrongly", 0, "Leave it out"), ("unrepeatable", 1, "are refused"), ("crash", 1, "crashed")],
+)
+def test_qualify_and_check_expose_a_faulty_model(write, convoy, tmp_path, quirk, status, words):
+    settings = write("exact_state = true")
+    found, text = convoy("qualify", str(build_quirk(quirk, settings.models)), "--steps", "100")
+    assert found == status and words in text and "exact_state = " not in text
+    findings = asyncio.run(check.models(settings))
+    assert {finding.verdict for finding in findings} != {"ok"}
+    assert not any("from snapshots" in finding.text for finding in findings)
 
 
 def test_masking_takes_features_out_of_the_platform():
