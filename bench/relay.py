@@ -33,7 +33,7 @@ def connections(lines, count):
         listener = stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=4096))
         address = f"127.0.0.1:{listener.getsockname()[1]}"
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        fleet = stack.enter_context(relay(folder, [address], lines, hosts=4))
+        fleet = stack.enter_context(relay(folder, [address], lines, 42 // len(lines)))
         hosts = [node.name for node in fleet.layout.nodes[1:]]
         nears = [stack.enter_context(ask_relay(fleet, hosts[n % len(hosts)], address)) for n in range(count)]
         for number, near in enumerate(nears):
@@ -84,24 +84,31 @@ def load(title, lines, count, size_bytes):
             worker.join()
 
 
-def delay(round_trip_ms):
-    with connections({"one": Line(round_trip_ms, 200)}, 1) as (_, [(near, far)]):
+def delay(round_trip_ms, others):
+    with connections({"one": Line(round_trip_ms, 200)}, 1 + others) as (_, [(near, far), *pairs]):
+        totals = multiprocessing.Queue()
+        worker = multiprocessing.get_context("fork").Process(target=bounce, args=(pairs, 200, totals))
+        worker.start()
         extras_ms = []
-        for _ in range(100):
+        for _ in range(int(SECONDS * 1000 / round_trip_ms)):
             started_s = time.perf_counter()
             near.sendall(bytes(200))
             far.sendall(far.recv(200))
             near.recv(200)
             extras_ms.append((time.perf_counter() - started_s) * 1000 - round_trip_ms)
-    median, worst = np.percentile(extras_ms, [50, 99])
-    print(f"round trip of {round_trip_ms} ms: {median:+.2f} ms in the median, {worst:+.2f} ms at the 99th")
+        worker.join()
+    least, median, most = np.percentile(extras_ms, [0, 50, 100])
+    print(
+        f"round trip of {round_trip_ms} ms beside {others} others: {median:+.2f} ms ({least:+.2f} to {most:+.2f})"
+    )
 
 
 def main():
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    delay(20)
-    delay(60)
+    delay(60, 0)
+    delay(20, 0)
+    delay(20, 100)
     suppliers = {f"s{number}": Line(20) for number in range(14)}
     load("14 suppliers, 3,000 connections, 200 B", suppliers, 3000, 200)
     load("14 suppliers, 3,000 connections, 16 kB", suppliers, 3000, 16_000)

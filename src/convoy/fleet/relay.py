@@ -24,7 +24,7 @@ from convoy.fleet.layout import CLIENT_SLOT, SWITCHBOARD_FILE, Line, read_layout
 from convoy.fleet.switchboard import Switchboard
 from convoy.wire.route import join_address, split_address
 
-_THREADS_A_LINE = 4  # if it has no rate limit; a limit is shared, so one thread keeps it
+_HOSTS_A_THREAD = 16  # on a line with no rate limit; a limit is shared, so one thread keeps it
 _RECEIVE_BUFFER_BYTES = 64 * 1024  # on a limited line; more would queue bulk ahead of steps
 _REQUEST_LIMIT_S = 30.0
 _HEAL_CHECK_S = 0.02
@@ -100,7 +100,7 @@ class Relay:
                 await loop.sock_sendall(dialled, payload)
             else:
                 dialler.send(b"HTTP/1.1 200 Connection established\r\n\r\n")
-            thread = 0 if line.link_mbit_s else (source + target) % _THREADS_A_LINE
+            thread = 0 if line.link_mbit_s else source // _HOSTS_A_THREAD
             orders = self._thread(owner or user, thread, line)
             os.write(orders, struct.pack("4i", dialler.detach(), dialled.detach(), source, target))
 

@@ -22,6 +22,11 @@ enum {
     QUANTUM_NS = 500000,  /* a flow's turn on a limited line */
     AHEAD_NS = 1000000,   /* how far ahead a limited line is booked, to stay busy between wake-ups */
     HEAL_CHECK_NS = 5000000,
+    /* Waking for each packet costs more than carrying it, so a busy line with a long delay works in rounds. */
+    NAP_NS = 400000,
+    NAP_FROM_DELAY_NS = 5000000,
+    BUSY_READS = 8,
+    BUSY_SPAN_NS = 4000000,
 };
 #define NEVER INT64_MAX
 
@@ -80,6 +85,9 @@ typedef struct {
 typedef struct {
     int epoll, timer;
     int64_t delay_ns, timer_ns, heal_check_ns;
+    int64_t span_end_ns, slack_ns; /* slack: what a nap adds on average, at reading and at writing each */
+    int span_reads;
+    bool busy;
     double ns_per_byte;
     size_t quantum_bytes;
     Direction direction[2];
@@ -167,6 +175,7 @@ static size_t read_chunk(Line *line, Flow *flow, int64_t now) {
         return 0;
     }
     size_t size = count > 0 ? count : 0; /* a reset travels as an end of stream */
+    line->span_reads++;
     flow->read_all = !size;
     flow->readable = size == line->quantum_bytes || flow->hung_up;
     flow->held_bytes += size;
@@ -175,7 +184,8 @@ static size_t read_chunk(Line *line, Flow *flow, int64_t now) {
     if (direction->free_at_ns < now) direction->free_at_ns = now;
     direction->free_at_ns += (int64_t)(size * line->ns_per_byte);
     Chunk *chunk = allocate(sizeof(Chunk) + size);
-    *chunk = (Chunk){.flow = flow, .due_ns = direction->free_at_ns + line->delay_ns, .size = size};
+    int64_t due_ns = direction->free_at_ns + line->delay_ns - line->slack_ns;
+    *chunk = (Chunk){.flow = flow, .due_ns = due_ns, .size = size};
     memcpy(chunk->data, line->buffer, size);
     PUSH(direction->in_flight, chunk);
     pair->chunks_in_flight++;
@@ -204,7 +214,7 @@ static void read_flows(Line *line, Direction *direction) {
 }
 
 static void deliver(Line *line, Direction *direction) {
-    int64_t until_ns = now_ns() + EARLY_NS;
+    int64_t until_ns = now_ns() + EARLY_NS + line->slack_ns;
     for (Chunk *chunk; (chunk = direction->in_flight.first) && chunk->due_ns <= until_ns;) {
         direction->in_flight.first = chunk->next;
         Flow *flow = chunk->flow;
@@ -241,7 +251,7 @@ static void free_dead(Line *line) {
     }
 }
 
-/* Returns epoll's timeout: 0 if there is work now, else -1 with the timer set. */
+/* Returns epoll's timeout: 0 if there is work now or after a nap, else -1 with the timer set. */
 static int plan_wake_up(Line *line) {
     int64_t wake_ns = line->parked ? line->heal_check_ns : NEVER;
     for (Direction *direction = line->direction; direction < line->direction + 2; direction++) {
@@ -250,7 +260,19 @@ static int plan_wake_up(Line *line) {
         if ((direction->fresh.first || direction->busy.first) && direction->free_at_ns - AHEAD_NS < wake_ns)
             wake_ns = direction->free_at_ns - AHEAD_NS;
     }
-    if (wake_ns <= now_ns()) return 0;
+    int64_t now = now_ns();
+    if (now > line->span_end_ns) {
+        bool recent = now < line->span_end_ns + BUSY_SPAN_NS;
+        line->busy = recent && line->span_reads >= BUSY_READS && line->delay_ns >= NAP_FROM_DELAY_NS;
+        line->slack_ns = line->busy ? NAP_NS / 2 : 0;
+        line->span_end_ns = now + BUSY_SPAN_NS;
+        line->span_reads = 0;
+    }
+    if (wake_ns <= now) return 0;
+    if (line->busy) {
+        nanosleep(&(struct timespec){.tv_nsec = NAP_NS}, NULL);
+        return 0;
+    }
     if (wake_ns != NEVER && wake_ns != line->timer_ns) {
         struct itimerspec when = {.it_value = {wake_ns / 1000000000, wake_ns % 1000000000}};
         timerfd_settime(line->timer, TFD_TIMER_ABSTIME, &when, NULL);
