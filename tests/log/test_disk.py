@@ -126,11 +126,11 @@ def test_damage_anywhere_never_gives_a_wrong_or_skipped_record(tmp_path):
     with opened(tmp_path / "good") as (disk, _):
         disk.commit(batch(*records))
     content = (tmp_path / "good" / "data" / "logs.sqlite").read_bytes()
-    used = [offset for offset, byte in enumerate(content[: 7 * 16384]) if byte]
+    used = [offset for offset, byte in enumerate(content[: 8 * 16384]) if byte]
     for trial in range(150):
         folder = shutil.copytree(tmp_path / "good", tmp_path / str(trial))
         spoilt = bytearray(content)
-        for offset in random.sample(used, 20):
+        for offset in random.sample(used, random.choice([1, 20])):
             spoilt[offset] ^= 1 << random.randrange(8)
         (folder / "data" / "logs.sqlite").write_bytes(spoilt)
         try:
@@ -138,6 +138,8 @@ def test_damage_anywhere_never_gives_a_wrong_or_skipped_record(tmp_path):
                 assert stored.heads == {"run": b"head 40"} or (stored.heads, stored.current) == ({}, False)
                 if stored.heads:
                     assert all(disk.record("run", one.index) in (one, None) for one in records)
+                    assert list(disk.find("run", Kind.ROWS, 0, 40)) == list(range(1, 41))
+                    assert disk.find_last("run", Kind.ROWS, 40) == (40, 400)
         except Damaged:
             with opened(folder) as (_, stored):
                 assert (stored.heads, stored.current) == ({}, False)

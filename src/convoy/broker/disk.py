@@ -29,6 +29,7 @@ BEGIN;
 CREATE TABLE records (log TEXT, idx INT, epoch INT, kind INT, mark INT, crc INT, data BLOB);
 CREATE UNIQUE INDEX by_index ON records (log, idx);
 CREATE INDEX by_mark ON records (log, kind, mark, idx);
+CREATE INDEX by_mark_again ON records (log, kind, mark, idx);
 CREATE TABLE heads (name TEXT PRIMARY KEY, crc INTEGER, data BLOB) WITHOUT ROWID;
 CREATE TABLE litter (name TEXT PRIMARY KEY, crc INTEGER, data BLOB) WITHOUT ROWID;
 CREATE TABLE broker (name TEXT PRIMARY KEY, crc INTEGER, data BLOB) WITHOUT ROWID;
@@ -54,6 +55,7 @@ class Disk:
         self._witness = witness
         self._stamp = bytes(STAMP_BYTES)
         self._logs: set[str] = set()
+        self._put_since_failing: dict[tuple[str, int], bool] = {}  # records that could not be read
         self.litter: dict[str, int] = {}  # for each log, the index from which its rows are yet to be removed
         self.damage: Damaged | None = None
         self._folder_fd = os.open(folder, os.O_RDONLY)
@@ -68,7 +70,7 @@ class Disk:
         if not self._damage_note.exists():
             try:
                 return self._load()
-            except UnicodeDecodeError:  # SQLite's complaint quoted a damaged schema
+            except (Damaged, UnicodeDecodeError):  # the last: SQLite's complaint quoted a damaged schema
                 pass
             except sqlite3.DatabaseError as error:
                 if _code(error) not in (*_DAMAGE_CODES, sqlite3.SQLITE_ERROR):  # the last: no such table
@@ -96,6 +98,9 @@ class Disk:
         except sqlite3.DatabaseError as error:
             raise self._failure(error) from error
         self.litter = litter
+        for change in batch.changes if self._put_since_failing else ():
+            if isinstance(change, Put) and (change.log, change.record.index) in self._put_since_failing:
+                self._put_since_failing[change.log, change.record.index] = True
         if self._witness:
             self._witness.write(stamp)
         self._stamp = stamp
@@ -112,25 +117,31 @@ class Disk:
             for crc, *fields in self._query(sql, log, index):
                 record = Record(index, *fields)
                 if crc == _record_crc(log, record):
+                    self._put_since_failing.pop((log, index), None)
                     return record
+        if self._put_since_failing.setdefault((log, index), False):
+            raise self._note_damage(f"record {index} of {log} cannot be read even after its repair")
         return None
 
     def find(self, log: str, kind: int, from_mark: int, up_to_index: int) -> Iterator[int]:
-        sql = (
-            "SELECT mark, idx FROM records INDEXED BY by_mark WHERE log = ? AND kind = ?"
-            f" AND (mark, idx) > (?, ?) AND idx <= ? ORDER BY mark, idx LIMIT {_FIND_ROWS}"
-        )
+        rest = f"AND (mark, idx) > (?, ?) ORDER BY mark, idx LIMIT {_FIND_ROWS}"
         rows = [(from_mark, 0)]
-        while rows := self._query(sql, log, kind, *rows[-1], up_to_index):
+        while rows := self._look_up(rest, log, kind, up_to_index, *rows[-1]):
             yield from (index for _, index in rows)
 
     def find_last(self, log: str, kind: int, up_to_index: int) -> tuple[int, int] | None:
+        rows = self._look_up("ORDER BY mark DESC, idx DESC LIMIT 1", log, kind, up_to_index)
+        return (rows[0][1], rows[0][0]) if rows else None
+
+    def _look_up(self, rest: str, *parameters: object) -> list[tuple[int, int]]:
+        """SQLite has no checksums, and a damaged index would skip records silently. So two must agree."""
         sql = (
-            "SELECT idx, mark FROM records INDEXED BY by_mark WHERE log = ? AND kind = ? AND idx <= ?"
-            " ORDER BY mark DESC, idx DESC LIMIT 1"
+            "SELECT DISTINCT mark, idx FROM records INDEXED BY {} WHERE log = ? AND kind = ? AND idx <= ? {}"
         )
-        rows = self._query(sql, log, kind, up_to_index)
-        return (rows[0][0], rows[0][1]) if rows else None
+        rows = self._query(sql.format("by_mark", rest), *parameters)
+        if rows != self._query(sql.format("by_mark_again", rest), *parameters):
+            raise self._note_damage("its indexes disagree")
+        return rows
 
     def _load(self) -> Stored:
         self._writer = writer = sqlite3.connect(self._path, check_same_thread=False)
@@ -144,6 +155,11 @@ class Disk:
                 f"{self._path} has format {version}, and this broker reads format {FORMAT_VERSION}; "
                 "run the version of Convoy that wrote it"
             )
+        tables = writer.execute("SELECT CAST(sql || ';' AS BLOB) FROM sqlite_master")
+        if {sql for (sql,) in tables} != {
+            line for line in _SCHEMA.encode().splitlines() if b"CREATE" in line
+        }:
+            raise Damaged(f"{self._path} has a damaged schema")
         writer.execute("PRAGMA secure_delete = OFF")  # or deleting a log would write it all once more
         writer.execute(f"PRAGMA journal_size_limit = {64 << 20}")
         heads, own = self._intact_rows("heads"), self._intact_rows("broker")
@@ -214,8 +230,13 @@ class Disk:
             raise self._failure(error) from error
 
     def _failure(self, error: sqlite3.DatabaseError) -> Exception:
-        if _code(error) not in _DAMAGE_CODES:
-            return OSError(f"{self._path}: {error}")
+        return (
+            self._note_damage(str(error))
+            if _code(error) in _DAMAGE_CODES
+            else OSError(f"{self._path}: {error}")
+        )
+
+    def _note_damage(self, error: str) -> Damaged:
         with suppress(OSError):
             self._damage_note.write_text(f"{error}\n")
         self.damage = Damaged(f"{self._path} is damaged ({error}); start the broker again to refill it")
