@@ -10,6 +10,7 @@ import json
 import os
 import platform
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -145,15 +146,19 @@ def first_difference(result: pyarrow.Table, expected: pyarrow.Table) -> str | No
 
 @contextmanager
 def running(example: Example) -> Iterator[Fleet]:
-    """The example's fleet, in a temporary folder. It is stopped whatever happens."""
-    with tempfile.TemporaryDirectory(prefix="convoy-bench-") as folder:
-        fleet = Fleet(Path(folder), save(example, Path(folder)))
-        try:
-            convoy("fleet", "up", fleet.folder / "fleet.toml", "--dir", fleet.directory)
-            yield fleet
-        finally:
-            if fleet.directory.exists():
-                convoy("fleet", "down", "--dir", fleet.directory)
+    """The example's fleet. It is stopped whatever happens, and its folder stays only after a failure."""
+    folder = Path(tempfile.mkdtemp(prefix="convoy-bench-"))
+    fleet = Fleet(folder, save(example, folder))
+    try:
+        convoy("fleet", "up", folder / "fleet.toml", "--dir", fleet.directory)
+        yield fleet
+    except BaseException:
+        print(f"The fleet's logs and data are kept in {fleet.directory}", file=sys.stderr)
+        raise
+    finally:
+        if fleet.directory.exists():
+            convoy("fleet", "down", "--dir", fleet.directory)
+    shutil.rmtree(folder)
 
 
 @contextmanager

@@ -33,9 +33,9 @@ The stand-ins are a little harder, and were left so. Doubling the radiator's sub
 of the motor and the HVAC moved no vehicle's figure by more than 2.1%: what a model costs and what scouts
 gain on it are nearly independent.
 
-Twelve vehicles of the night were run at full length in the same way. Pack voltage stayed within 336 to
-405 V, current within -224 to 293 A, and the cells within 301 to 314 K. The fan switched 2 to 18 times a run.
-The chiller, in the vehicles that have one, switched 4 to 19 times.
+Sixty vehicles of another seed were run at full length in the same way. Pack voltage stayed within 324 to
+412 V, current within -278 to 403 A, and the cells within 299 to 316 K. The fan switched up to 34 times a
+run, and at least 3 times in 49 of the 53 vehicles that have one. The chiller's thermostat switched up to 19 times.
 
 ## Cost
 
@@ -43,7 +43,7 @@ A model's cost is solver sub-steps or many cells, never a sleep or a clock, so i
 with the processor, and is paid again by every scout. `bench/model_costs.py` measures it, and
 `docs/examples.md` has the figures. First guesses were off by up to a factor of two (the radiator cost 4.3 µs,
 not 8; the fine pack 34, not 50; acoustics 1.6 ms, not 1), and the sub-step counts were then set by measurement.
-A whole vehicle without a costly model takes 19 to 37 µs a step.
+A whole vehicle without a costly model takes 19 to 51 µs a step.
 
 The costly packs are FMUs of their own, although a parameter gives the same. A host measures a model with
 its default parameters, so a separate file tells placement the truth from the start.
