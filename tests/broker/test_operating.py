@@ -8,8 +8,8 @@ from convoy.log.model import DIRECTORY
 from convoy.wire import requests as rq
 
 
-def listed(cluster):
-    return [broker.name for broker in cluster.demand(rq.GetBrokers()).brokers]
+def listed(cluster, at=None):
+    return [broker.name for broker in cluster.demand(rq.GetBrokers(), at).brokers]
 
 
 def add(cluster, name):
@@ -130,8 +130,8 @@ def test_an_override_says_what_may_be_lost_and_then_ends_the_stall():
 
 def test_a_run_whose_replicas_are_all_written_off_fails_and_can_be_deleted():
     cluster = Cluster(brokers=5)
-    runs = cluster.submit([ring(1000)])
-    holders = [name for name, machine in cluster.machines.items() if machine.runs()]
+    runs = [run for run in cluster.submit([ring(1000)] * 5) if run in cluster["b5"].runs()]
+    holders = list(cluster["b5"].logs.members(runs[0]))
     cluster.run(1)
     for name in holders:
         cluster[name].kill()
@@ -140,3 +140,39 @@ def test_a_run_whose_replicas_are_all_written_off_fails_and_can_be_deleted():
     cluster.run(5)
     assert "was lost" in cluster.status(runs)[0].error
     cluster.demand(rq.Delete(runs[0]))
+
+
+@pytest.mark.parametrize("follower_is_down", [False, True])
+def test_all_brokers_agree_on_the_directory_after_an_override(follower_is_down):
+    cluster = Cluster(brokers=5)
+    cluster.network.cut(["b3"], list(cluster.machines))
+    cluster.run(3)
+    cluster.submit([ring(2)] * 4, "b1")  # only b4 and b5 will have heard of it
+    cluster.run(1)
+    for name in ["b1", "b2", *["b5"] * follower_is_down]:
+        cluster[name].kill()
+    if follower_is_down:
+        cluster["b4"].process.pause()
+    cluster.network.heal()
+    cluster.run(3)
+    cluster.demand(rq.Override(["b1", "b2"], True), "b3", OPERATOR)
+    cluster.run(3)
+    for _ in range(3):
+        cluster.demand(rq.SetRetention(30), "b3", OPERATOR)
+    if follower_is_down:
+        cluster["b4"].process.resume()
+        cluster["b5"].boot()
+    cluster.run(5)
+    runs = cluster.submit([ring(2)], "b3")
+    cluster.finish(runs)
+    cluster.until(lambda: all(listed(cluster, name) == ["b3", "b4", "b5"] for name in cluster.live()), 200)
+    directories = [cluster[name].broker.cluster.directory for name in cluster.live()]
+    assert len({(tuple(each.batches), each.retention_days) for each in directories}) == 1
+
+
+def test_an_override_says_so_when_it_cannot_save_the_directory():
+    cluster = Cluster(brokers=4)
+    for name in ("b1", "b2", "b3"):
+        cluster[name].kill()
+    cluster.run(2)
+    assert "no more batches" in cluster.demand(rq.Override(["b1", "b2", "b3"]), who=OPERATOR).text

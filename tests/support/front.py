@@ -112,13 +112,13 @@ class Machine(SimBroker):
         return self.free_bytes, self.disk.full
 
     def became_master(self, log, epoch):
-        self.broker.became_master(log, epoch)
+        self.broker.became_master(log, epoch, self.cluster.now_s)
 
     def deposed(self, log):
-        self.broker.deposed(log)
+        self.broker.deposed(log, self.cluster.now_s)
 
     def saved(self, log, index):
-        self.broker.saved(log, index)
+        self.broker.saved(log, index, self.cluster.now_s)
 
 
 class Host(stepping.Host):

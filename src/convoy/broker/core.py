@@ -21,7 +21,7 @@ from convoy.broker.peers import Peers
 from convoy.broker.placement import fill
 from convoy.broker.submission import Submissions
 from convoy.broker.tasks import Future, Tasks
-from convoy.errors import ConvoyError, Refused
+from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY
 from convoy.master.masters import Masters
@@ -63,7 +63,7 @@ class Shell(Protocol):
 
 
 class Broker:
-    """Also the `Events` of its `Logs`. Call `tick` every TICK_S."""
+    """Call `start` once, and then `tick` every TICK_S."""
 
     def __init__(
         self,
@@ -95,7 +95,7 @@ class Broker:
             name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
             lambda: tasks.now_s + self._unix_offset_s,
         )  # fmt: skip
-        self.held = held = Held(cluster)
+        self.held = held = Held(cluster, self._beat)
         self._balancer = Balancer(cluster, held)
         self._submissions = Submissions(cluster, random)
         self._desk = Desk(cluster)
@@ -153,7 +153,7 @@ class Broker:
             state = "disk failed" if failing else "stopping"
         beat = Beat(
             state, len(self.held.epochs), self._log_count, len(self._hosts), free_bytes,
-            self.held.promised_bytes, self._balancer.settled_version,
+            self.held.promised_bytes, self.held.counted_batches, self._balancer.settled_version,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)
@@ -163,19 +163,22 @@ class Broker:
 
     # The logs' events
 
-    def became_master(self, log: str, epoch: int) -> None:
+    def became_master(self, log: str, epoch: int, now_s: float) -> None:
+        self._tasks.now_s = now_s
         if log == DIRECTORY:
             self._directory_log.lead(epoch)
         else:
             self.held.became_master(log, epoch)
 
-    def deposed(self, log: str) -> None:
+    def deposed(self, log: str, now_s: float) -> None:
+        self._tasks.now_s = now_s
         if log == DIRECTORY:
             self._directory_log.lead(None)
         else:
             self.held.deposed(log)
 
-    def saved(self, log: str, index: int) -> None:
+    def saved(self, log: str, index: int, now_s: float) -> None:
+        self._tasks.now_s = now_s
         if log == DIRECTORY:
             self._directory_log.follow()
         else:
@@ -185,17 +188,14 @@ class Broker:
         directory = self._directory
         for entry in applied:
             if isinstance(entry, Batch) and entry.id in directory.batches:
-                self.held.committed(directory.runs_of(directory.batches[entry.id]))
+                self.held.committed(entry.id)
             elif isinstance(entry, Batch):
                 self.held.discard(entry.run_ids())
             elif isinstance(entry, entries.Deleted) and entry.index is not None:
                 self.held.discard([batches.run_id(entry.batch, entry.index)])
-            elif isinstance(entry, entries.Deleted):
+            elif isinstance(entry, entries.Deleted) and entry.batch in directory.batches:
                 self.held.discard(directory.batches[entry.batch].run_ids())
-        kinds = {type(entry) for entry in applied}
-        if Batch in kinds:
-            self._beat()  # so that the next submission counts this one
-        if kinds & {entries.BrokerAdded, entries.BrokerRemoved, entries.Revoked}:
+        if {type(entry) for entry in applied} & {entries.BrokerAdded, entries.BrokerRemoved, entries.Revoked}:
             self._brokers_changed()
 
     # Other brokers
@@ -302,6 +302,8 @@ class Broker:
     async def _serve(self, who: Identity, request: rq.AnyRequest) -> rq.Reply:
         if who.role not in ("customer", "operator"):
             raise Refused(f"{who} may make no requests")
+        if self._stopping and isinstance(request, rq.Submit):
+            raise Unavailable("it is stopping")
         customer, desk = None if who.role == "operator" else who.company, self._desk
         match request:
             case rq.Submit():
@@ -321,7 +323,7 @@ class Broker:
             case rq.GetHosts():
                 return desk.hosts(customer)
             case rq.GetBrokers():
-                return self._office.brokers()
+                return await self._office.brokers()
             case rq.Cancel():
                 return await desk.cancel(customer, request)
             case rq.Delete():

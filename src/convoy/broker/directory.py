@@ -93,8 +93,13 @@ Fate = Literal["committed", "gone", "undecided"]
 
 class Directory:
     def __init__(self, founders: Mapping[str, Site]) -> None:
+        self._founders = founders
+        self.clear()
+
+    def clear(self) -> None:
+        """Go back to before the first entry."""
         self.version = 0  # the index of the last entry applied
-        self.brokers = dict(founders)
+        self.brokers = dict(self._founders)
         self.brokers_version = 0
         self.leaving: set[str] = set()
         self.removed: set[str] = set()
@@ -202,6 +207,14 @@ class Directory:
             del self.brokers[entry.name]
 
     # Enrolment
+
+    def parties(self) -> set[tuple[str, str | None]]:
+        """Each company that the directory names, alone and with each name that it has enrolled."""
+        companies = {batch.customer for batch in self.batches.values()}
+        companies.update(invitation.company for invitation in self.invitations.values())
+        enrolled = [entry for entries in self._enrolled.values() for entry in entries]
+        named = [(self.invitations[entry.token_sha256].company, entry.name) for entry in enrolled]
+        return {*named, *((company, None) for company in companies)}
 
     def is_enrolled(self, entry: Enrolled) -> bool:
         """Whether this token has been spent on this name and key."""

@@ -1,5 +1,6 @@
 """Following the directory's log, and adding to it from any broker."""
 
+import logging
 from collections.abc import Callable
 
 import msgspec
@@ -12,6 +13,8 @@ from convoy.errors import Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY
 from convoy.wire.peers import Propose
+
+log = logging.getLogger(__name__)
 
 _ENTRY_KIND = 32  # apart from the log's own kinds, and from those of runs
 _READ_BYTES = 1 << 20
@@ -46,18 +49,31 @@ class DirectoryLog:
         self._peers = peers
         self._tasks = tasks
         self._applied = applied
+        self._applied_epoch = 0
         self._changed = Signal(tasks)
 
     def follow(self) -> None:
         """Apply the entries that have been saved since the last call."""
+        if self._logs.written_off() and self._is_rewritten():
+            log.warning("an override has undone entries of the directory; reading it again")
+            self._directory.clear()
         entries = []
         while records := self._logs.read_from(DIRECTORY, self._directory.version + 1, _READ_BYTES):
             for record in records:
                 entries.append(_decode(record.data))
                 self._directory.apply(record.index, entries[-1])
+                self._applied_epoch = record.epoch
         if entries:
             self._applied(entries)
             self._changed.fire()
+
+    def _is_rewritten(self) -> bool:
+        """Whether the last entry that was applied here has left the log."""
+        version = self._directory.version
+        records = self._logs.read_from(DIRECTORY, version, 1)
+        return version > 0 and [(each.index, each.epoch) for each in records] != [
+            (version, self._applied_epoch)
+        ]
 
     def lead(self, epoch: int | None) -> None:
         self.follow()
@@ -70,6 +86,8 @@ class DirectoryLog:
     async def propose(self, entry: AnyEntry | None, timeout_s: float = 8.0) -> None:
         """Save an entry, and apply it here. After Unavailable it may yet be saved."""
         question = Propose(None if entry is None else msgspec.msgpack.encode(entry))
+        if self._peers.beats[self._peers.name].state == "disk failed":
+            raise Unavailable("its disk takes no writes")
         started_s = self._tasks.now_s
         while (left_s := started_s + timeout_s - self._tasks.now_s) > 0:
             master = self._logs.master(DIRECTORY)

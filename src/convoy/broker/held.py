@@ -1,7 +1,9 @@
 """The runs whose logs this broker holds: storing their jobs, leading them, and answering for them."""
 
+import itertools
 import logging
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Callable, Iterable
 
 import msgspec
 
@@ -23,7 +25,7 @@ log = logging.getLogger(__name__)
 
 STORE_S = 3.0
 ORPHAN_S = 120.0  # well beyond the time that a submission may take from its first log to its commit
-_LEADS_A_TURN = 8
+_LEADS_A_TURN = 64  # a busy broker has few turns a second, and a failover must not take many
 _REPORTS_A_TURN = 200
 _LOOKUPS_A_TURN = 2000
 _decode_job = msgspec.msgpack.Decoder(Job).decode
@@ -55,10 +57,14 @@ class _RunLog:
 class Held:
     """Keeps nothing in memory for a run that has ended."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, counted: Callable[[], None]) -> None:
+        """`counted` is called once `promised_bytes` includes every batch that the directory has."""
         self.led: dict[str, float] = {}  # runs that `masters` has, and since when
+        self.released = 0  # how many have left `led`
         self.epochs: dict[str, int] = {}  # unended logs that this broker leads
         self.promised_bytes = 0  # what the runs held here have yet to write
+        self.counted_batches = 0
+        self._counted = counted
         self._name = cluster.name
         self._logs = cluster.logs
         self._masters = cluster.masters
@@ -70,6 +76,7 @@ class Held:
             str, tuple[bytes, set[str]]
         ] = {}  # a job to save, and what its Store still lacks
         self._appended: set[str] = set()  # logs given a first record in this epoch
+        self._new_batches: deque[str] = deque()
         self._due: dict[str, None] = {}
         self._unwritten_bytes: dict[str, int] = {}  # of the unended runs held here
         self._undecided_since_s: dict[str, float] = {}  # by batch
@@ -86,6 +93,7 @@ class Held:
         self.epochs.pop(run, None)
         self._appended.discard(run)
         if self.led.pop(run, None) is not None:
+            self.released += 1
             self._masters.depose(run, self._tasks.now_s)
             self._progress.fire()
 
@@ -100,14 +108,30 @@ class Held:
                 log.info("run ended", extra={"run": run})
                 self.deposed(run)
 
-    def committed(self, runs: list[str]) -> None:
-        for run in runs:
-            _, slot = self._directory.slot(run)
-            if self._name in slot.members:
-                self._logs.create(run, slot.members)  # it may have been down when the others did
-            if self._logs.holds(run) and not self._logs.ended(run):
-                self._promise(run, slot.size_bytes)
-        self._look_at([run for run in runs if run in self.epochs])
+    def committed(self, batch: str) -> None:
+        self._look_at([run for run in self.epochs if run.startswith(batch)])
+        self._new_batches.append(batch)
+        if len(self._new_batches) == 1:
+            self._tasks.spawn(self._take_in())
+
+    async def _take_in(self) -> None:
+        """A few runs at a time, as a broker that starts goes through every batch that there is."""
+
+        def take(run: str) -> None:
+            if not self._logs.ended(run) and self._directory.fate(run) == "committed":
+                _, slot = self._directory.slot(run)
+                if self._name in slot.members:
+                    self._logs.create(run, slot.members)  # it may have been down when the others did
+                if self._logs.holds(run):
+                    self._promise(run, slot.size_bytes)
+
+        while self._new_batches:
+            if batch := self._directory.batches.get(self._new_batches[0]):
+                await self._tasks.sliced(self._directory.runs_of(batch), _LOOKUPS_A_TURN // 4, take)
+            await self._tasks.pause()
+            self._new_batches.popleft()
+        self.counted_batches = len(self._directory.batches)
+        self._counted()
 
     def discard(self, runs: Iterable[str]) -> None:
         for run in runs:
@@ -123,7 +147,11 @@ class Held:
 
         def measure(run: str) -> None:
             unwritten_bytes = 0
-            if self._logs.holds(run) and not self.is_over(run):
+            if (
+                self._logs.holds(run)
+                and not self._logs.ended(run)
+                and self._directory.fate(run) == "committed"
+            ):
                 _, slot = self._directory.slot(run)
                 unsaved_rows = slot.steps - self._logs.last_mark(run, Kind.ROWS)
                 unwritten_bytes = slot.size_bytes * unsaved_rows // (slot.steps + 1)
@@ -146,7 +174,7 @@ class Held:
         self._due.update(dict.fromkeys(runs))
 
     async def _work(self) -> None:
-        turn = [run for run, _ in zip(self._due, range(_LEADS_A_TURN), strict=False)]
+        turn = list(itertools.islice(self._due, _LEADS_A_TURN))
         for run in turn:
             del self._due[run]
         if self._due:

@@ -27,7 +27,8 @@ class Office:
         self._directory = cluster.directory
         self._propose = cluster.directory_log.propose
 
-    def brokers(self) -> rq.BrokerList:
+    async def brokers(self) -> rq.BrokerList:
+        current = await self._cluster.directory_log.try_to_catch_up()
         rows = []
         for name, site in sorted(self._directory.brokers.items()):
             row = rq.BrokerStatus(name, site.public_address or site.address, site.machine, "down")
@@ -36,7 +37,7 @@ class Office:
                 row.state, row.masters, row.logs = beat.state, beat.masters, beat.logs
                 row.free_bytes = beat.free_bytes
             rows.append(row)
-        return rq.BrokerList(rows)
+        return rq.BrokerList(rows, stale=not current)
 
     async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Done:
         log.info("operator request", extra={"operator": operator.name, "request": repr(request)[:500]})
@@ -132,12 +133,17 @@ class Office:
                 f"{len(runs):,} runs may lose their newest saved steps, so their saved_step may go down; "
                 f"the steps are computed again, and a cancellation may be undone: {listed(runs)}."
             )
-        if DIRECTORY in at_risk:
+        gone = set(lost) | self._cluster.logs.written_off()
+        if gone.issuperset(self._cluster.logs.members(DIRECTORY)):
+            lines.append(
+                "The directory has no replica left, so this cluster will take no more batches or changes. "
+                "Runs with a replica left can finish; export their results, and found a new cluster."
+            )
+        elif DIRECTORY in at_risk:
             lines.append(
                 "The directory may lose its newest entries: a batch accepted just then, a deletion, "
                 "an enrolment or a revocation. Check recent ones, and repeat them."
             )
-        gone = set(lost) | self._cluster.logs.written_off()
         if len(gone) >= self._cluster.replicas:
             doomed = [
                 run
@@ -184,7 +190,17 @@ class Office:
         if name in self._directory.brokers:
             raise Refused(f"{name} is a broker; take it out with `convoy broker remove`")
         await self._propose(entries.Revoked(company, name, self._cluster.unix_s()))
-        return rq.Done(f"revoked {name or 'all hosts and customers'} of {company}")
+        text = f"revoked {name or 'all hosts and customers'} of {company}"
+        known = self._directory.parties() | {
+            (host.supplier, host.name) for host in self._cluster.masters.hosts
+        }
+        names = sorted(each for owner, each in known if owner == company and each)
+        # Credentials that were issued directly are in no directory, so this is no reason to refuse.
+        if company not in (companies := sorted({owner for owner, _ in known})):
+            text += f"\nBut the brokers know of no such company{suggestion(company, companies)}"
+        elif name is not None and name not in names:
+            text += f"\nBut the brokers know of nobody there by that name{suggestion(name, names)}"
+        return rq.Done(text)
 
     async def redeem(self, token_sha256: str, name: str, key_sha256: str) -> Identity:
         """Spend an invitation on a newcomer's name and key. The same newcomer may ask again."""

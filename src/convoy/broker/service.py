@@ -1,7 +1,6 @@
 """Runs a `Broker` under asyncio, on real sockets, a real disk and the real clock."""
 
 import asyncio
-import gc
 import logging
 import resource
 import secrets
@@ -15,6 +14,7 @@ from convoy.broker.config import BrokerConfig
 from convoy.broker.core import TICK_S, Broker
 from convoy.broker.directory import Directory
 from convoy.broker.disk_driver import DiskDriver
+from convoy.broker.garbage import Collector
 from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
 from convoy.broker.monitoring import Monitor
 from convoy.broker.tasks import Future
@@ -28,8 +28,6 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-# A night's runs are long-lived objects by the million, and a full collection holds up heartbeats.
-_GC_THRESHOLDS = (50_000, 20, 100)
 _SLOW_TICK_S = 0.5
 
 
@@ -42,7 +40,7 @@ async def outcome(future: Future[T]) -> T:
 
 
 class Service:
-    """The broker's `Shell`, and the go-between for its logs' events, as each needs the other to exist."""
+    """The broker's `Shell`, which also passes on its logs' events, with the time."""
 
     def __init__(self, config: BrokerConfig) -> None:
         self._config = config
@@ -181,13 +179,20 @@ class Service:
     # The logs' events
 
     def became_master(self, log: str, epoch: int) -> None:
-        self.broker.became_master(log, epoch)
+        self.broker.became_master(log, epoch, time.monotonic())
 
     def deposed(self, log: str) -> None:
-        self.broker.deposed(log)
+        self.broker.deposed(log, time.monotonic())
 
     def saved(self, log: str, index: int) -> None:
-        self.broker.saved(log, index)
+        self.broker.saved(log, index, time.monotonic())
+
+
+async def _collect(broker: Broker) -> None:
+    collector = Collector()
+    while True:
+        await asyncio.sleep(1.0)
+        collector.consider(len(broker.held.led), broker.held.released)
 
 
 def serve(config: BrokerConfig) -> None:
@@ -198,9 +203,9 @@ def serve(config: BrokerConfig) -> None:
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         service = Service(config)
-        gc.freeze()
-        gc.set_threshold(*_GC_THRESHOLDS)
+        collecting = asyncio.create_task(_collect(service.broker))
         await service.run(stop)
+        collecting.cancel()
 
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each host and client

@@ -45,13 +45,17 @@ MAX_PRIORITY = 1000
 _MAX_KEY_LENGTH = 200
 _MAX_NOTES = 50
 _MAX_CHECKED_BYTES = 128 << 20  # of the jobs in one reply
-_TURN_SCENARIOS = 8
+_TURN_SCENARIOS = 16
 _TURN_BYTES = 256 << 10
 _PARCEL_RUNS = 100
 _PARCEL_BYTES = 4 << 20
 _PARCELS_AT_ONCE = 4
+_USABLE_SHARE = (
+    0.97  # of a disk's free bytes; the rest is for the store's own, and for the entry that deletes
+)
 _STORING_S = ORPHAN_S / 2
 _PARCEL_S = 15.0
+_NEWS_S = 0.25
 _SETTLING_S = 5.0  # after its start, a broker may not have met all hosts and peers
 _decode_scenario = msgspec.msgpack.Decoder(Scenario).decode
 
@@ -187,6 +191,7 @@ class Submissions:
         machines = cluster.machines()
         if cluster.tasks.now_s < self._settled_s:  # or the first brokers to start would get every run
             await cluster.peers.changed.until(lambda: machines.keys() <= cluster.peers.beats.keys(), 1.0)
+        await cluster.peers.changed.until(self._all_promises_known, _NEWS_S)
         beats = {name: beat for name, beat in cluster.peers.beats.items() if name in machines}
         free_bytes: dict[str, int] = {}
         promised_bytes: Counter[str] = Counter()
@@ -195,7 +200,10 @@ class Submissions:
                 # Brokers on one machine are taken to share a disk.
                 free_bytes[machines[name]] = max(beat.free_bytes, free_bytes.get(machines[name], 0))
                 promised_bytes[machines[name]] += beat.promised_bytes
-        room_bytes = {machine: free - promised_bytes[machine] for machine, free in free_bytes.items()}
+        room_bytes = {
+            machine: int(free * _USABLE_SHARE) - promised_bytes[machine]
+            for machine, free in free_bytes.items()
+        }
         masters = {name: beat.masters for name, beat in cluster.peers.willing().items() if name in machines}
         placer = Placer(machines, cluster.replicas, masters, room_bytes)
         slots: list[Slot] = []
@@ -207,6 +215,10 @@ class Submissions:
 
         await cluster.tasks.sliced(runs, 200, place)
         return slots
+
+    def _all_promises_known(self) -> bool:
+        count = len(self._cluster.directory.batches)
+        return all(beat.counted_batches >= count for beat in self._cluster.peers.ready().values())
 
     async def _store_all(self, runs: list[NewRun]) -> bool:
         tasks = self._cluster.tasks

@@ -4,6 +4,7 @@ import hashlib
 import logging
 import secrets
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -29,11 +30,17 @@ PublicAddress = Annotated[
 Wait = Annotated[bool, typer.Option("--wait", help="Return once all its logs have moved.")]
 
 
-def _ask(profile: Path | None, request: rq.Request, expected: type[R]) -> R:
+def _ask(
+    profile: Path | None, request: rq.Request, expected: type[R], doubtful: Callable[[R], bool] | None = None
+) -> R:
     from convoy.client.api import Client
 
     with Client(profile) as client:
-        return client.session.ask(request, expected)
+        return client.session.ask(request, expected, doubtful)
+
+
+def _brokers(profile: Path | None) -> rq.BrokerList:
+    return _ask(profile, rq.GetBrokers(), rq.BrokerList, doubtful=lambda reply: reply.stale)
 
 
 def _order(profile: Path | None, request: rq.Request) -> None:
@@ -66,7 +73,10 @@ def run(
 @app.command("list")
 def list_brokers(profile: Profile = None, json: Json = False) -> None:
     """Show each broker, and what it leads and holds."""
-    brokers = _ask(profile, rq.GetBrokers(), rq.BrokerList).brokers
+    reply = _brokers(profile)
+    brokers = reply.brokers
+    if reply.stale:
+        complain("The broker that answered has no majority, so its list may be old.")
     if json:
         print_json({"brokers": brokers})
         return
@@ -102,7 +112,7 @@ def remove(name: Name, wait: Wait = False, profile: Profile = None) -> None:
     """Move a live or dead broker's logs to the others, and forget it."""
     _order(profile, rq.RemoveBroker(name))
     if wait:
-        while any(broker.name == name for broker in _ask(profile, rq.GetBrokers(), rq.BrokerList).brokers):
+        while any(broker.name == name for broker in _brokers(profile).brokers):
             time.sleep(0.5)
         say(f"{name} is removed")
 
@@ -118,7 +128,7 @@ def replace(
     profile: Profile = None,
 ) -> None:
     """Add a broker, then remove another."""
-    known = [broker.name for broker in _ask(profile, rq.GetBrokers(), rq.BrokerList).brokers]
+    known = [broker.name for broker in _brokers(profile).brokers]
     if old == name or old not in known:
         raise Refused(f"OLD must be one of {', '.join(known)}, and NEW another name")
     add(name, address, machine, public_address, profile)

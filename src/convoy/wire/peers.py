@@ -20,6 +20,7 @@ class Beat(Part):
     hosts: int
     free_bytes: int
     promised_bytes: int  # of that, what the runs that it holds will still write
+    counted_batches: int  # how many of the directory's batches that figure includes
     settled_version: int  # the newest list of brokers that all its logs' members agree with
 
 

@@ -178,6 +178,7 @@ class BrokerStatus(Struct):
 
 class BrokerList(Reply):
     brokers: list[BrokerStatus]
+    stale: bool = False  # the broker has no majority, so its list may be old
 
 
 class GetJob(Request):
