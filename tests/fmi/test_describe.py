@@ -106,6 +106,15 @@ def test_an_fmu_with_only_sources_is_built(bench, version):
     assert take(bench.lag("sources_only", version), [1.0, 2.0]) == lag([1.0, 2.0])
 
 
+def test_sources_that_insist_on_a_prefix_are_built(bench, tmp_path):
+    content = fmus.content_of(fmus.build("sources_only", tmp_path, 3))
+    source = b"#undef FMI3_OVERRIDE_FUNCTION_PREFIX\n#define FMI3_FUNCTION_PREFIX model_\n"
+    source += content["sources/model.c"]
+    model = unpacked(tmp_path, content | {"sources/model.c": source})
+    assert model.binary.prefix == "model_"
+    assert take(started(bench.group(unit(model))), [1.0]) == lag([1.0])
+
+
 def test_sources_that_cannot_be_built_are_refused(tmp_path, monkeypatch):
     content = fmus.content_of(fmus.build("sources_only", tmp_path))
     assert "do not compile" in refusal(tmp_path, content | {"sources/model.c": "int int;"})

@@ -103,7 +103,7 @@ def test_the_native_loop_checks_a_batch_itself(bench, batch):
     model = bench.model("echo", 3)
     loop = _native.Loop(0.01, 4, 4, 4, 4, -1)
     library = f"{model.folder}/{model.binary.path}".encode()
-    loop.add_unit(library, False, 3, "a", model.guid, f"{model.folder}/resources/", False, False)
+    loop.add_unit(library, False, "", 3, "a", model.guid, f"{model.folder}/resources/", False, False)
     for gets in (False, True):
         with pytest.raises(ValueError, match=r"wrong type or size|outside its row"):
             loop.add_batch(0, batch, gets, False)

@@ -24,6 +24,7 @@ class Loop:
         self,
         library: bytes,
         own_namespace: bool,
+        prefix: str,
         version: int,
         name: str,
         token: str,

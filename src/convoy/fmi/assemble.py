@@ -100,8 +100,8 @@ def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path) -> No
     name = "".join(c if c.isascii() and c.isalnum() else "_" for c in unit.name[:64]) or "unit"
     library, own_namespace = private_library(model, work_dir)
     loop.add_unit(
-        os.fsencode(library), own_namespace, model.major_version, name, model.guid, resources,
-        model.uses_events, model.binary.draws_random,
+        os.fsencode(library), own_namespace, model.binary.prefix, model.major_version, name, model.guid,
+        resources, model.uses_events, model.binary.draws_random,
     )  # fmt: skip
 
 

@@ -19,6 +19,7 @@ _ELF_MACHINES = {"x86_64": 62, "aarch64": 183}
 _DYNAMIC_SYMBOLS, _UNIQUE_BINDING = 11, 10
 _SECTION = struct.Struct("<4xI16xQQI20x")  # type, offset, size, linked section
 _SYMBOL = struct.Struct("<IBxH16x")  # name, binding and type, section
+_DO_STEP = (b"fmi2DoStep", b"fmi3DoStep")
 _RANDOM = {b"rand", b"srand", b"random", b"srandom"}
 _RANDOM48 = {b"drand48", b"lrand48", b"mrand48", b"srand48"}
 
@@ -30,7 +31,7 @@ def find(folder: Path, identifier: str, configurations: list[Any]) -> Binary:
         if path.is_file() and _runs_here(path):
             return _inspect(folder, path)
     for configuration in configurations:
-        if configuration.modelIdentifier == identifier:
+        if configuration.modelIdentifier == identifier and (folder / "sources").is_dir():
             _build(folder / "sources", configuration, paths[0])
             return _inspect(folder, paths[0])
     others = sorted(path.name for path in folder.glob("binaries/*/") if path.is_dir())
@@ -54,10 +55,12 @@ def _inspect(folder: Path, path: Path) -> Binary:
     except (struct.error, IndexError, ValueError) as error:
         raise ValueError(f"its library {path.name} is damaged; export or copy it again") from error
     imported = {name for name, _, _, defined in symbols if not defined}
-    brings_libraries = any(other != path for other in path.parent.rglob("*.so*"))
+    libraries = {other.name.split(".so")[0] for other in path.parent.rglob("*.so*") if other != path}
+    do_steps = [name for name, _, _, defined in symbols if defined and name.endswith(_DO_STEP)]
     return Binary(
         path=str(path.relative_to(folder)),
-        needs_namespace=brings_libraries or bool(imported & _RANDOM48),
+        prefix=min(do_steps, key=len, default=b"")[: -len(_DO_STEP[0])].decode(errors="replace"),
+        exclusive=tuple(sorted(libraries | ({"rand48"} if imported & _RANDOM48 else set()))),
         draws_random=bool(imported & _RANDOM),
         unique_symbols=tuple(offset for _, offset, binding, _ in symbols if binding == _UNIQUE_BINDING),
     )

@@ -9,7 +9,8 @@ class Binary(Struct, frozen=True, omit_defaults=True):
     """A model's library, and what it would share with the other units of a process."""
 
     path: str  # within the model's folder
-    needs_namespace: bool = False  # it brings libraries of its own, or keeps state in the C library
+    prefix: str = ""  # of its functions' names, which a library built from sources may have
+    exclusive: tuple[str, ...] = ()  # what a copy would still share: libraries that it brings, and rand48
     draws_random: bool = False  # it calls rand() or random()
     unique_symbols: tuple[int, ...] = ()  # file offsets of C++ symbols that the loader merges across copies
 

@@ -9,9 +9,10 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -160,22 +161,30 @@ class _Trials:
 
     def _run_child(self) -> str:
         """Says how it ended, for the passes that it did not report."""
+        self._hung = False
         quiet = subprocess.DEVNULL
         command = [sys.executable, "-P", "-m", "convoy.fmi.trial"]
         with subprocess.Popen(
             command, cwd=self._folder, stdin=quiet, stdout=quiet, stderr=quiet, process_group=0
         ) as child:
+            # A wait with a timeout would poll, and add up to 50 ms.
+            timer = threading.Timer(self._timeout_s, self._end_hung, [child.pid])
+            timer.start()
             try:
-                status = child.wait(self._timeout_s)
-            except subprocess.TimeoutExpired:
-                self._hung = True
-                return f"it hung for {self._timeout_s:g} s"
+                status = child.wait()
             finally:
-                if child.returncode is None:
-                    os.killpg(child.pid, signal.SIGKILL)
+                timer.cancel()
+                child.kill()
+        if self._hung:
+            return f"it hung for {self._timeout_s:g} s"
         return (
             f"it crashed ({signal.strsignal(-status)})" if status < 0 else f"it exited with status {status}"
         )
+
+    def _end_hung(self, pid: int) -> None:
+        self._hung = True
+        with suppress(ProcessLookupError):
+            os.killpg(pid, signal.SIGKILL)
 
 
 @contextmanager

@@ -13,7 +13,7 @@ import time
 from convoy.fmi._native import Loop
 from convoy.fmi.scout_process import Ending, ScoutProcess
 
-FORK_COST_S = 0.002  # a scout that would need longer than this to catch up is replaced
+FORK_COST_S = 0.003  # measured; where catching up usually costs more, scouts are forked anew each round
 MOST_TIMELINE_BYTES = 256 << 20
 STRIKES = 3
 REWINDS_THAT_PAY = 8  # for the cost of setting a scout up to rewind

@@ -231,7 +231,8 @@ STATUS fmi3SetBinary(void *m, const unsigned references[], size_t count, const s
 }
 void *fmi3InstantiateCoSimulation(const char *name, const char *token, const char *folder, bool visible, bool logging,
                                   bool uses_events, bool early_return, const unsigned required[], size_t count,
-                                  void *environment, fmi3LogMessageCallback log, fmi3IntermediateUpdateCallback update) {
+                                  void *environment, fmi3LogMessageCallback log,
+                                  fmi3IntermediateUpdateCallback update) {
     Instance *m = instantiate(token, folder, environment, log);
     if (m) m->uses_events = uses_events;
     return m;

@@ -51,6 +51,7 @@ void assemble_free(LoopObject *self) {
         batch_free(unit->inputs);
         batch_free(unit->outputs);
         if (unit->library) continue;
+        free(unit->prefix);
         free(unit->name);
         free(unit->token);
         free(unit->resources);
@@ -67,9 +68,9 @@ void assemble_free(LoopObject *self) {
 
 PyObject *add_unit(LoopObject *self, PyObject *args) {
     Loop *loop = &self->loop;
-    const char *library, *name, *token, *resources;
+    const char *library, *prefix, *name, *token, *resources;
     int version, own_namespace, uses_events, draws_random;
-    if (!PyArg_ParseTuple(args, "ypisszpp", &library, &own_namespace, &version, &name, &token, &resources,
+    if (!PyArg_ParseTuple(args, "ypsisszpp", &library, &own_namespace, &prefix, &version, &name, &token, &resources,
                           &uses_events, &draws_random) ||
         !ready(self, ASSEMBLING))
         return NULL;
@@ -80,7 +81,8 @@ PyObject *add_unit(LoopObject *self, PyObject *args) {
     Unit *unit = malloc(sizeof *unit);
     if (!unit) return PyErr_NoMemory();
     *unit = (Unit){.index = (int)loop->unit_count, .version = version, .uses_events = uses_events && version == 3,
-                   .draws_random = draws_random, .name = strdup(name), .token = strdup(token),
+                   .draws_random = draws_random, .prefix = strdup(prefix), .name = strdup(name),
+                   .token = strdup(token),
                    .resources = resources ? strdup(resources) : NULL};
     units[loop->unit_count++] = unit;
     return outcome(self, unit_instantiate(loop, unit, library, own_namespace));
@@ -117,7 +119,8 @@ PyObject *add_batch(LoopObject *self, PyObject *args) {
     Unit *unit;
     Batch *batch;
     if (!PyArg_ParseTuple(args, "nOpp", &index, &fields, &gets, &guarded) || !ready(self, ASSEMBLING) ||
-        !(unit = unit_at(self, index)) || !(batch = parse_batch(fields, gets ? loop->reading_cells : loop->staged_cells)))
+        !(unit = unit_at(self, index)) ||
+        !(batch = parse_batch(fields, gets ? loop->reading_cells : loop->staged_cells)))
         return NULL;
     batch->kept = batch->cells[0] < loop->output_cells;
     batch->guarded = guarded;

@@ -51,7 +51,7 @@ typedef struct {
     bool uses_events, draws_random;
     void *library, *instance, *do_step;
     void *callbacks[5];
-    char *name, *token, *resources;
+    char *prefix, *name, *token, *resources;
     Batch *inputs, *outputs;
     Surroundings own;
     uint64_t outer_float_modes;

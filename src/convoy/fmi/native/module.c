@@ -78,7 +78,8 @@ static PyObject *step_block(LoopObject *self, const Py_buffer *inputs, Py_ssize_
     Py_BEGIN_ALLOW_THREADS
     double deadline_s = monotonic_s() + budget_s;
     while (done < count && !loop->failure.kind && (done == 0 || monotonic_s() < deadline_s))
-        done += loop_step(loop, (char *)inputs->buf + done * input_bytes, PyBytes_AS_STRING(rows) + done * output_bytes);
+        done += loop_step(loop, (char *)inputs->buf + done * input_bytes,
+                          PyBytes_AS_STRING(rows) + done * output_bytes);
     Py_END_ALLOW_THREADS
     self->busy = false;
     if (done < count && _PyBytes_Resize(&rows, done * output_bytes)) return NULL;
@@ -121,15 +122,19 @@ static PyObject *deserialize(LoopObject *self, PyObject *args) {
     return outcome(self, ok);
 }
 
-/* Copies the loop's own state to `bytes`, or from them, and gives its size. */
+static size_t transfer_part(void *place, size_t size, char *bytes, size_t at, bool restores) {
+    if (bytes && restores) memcpy(place, bytes + at, size);
+    else if (bytes) memcpy(bytes + at, place, size);
+    return at + size;
+}
+
+/* Copies the loop's own state to `bytes`, or from them, and gives its size. With no bytes it only measures. */
 static size_t transfer(Loop *loop, char *bytes, bool restores) {
-    size_t at = 0;
-#define PART(place, size) (bytes ? memcpy(restores ? (char *)(place) : bytes + at, restores ? bytes + at : (char *)(place), size) : 0, at += (size))
-    PART(&loop->step, sizeof loop->step);
-    PART(loop->reading, loop->reading_cells * sizeof(Cell));
-    PART(loop->history, loop->history_cells * sizeof(Cell));
-    for (size_t i = 0; i < loop->unit_count; i++) PART(&loop->units[i]->own, sizeof(Surroundings));
-#undef PART
+    size_t at = transfer_part(&loop->step, sizeof loop->step, bytes, 0, restores);
+    at = transfer_part(loop->reading, loop->reading_cells * sizeof(Cell), bytes, at, restores);
+    at = transfer_part(loop->history, loop->history_cells * sizeof(Cell), bytes, at, restores);
+    for (size_t i = 0; i < loop->unit_count; i++)
+        at = transfer_part(&loop->units[i]->own, sizeof(Surroundings), bytes, at, restores);
     return at;
 }
 
@@ -158,7 +163,8 @@ static PyObject *fork_scout(LoopObject *self, PyObject *args) {
     Py_buffer shared;
     Py_ssize_t capacity;
     int request_fd, reply_fd, rewinds;
-    if (!ready(self, STEPPING) || !PyArg_ParseTuple(args, "w*niip", &shared, &capacity, &request_fd, &reply_fd, &rewinds))
+    if (!ready(self, STEPPING) ||
+        !PyArg_ParseTuple(args, "w*niip", &shared, &capacity, &request_fd, &reply_fd, &rewinds))
         return NULL;
     size_t row_bytes = (loop->input_cells + loop->output_cells) * sizeof(Cell);
     PyObject *result;
@@ -218,7 +224,8 @@ static PyTypeObject LoopType = {
 
 static PyMethodDef FUNCTIONS[] = {METHOD("maths_features", maths_features, METH_NOARGS), {NULL}};
 
-static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.fmi._native", .m_size = -1, .m_methods = FUNCTIONS};
+static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.fmi._native", .m_size = -1,
+                             .m_methods = FUNCTIONS};
 
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&MODULE);

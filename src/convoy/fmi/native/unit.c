@@ -74,16 +74,17 @@ bool unit_check(Loop *loop, Unit *unit, Status status, const char *call) {
     return unit_fail(loop, unit, "error", "%s returned %s", call, status == ERROR ? "Error" : "Fatal");
 }
 
-/* Finds a function by its FMI 3.0 name, without the prefix. */
+/* Finds a function by its FMI 3.0 name, without "fmi3". */
 void *unit_function(Loop *loop, Unit *unit, const char *name) {
-    char symbol[64];
+    char symbol[64], prefixed[1024];
     snprintf(symbol, sizeof symbol, "fmi%d%s", unit->version, name);
     if (unit->version == 2) {
         char *part = strstr(symbol, "FMUState");
         if (part) part[3] = 's';
         if ((part = strstr(symbol, "Deserialize"))) part[2] = 'S';
     }
-    void *function = dlsym(unit->library, symbol);
+    snprintf(prefixed, sizeof prefixed, "%s%s", unit->prefix, symbol);
+    void *function = dlsym(unit->library, prefixed);
     if (!function) unit_fail(loop, unit, "load", "its library does not export %s", symbol);
     return function;
 }
@@ -163,7 +164,7 @@ bool unit_start(Loop *loop, Unit *unit) {
 static bool step2(Loop *loop, Unit *unit, double time_s) {
     Status status = ((Status(*)(void *, double, double, int))unit->do_step)(unit->instance, time_s, loop->step_s, 0);
     if (status == DISCARD) {
-        Status (*query)(void *, int, int *) = dlsym(unit->library, "fmi2GetBooleanStatus");
+        Status (*query)(void *, int, int *) = unit_function(loop, unit, "GetBooleanStatus");
         int ends = 0;
         if (query && query(unit->instance, FMI2_TERMINATED, &ends) == OK && ends) return asked_to_end(loop, unit);
     }
