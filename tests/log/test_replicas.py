@@ -5,6 +5,7 @@ from sim.cluster import Cluster
 from sim.disk import Image
 
 from convoy.errors import Refused, Unavailable
+from convoy.log.election import CHORES_A_TICK
 from convoy.log.logs import Risk
 from convoy.log.messages import Ack, Retire, payload_bytes
 from convoy.log.model import DIRECTORY, MAX_RECORD_BYTES
@@ -91,6 +92,22 @@ def test_an_empty_disk_gets_back_ended_logs_that_it_never_heard_of():
     cluster.wait(cluster["a"].caught_up, "a catching up")
     cluster.expect_everything(LOG, "abc")
     assert cluster["a"].ended(LOG)
+
+
+def test_many_ended_logs_are_refilled_a_few_at_a_time():
+    cluster = founded()
+    logs = [f"run-{number}" for number in range(20 * CHORES_A_TICK)]
+    for log in logs:
+        cluster.create(log, "abc")
+    cluster.clock.run(1)
+    for log in logs:
+        cluster.append("a", log, Kind.END)
+    cluster.clock.run(1)
+    cluster.restart("b", disk=Image())
+    cluster.wait(lambda: any(map(cluster["b"].ended, logs)), "the first log")
+    cluster.clock.run(0.2)
+    assert sum(map(cluster["b"].ended, logs)) < len(logs) / 2
+    cluster.wait(lambda: all(map(cluster["b"].ended, logs)), "the last log")
 
 
 def test_every_broker_follows_the_directory_but_only_members_count():

@@ -1,6 +1,7 @@
 """Choosing a master. A log holds an election only when it has reason to think that it has none."""
 
 from hashlib import blake2b
+from heapq import nsmallest
 
 from convoy.log.merge import Merge
 from convoy.log.messages import Canvass, Resign, Seek, Trust, Vote
@@ -13,6 +14,7 @@ TURN_S = 0.6  # how long each replica leaves to the one before it
 FIRST_RETRY_S = 0.2
 BALLOT_S = 1.0
 LONGEST_RETRY_S = 3.0
+CHORES_A_TICK = 25
 OVERRIDE_EPOCHS = 1 << 24  # an override skips past any epoch that the lost majority may have used
 
 
@@ -58,7 +60,13 @@ class Elections:
         self._due_s[replica] = self._turn_at_s(replica) + TURN_S
 
     def poll(self) -> None:
-        for replica in [replica for replica, at_s in self._due_s.items() if at_s <= self._node.now_s]:
+        """Begins the elections that are due. Those that only refill a replica must not swamp the rest."""
+        now_s, urgent, chores = self._node.now_s, list[Replica](), list[Replica]()
+        for replica, at_s in self._due_s.items():
+            if at_s <= now_s:
+                head = replica.head
+                (chores if head.end or (not head.length and head.floor > START) else urgent).append(replica)
+        for replica in urgent + nsmallest(CHORES_A_TICK, chores, key=self._due_s.__getitem__):
             self._campaign(replica)
             self.review(replica)
 
