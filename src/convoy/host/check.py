@@ -23,6 +23,8 @@ from convoy.wire.hosting import Offered
 from convoy.wire.identity import Credentials
 from convoy.wire.route import Route, describe_proxy
 
+_SETTLE_S = 8.0
+
 
 class Finding(NamedTuple):
     verdict: Literal["ok", "note", "problem"]
@@ -62,7 +64,7 @@ async def network(config: HostConfig) -> list[Finding]:
     found += [Finding("ok", "proxy", way) for way in sorted(ways)]
     try:
         # A second connection under this host's name would take the place of the agent's.
-        links = report.read(config).brokers
+        links = await _agents_links(config)
     except Unavailable:
         return found + await asyncio.gather(
             *(_broker(*each, credentials, route) for each in config.brokers.items())
@@ -70,6 +72,14 @@ async def network(config: HostConfig) -> list[Finding]:
     for name, problem in links.items():
         found.append(Finding("problem" if problem else "ok", name, problem or "the agent is connected"))
     return found
+
+
+async def _agents_links(config: HostConfig) -> dict[str, str | None]:
+    """An agent that has just started may not have reported its connections yet."""
+    deadline_s = time.monotonic() + _SETTLE_S
+    while any((links := report.read(config).brokers).values()) and time.monotonic() < deadline_s:
+        await asyncio.sleep(0.2)
+    return links
 
 
 async def _broker(name: str, address: str, credentials: Credentials, route: Route) -> Finding:

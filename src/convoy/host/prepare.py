@@ -24,6 +24,7 @@ _NICENESS = 10
 
 def prepare(order: Order) -> Answer:
     shelf = Shelf(Path(order.shelf), platform_id())
+    shelf.installed_ns = order.installed_ns  # the agent's, should Convoy be upgraded under it
     with tempfile.TemporaryDirectory(prefix="copy-", dir=shelf.folder) as scratch:
         # What is hashed and unpacked is a copy, which nobody can change in between.
         copy = Path(scratch) / Path(order.fmu).name
@@ -41,7 +42,9 @@ def prepare(order: Order) -> Answer:
         except ConvoyError as error:
             return Answer(problem=str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: "))
         copy.replace(shelf.fmu(sha256))
-    shelf.save(order.text_bytes, Prepared(model, shelf.platform, **msgspec.structs.asdict(found)))
+    shelf.save(
+        order.text_bytes, Prepared(model, shelf.platform, shelf.installed_ns, **msgspec.structs.asdict(found))
+    )
     return Answer(sha256)
 
 

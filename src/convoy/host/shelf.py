@@ -16,6 +16,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from convoy import fmi
 from convoy.fmi.model import Model
 
 T = TypeVar("T")
@@ -29,6 +30,7 @@ class Prepared(Struct):
 
     model: Model
     platform: str
+    installed_ns: int
     repeatable: bool
     restores: bool
     step_cost_s: float
@@ -43,6 +45,7 @@ class Order(Struct):
     fmu: str
     text_bytes: int
     shelf: str
+    installed_ns: int
 
 
 class Answer(Struct):
@@ -72,6 +75,8 @@ class Shelf:
     def __init__(self, folder: Path, platform: str) -> None:
         self.folder = folder
         self.platform = platform
+        # Another installation of Convoy may describe or judge a model differently.
+        self.installed_ns = max(file.stat().st_mtime_ns for file in Path(fmi.__file__).parent.glob("*.py"))
 
     def fmu(self, sha256: str) -> Path:
         return self.folder / sha256 / "model.fmu"
@@ -91,14 +96,18 @@ class Shelf:
         write(self.record(sha256, text_bytes), prepared)
 
     def load(self, sha256: str, text_bytes: int) -> Prepared | None:
-        """None unless the version was prepared in this place and on this platform."""
+        """None unless the version was prepared in this place, on this platform and by this installation."""
         prepared = read(self.record(sha256, text_bytes), Prepared)
-        wanted = str(self.unpacked(sha256, text_bytes)), self.platform
-        return prepared if prepared and (prepared.model.folder, prepared.platform) == wanted else None
+        wanted = str(self.unpacked(sha256, text_bytes)), self.platform, self.installed_ns
+        if prepared and (prepared.model.folder, prepared.platform, prepared.installed_ns) == wanted:
+            return prepared
+        return None
 
     async def prepare(self, fmus: Sequence[tuple[Path, int]]) -> AsyncGenerator[Answer, None]:
         """One answer for each (FMU, text_bytes), in order, from one process unless an FMU ends it."""
-        orders = [Order(str(fmu), text_bytes, str(self.folder)) for fmu, text_bytes in fmus]
+        orders = [
+            Order(str(fmu), text_bytes, str(self.folder), self.installed_ns) for fmu, text_bytes in fmus
+        ]
         while orders:
             process = await asyncio.create_subprocess_exec(
                 *(sys.executable, "-P", "-m", "convoy.host.prepare"),
