@@ -65,6 +65,13 @@ def test_a_host_cannot_pose_as_another_supplier():
     assert "fake" not in repr(cluster.demand(rq.GetModels(), "b1"))
 
 
+def test_a_broker_that_was_told_of_other_founders_is_turned_away():
+    cluster, other = Cluster(), Cluster(brokers=2)
+    beat = other["b2"].broker.cluster.peers.beats["b2"]
+    with pytest.raises(Refused, match="must be the same in every broker"):
+        cluster["b1"].broker.from_peer("b2", beat)
+
+
 def invited(uses=1, company="cedar"):
     cluster = Cluster()
     cluster.demand(rq.Invite(TOKEN, "host", company, cluster.unix_s + 60, uses), who=OPERATOR)

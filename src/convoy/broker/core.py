@@ -82,6 +82,9 @@ class Broker:
         self._unix_offset_s = unix_s - now_s
         self._ticks = 0
         self._stopping = False
+        machines = {founder: site.machine for founder, site in founders.items()}
+        self._first_members = fill([], sorted(machines), machines, replicas)
+        self._founding = f"replicas = {replicas}, founded by {', '.join(self._first_members)}"
         self._hosts: set[str] = set()
         self._linked_peers: set[str] = set()
         self._log_count = 0
@@ -103,8 +106,7 @@ class Broker:
         masters.is_over = held.is_over
 
     def start(self) -> None:
-        machines = self._directory.machines()  # the founders' still, as no entry has been read
-        self._logs.create(DIRECTORY, fill([], sorted(machines), machines, self.cluster.replicas))
+        self._logs.create(DIRECTORY, self._first_members)
         self._directory_log.follow()
         self._brokers_changed()
         self._beat()
@@ -152,7 +154,7 @@ class Broker:
         if failing or self._stopping:
             state = "disk failed" if failing else "stopping"
         beat = Beat(
-            state, len(self.held.epochs), self._log_count, len(self._hosts), free_bytes,
+            self._founding, state, len(self.held.epochs), self._log_count, len(self._hosts), free_bytes,
             self.held.promised_bytes, self.held.counted_batches, self._balancer.settled_version,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
@@ -216,6 +218,12 @@ class Broker:
         self._logs.peer_closed(peer)
 
     def from_peer(self, peer: str, message: PeerMessage) -> None:
+        """Raises Refused for a broker that would take another log for the directory."""
+        if isinstance(message, Beat) and message.founding != self._founding:
+            raise Refused(
+                f"`replicas` and [brokers] must be the same in every broker.toml, but {peer} has "
+                f"{message.founding}, and {self.name} has {self._founding}"
+            )
         self._peers.receive(peer, message)
 
     def _brokers_changed(self) -> None:

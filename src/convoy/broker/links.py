@@ -45,8 +45,12 @@ class PeerLinks:
     def received(self, link: Link, message: Envelope | PeerMessage) -> None:
         if isinstance(message, Envelope):
             self.broker.cluster.logs.receive(link.peer.name, message)
-        else:
+            return
+        try:
             self.broker.from_peer(link.peer.name, message)
+        except Refused as error:
+            log.error("%s", error)
+            link.close(str(error))
 
     def disconnected(self, link: Link) -> None:
         links = self._links[link.peer.name]

@@ -12,8 +12,12 @@ class Part(Struct, tag=True, array_like=True):
 
 
 class Beat(Part):
-    """A broker's heartbeat, with what others need in order to place and spread runs."""
+    """A broker's heartbeat, with what others need in order to place and spread runs.
 
+    It is the first message on every link, so that no other is taken from a broker of another founding.
+    """
+
+    founding: str  # the directory's first members and the number of replicas, as its file gives them
     state: State
     masters: int
     logs: int
