@@ -98,9 +98,7 @@ def delay(round_trip_ms, others):
             extras_ms.append((time.perf_counter() - started_s) * 1000 - round_trip_ms)
         worker.join()
     least, median, most = np.percentile(extras_ms, [0, 50, 100])
-    print(
-        f"round trip of {round_trip_ms} ms beside {others} others: {median:+.2f} ms ({least:+.2f} to {most:+.2f})"
-    )
+    print(f"{round_trip_ms} ms beside {others} others: {median:+.2f} ms ({least:+.2f} to {most:+.2f})")
 
 
 def main():

@@ -24,7 +24,7 @@ from convoy.fleet.layout import CLIENT_SLOT, SWITCHBOARD_FILE, Line, read_layout
 from convoy.fleet.switchboard import Switchboard
 from convoy.wire.route import join_address, split_address
 
-_HOSTS_A_THREAD = 16  # on a line with no rate limit; a limit is shared, so one thread keeps it
+_HOSTS_A_THREAD = 10  # on a line with no rate limit; a limit is shared, so one thread keeps it
 _RECEIVE_BUFFER_BYTES = 64 * 1024  # on a limited line; more would queue bulk ahead of steps
 _REQUEST_LIMIT_S = 30.0
 _HEAL_CHECK_S = 0.02

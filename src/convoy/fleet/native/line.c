@@ -23,7 +23,7 @@ enum {
     AHEAD_NS = 1000000,   /* how far ahead a limited line is booked, to stay busy between wake-ups */
     HEAL_CHECK_NS = 5000000,
     /* Waking for each packet costs more than carrying it, so a busy line with a long delay works in rounds. */
-    NAP_NS = 400000,
+    NAP_NS = 300000,
     NAP_FROM_DELAY_NS = 5000000,
     BUSY_READS = 8,
     BUSY_SPAN_NS = 4000000,
@@ -264,13 +264,15 @@ static int plan_wake_up(Line *line) {
     if (now > line->span_end_ns) {
         bool recent = now < line->span_end_ns + BUSY_SPAN_NS;
         line->busy = recent && line->span_reads >= BUSY_READS && line->delay_ns >= NAP_FROM_DELAY_NS;
-        line->slack_ns = line->busy ? NAP_NS / 2 : 0;
+        line->slack_ns = 0;
         line->span_end_ns = now + BUSY_SPAN_NS;
         line->span_reads = 0;
     }
     if (wake_ns <= now) return 0;
     if (line->busy) {
         nanosleep(&(struct timespec){.tv_nsec = NAP_NS}, NULL);
+        int64_t half_ns = (now_ns() - now) / 2; /* a nap always runs over */
+        line->slack_ns = half_ns < NAP_NS ? half_ns : NAP_NS;
         return 0;
     }
     if (wake_ns != NEVER && wake_ns != line->timer_ns) {
