@@ -1,6 +1,6 @@
 """How good `convoy explain` is, before a run and at points along it.
 
-    python bench/forecast.py [EXAMPLE] [--runs N] [--steps N] [--no-scouts]
+    python bench/forecast.py [EXAMPLE] [--runs N] [--steps N] [--seed S] [--no-scouts]
 
 Prints the error of each run's forecast time from start to finish. Beside `explain` stand two plainer
 ways to forecast a live run, kept for comparison.
@@ -48,12 +48,13 @@ def main():
     parser.add_argument("example", nargs="?", default="demo")
     parser.add_argument("--runs", type=int)
     parser.add_argument("--steps", type=int, default=10_000)
+    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-scouts", action="store_true")
     options = parser.parse_args()
     scouts = not options.no_scouts
     print(machine())
     with (
-        running(make(options.example, options.runs, options.steps)) as fleet,
+        running(make(options.example, options.runs, options.steps, options.seed)) as fleet,
         Client(fleet.directory / "profile.toml") as client,
     ):
         time.sleep(2)  # for the round trips to be measured

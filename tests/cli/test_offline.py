@@ -25,6 +25,11 @@ def folder(tmp_path_factory):
     return folder
 
 
+@pytest.fixture(autouse=True)
+def own_process_settings(monkeypatch):
+    monkeypatch.setattr("convoy.cli.main._prepare_process", lambda asked: None)
+
+
 def run(capsys, *arguments):
     with pytest.raises(SystemExit) as ending:
         main([str(argument) for argument in arguments])

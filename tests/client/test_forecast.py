@@ -86,10 +86,13 @@ def test_what_scouts_gained_before_replaces_the_guess():
     assert (run.basis, run.total_s) == ("earlier runs", pytest.approx(2))
 
 
-def test_a_live_run_is_forecast_from_its_own_pace():
-    status = status_of(state="running", saved_step=100, started_at=50.0, steps_per_s=10.0)
+@pytest.mark.parametrize(
+    ("latest", "left_s"), [(30.0, 30), (8.0, 90), (1.0, 450)], ids=["faster", "dip", "slowed"]
+)
+def test_a_live_run_is_forecast_from_its_own_pace(latest, left_s):
+    status = status_of(state="running", saved_step=100, started_at=50.0, steps_per_s=latest)
     whole = forecast([job()], [status], conditions(), now_s=60.0)
-    assert (whole.remaining_s, whole.finish_at) == (pytest.approx(90), pytest.approx(150))
+    assert (whole.remaining_s, whole.finish_at) == pytest.approx((left_s, 60 + left_s))
 
 
 def test_a_stalled_run_has_no_forecast():

@@ -20,7 +20,7 @@ from convoy.errors import ConvoyError, Refused, Unavailable
 
 TENTH_32 = struct.unpack("<f", struct.pack("<f", 0.1))[0]
 EVERY_TYPE = {
-    variable("f64", unit="V"): [0.1, -0.0, 5e-324, 1.7976931348623157e308],
+    variable("f64", unit="V", description="a < b & <c>"): [0.1, -0.0, 5e-324, 1.7976931348623157e308],
     variable("f32", "Float32", unit="°C"): [TENTH_32, -1.5, float("inf"), 0.0],
     **{variable(f"i{n}", f"Int{n}"): [-(2 ** (n - 1)), 2 ** (n - 1) - 1, -1, 0] for n in (8, 16, 32, 64)},
     **{variable(f"u{n}", f"UInt{n}"): [2**n - 1, 2**n - 2, 1, 0] for n in (8, 16, 32, 64)},
@@ -115,6 +115,7 @@ def test_mdf_keeps_types_and_units(tmp_path, monkeypatch, batch_bytes):
     assert blobs == EVERY_TYPE[variable("blob", "Binary")]
     assert list(mdf.get_channel_data("u.grid[1,2]")) == [2, 6, -2, 0]
     assert [mdf.get_channel_unit(name) for name in ("time", "u.f64", "u.f32")] == ["s", "V", "°C"]
+    assert mdf.get_channel_desc("u.f64") == "a < b & <c>"
     assert list(mdf.get_channel_data("time")) == [k * 0.1 for k in range(4)]
     assert written.digest.encode() in (tmp_path / "r.mf4").read_bytes()
     assert [path.name for path in tmp_path.iterdir()] == ["r.mf4"]

@@ -142,9 +142,10 @@ def test_a_broker_without_a_majority_does_not_have_the_last_word(cluster, monkey
     assert cluster.client().status("b1")[0].saved_step == 7
 
 
-def test_it_does_when_no_other_answers(cluster):
+@pytest.mark.parametrize("silent", [False, True])
+def test_it_does_when_no_other_answers(cluster, silent):
     cluster.broker(statuses(status_of(state="stalled", saved_step=None)))
-    cluster.absent(silent=True)
+    cluster.absent(silent)
     assert cluster.client().status("b1")[0].state == "stalled"
 
 

@@ -1,7 +1,5 @@
 """`convoy demo`: a short night from start to finish, through the loss of a host and a broker."""
 
-import signal
-import sys
 import tempfile
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -40,8 +38,6 @@ def demo(
     faults: Annotated[bool, typer.Option(help="Kill a host and a broker on the way.")] = True,
 ) -> None:
     """Start a fleet on this machine, run a short night on it, check every result, and stop the fleet."""
-    for number in (signal.SIGTERM, signal.SIGHUP):  # unwinding is what stops the fleet
-        signal.signal(number, lambda number, _: sys.exit(128 + number))
     began_s = time.monotonic()
     with ExitStack() as stack:
         home = folder or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="convoy-demo-")))

@@ -19,7 +19,7 @@ _BASES: dict[Basis, str] = {
     "measured": "from its own pace",
     "earlier runs": "from what scouts gained in earlier runs of this loop",
     "model": "from round trips and step costs",
-    "guess": "a rough guess, since what scouts gain in this loop shows only once it runs",
+    "guess": "a rough guess, since scouts gain 1 to 200 steps a trip, and only a run shows how many",
 }
 
 

@@ -1,6 +1,8 @@
 """The `convoy` command. It imports only the module of the command that was asked for."""
 
+import io
 import os
+import signal
 import sys
 from collections.abc import Sequence
 from importlib import import_module
@@ -46,6 +48,7 @@ COMMANDS = {
     "revoke": Command("invite", "revoke", "Void a party's credentials."),
     "qualify": Command("host", "qualify", "Test whether a model repeats and restores exactly."),
 }
+_TIDY_COMMANDS = ("demo", "results")  # they unwind when terminated, to leave no fleet or scratch file behind
 
 
 def _show_version(asked: bool) -> None:
@@ -101,12 +104,21 @@ def build(asked: str | None) -> typer.Typer:
     return app
 
 
+def _prepare_process(asked: str | None) -> None:
+    if asked != "host":  # whose models inherit the environment
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing numpy spins a thread on every core
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # a name may not fit the locale
+    for number in (signal.SIGTERM, signal.SIGHUP) if asked in _TIDY_COMMANDS else ():
+        if signal.getsignal(number) == signal.SIG_DFL:
+            signal.signal(number, lambda number, _: sys.exit(128 + number))
+
+
 def main(arguments: Sequence[str] | None = None) -> None:
     """Run a command and exit. This is the one place where an error becomes a message and a status."""
     words = list(sys.argv[1:] if arguments is None else arguments)
     asked = _asked_command(words)
-    if asked != "host":  # whose models inherit the environment
-        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing numpy spins a thread on every core
+    _prepare_process(asked)
     try:
         build(asked)(words, prog_name="convoy")
     except ConvoyError as error:

@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
+from convoy.client.overview import steps_per_s
 from convoy.client.pace import Conditions, Graph, Lockstep
 from convoy.client.wording import count, duration
 from convoy.scenario.plan import Connection
@@ -22,7 +23,6 @@ _GUESSED_STEPS_PER_TRIP = 8.0
 _GUESSED_SCOUT_STEPS = 30.0
 _DELAYS_STEPS = (10, 20, 50, 100, 200, 500, 1000)
 _WORTHWHILE = 0.5  # a delay is suggested if it leaves at most this share of the time
-_TRUSTED_SHARE = 0.02  # of a run; from there on its mean pace counts, and no longer its latest
 
 
 class Hop(Struct):
@@ -127,7 +127,8 @@ class _Run:
         self.job = job
         self.status = status
         self.graph = Graph(job.plan, conditions, status)
-        self.measured_s = _measured_step_s(status, now_s) if status else None
+        pace = steps_per_s(status, now_s) if status else None
+        self.measured_s = 1 / pace if pace else None
         self.stages = [self._stage(groups, conditions) for groups in self.graph.stages.values()]
         self.limit = max(self.stages, key=lambda stage: stage.step_s)
         self.step_s = self.measured_s or self.limit.step_s
@@ -254,15 +255,3 @@ class _Run:
                 now_s = min(now_s, self.graph.lockstep(stage.groups, connections, delay_steps).step_s)
             stages_s.append(now_s)
         return max(stages_s)
-
-
-def _measured_step_s(status: RunStatus, now_s: float) -> float | None:
-    """The mean pace forecasts better than the latest, as what scouts gain varies along a drive cycle."""
-    latest_s = 1 / status.steps_per_s if status.steps_per_s else None
-    saved = status.saved_step or 0
-    if status.started_at is None or saved < max(status.steps * _TRUSTED_SHARE, 1):
-        return latest_s
-    elapsed_s = (status.ended_at or now_s) - status.started_at
-    if elapsed_s <= 0 or (status.recoveries and status.state not in ENDED):  # the mean holds the outage
-        return latest_s
-    return elapsed_s / saved

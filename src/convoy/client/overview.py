@@ -1,5 +1,7 @@
 """Many runs at a glance."""
 
+import math
+import time
 from collections import Counter
 from collections.abc import Sequence
 from typing import get_args
@@ -8,20 +10,36 @@ from msgspec import Struct
 
 from convoy.wire.status import ENDED, RunStatus, State
 
+_DEEPEST_DIP = 2.0  # a run that has slowed down more than this is taken to stay slow
+
 
 class Overview(Struct):
     states: dict[State, int]  # only those that occur
     done: float  # the share of all steps that is saved or will never run
     waiting_for: dict[str, int]  # supplier or broker: the runs that are stalled on it
     recoveries: int
-    remaining_s: float | None  # at the latest pace; None while that cannot be told
+    remaining_s: float | None  # None while that cannot be told
+
+
+def steps_per_s(run: RunStatus, now_s: float) -> float | None:
+    """The pace to expect of a run: the faster of its latest and its mean. `now_s` is a Unix time.
+
+    The mean holds the slow start, while scouts find their window, and any outage. The latest has its dips.
+    """
+    latest = run.steps_per_s or None
+    elapsed_s = (run.ended_at or now_s) - (run.started_at or math.inf)
+    if elapsed_s <= 0 or not run.saved_step or run.saved_step < 0:
+        return latest
+    mean = run.saved_step / elapsed_s
+    if run.state in ENDED:
+        return mean
+    return latest and min(max(latest, mean), latest * _DEEPEST_DIP)
 
 
 def remaining_s(run: RunStatus) -> float | None:
-    """How long a running run needs at its latest pace."""
-    if run.state != "running" or run.saved_step is None or not run.steps_per_s:
+    if run.state != "running" or run.saved_step is None or not (pace := steps_per_s(run, time.time())):
         return None
-    return (run.steps - run.saved_step) / run.steps_per_s
+    return (run.steps - run.saved_step) / pace
 
 
 def overview(runs: Sequence[RunStatus]) -> Overview:

@@ -8,6 +8,8 @@ from msgspec import Meta, Struct
 
 from convoy.errors import Refused
 from convoy.scenario import toml_file
+from convoy.scenario.definition import at
+from convoy.wire.route import split_address
 
 
 class Profile(Struct, frozen=True):
@@ -25,4 +27,8 @@ def load(path: str | os.PathLike[str] | None = None) -> Profile:
             "no profile says where the brokers are; set CONVOY_PROFILE or pass --profile "
             "(`convoy fleet up` writes DIR/profile.toml)"
         )
-    return toml_file.read(Path(path), Profile)
+    profile = toml_file.read(Path(path), Profile)
+    for name, address in profile.brokers.items():
+        with at(f"{path}: brokers.{name}"):
+            split_address(address)
+    return profile

@@ -22,7 +22,7 @@ from convoy.wire.channel import MESSAGE_LIMIT_BYTES, Link
 from convoy.wire.dialer import dial
 from convoy.wire.identity import Credentials
 from convoy.wire.requests import AnyReply, Failure, Reply, Request
-from convoy.wire.route import Route, split_address
+from convoy.wire.route import Route
 
 R = TypeVar("R", bound=Reply)
 
@@ -51,6 +51,9 @@ class _Broker:
     @property
     def alive(self) -> bool:
         return self.link is not None and not self.link.closed and self.link.silent_s < _QUIET_S
+
+    def failed_since(self, moment_s: float) -> bool:
+        return self.problem is not None and self.dialled_s >= moment_s and not self.dialling
 
     def start_dialling(self, credentials: Credentials, route: Route) -> None:
         async def connect() -> None:
@@ -89,8 +92,6 @@ class _Brokers:
         self._route = Route(profile.proxy, profile.ca_file)
         self._news = asyncio.Event()
         self._ids = itertools.count(1)
-        for address in profile.brokers.values():
-            split_address(address)
         self._brokers = [_Broker(name, address, self._changed) for name, address in profile.brokers.items()]
         random.shuffle(self._brokers)  # afterwards, whoever answered last comes first
         self.closing = asyncio.Event()
@@ -136,7 +137,10 @@ class _Brokers:
                 else:
                     self._brokers.insert(0, self._brokers.pop())
                     return reply
-            if first_opinion is not None and now() >= settle_at_s:
+            unreached = [each for each in self._brokers if each.failed_since(began_s)]
+            if first_opinion is not None and (
+                now() >= settle_at_s or len(unreached) == len(self._brokers) - 1
+            ):
                 return first_opinion
             working = any(broker.alive and request.id in broker.replies for broker in self._brokers)
             if now() - began_s > (max(timeout_s, _LONGEST_REQUEST_S) if working else timeout_s):
@@ -165,7 +169,7 @@ class _Brokers:
         """Credentials that a broker denies will not get better, once every broker has had its say."""
         if all(broker.problem and broker.dialled_s >= since_s for broker in self._brokers):
             for broker in self._brokers:
-                if isinstance(broker.problem, Refused) and not broker.dialling:
+                if isinstance(broker.problem, Refused) and broker.failed_since(since_s):
                     raise Refused(str(broker.problem))
 
     def _no_answer(self, waited_s: float, failures: dict[_Broker, str]) -> Unavailable:
