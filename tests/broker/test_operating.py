@@ -176,3 +176,15 @@ def test_an_override_says_so_when_it_cannot_save_the_directory():
         cluster[name].kill()
     cluster.run(2)
     assert "no more batches" in cluster.demand(rq.Override(["b1", "b2", "b3"]), who=OPERATOR).text
+
+
+def test_a_broker_that_a_supplier_cannot_reach_leads_no_runs():
+    cluster = Cluster()
+    runs = cluster.submit([ring(100)] * 3)
+    cluster.run(1)
+    cluster.hosts["ash-1"].blocked.add("b2")
+    cluster.hosts["ash-1"].hang_up(["b2"])
+    cluster.run(1)
+    later = cluster.submit([ring(100)] * 3)
+    assert "b2" not in {status.master for status in cluster.status(later)}
+    assert {status.state for status in cluster.finish(runs + later, limit_s=40)} == {"finished"}

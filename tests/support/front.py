@@ -125,7 +125,7 @@ class Host(stepping.Host):
     """A real agent with a link to every broker that it can reach."""
 
     def start(self):
-        self.links = {}
+        self.links, self.blocked = {}, set()  # `cut` blocks all brokers
         self.identity = Identity("host", self.interface.supplier, self.name)
         super().start()
 
@@ -139,7 +139,12 @@ class Host(stepping.Host):
     def _tick(self, agent):
         if agent is self.agent:
             for name, machine in self.world.machines.items():
-                if name not in self.links and machine.process.running and not self.cut:
+                if (
+                    name not in self.links
+                    and machine.process.running
+                    and not self.cut
+                    and name not in self.blocked
+                ):
                     self.links[name] = object()
                     machine.broker.host_connected(self.identity, self.world.now_s)
                     agent.connected(name)

@@ -16,6 +16,9 @@ PERIOD_S = 0.5
 _HAND_OVERS_A_TURN = 8
 _COPIES_AT_ONCE = 8  # logs on their way to a new replica
 _STEADY_S = 3.0  # a broker gets no runs sooner after its return, and a run is not passed on sooner
+_UNFIT_S = (
+    10.0  # a broker that hosts have not reached for so long, though they reach others, gives up its runs
+)
 _GIVE_UP_S = 60.0
 _AUDIT_S = 60.0
 _LOOKUPS_A_TURN = 1000
@@ -26,7 +29,8 @@ class Balancer:
         self.settled_version = -1  # the list of brokers that every log here was last found to agree with
         self._cluster = cluster
         self._held = held
-        self._ready_since_s: dict[str, float] = {}
+        self._fit_since_s: dict[str, float] = {}
+        self._last_fit_s = cluster.tasks.now_s
         self._moves: dict[str, tuple[list[str], str, float]] = {}  # by run: members, new master, deadline
         self._misplaced: list[str] = []
         self._audit_s = 0.0
@@ -34,16 +38,19 @@ class Balancer:
     # Masters
 
     async def spread(self) -> None:
-        """Give a few runs to the brokers that lead the fewest, if this one leads clearly more."""
+        """Give a few runs to the brokers that lead the fewest, if this one leads clearly more or is unfit."""
         cluster, now_s = self._cluster, self._cluster.tasks.now_s
-        machines, ready = cluster.machines(), cluster.peers.willing()
-        hosts = ready[cluster.name].hosts if cluster.name in ready else 0
-        # A master is only of use once the hosts have dialled it.
-        fit = [name for name, beat in ready.items() if name in machines and beat.hosts >= 0.9 * hosts]
-        self._ready_since_s = {name: self._ready_since_s.get(name, now_s) for name in fit}
+        machines = cluster.machines()
+        fit = {name: beat for name, beat in cluster.peers.fit_to_lead().items() if name in machines}
+        self._fit_since_s = {name: self._fit_since_s.get(name, now_s) for name in fit}
         self._continue_moves()
-        loads = {name: ready[name].masters for name in fit if now_s - self._ready_since_s[name] >= _STEADY_S}
-        if cluster.name not in loads:
+        loads = {
+            name: beat.masters for name, beat in fit.items() if now_s - self._fit_since_s[name] >= _STEADY_S
+        }
+        if cluster.name in fit:
+            self._last_fit_s = now_s
+        unfit = now_s - self._last_fit_s >= _UNFIT_S
+        if not (unfit or cluster.name in loads):
             return
         loads[cluster.name] = len(self._held.led)
         for _, to, _ in self._moves.values():
@@ -52,13 +59,18 @@ class Balancer:
         runs = [run for run, since_s in self._held.led.items() if now_s - since_s >= _STEADY_S]
         for _ in range(_HAND_OVERS_A_TURN):
             # Givers that act at once should not all pick the same taker.
-            to = min(ranked(f"{cluster.name} {now_s}", loads), key=loads.__getitem__)
-            if loads[cluster.name] <= mean or loads[cluster.name] - loads[to] < 2 + mean // 10:
+            takers = ranked(f"{cluster.name} {now_s}", loads.keys() - {cluster.name})
+            if not takers:
                 return
-            if not self._give([run for run in runs if run not in self._moves], to, runs):
+            to = min(takers, key=loads.__getitem__)
+            if not unfit and (
+                loads[cluster.name] <= mean or loads[cluster.name] - loads[to] < 2 + mean // 10
+            ):
+                return
+            if self._give([run for run in runs if run not in self._moves], to, runs):
+                self._count(loads, to)
+            else:
                 del loads[to]
-                continue
-            self._count(loads, to)
 
     def _count(self, loads: dict[str, int], to: str) -> None:
         loads[self._cluster.name] -= 1

@@ -85,7 +85,7 @@ class Broker:
         machines = {founder: site.machine for founder, site in founders.items()}
         self._first_members = fill([], sorted(machines), machines, replicas)
         self._founding = f"replicas = {replicas}, founded by {', '.join(self._first_members)}"
-        self._hosts: set[str] = set()
+        self._hosts: dict[str, str] = {}  # those with a link, and their suppliers
         self._linked_peers: set[str] = set()
         self._log_count = 0
         random = Random(seed)
@@ -153,8 +153,9 @@ class Broker:
         state: State = "up" if self._logs.caught_up() else "starting"
         if failing or self._stopping:
             state = "disk failed" if failing else "stopping"
+        reach = (len(set(self._hosts.values())), len(self._hosts))
         beat = Beat(
-            self._founding, state, len(self.held.epochs), self._log_count, len(self._hosts), free_bytes,
+            self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
             self.held.promised_bytes, self.held.counted_batches, self._balancer.settled_version,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
@@ -253,12 +254,12 @@ class Broker:
         """Of a host that it `admits`. A second link replaces the first."""
         if host.name in self._hosts:
             self.host_lost(host.name, now_s)
-        self._hosts.add(host.name)
+        self._hosts[host.name] = host.company
         self._masters.host_connected(host.name, host.company, now_s)
         self._tell_brokers(host.name)
 
     def host_lost(self, host: str, now_s: float) -> None:
-        self._hosts.discard(host)
+        self._hosts.pop(host, None)
         self.cluster.catalogue.offer(host, [])
         self._masters.host_lost(host, now_s)
 

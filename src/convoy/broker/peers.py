@@ -44,6 +44,14 @@ class Peers:
         """Those that can take new work. One that starts while another is dead never knows it is caught up."""
         return {name: beat for name, beat in self.beats.items() if beat.state in ("up", "starting")}
 
+    def fit_to_lead(self) -> dict[str, Beat]:
+        """Those of the willing that as many suppliers, and nearly as many hosts, reach as reach any."""
+        willing = self.willing()
+        suppliers, hosts = max((beat.reach for beat in willing.values()), default=(0, 0))
+        return {
+            name: b for name, b in willing.items() if b.reach[0] == suppliers and b.reach[1] >= 0.9 * hosts
+        }
+
     async def ask(self, peer: str, question: Question, answer_type: Any, timeout_s: float) -> Any:
         """The answer, or None if the peer is down, goes down, or takes too long."""
         if peer not in self.beats:

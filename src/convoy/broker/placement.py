@@ -40,12 +40,14 @@ class Placer:
         machines: Mapping[str, str],
         replicas: int,
         masters: Mapping[str, int],
+        fit_to_lead: Collection[str],
         room_bytes: Mapping[str, int],
     ) -> None:
         """`masters` has the live brokers, with the runs that each leads. `room_bytes` is by machine."""
         self._machines = machines
         self._replicas = min(replicas, len(machines))
         self._masters = Counter(masters)
+        self._fit_to_lead = fit_to_lead
         self._room_bytes = dict(room_bytes)
         self._first_room_bytes = room_bytes
 
@@ -54,8 +56,9 @@ class Placer:
         order = ranked(run_id, self._machines)
         order.sort(key=lambda name: (not self._has_room(name, size_bytes), name not in self._masters))
         live = [name for name in order if name in self._masters]
-        first = sorted(live, key=lambda name: (not self._has_room(name, size_bytes), self._masters[name]))[:1]
-        members = fill(first, order, self._machines, self._replicas)
+        live.sort(key=self._masters.__getitem__)
+        live.sort(key=lambda name: (not self._has_room(name, size_bytes), name not in self._fit_to_lead))
+        members = fill(live[:1], order, self._machines, self._replicas)
         missing = sorted(name for name in members if name not in self._masters)
         if len(members) - len(missing) < majority(members):
             raise Unavailable(

@@ -205,7 +205,7 @@ class Submissions:
             for machine, free in free_bytes.items()
         }
         masters = {name: beat.masters for name, beat in cluster.peers.willing().items() if name in machines}
-        placer = Placer(machines, cluster.replicas, masters, room_bytes)
+        placer = Placer(machines, cluster.replicas, masters, cluster.peers.fit_to_lead(), room_bytes)
         slots: list[Slot] = []
 
         def place(run: _Run) -> None:

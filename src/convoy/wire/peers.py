@@ -21,7 +21,7 @@ class Beat(Part):
     state: State
     masters: int
     logs: int
-    hosts: int
+    reach: tuple[int, int]  # the suppliers and the hosts that have a link to it
     free_bytes: int
     promised_bytes: int  # of that, what the runs that it holds will still write
     counted_batches: int  # how many of the directory's batches that figure includes
