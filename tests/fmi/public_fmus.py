@@ -4,6 +4,7 @@ In tests/: python -m fmi.public_fmus FOLDER
 """
 
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -39,7 +40,7 @@ def rows_by(way: str, fmu: Path, folder: Path) -> list | None:
     subprocess.run(
         command,
         cwd=folder,
-        env={"PYTHONPATH": str(Path(__file__).parents[1]), "OPENBLAS_NUM_THREADS": "1"},
+        env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])},
         capture_output=True,
     )
     path = folder / f"{way}.json"

@@ -100,14 +100,17 @@ def test_rows_whose_inputs_did_not_change_are_not_computed_again(bench):
 
 def test_a_scout_outlives_a_full_timeline_and_a_restore(bench, tmp_path):
     group = bench.lag("plain")
-    group.save(tmp_path / "state")
     scouted(group, INPUTS)
     take(group, [1.0] * 20_000)
     assert scouted(group, INPUTS) == take(group, INPUTS)
     assert scouted(group, [2.0] * 20_000) == take(group, [2.0] * 20_000)
-    group.restore(tmp_path / "state")
-    assert scouted(group, INPUTS) == lag(INPUTS)
+    group.save(tmp_path / "state")
+    restored = bench.lag("plain")
+    scouted(restored, INPUTS)
+    restored.restore(tmp_path / "state")
+    assert scouted(restored, INPUTS) == take(group, INPUTS)
     group.close()
+    restored.close()
 
 
 @pytest.mark.usefixtures("either_way")

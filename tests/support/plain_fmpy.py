@@ -72,6 +72,6 @@ def run(fmus: dict[str, tuple[Path, dict]], links: list[Link], step_s: float, st
             for link in links:
                 feed(link, rows[max(k - link.delay_steps, 0) // link.sample_steps * link.sample_steps])
             for unit in units.values():
-                unit.instance.doStep((k - 1) * step_s, step_s, False)
+                unit.instance.doStep((k - 1) * step_s, step_s)
             rows.append(read())
         return rows

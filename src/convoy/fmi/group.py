@@ -116,12 +116,17 @@ class Group:
         """Frees the process that `scout` keeps between calls. A later call starts another."""
         self._scouts.drop()
 
-    def save(self, path: Path) -> None:
+    def save(self, path: Path) -> int:
+        """Gives the file's size in bytes."""
         with self._naming_failures():
             state.save(self._loop, self._spec, path)
+        return path.stat().st_size
 
     def restore(self, path: Path) -> None:
-        """Legal after `start`. A file that is damaged or another group's is refused, and changes nothing."""
+        """Legal after `start`, in a group that has not passed the saved step.
+
+        A file that is damaged or another group's is refused, and changes nothing.
+        """
         self._scouts.drop()
         with self._naming_failures():
             state.restore(self._loop, self._spec, path)

@@ -198,7 +198,7 @@ STATUS fmi2SetupExperiment(void *m, int has_tolerance, double tolerance, double 
 }
 STATUS fmi2EnterInitializationMode(void *m) { return move(m, CONFIGURING, INITIALISING); }
 STATUS fmi2DoStep(void *m, double time, double length, int no_restore) {
-    return (no_restore ? ERROR : do_step(m, time, length)) ?: ((Instance *)m)->wants_to_end ? DISCARD : OK;
+    return (!no_restore ? ERROR : do_step(m, time, length)) ?: ((Instance *)m)->wants_to_end ? DISCARD : OK;
 }
 STATUS fmi2GetBooleanStatus(void *m, const fmi2StatusKind kind, int *value) {
     *value = ((Instance *)m)->wants_to_end;
@@ -254,7 +254,7 @@ STATUS fmi3UpdateDiscreteStates(void *instance, bool *again, bool *ends, bool *a
 STATUS fmi3DoStep(void *instance, double time, double length, bool no_restore, bool *event, bool *ends, bool *early,
                   double *reached) {
     Instance *m = instance;
-    int status = no_restore ? ERROR : do_step(m, time, length);
+    int status = !no_restore ? ERROR : do_step(m, time, length);
     *event = m->has_event;
     *ends = m->wants_to_end;
     *early = m->returns_early;

@@ -161,8 +161,13 @@ bool unit_start(Loop *loop, Unit *unit) {
     return unit_call(loop, unit, "ExitInitializationMode") && (!unit->uses_events || settle_events(loop, unit));
 }
 
+/* DoStep's last input, as FMPy passes it. It holds: a state is only ever restored into a new instance, and a
+ * scout rewinds its memory. Told otherwise, some models undo every step, with no error. */
+enum { NO_EARLIER_STATE = 1 };
+
 static bool step2(Loop *loop, Unit *unit, double time_s) {
-    Status status = ((Status(*)(void *, double, double, int))unit->do_step)(unit->instance, time_s, loop->step_s, 0);
+    typedef Status DoStep(void *, double, double, int);
+    Status status = ((DoStep *)unit->do_step)(unit->instance, time_s, loop->step_s, NO_EARLIER_STATE);
     if (status == DISCARD) {
         Status (*query)(void *, int, int *) = unit_function(loop, unit, "GetBooleanStatus");
         int ends = 0;
@@ -178,8 +183,8 @@ static bool step3(Loop *loop, Unit *unit, double time_s) {
     for (int round = 0; round < MOST_ROUNDS; round++) {
         bool event = false, ends = false, early = false;
         double reached_s = from_s;
-        Status status =
-            ((DoStep *)unit->do_step)(unit->instance, from_s, length_s, false, &event, &ends, &early, &reached_s);
+        Status status = ((DoStep *)unit->do_step)(unit->instance, from_s, length_s, NO_EARLIER_STATE, &event, &ends,
+                                                  &early, &reached_s);
         if (ends && status <= DISCARD) return asked_to_end(loop, unit);
         if (!unit_check(loop, unit, status, "DoStep")) return false;
         if (event && unit->uses_events && !(unit_call(loop, unit, "EnterEventMode") && settle_events(loop, unit)))
