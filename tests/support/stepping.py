@@ -187,7 +187,10 @@ class Host:
 
     def store(self, run, group, step, file, done):
         self.world.vault.setdefault((run, group), {})[step] = self.files.pop(file)
-        self.world.after(0.3, done, 0.3)
+        self.world.after(0.3, done, True)
+
+    def transfer_s(self, size_bytes):
+        return 0.3
 
     def forget(self, run, group):
         self.world.vault.pop((run, group), None)

@@ -173,6 +173,7 @@ class ToyGroup:
 
     def save(self, path):
         self.files[path] = pickle.dumps((self.toys, self.rows, self.step))
+        return len(self.files[path])
 
     def restore(self, path):
         self.toys, self.rows, self.step = pickle.loads(self.files[path])

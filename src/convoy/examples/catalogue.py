@@ -19,7 +19,7 @@ RECIPES: dict[str, Recipe] = {
     "cells": Recipe("cells", 3),
     "cells_fine": Recipe("cells", 3, {"substeps": 60}),
     "cells_finest": Recipe("cells", 3, {"substeps": 1170}),
-    "cells_heavy": Recipe("cells", 3, macros=("MICROSTRUCTURE",)),
+    "cells_heavy": Recipe("cells", 3, {"substeps": 55}, macros=("MICROSTRUCTURE",)),
     "bms": Recipe("bms", 2, saves_state=False),
     "range": Recipe("range", 3),
     "control": Recipe("control", 2),

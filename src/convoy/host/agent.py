@@ -28,7 +28,7 @@ from convoy.wire.stepping import (
 
 TICK_S = 0.5
 _STRAY_TICKS = 4
-_REPLAY_SHARE = 0.4  # of the recovery target; the rest is for placing, starting and restoring
+_REPLAY_SHARE = 0.1  # of the recovery target; most of it goes on noticing the loss, starting and restoring
 _HEIRS = 4  # about how many hosts share the replays when this one dies
 
 
@@ -196,9 +196,12 @@ class Agent:
         self._ticks += 1
         self.meter.tick(elapsed_s)
         crowd = max(len(self.tenants) / self.config.cores / _HEIRS, 1.0)
-        for tenant in list(self.tenants.values()):
+        replay_budget_s = _REPLAY_SHARE * self.config.recovery_target_s / crowd
+        tenants = list(self.tenants.values())
+        transfer_s = self.shell.transfer_s(sum(tenant.snapshotting.stored_bytes for tenant in tenants))
+        for tenant in tenants:
             # Time that this host spent paused does not count against a model.
-            tenant.tick(min(elapsed_s, 2 * TICK_S), _REPLAY_SHARE * self.config.recovery_target_s, crowd)
+            tenant.tick(min(elapsed_s, 2 * TICK_S), replay_budget_s, transfer_s)
         if self.draining:
             for place, broker in list(self._reservations.values()):
                 self._cancel(place)

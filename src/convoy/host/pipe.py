@@ -43,6 +43,7 @@ class Save(Message):
 
 class Saved(Message):
     step: int | None  # None if the file could not be written
+    size_bytes: int
     took_s: float
 
 

@@ -84,14 +84,14 @@ class Service:
 
         self._spawn(fetch())
 
-    def store(
-        self, run: str, group: int, step: int, file: Path, done: Callable[[float | None], None]
-    ) -> None:
+    def store(self, run: str, group: int, step: int, file: Path, done: Callable[[bool], None]) -> None:
         async def store() -> None:
-            transfer_s = self._snapshots.transfer_s(file.stat().st_size)
-            done(transfer_s if await self._snapshots.store(run, group, step, file) else None)
+            done(await self._snapshots.store(run, group, step, file))
 
         self._spawn(store())
+
+    def transfer_s(self, size_bytes: int) -> float:
+        return self._snapshots.transfer_s(size_bytes)
 
     def forget(self, run: str, group: int) -> None:
         self._snapshots.forget(run, group)
@@ -139,7 +139,7 @@ class Service:
             self._agent.draining = report.drain_file(self._config).exists()
             self._dial(self._config.brokers)
             gc.freeze()
-            await asyncio.gather(self._beat(), self._do_chores())
+            await asyncio.gather(self._beat(), self._do_chores(), self._watch_models())
         finally:
             for dialer in self._dialers.values():
                 dialer.stop()
@@ -163,6 +163,10 @@ class Service:
         while True:
             # A slow or full disk must not hold up heartbeats.
             await asyncio.to_thread(self._write, self._report(), list(self._nursery.processes.values()))
+            await asyncio.sleep(_CHORES_S)
+
+    async def _watch_models(self) -> None:
+        while True:
             await asyncio.sleep(_CHORES_S)
             tenants = self._agent.tenants.values()
             self._library.keep({unit.sha256 for tenant in tenants for unit in tenant.place.spec.units})

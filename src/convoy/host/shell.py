@@ -47,9 +47,9 @@ class Shell(Protocol):
         self, run: str, group: int, at_most_step: int, to: Path, done: Callable[[bool], None]
     ) -> None: ...
 
-    def store(
-        self, run: str, group: int, step: int, file: Path, done: Callable[[float | None], None]
-    ) -> None:
-        """`done` is told how long fetching it would take, or None if it is not in the vault."""
+    def store(self, run: str, group: int, step: int, file: Path, done: Callable[[bool], None]) -> None: ...
+
+    def transfer_s(self, size_bytes: int) -> float:
+        """How long fetching this much from the vault would take."""
 
     def forget(self, run: str, group: int) -> None: ...

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from convoy.errors import Refused
@@ -123,14 +124,11 @@ class Stepper:
 
     def _save(self, path: Path) -> None:
         """A model that fails here ends the worker, as its state may be anything afterwards."""
-        began_s, step = self._cpu_s(), None
+        began_s, step, size_bytes = self._cpu_s(), None, 0
         if not self._broke:
-            try:
-                self.group.save(path)
-                step = self.group.step
-            except OSError:
-                pass  # a full disk costs only the snapshot
-        self._send(Saved(step, self._cpu_s() - began_s))
+            with suppress(OSError):  # a full disk costs only the snapshot
+                size_bytes, step = self.group.save(path), self.group.step
+        self._send(Saved(step, size_bytes, self._cpu_s() - began_s))
 
     @property
     def idle(self) -> bool:

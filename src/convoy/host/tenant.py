@@ -47,7 +47,7 @@ class Tenant:
         self._may_scout = all(chosen(config.scouts, name) for name in names)
         self.has_snapshots = start.snapshots and all(chosen(config.exact_state, name) for name in names)
         self._worker = shell.start_worker(self)
-        self._snapshotting = Snapshotting(place, shell, config.link_mbit_s * 125_000, self._worker.send)
+        self.snapshotting = Snapshotting(place, shell, config.link_mbit_s * 125_000, self._worker.send)
         self._held: list[ToWorker] | None = []  # until the worker has been created
         self._restoring: Path | None = None
         self._gone = False
@@ -85,7 +85,7 @@ class Tenant:
 
     def receive(self, message: Inputs | Guess | Exchange | Attach) -> None:
         if type(message) is Inputs:
-            self._snapshotting.note_saved(message.saved_step)
+            self.snapshotting.note_saved(message.saved_step)
         elif type(message) is Guess:
             count = int(message.count * self._agent.meter.scout_share)
             if not self._may_scout or count < min(message.count, _LEAST_WINDOW_STEPS):
@@ -109,12 +109,12 @@ class Tenant:
                 meter.step_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
                 if message.cpu_s:
-                    self._snapshotting.note_steps(message.count, message.cpu_s)
+                    self.snapshotting.note_steps(message.count, message.cpu_s)
             elif type(message) is Scouted:
                 meter.scout_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
             elif type(message) is Saved:
-                self._snapshotting.note_written(message)
+                self.snapshotting.note_written(message)
                 continue
             elif type(message) is Broke:
                 step, detail = message.failed.step, message.detail
@@ -149,12 +149,12 @@ class Tenant:
     def _lose(self, cause: Literal["unknown", "killed", "crashed", "hung"], detail: str) -> None:
         unit, step, _ = self._worker.progress()
         lost = Lost(self.place.copy, cause, unit, step, self._record_failure(step, detail))
-        if self._snapshotting.writing and cause in ("crashed", "hung"):
+        if self.snapshotting.writing and cause in ("crashed", "hung"):
             lost.cause = "saving"
         self._tell(lost)
         self._agent.evict(self)
 
-    def tick(self, elapsed_s: float, replay_budget_s: float, crowd: float) -> None:
+    def tick(self, elapsed_s: float, replay_budget_s: float, transfer_s: float) -> None:
         unit, step, calls = self._worker.progress()
         self._stuck_s = self._stuck_s + elapsed_s if unit >= 0 and calls == self._calls else 0.0
         self._calls = calls
@@ -165,15 +165,17 @@ class Tenant:
             self._lose("hung", f"a call did not return within {self._stuck_s:.0f} s")
             return
         if self.has_snapshots and step > 0:
-            self._snapshotting.take_if_due(replay_budget_s / crowd)
+            self.snapshotting.take_if_due(replay_budget_s)
         if step > 0 and (span_s := self._shell.now_s() - self._outlook_s) >= _OUTLOOK_S:
             self._tell(
-                Outlook(self.place.copy, round(self._snapshotting.recovery_s, 2), self._cpu_s / span_s)
+                Outlook(
+                    self.place.copy, round(self.snapshotting.recovery_s(transfer_s), 2), self._cpu_s / span_s
+                )
             )
             self._outlook_s, self._cpu_s = self._outlook_s + span_s, 0.0
 
     def close(self) -> None:
         self._gone = True
         self._worker.stop()
-        self._snapshotting.close()
+        self.snapshotting.close()
         self._discard_restored()

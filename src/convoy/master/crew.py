@@ -12,10 +12,9 @@ from convoy.master.hosts import DEAD_S, UNREACHABLE_S, Host
 from convoy.master.roster import Roster
 from convoy.master.runlog import ExchangeRecord, Place, PlacesRecord
 from convoy.wire.status import Recovery
-from convoy.wire.stepping import Start
+from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS, Start
 
 TEND_S = 0.2  # between ticks
-_SNAPSHOT_MARGIN_STEPS = 64  # replayed at least, so that a wrongly restored state shows
 _STEADY_S = 2.5  # a supplier's hosts come back one by one, so the first must not inherit the others' groups
 _SHUN_S = 5.0  # how long a host that declined a group is not asked again
 _MOVE_S = 60.0  # a successor that has not caught up by then never will
@@ -114,7 +113,7 @@ class Crew:
         host = self._context.hosts.choose(node.group, candidates, self._context.now_s)
         copy = self._roster.reserve(node, host, urgent=True)
         copy.may_restore = node.group.exact_state and node.index not in self._record.unfaithful_groups
-        snapshot_step = max(self._flow.saved_step - _SNAPSHOT_MARGIN_STEPS, 0)
+        snapshot_step = max(self._flow.saved_step - SNAPSHOT_MARGIN_STEPS, 0)
         beginning = self.exchange.beginnings[node.index]
         self._roster.send(copy, Start(copy.name, copy.turn, copy.may_restore, beginning, snapshot_step))
         return copy

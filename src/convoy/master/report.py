@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 from convoy.master.context import Context
 from convoy.master.crew import Crew
 from convoy.master.graph import Node, Stage
+from convoy.master.hosts import DEAD_S
 from convoy.wire.records import Job
 from convoy.wire.status import LoopStatus, RunStatus, State, UnitStatus
 
@@ -43,7 +44,8 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
         for spec in node.group.spec.units:
             unit = result.units[spec.name]
             if copy:
-                unit.host, unit.expected_recovery_s = copy.host.name, copy.recovery_s
+                unit.host = copy.host.name
+                unit.expected_recovery_s = None if copy.recovery_s is None else DEAD_S + copy.recovery_s
             unit.step_cost_s = node.cpu_s / node.timed_steps if node.timed_steps else None
             if node.group.exact_state and node.index not in record.unfaithful_groups:
                 unit.recovers_by = "snapshot"

@@ -13,6 +13,9 @@ from xxhash import xxh3_64_intdigest
 from convoy.scenario.plan import GroupSpec
 from convoy.wire.hosting import Brokers, Load, Message, Offer, Pulse
 
+SNAPSHOT_MARGIN_STEPS = 64
+"""So many saved steps are replayed after a snapshot at least, so that a wrongly restored state shows."""
+
 
 def digest(first_step: int, inputs: bytes) -> int:
     """Names the input rows that a block of steps consumed."""
