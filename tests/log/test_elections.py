@@ -6,6 +6,7 @@ from statistics import median
 import pytest
 from sim.cluster import Cluster
 
+from convoy.log.messages import Resign
 from convoy.wire.records import Kind
 
 LOG = "run"
@@ -120,6 +121,16 @@ def test_a_master_without_a_majority_steps_down_and_names_whom_it_lacks(sides):
     assert cluster["a"].waiting_for(log) == ["b", "c"]
     assert cluster["b"].waiting_for(log) == []
     assert cluster.append("a", log) == 0
+
+
+def test_a_master_tells_even_peers_that_seem_dead_that_it_has_resigned():
+    """One of them may be about to get an earlier Append, and would then trust this master for ever."""
+    cluster, (log,) = with_logs(1)
+    told = []
+    cluster.brokers["a"].lets_out = lambda peer, message: told.append((peer, message)) is None
+    cluster.isolate("a")
+    cluster.clock.run(3)
+    assert [peer for peer, message in told if message == Resign(log, 1, None)] == ["b", "c"]
 
 
 def test_a_woken_master_is_neither_confirmed_nor_able_to_save():

@@ -221,6 +221,8 @@ class Engine:
             if name == self._node.name:
                 self._replication.step_down(replica)
                 replica.ballot = None
+            elif replica.master == name:
+                replica.master = None
             elif replica.ballot:
                 replica.ballot.votes.pop(name, None)
             else:

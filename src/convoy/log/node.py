@@ -7,7 +7,7 @@ from functools import partial
 from random import Random
 from typing import Protocol
 
-from convoy.log.messages import Message
+from convoy.log.messages import Fetch, Message, Seek
 from convoy.log.model import DIRECTORY, Head, Ledger, Members, Reader
 from convoy.log.outbox import Outbox
 from convoy.log.peers import Peers
@@ -53,8 +53,10 @@ class Node:
         self.outbox.wake()
 
     def tell_involved(self, replica: Replica, message: Message, but: Container[str] = ()) -> None:
+        """A question goes only to the living. News goes to all: one that seems dead may still rely on us."""
+        question = isinstance(message, Seek | Fetch)
         for peer in self.peers.names if replica.log == DIRECTORY else replica.head.involved:
-            if peer != self.name and peer in self.peers.alive and peer not in but:
+            if peer != self.name and peer not in but and (peer in self.peers.alive or not question):
                 self.outbox.send(peer, message)
 
     def survivors(self, names: tuple[str, ...]) -> tuple[str, ...]:

@@ -1,0 +1,32 @@
+# Elections that cost an idle log nothing
+
+## The problem
+
+A cluster has up to 4,000 live logs and far more ended ones. Raft's heartbeat for each log would be tens of
+thousands of messages a second. Yet a dead broker's runs must save again in 2 s at the median, and 5 s at worst.
+
+## The design
+
+Brokers exchange heartbeats, and logs do not. A replica trusts its master until that broker dies, restarts or
+resigns. A lost resignation would leave it trusting for ever, so envelopes are numbered, and a gap makes the
+receiver ask again about that peer's logs.
+
+Silence of 1.5 s is the most that leaves room for an election within 2 s. A closed connection shortens it to
+0.3 s, and not to zero, so that a quick redial deposes nobody. The log's clock advances by at most 0.15 s a tick,
+so a broker that was paused does not take all the others for dead.
+
+`bench/log_failover.py`, 400 logs, three runs each, on an 8-core AMD EPYC virtual machine: a median of 0.36 to
+0.59 s after SIGKILL and 1.55 to 1.80 s after SIGSTOP, and 1.86 s at worst. The survivors took 54 and 80 of the
+134 logs; with 1,500 logs, 231 and 269 of 500.
+
+## What failed
+
+**Hand-over.** The resigning master was often the log's preferred one, so it stood at once and won the log back.
+Everyone but the successor now waits a second.
+
+**Waking every ended log at once.** An emptied broker needs an election for each log that it must refill. With
+20,000 ended logs, three simulated brokers spent 10.8 s of CPU within 3 s, and one envelope took 0.65 s: enough,
+at scale, to look dead. Such elections are now limited to 25 a tick, and the same 3 s cost 1.0 s.
+
+**Sending news only to the living.** A master that took a peer for dead did not tell it of a resignation or a
+removal. If that peer still heard the master, it saw no gap, and never asked. Three seeds in 100,100 showed it.
