@@ -183,6 +183,12 @@ def test_a_bad_description_is_refused_by_place_and_writes_nothing(tmp_path, text
     assert not (tmp_path / "fleet").exists()
 
 
+def test_a_fleet_too_large_for_the_limit_on_open_files_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(provision.resource, "getrlimit", lambda _: (1024, 4096))
+    with pytest.raises(Refused, match=r"relay needs 6,518 open files.*ulimit"):
+        Fleet.up(describe(tmp_path, SUPPLIER.replace("= 2\n", "= 1000\n")), tmp_path / "fleet")
+
+
 def test_up_keeps_off_other_peoples_files_and_other_clusters_data(tmp_path):
     path = describe(tmp_path, SUPPLIER)
     (tmp_path / "profile.toml").write_text("mine")

@@ -49,7 +49,7 @@ def status(folder: Folder, as_json: options.Json = False) -> None:
     fleet = Fleet(folder)
     nodes = fleet.status()
     if as_json:
-        print_json({"nodes": nodes, "suppliers": fleet.traffic()})
+        print_json({"nodes": nodes, "suppliers": fleet.traffic(), "up": fleet.is_up()})
         return
     table(
         ["node", "state", "network", ">pid", ">processes", "address"],
@@ -58,6 +58,8 @@ def status(folder: Folder, as_json: options.Json = False) -> None:
             for n in nodes
         ),
     )
+    if not fleet.is_up():
+        say("The fleet is down: its relay is not running.")
     say(f"Logs: {fleet.folder}/nodes/NODE/log.txt")
 
 

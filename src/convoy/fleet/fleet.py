@@ -106,6 +106,10 @@ class Fleet:
     def layout(self) -> Layout:
         return read_layout(self.folder)
 
+    def is_up(self) -> bool:
+        """Whether the relay runs. Without it no node reaches another."""
+        return processes.is_running(self._relay)
+
     def down(self) -> None:
         """Ends every process at once, as a power cut would. All that was saved stays."""
         read_layout(self.folder)
@@ -239,8 +243,12 @@ class Fleet:
             switchboard.set_cut(slots[node.name], cut)
 
     def _require_up(self) -> None:
-        if not processes.is_running(self._relay):
-            raise Refused(f"{self.folder}: its fleet is down; start it with `convoy fleet up`")
+        if self.is_up():
+            return
+        if any(processes.is_running(self._home(node)) for node in self.layout.nodes):
+            log = self._relay / processes.LOG_FILE
+            raise ConvoyError(f"the fleet's relay has ended (see {log}); `convoy fleet down`, then `up`")
+        raise Refused(f"{self.folder}: its fleet is down; start it with `convoy fleet up`")
 
     def _claim_folder(self) -> None:
         try:

@@ -1,6 +1,7 @@
 """Turns a fleet's description into its folder: addresses, credentials and configuration files."""
 
 import random
+import resource
 import socket
 from pathlib import Path
 
@@ -24,6 +25,7 @@ from convoy.wire.identity import Authority, Identity
 from convoy.wire.route import join_address, split_address
 
 CUSTOMER = Identity("customer", "korvath", "engineer")
+_SPARE_FILES = 500
 _PORTS = range(10_000, 30_000)  # below those that the kernel gives to outgoing connections
 
 
@@ -47,6 +49,7 @@ def plan(description: Description, path: Path, earlier: Layout | None) -> Layout
     for name, supplier in description.suppliers.items():
         layout.lines[name] = description.line(name)
         layout.nodes += [Node(f"{name}-{number}", "host", name) for number in range(1, supplier.hosts + 1)]
+    _check_file_limit(layout, path)
     for address in layout.relay, *layout.brokers.values():
         if not _is_free(address):
             raise ConvoyError(f"the fleet's address {address} is in use; stop the program that has it")
@@ -121,6 +124,16 @@ def _write_profiles(folder: Path, layout: Layout) -> None:
     for name, identity in (PROFILE, CUSTOMER), (OPERATOR_PROFILE, OPERATOR):
         settings = {"proxy": layout.proxy_for(CLIENT)}
         configs.write_client(folder / name, authority, identity, layout.brokers, settings)
+
+
+def _check_file_limit(layout: Layout, path: Path) -> None:
+    needed = 2 * len(layout.nodes) * len(layout.brokers) + _SPARE_FILES  # two sockets for each link
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if needed > most:
+        raise Refused(
+            f"{path}: the relay needs {needed:,} open files for this many hosts and brokers, and may have "
+            f"{most:,}; raise the hard limit (ulimit -Hn), or use fewer"
+        )
 
 
 def _is_free(address: str) -> bool:
