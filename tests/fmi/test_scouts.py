@@ -172,8 +172,8 @@ def test_a_model_that_reaches_outside_its_memory_gets_no_scouts_and_no_harm(benc
 
 def test_a_model_that_keeps_a_thread_gets_no_scouts(bench):
     group = bench.lag("thread_pool")  # never closed, as its thread runs the library's code
-    assert "threads" in group.scouts_off
     assert scouted(group, INPUTS) == []
+    assert "threads" in group.scouts_off
 
 
 def test_a_model_with_an_external_tool_gets_no_scouts(bench):

@@ -60,7 +60,7 @@ class Group:
 
     @property
     def scouts_off(self) -> str | None:
-        """Why this group can have no scouts. `start` and `scout` may find a reason; it then stays."""
+        """Why this group can have no scouts. `scout` may find a reason; it then stays."""
         return self._scouts.off
 
     @property
@@ -82,9 +82,7 @@ class Group:
     def start(self) -> bytes:
         """Leaves initialisation mode, and gives row 0."""
         with self._naming_failures():
-            row = self._loop.start()
-        self._scouts.check_threads()
-        return row
+            return self._loop.start()
 
     def advance(self, inputs: Rows, count: int, budget_s: float) -> tuple[int, bytes]:
         """Takes up to `count` steps, one for each input row, and gives their number and their rows.

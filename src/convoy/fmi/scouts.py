@@ -16,6 +16,7 @@ from convoy.fmi.scout_process import Ending, ScoutProcess
 FORK_COST_S = 0.003  # measured; where catching up usually costs more, scouts are forked anew each round
 MOST_TIMELINE_BYTES = 256 << 20
 STRIKES = 3
+THREAD_GRACE_S = 0.25
 REWINDS_THAT_PAY = 8  # for the cost of setting a scout up to rewind
 
 
@@ -42,10 +43,6 @@ class Scouts:
         self._rewinds = 0  # of this process
         self._failed_rewinders = 0  # that ended soon after their fork, in a row
         self._strikes = 0  # in a row
-
-    def check_threads(self) -> None:
-        if thread_ids() - self._other_threads:
-            self.off = "a model uses threads, which a copy of its process would lack"
 
     def follow(self, inputs: bytes, steps: int, cost_s: float) -> None:
         """The real units have taken these steps. Legal while there is a process."""
@@ -128,8 +125,8 @@ class Scouts:
 
     def _fork(self, inputs: bytes, count: int, may_rewind: bool) -> None:
         self.drop()
-        self.check_threads()
-        if self.off:
+        if self._keeps_threads():
+            self.off = "a model uses threads, which a copy of its process would lack"
             return
         rewinds = may_rewind and self._failed_rewinders < STRIKES and self._usually_behind_s < FORK_COST_S
         row_bytes = max(self._input_bytes + self._output_bytes, 1)
@@ -140,6 +137,15 @@ class Scouts:
             return
         self.process.put_inputs(0, inputs)
         self._checkpoint = self._front = self._done = self._rewinds = 0
+
+    def _keeps_threads(self) -> bool:
+        """A thread that a model needed only to start up (PythonFMU has one) gets time to end."""
+        deadline_s = time.monotonic() + THREAD_GRACE_S
+        while thread_ids() - self._other_threads:
+            if time.monotonic() > deadline_s:
+                return True
+            time.sleep(0.001)
+        return False
 
     def _judge(self, process: ScoutProcess, done: int) -> None:
         """One forbidden call may come from a wild guess, or from a table that is loaded once."""
