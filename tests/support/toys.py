@@ -166,6 +166,9 @@ class ToyGroup:
             cells += self.rows[k]
         return count, struct.pack(f"<{len(cells)}q", *cells)
 
+    def end_scout(self):
+        pass
+
     def scout(self, inputs, count, timeout_s):
         scout = copy.copy(self)
         scout.toys, scout.rows = copy.deepcopy(self.toys), dict(self.rows)

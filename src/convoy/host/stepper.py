@@ -1,5 +1,6 @@
 """A worker's logic: initialise one group, step it through the blocks that arrive, and keep unsaved rows."""
 
+import math
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
@@ -10,6 +11,7 @@ from convoy.fmi.group import Group, ModelError
 from convoy.host.pipe import Broke, Create, FromWorker, Save, Saved, ToWorker
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire._native import Rows
+from convoy.wire.changes import Changes
 from convoy.wire.stepping import (
     Attach,
     Attached,
@@ -25,7 +27,7 @@ from convoy.wire.stepping import (
 
 _SLICE_S = 0.02  # rows are sent, and new messages read, at least this often between steps
 _RESEND_BYTES = 256 << 10
-_SCOUT_GRACE_S = 1.0
+_SCOUT_GRACE_S = 0.5
 _SCOUT_PATIENCE = 10  # times what the real steps have cost
 
 
@@ -41,6 +43,7 @@ class Stepper:
         self._send = send
         self._cpu_s = cpu_s
         self._queue: deque[Inputs | Guess] = deque()
+        self._guessed, self._scouted = Changes(create.spec.input_cells), Changes(create.spec.output_cells)
         self._restored_step = 0
         self._broke: Broke | None = None
         self._step_cost_s = 0.0
@@ -169,8 +172,17 @@ class Stepper:
             self._queue.popleft()
 
     def _scout(self, guess: Guess) -> None:
+        if not guess.count:
+            self.group.end_scout()
+            return
         if guess.first_step != self._outputs.end:
             raise ValueError(f"guesses from step {guess.first_step} came when {self._outputs.end} was due")
-        timeout_s = _SCOUT_GRACE_S + _SCOUT_PATIENCE * guess.count * self._step_cost_s
-        count, rows, cpu_s = self.group.scout(guess.rows, guess.count, timeout_s)
-        self._send(Scouted(self._copy, self._turn, count, rows, cpu_s, self.group.scouts_off))
+        if not guess.follows:
+            self._guessed.forget()
+            self._scouted.forget()
+        inputs = self._guessed.unpack(guess.first_step, guess.count, guess.changes)
+        count = math.ceil(guess.count * guess.share)
+        timeout_s = _SCOUT_GRACE_S + _SCOUT_PATIENCE * count * self._step_cost_s
+        count, rows, cpu_s = self.group.scout(inputs, count, timeout_s)
+        changes = self._scouted.pack(guess.first_step, rows)
+        self._send(Scouted(self._copy, self._turn, count, changes, cpu_s, self.group.scouts_off))

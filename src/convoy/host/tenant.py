@@ -13,7 +13,6 @@ from convoy.host.config import chosen
 from convoy.host.meter import ANSWER_CPU_S
 from convoy.host.pipe import Broke, Create, FromWorker, Saved, ToWorker
 from convoy.host.snapshotting import Snapshotting
-from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.hosting import Message
 from convoy.wire.stepping import (
     Attach,
@@ -86,15 +85,15 @@ class Tenant:
     def receive(self, message: Inputs | Guess | Exchange | Attach) -> None:
         if type(message) is Inputs:
             self.snapshotting.note_saved(message.saved_step)
-        elif type(message) is Guess:
-            count = int(message.count * self._agent.meter.scout_share)
-            if not self._may_scout or count < min(message.count, _LEAST_WINDOW_STEPS):
+        elif type(message) is Guess and message.count:
+            message.share = share = self._agent.meter.scout_share
+            if not self._may_scout or share * message.count < min(message.count / 2, _LEAST_WINDOW_STEPS):
                 off = "the CPU that it allows scouts is used up" if self._may_scout else "not switched on"
                 self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off))
                 return
-            if count < message.count:
-                message.count = count
-                message.rows = message.rows[: count * self.place.spec.input_cells * CELL_BYTES]
+        elif type(message) is Guess and self._held is None:
+            self._worker.send(message)  # it has no answer to time
+            return
         if self._held is not None:
             self._held.append(message)
             return

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from convoy.master.copy import Copy
+from convoy.master.forecasts import Forecasts
 from convoy.master.hosts import Hosts
 from convoy.wire.hosting import Message
 
@@ -20,11 +21,9 @@ class Context:
     send: Callable[[str, Message], None]
     hosts: Hosts
     copies: dict[str, tuple[Run, Copy]] = field(default_factory=dict)
+    forecasts: Forecasts = field(default_factory=Forecasts)
     now_s: float = 0.0  # the monotonic time of the event in hand
     unix_offset_s: float = 0.0
-
-    def clock(self) -> float:
-        return self.now_s
 
     @property
     def unix_s(self) -> float:

@@ -38,7 +38,7 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
     result.waiting_for = sorted({node.group.supplier for node in lacking})
     result.recoveries, result.moves, result.started_at = record.recoveries, record.moves, record.started_at
     result.steps_per_s = round(run.steps_per_s, 2)
-    result.loops = [_loop(stage) for stage in flow.stages if stage.scouting]
+    result.loops = [_loop(stage, end is not None) for stage in flow.stages if stage.scouting]
     for node in flow.nodes:
         copy = None if queued else node.copy
         for spec in node.group.spec.units:
@@ -64,13 +64,13 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
     return result
 
 
-def _loop(stage: Stage) -> LoopStatus:
+def _loop(stage: Stage, ended: bool) -> LoopStatus:
     scouting = stage.scouting
     assert scouting
     return LoopStatus(
         [unit.name for node in stage.nodes for unit in node.group.spec.units],
         {n.group.supplier: round(n.copy.host.round_trip_s, 4) for n in stage.nodes if n.copy},
-        round(scouting.steps_per_round_trip, 2),
+        round(scouting.steps_per_round_trip(lately=not ended), 2),
         scouting.window.steps,
         round(scouting.scouted_steps / len(stage.nodes) / max(stage.released - scouting.first_step, 1), 2),
         round(scouting.cpu_s, 3),

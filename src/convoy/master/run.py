@@ -69,7 +69,7 @@ class Run:
                 rows.put(0, 1, beginning.row)
         for stage in self.flow.stages:
             if len(stage.nodes) > 1:
-                stage.scouting = Scouting(stage, self.flow, self._context.clock, self._scouts_off(stage))
+                stage.scouting = Scouting(stage, self.flow, self._context, self.job, self._scouts_off(stage))
         self.phase = Crew(self.flow, self.roster, self._context, exchange, self.record)
 
     def _scouts_off(self, stage: Stage) -> str | None:
@@ -147,8 +147,7 @@ class Run:
             flow.advance(node)
         else:
             flow.check(node, node.limit())
-            if not stage.scouting.expects(node):
-                stage.scouting.advance()
+            stage.scouting.note_real(node)
         if stage.released >= min(self._written_step + self._record_steps, flow.end_step):
             self._write(due=False)
 

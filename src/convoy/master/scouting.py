@@ -1,163 +1,247 @@
-"""Rounds of scouts in one feedback loop, and the proof that their rows are exact.
+"""Rounds of scouts in one feedback loop: which group goes when, and how far.
 
-Past a group's proven step, the sheet holds its scout's latest rows, which are the other scouts' guesses.
-A scouted row is proven when all the inputs that led to it equal proven rows. Every step reads only
-earlier rows, so by induction over steps a proven row is the row that lockstep gives.
+Nothing here can change a result. That rests on proof.py alone.
 """
 
-from collections.abc import Callable
-from dataclasses import dataclass
-from typing import NamedTuple
+from dataclasses import dataclass, field
 
+from convoy.master.context import Context
+from convoy.master.copy import Copy
 from convoy.master.flow import Flow
 from convoy.master.graph import Node, Stage, last_fed_step
-from convoy.master.window import Sample, Window
+from convoy.master.proof import Proof, Trial
+from convoy.master.window import Conditions, Sample, Window
 from convoy.scenario.interface import CELL_BYTES
+from convoy.wire.changes import Changes
+from convoy.wire.records import Job
 from convoy.wire.stepping import Guess, Scouted
 
-_WINDOW_BYTES = 1 << 20  # the most that one group's guesses and answers may take in a round
-
-
-class Trial(NamedTuple):
-    """The inputs that a scout was given."""
-
-    first_step: int
-    steps: int
-    inputs: bytes
+_WINDOW_BYTES = 1 << 20  # the most that one group's guesses and answers may take in a round, unpacked
+_PATIENCE = 0.3  # the share of its own round for which a group waits for an answer that it would read
+_OVERDUE_S = 1.0  # an answer this late may never come, as when its real unit has failed
+_GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
+_PACE_S = 5.0  # the time over which the pace is averaged
 
 
 @dataclass(slots=True, eq=False)
-class Member:
+class _Member:
     node: Node
-    asked: Trial | None = None  # not answered yet
+    guessed: Changes
+    scouted: Changes
+    producers: list["_Member"] = field(default_factory=list)
+    asked: int = 0  # the steps of the window that it has not answered yet
     asked_s: float = 0.0
-    answered: Trial | None = None  # what its rows in the sheet came from
-    matched: int = 0  # the last step up to which those inputs are still what the sheet gives
-    work_s: float = 0.0  # its answers' time beyond the round trip, in this sample
+    follows: bool = False  # its worker holds the last round's rows
+    round_s: float = 0.0  # how long its answers take
+    due_s: float = 0.0  # when its answer is expected or, once that has come, the end of its patience
+    cpu_s: float = 0.0  # in this sample
+    total_cpu_s: float = 0.0
+    total_steps: int = 0
+
+    @property
+    def step_cost_s(self) -> float:
+        """Both measures include overheads: that of short blocks, or that of a fork."""
+        real_s = self.node.cpu_s / self.node.timed_steps
+        return min(real_s, self.total_cpu_s / self.total_steps) if self.total_steps else real_s
+
+
+def _plain_steps(nodes: list[Node], rounds: int = 64) -> float:
+    """The steps a round that the loop's delays and sampling give it without scouts."""
+    steps = dict.fromkeys(nodes, 0)
+    for _ in range(rounds):
+        steps = {node: min(last_fed_step(steps[p], *timing) for p, *timing in node.inner) for node in nodes}
+    return min(steps.values()) / rounds
 
 
 class Scouting:
-    def __init__(self, stage: Stage, flow: Flow, clock: Callable[[], float], off: str | None) -> None:
+    def __init__(self, stage: Stage, flow: Flow, context: Context, job: Job, off: str | None) -> None:
         self._stage = stage
         self._flow = flow
-        self._clock = clock
-        self._members = {node: Member(node) for node in stage.nodes}
+        self._context = context
+        self._job = job
+        self._proof = Proof(stage.nodes, flow.sheet)
+        self._members = {
+            node: _Member(node, Changes(node.group.spec.input_cells), Changes(node.group.spec.output_cells))
+            for node in stage.nodes
+        }
+        for node, member in self._members.items():
+            member.producers = [self._members[p] for p in dict.fromkeys(p for p, _, _ in node.inner)]
         most_steps = _WINDOW_BYTES // max(node.step_bytes for node in stage.nodes)
-        self.window = Window(most_steps, off)
+        self.window = Window(most_steps, _plain_steps(stage.nodes), off)
         self.active = False
-        self._pace_s = 0.0
-        self._waiting = 0  # members that have been asked
-        self._sample_s, self._sample_step, self._sample_answers = clock(), stage.released, 0
-        self.first_step = stage.released  # the totals below count from here
-        self.scouted_steps = 0  # summed over its groups
-        self.cpu_s = 0.0
+        self._horizon, self._horizon_s, self._starved = 0, 0.0, False
+        self._answers = 0  # in this sample
+        self._sample = context.now_s, stage.released, 0  # its start: time, step and scouted steps
+        self._steps_per_s = self._longest_trip_s = 0.0
+        self._first_s, self.first_step = context.now_s, stage.released  # the totals below count from here
         self.size_bytes = 0
-        self.steps_per_round_trip = 0.0
+
+    @property
+    def scouted_steps(self) -> int:
+        """Summed over its groups."""
+        return sum(member.total_steps for member in self._members.values())
+
+    @property
+    def cpu_s(self) -> float:
+        return sum(member.total_cpu_s for member in self._members.values())
+
+    def steps_per_round_trip(self, lately: bool) -> float:
+        mean = (self._front() - self.first_step) / max(self._context.now_s - self._first_s, 1e-3)
+        return (self._steps_per_s if lately else mean) * self._longest_trip_s
 
     def take(self, node: Node, scouted: Scouted) -> None:
-        member = self._members[node]
-        trial = member.asked
-        if trial is None:
+        member, now_s, count = self._members[node], self._context.now_s, scouted.count
+        if not member.asked:
             return
-        if not 0 <= scouted.count <= trial.steps:
+        if not 0 <= count <= member.asked:
             raise ValueError("a scout sent more rows than it was asked for")
-        first, count = trial.first_step, scouted.count
-        self._flow.sheet.rows[node.index].put(first, count, scouted.rows, max(node.proven + 1 - first, 0))
-        member.asked = None
-        self._waiting -= 1
-        if count:
-            consumed = trial.inputs[: count * node.group.spec.input_cells * CELL_BYTES]
-            member.answered = Trial(first, count, consumed)
-        assert node.copy
-        member.work_s += self._clock() - member.asked_s - node.copy.host.round_trip_s
-        self._sample_answers += 1
-        self.scouted_steps += count
-        self.cpu_s += scouted.cpu_s
-        self.size_bytes += len(trial.inputs) + len(scouted.rows)
+        first = member.guessed.first_step
+        rows = member.scouted.unpack(first, count, scouted.changes)
+        if count and self.active:
+            consumed = member.guessed.rows[: count * node.group.spec.input_cells * CELL_BYTES]
+            self._proof.take(node, Trial(first, count, consumed), rows)
+        member.asked, member.follows = 0, scouted.off is None
+        member.round_s += (min(now_s - member.asked_s, 2 * member.round_s) - member.round_s) / 4
+        member.due_s = now_s + _PATIENCE * member.round_s
+        member.cpu_s += scouted.cpu_s
+        member.total_cpu_s += scouted.cpu_s
+        member.total_steps += count
+        self._answers += 1
+        self.size_bytes += len(scouted.changes)
         if scouted.off:
             self.window.back_off(f"{node.group.supplier}: {scouted.off}")
-            self.active = False
+            self._follow_window()
 
-    def expects(self, node: Node) -> bool:
-        """Whether an answer from this group's scout is on its way."""
-        return self._members[node].asked is not None
+    def note_real(self, node: Node) -> None:
+        """The group's real units have sent rows. If its scout's come next, those set off the next round."""
+        self._proof.note_rows(node)
+        if not self._members[node].asked:
+            self.advance()
 
     def forget(self, node: Node) -> None:
         """The group's turn is over, so its scout will not answer."""
         member = self._members[node]
-        self._waiting -= member.asked is not None
-        member.asked = member.answered = None
-        self._sample_answers, self._sample_s = 0, float("inf")  # the pause says nothing about the window
+        member.asked, member.follows = 0, False
+        self._proof.forget(node)
 
     def forbid(self, reason: str) -> None:
         self.window.forbid(reason)
-        self.active = False
+        self._follow_window()
 
-    def advance(self) -> None:
-        """Prove what can be proven, and set off each group that is free and has news."""
-        now_s, flow = self._clock(), self._flow
-        ready = [
-            member
-            for member in self._members.values()
-            if member.asked is None and (not self._waiting or now_s - member.asked_s >= self._pace_s)
-        ]
-        if not ready:
-            return
-        self._prove()
-        horizon = min(self._front() + self.window.steps, flow.ceiling)
-        for member in ready:
-            node = member.node
-            flow.feed(node)
-            copy, last = node.copy, min(horizon, node.outer_limit)
-            if copy and copy.attached and node.limit() <= copy.sent < last and member.matched < last:
-                first, count = copy.sent + 1, last - copy.sent
-                inputs = flow.sheet.inputs(node.index, first, count)
-                member.asked, member.asked_s = Trial(first, count, inputs), now_s
-                self._waiting += 1
-                flow.send(copy.host.name, Guess(copy.name, copy.turn, first, count, inputs))
+    def _follow_window(self) -> None:
+        was_active, self.active = self.active, self.window.steps > 0
+        if was_active and not self.active:
+            for node, member in self._members.items():
+                member.follows = False
+                self._proof.forget(node)
+                if node.copy and node.copy.attached:
+                    self._flow.send(node.copy.host.name, Guess(node.copy.name, node.copy.turn, 0, 0, b""))
 
     def _front(self) -> int:
         return min([node.proven for node in self._stage.nodes])
 
-    def _prove(self) -> None:
-        sheet = self._flow.sheet
-        reach: dict[Node, int] = {}
-        for node, member in self._members.items():
-            trial = member.answered
-            member.matched = 0
-            if trial and trial.first_step > sheet.floor_step:
-                member.matched = trial.first_step - 1 + sheet.wirings[node.index].matching(*trial)
-            reach[node] = max(member.matched, node.proven)
-        # A group's matching rows are proven only as far as the rows that they read are.
-        falling = True
-        while falling:
-            falling = False
-            for node, step in reach.items():
-                for producer, delay_steps, sample_steps in node.inner:
-                    if step > reach[producer] + delay_steps and step > node.proven:
-                        fed = max(last_fed_step(reach[producer], delay_steps, sample_steps), node.proven)
-                        if fed < step:
-                            reach[node] = step = fed
-                            falling = True
-        for node, step in reach.items():
-            node.proven = step
+    def _ready(self) -> list[_Member]:
+        """The groups that are free, and would not just miss an answer by going now."""
+        ready, now_s = [], self._context.now_s
+        latest_s, overdue_s = now_s - self.window.gap_s, now_s - _OVERDUE_S
+        for member in self._members.values():
+            if not member.asked and member.asked_s <= latest_s:
+                for producer in member.producers:
+                    if producer.asked and overdue_s < producer.due_s < member.due_s:
+                        break
+                else:
+                    ready.append(member)
+        return ready
+
+    def advance(self) -> None:
+        """Prove what can be proven, and set off each group that is ready and has news."""
+        if not (ready := self._ready()):
+            return
+        self._proof.extend()
+        horizon, matched = self._move_horizon(), self._proof.matched
+        for member in ready:
+            node = member.node
+            if copy := node.copy:
+                last, limit = min(horizon, node.outer_limit), node.limit()
+                # Without news, its real steps can wait for the next tick, unless they are its last.
+                if matched[node] < last or limit >= last or copy.done < node.real:
+                    self._feed(copy, min(limit, horizon))
+                overtakes = copy.bulk and copy.done < copy.sent
+                if matched[node] < last and copy.attached and limit <= copy.sent < last and not overtakes:
+                    self._ask(member, copy, last)
+
+    def _move_horizon(self) -> int:
+        flow, now_s, steps = self._flow, self._context.now_s, self.window.steps
+        wanted, supply = self._front() + steps, min([node.outer_limit for node in self._stage.nodes])
+        if wanted > min(supply, flow.ceiling):
+            self._starved = True
+            wanted = min(supply, flow.ceiling)
+            # A block of inputs takes about as many rounds as a trickle does.
+            if (
+                wanted < min(self._horizon + steps // 2, flow.end_step)
+                and now_s < self._horizon_s + _GATHER_S
+            ):
+                return min(self._horizon, wanted)
+        self._horizon, self._horizon_s = wanted, now_s
+        return wanted
+
+    def _feed(self, copy: Copy, limit: int) -> None:
+        if copy.sent < limit:
+            self._flow.feed_copy(copy, limit)
+
+    def _ask(self, member: _Member, copy: Copy, last: int) -> None:
+        first, count, guessed = copy.sent + 1, last - copy.sent, member.guessed
+        inputs = self._flow.sheet.inputs(member.node.index, first, count, guessed=True)
+        if not member.follows:
+            guessed.forget()
+            member.scouted.forget()
+        elif first == guessed.first_step and inputs == guessed.rows:
+            return
+        changes = guessed.pack(first, inputs)
+        member.round_s = max(member.round_s, copy.host.round_trip_s)
+        member.asked, member.asked_s = count, self._context.now_s
+        member.due_s = member.asked_s + member.round_s
+        self.size_bytes += len(changes)
+        self._flow.send(copy.host.name, Guess(copy.name, copy.turn, first, count, changes, member.follows))
 
     def tick(self) -> None:
-        """Measure the loop's pace, and let the window follow it."""
-        now_s, members = self._clock(), self._members.values()
-        trips_s = [node.copy.host.round_trip_s for node in self._stage.nodes if node.copy]
-        if len(trips_s) < len(members):
-            return
-        self._pace_s = sum(trips_s) / len(trips_s)
-        elapsed_s, steps = now_s - self._sample_s, self._front() - self._sample_step
-        if 0 <= elapsed_s < self.window.sample_s(max(trips_s)):
-            return
-        if elapsed_s > 0 and steps > 0:
-            rounds = self._sample_answers / len(members)
-            work_s = max(member.work_s for member in members) / max(rounds, 1)
-            self.steps_per_round_trip = steps * max(trips_s) / elapsed_s
-            self.window.observe(Sample(elapsed_s, steps, rounds, max(trips_s), work_s))
-            self.active = self.window.steps > 0
-        self._sample_s, self._sample_step, self._sample_answers = now_s, self._front(), 0
-        for member in members:
-            member.work_s = 0.0
+        """Measure the loop, let the window follow, and send the real steps that have waited."""
+        copies = [node.copy for node in self._stage.nodes if node.copy]
+        now_s, front = self._context.now_s, self._front()
+        (began_s, began_step, began_scouted), members = self._sample, self._members.values()
+        elapsed_s, steps = now_s - began_s, max(front - began_step, 0)
+        if elapsed_s > 0 and all(member.node.copy and member.node.timed_steps for member in members):
+            span_s = min(now_s - self._first_s, _PACE_S)
+            self._steps_per_s += (steps / elapsed_s - self._steps_per_s) * min(elapsed_s / span_s, 1.0)
+            now = self._conditions(copies, front)
+            rounds = min(self._answers / len(members), elapsed_s / now.round_trip_s)
+            scouted = (self.scouted_steps - began_scouted) / len(members)
+            cpus_s = [member.cpu_s for member in members]
+            self.window.observe(Sample(elapsed_s, steps, rounds, scouted, cpus_s, self._starved), now)
+            self._follow_window()
+            self._sample, self._answers, self._starved = (now_s, front, self.scouted_steps), 0, False
+            for member in members:
+                member.cpu_s = 0.0
+        if self.active:
+            for copy in copies:
+                node = copy.node
+                limit = node.limit()
+                if not self._members[node].asked and (node.proven >= limit or copy.sent < node.real):
+                    self._feed(copy, min(limit, self._flow.ceiling))
+                if node.unchecked:
+                    self._flow.check(node, limit)
+
+    def _conditions(self, copies: list[Copy], front: int) -> Conditions:
+        forecasts, job = self._context.forecasts, self._job
+        remaining_s = (self._flow.end_step - front) / max(self._steps_per_s, 1.0)
+        if self.active and not self._starved:  # giving way helps no other kind of loop
+            forecasts.report(job, remaining_s, self._context.now_s)
+        trips_s = [copy.host.round_trip_s for copy in copies]
+        self._longest_trip_s = max(trips_s)
+        shared = [copy.host for copy in copies if copy.host.load.units > len(job.plan.units)]
+        return Conditions(
+            max(sum(trips_s) / len(trips_s), 1e-4),
+            [member.step_cost_s for member in self._members.values()],
+            0.0 if forecasts.outranks_others(job) else max([host.lag_s for host in shared], default=0.0),
+            remaining_s / max(forecasts.longest_s(job), remaining_s, 1e-3),
+        )

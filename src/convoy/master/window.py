@@ -1,61 +1,113 @@
-"""How many steps ahead a loop's scouts run, and whether they run at all."""
+"""How many steps ahead a loop's scouts run, how often, and whether they run at all.
+
+Scouts are judged against what plain stepping would do with the same exchanges, never against a pace that
+was timed earlier: a pause, a recovery or a change of load then says nothing about them.
+"""
 
 from typing import NamedTuple
 
-_FIRST_STEPS = 64
+_FIRST_STEPS = 256
 _LEAST_STEPS = 8
-_WORK = 32  # scout steps for each real step; past this a longer window gains little
-_WORTH = 1.2  # scouts stay on only while the loop is this much faster than without
-_PATIENCE = 5  # samples; a new window needs some dozens of rounds to converge
-_FIRST_REST = 64  # samples without scouts before the next try, doubled each time
+_WORK = 30  # the scout steps that each proven step earns; past this a longer window gains little
+_GROWTH = 1.5  # steps of window for each proven step whose earnings were not spent
+_FIRST_COMPUTE, _MOST_COMPUTE = 0.25, 1.5  # a window's time in the costliest group, in round trips
+
+_WORTH = 1.4  # scouts must make the loop this much faster
+_ALLOWANCE, _MOST_CREDIT = 48, 512  # how far they may fall short of that, in plain rounds
+_SHORT_REST, _LONG_REST = 64, 1024  # plain rounds before the next try; the long rest doubles each time
+
+_EXCHANGE_CPU_S = 0.0004  # of broker, agent and worker together, for one group's round
+_THRIFT = 2.0  # a step costs least CPU when a window costs about this many times its exchanges
+_LAG_S, _SPARE_LAG_S = 0.012, 0.004  # from which CPU is short: for any run, and for one with time to spare
+_SPARE = 0.7  # a run has time to spare if it needs less than this share of what its batch's last one does
+_MOST_GAP_S = 1.0
 
 
 class Sample(NamedTuple):
+    """What a loop has done since the last sample."""
+
     elapsed_s: float
     steps: int
     rounds: float
-    round_trip_s: float  # the longest in the loop
-    work_s: float  # what the slowest group adds to a round
+    scout_steps: float  # the mean of its groups
+    scout_cpus_s: list[float]  # by group
+    starved: bool  # its window was cut short by an earlier stage, the log or the run's end
+
+
+class Conditions(NamedTuple):
+    round_trip_s: float  # the mean of its groups
+    step_costs_s: list[float]  # by group
+    lag_s: float  # the worst among the hosts on which it should make room for other runs
+    urgency: float  # the time that it still needs, over that of its batch's last run
 
 
 class Window:
-    def __init__(self, most_steps: int, off: str | None) -> None:
+    def __init__(self, most_steps: int, plain_steps: float, off: str | None) -> None:
+        """`plain_steps` is what the loop's declared delays give it each round without scouts."""
         self._most_steps = max(most_steps, _LEAST_STEPS)
-        self.steps = 0
+        self._plain_steps = plain_steps
+        self._least_steps = _LEAST_STEPS * plain_steps
+        self._size = 0.0
+        self.gap_s = 0.0  # the least time between a group's rounds
         self.off = off
-        self._rest: float = 1 if off is None else float("inf")  # the first sample gives the pace to beat
-        self._next_rest = _FIRST_REST
-        self._plain_steps_per_s = 0.0
-        self._poor_samples = 0
+        self._rest = 0.0 if off is None else float("inf")  # this and the next three are in plain rounds
+        self._long_rest = _LONG_REST
+        self._credit = self._gained = 0.0
 
-    def sample_s(self, round_trip_s: float) -> float:
-        """How long a sample should be."""
-        return max((12 if self.steps else 6) * round_trip_s, 0.1)
+    @property
+    def steps(self) -> int:
+        return round(self._size)
 
     def forbid(self, reason: str) -> None:
-        self.steps, self.off, self._rest = 0, reason, float("inf")
+        self._size, self.off, self._rest = 0.0, reason, float("inf")
 
     def back_off(self, reason: str) -> None:
-        if self.steps:
-            self.steps, self.off, self._rest = 0, reason, self._next_rest
-            self._next_rest *= 2
+        if not self._size:
+            return
+        self._size, self.off = 0.0, reason
+        if self._gained > _LONG_REST:  # a bad stretch of a loop that is worth scouting
+            self._rest, self._long_rest = _SHORT_REST, _LONG_REST
+        else:
+            self._rest, self._long_rest = self._long_rest, 2 * self._long_rest
 
-    def observe(self, sample: Sample) -> None:
-        steps_per_s = sample.steps / sample.elapsed_s
-        if not self.steps:
-            self._plain_steps_per_s = steps_per_s
-            self._rest -= 1
+    def observe(self, sample: Sample, now: Conditions) -> None:
+        steps_per_trip = now.round_trip_s / max(*now.step_costs_s, 1e-9)
+        if not self._size:
+            self._rest -= sample.steps / self._plain_steps
             if self._rest <= 0:
-                plain_gain = int(steps_per_s * sample.round_trip_s)
-                self.steps = min(max(_FIRST_STEPS, 8 * plain_gain), self._most_steps)
-                self.off, self._poor_samples = None, 0
+                self._resize(min(_FIRST_STEPS * self._plain_steps, _FIRST_COMPUTE * steps_per_trip))
+                self.off, self.gap_s, self._credit, self._gained = None, 0.0, _ALLOWANCE, 0.0
             return
-        self._poor_samples = self._poor_samples + 1 if steps_per_s < _WORTH * self._plain_steps_per_s else 0
-        if self._poor_samples >= _PATIENCE:
+        spare = now.urgency < _SPARE
+        short = now.lag_s > (_SPARE_LAG_S if spare else _LAG_S)
+        size = self._size
+        if not sample.starved:
+            size += _GROWTH * (sample.steps - sample.scout_steps / _WORK)
+        if short:
+            thrifty = _THRIFT * _EXCHANGE_CPU_S * len(now.step_costs_s) / max(sum(now.step_costs_s), 1e-9)
+            size = min(size, max(thrifty, self._size * 0.5**sample.elapsed_s))
+        self._resize(min(size, _MOST_COMPUTE * steps_per_trip))
+        # A window below the thrifty one would cost more CPU a step, so a run gives way by fewer rounds.
+        if short and spare:
+            self.gap_s = min(max(self.gap_s, now.round_trip_s) * 1.2**sample.elapsed_s, _MOST_GAP_S)
+        else:
+            self.gap_s *= 0.8**sample.elapsed_s
+        self._judge(sample, now)
+
+    def _resize(self, steps: float) -> None:
+        self._size = min(max(steps, self._least_steps), self._most_steps)
+
+    def _judge(self, sample: Sample, now: Conditions) -> None:
+        """Count what the sample gave, less the plain rounds that its time, or its scarce CPU, would buy."""
+        plain_round_s = now.round_trip_s + self._plain_steps * max(now.step_costs_s)
+        scouts_s = max(sample.scout_cpus_s) + sample.steps * max(now.step_costs_s)
+        price = _WORTH * (sample.rounds * now.round_trip_s + scouts_s) / plain_round_s
+        if now.lag_s > _LAG_S:
+            exchanges_s, step_s = _EXCHANGE_CPU_S * len(now.step_costs_s), sum(now.step_costs_s)
+            cpu_s = sample.rounds * exchanges_s + sum(sample.scout_cpus_s) + sample.steps * step_s
+            price = max(price, cpu_s / (exchanges_s + self._plain_steps * step_s))
+        profit = sample.steps / self._plain_steps - price
+        self._gained += profit
+        self._credit = min(self._credit + profit, _MOST_CREDIT)
+        if self._credit < 0:
             self.back_off("they gained nothing when last tried")
-            return
-        wanted = _WORK * sample.steps / max(sample.rounds, 1)
-        if sample.work_s > 0:
-            wanted = min(wanted, self.steps * sample.round_trip_s / sample.work_s)
-        # Halfway there, on a scale of ratios.
-        self.steps = min(max(round((self.steps * wanted) ** 0.5), _LEAST_STEPS), self._most_steps)

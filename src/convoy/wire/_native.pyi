@@ -29,8 +29,15 @@ class Wiring:
     def gather(self, first: int, count: int, /) -> bytes:
         """The rows that these steps read. Past a producer's end, its last row is held."""
 
+    def guess(self, first: int, count: int, /) -> bytes:
+        """As `gather`, but past a producer's end, signals that look like smooth Float64s are extrapolated."""
+
     def matching(self, first: int, count: int, block: bytes, /) -> int:
         """How many of the block's leading rows equal what `gather` would give."""
 
 def shuffle(count: int, cells: int, rows: bytes, /) -> bytes: ...
 def unshuffle(count: int, cells: int, planes: bytes, /) -> bytes: ...
+def pack_changes(cells: int, rows: bytes, base: bytes, skip: int, /) -> bytes:
+    """The rows in few bytes, if they are close to the base's rows after its first `skip`."""
+
+def unpack_changes(cells: int, count: int, packed: bytes, base: bytes, skip: int, /) -> bytes: ...

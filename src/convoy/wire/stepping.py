@@ -85,12 +85,14 @@ class Inputs(ForCopy):
 
 
 class Guess(ForCopy):
-    """Guessed input rows for a scout, from the step after the last Inputs."""
+    """Guessed input rows for a scout, from the step after the last Inputs. With none, the scout ends."""
 
     turn: int
     first_step: int
     count: int
-    rows: bytes
+    changes: bytes  # see changes.py
+    follows: bool = False  # these changes, and the answer's, are from the round before
+    share: float = 1.0  # of the steps, which the host can afford; its agent sets this
 
 
 class Detach(ForCopy):
@@ -144,7 +146,7 @@ class Scouted(ForCopy):
 
     turn: int
     count: int
-    rows: bytes
+    changes: bytes
     cpu_s: float
     off: str | None = None  # why this copy has no scouts
 

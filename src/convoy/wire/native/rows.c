@@ -1,41 +1,8 @@
 /* Rows in memory: a sliding buffer for each producer, the gathering of input rows from several such
  * buffers, and the byte shuffle that lets saved rows compress. ../_native.pyi documents each call. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-#include <stdint.h>
-#include <string.h>
+#include "rows.h"
+
 #include <structmember.h>
-
-typedef uint64_t Cell;
-typedef Py_ssize_t Size;
-
-/* Keeps every product and sum below far from overflow. */
-#define MAX_CELLS ((Size)1 << 24)
-#define MAX_COUNT ((Size)1 << 32)
-#define MAX_STEP ((Size)1 << 48)
-
-static PyObject *refuse(Py_buffer *view, const char *why) {
-    if (view) PyBuffer_Release(view);
-    return PyErr_Format(PyExc_ValueError, "%s", why);
-}
-
-static int is_range(Size first, Size count) {
-    return first >= 0 && first < MAX_STEP && count >= 0 && count < MAX_COUNT;
-}
-
-static int holds(const Py_buffer *view, Size count, Size cells) {
-    return count >= 0 && count < MAX_COUNT && cells >= 0 && cells < MAX_CELLS &&
-           view->len == count * cells * (Size)sizeof(Cell);
-}
-
-typedef struct {
-    PyObject_HEAD
-    Cell *memory;
-    Size cells, capacity; /* capacity in rows */
-    Size base, first, end; /* steps: of memory's first row, of the first row kept, and one past the last */
-} Rows;
-
-static Cell *row_at(const Rows *rows, Size step) { return rows->memory + (step - rows->base) * rows->cells; }
 
 /* Makes room up to `end`. Moving to memory twice the size of what is kept costs O(1) a row. */
 static int make_room(Rows *rows, Size end) {
@@ -122,13 +89,6 @@ static PyTypeObject RowsType = {
     .tp_dealloc = (destructor)rows_free, .tp_methods = rows_methods, .tp_members = rows_members,
 };
 
-typedef struct { Rows *rows; Size cell, delay, sample; } Tap;
-typedef struct {
-    PyObject_HEAD
-    Tap *taps;
-    Size cells;
-} Wiring;
-
 static void wiring_free(Wiring *wiring) {
     for (Size i = 0; i < wiring->cells; i++) Py_DECREF(wiring->taps[i].rows);
     PyMem_Free(wiring->taps);
@@ -159,13 +119,6 @@ static PyObject *wiring_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     return (PyObject *)wiring;
 }
 
-/* The row that `step` reads. Past the producer's last row, that last row stands in as a guess. */
-static inline Size tapped_step(const Tap *tap, Size step) {
-    step = step > tap->delay ? step - tap->delay : 0;
-    if (tap->sample > 1) step -= step % tap->sample;
-    return step < tap->rows->end ? step : tap->rows->end - 1;
-}
-
 static int can_tap(const Wiring *wiring, Size first, Size count) {
     if (!is_range(first, count)) return 0;
     for (Size i = 0; i < wiring->cells; i++)
@@ -173,7 +126,7 @@ static int can_tap(const Wiring *wiring, Size first, Size count) {
     return 1;
 }
 
-static PyObject *wiring_gather(Wiring *wiring, PyObject *args) {
+PyObject *wiring_gather(Wiring *wiring, PyObject *args) {
     Size first, count, cells = wiring->cells;
     if (!PyArg_ParseTuple(args, "nn", &first, &count)) return NULL;
     if (!can_tap(wiring, first, count)) return refuse(NULL, "those rows are not held");
@@ -203,6 +156,7 @@ differs:
 
 static PyMethodDef wiring_methods[] = {
     {"gather", (PyCFunction)wiring_gather, METH_VARARGS},
+    {"guess", (PyCFunction)wiring_guess, METH_VARARGS},
     {"matching", (PyCFunction)wiring_matching, METH_VARARGS},
     {NULL},
 };
@@ -253,6 +207,8 @@ static PyObject *unshuffle(PyObject *module, PyObject *args) { return reshuffle(
 static PyMethodDef functions[] = {
     {"shuffle", shuffle, METH_VARARGS},
     {"unshuffle", unshuffle, METH_VARARGS},
+    {"pack_changes", pack_changes, METH_VARARGS},
+    {"unpack_changes", unpack_changes, METH_VARARGS},
     {NULL},
 };
 

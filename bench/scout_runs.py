@@ -1,0 +1,53 @@
+"""One vehicle on a real fleet, with scouts, checked against `convoy reference`.
+
+python bench/scout_runs.py [--steps N] [--seed S] [--lockstep] CASE...
+
+A case is an example's name, with another model for the pack after a colon: driver, thermal:cells_fine.
+"""
+
+import argparse
+
+from support import machine, running
+
+from convoy.examples.write import make
+
+LOCKSTEP_STEPS = 300
+
+
+def measure(case: str, steps: int | None, seed: int, scouts: bool) -> float:
+    name, _, cells = case.partition(":")
+    example = make(name, 1, steps, seed)
+    if cells:
+        example.scenarios[0].units["pack"].model = cells
+    with running(example) as fleet:
+        batch = fleet.submit(scouts=scouts)
+        fleet.check(batch)
+    loops, steps = batch.runs[0]["loops"], example.steps
+    print(
+        f"{case}{'' if scouts else ' without scouts'}, seed {seed}: {steps} steps in {batch.stepping_s:.1f} s,"
+        f" {steps / batch.stepping_s:.1f} a second, bit-identical;"
+        f" scout steps for each real one {[loop['scout_steps_per_step'] for loop in loops]},"
+        f" scout CPU {sum(loop['scout_cpu_s'] for loop in loops) / steps * 1e6:.0f} µs"
+        f" and {sum(loop['scout_bytes'] for loop in loops) / steps:.0f} bytes a step;"
+        f" off: {[loop['scouts_off'] for loop in loops]}",
+        flush=True,
+    )
+    return steps / batch.stepping_s
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+")
+    parser.add_argument("--steps", type=int)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--lockstep", action="store_true", help="also time a short run without scouts")
+    options = parser.parse_args()
+    print(machine(), flush=True)
+    for case in options.cases:
+        pace = measure(case, options.steps, options.seed, scouts=True)
+        if options.lockstep:
+            print(f"  {pace / measure(case, LOCKSTEP_STEPS, options.seed, scouts=False):.1f} times lockstep")
+
+
+if __name__ == "__main__":
+    main()

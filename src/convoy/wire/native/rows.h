@@ -1,0 +1,61 @@
+/* What the files of this module share. */
+#pragma once
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdint.h>
+#include <string.h>
+
+typedef uint64_t Cell;
+typedef Py_ssize_t Size;
+
+/* Keeps every product and sum below far from overflow. */
+#define MAX_CELLS ((Size)1 << 24)
+#define MAX_COUNT ((Size)1 << 32)
+#define MAX_STEP ((Size)1 << 48)
+
+static inline PyObject *refuse(Py_buffer *view, const char *why) {
+    if (view) PyBuffer_Release(view);
+    return PyErr_Format(PyExc_ValueError, "%s", why);
+}
+
+static inline int is_range(Size first, Size count) {
+    return first >= 0 && first < MAX_STEP && count >= 0 && count < MAX_COUNT;
+}
+
+static inline int holds(const Py_buffer *view, Size count, Size cells) {
+    return count >= 0 && count < MAX_COUNT && cells >= 0 && cells < MAX_CELLS &&
+           view->len == count * cells * (Size)sizeof(Cell);
+}
+
+typedef struct {
+    PyObject_HEAD
+    Cell *memory;
+    Size cells, capacity; /* capacity in rows */
+    Size base, first, end; /* steps: of memory's first row, of the first row kept, and one past the last */
+} Rows;
+
+static inline Cell *row_at(const Rows *rows, Size step) { return rows->memory + (step - rows->base) * rows->cells; }
+
+typedef struct { Rows *rows; Size cell, delay, sample; } Tap;
+typedef struct {
+    PyObject_HEAD
+    Tap *taps;
+    Size cells;
+} Wiring;
+
+/* The row that `step` reads. */
+static inline Size read_step(const Tap *tap, Size step) {
+    step = step > tap->delay ? step - tap->delay : 0;
+    return tap->sample > 1 ? step - step % tap->sample : step;
+}
+
+/* The same, but past the producer's last row, that last row stands in. */
+static inline Size tapped_step(const Tap *tap, Size step) {
+    step = read_step(tap, step);
+    return step < tap->rows->end ? step : tap->rows->end - 1;
+}
+
+PyObject *wiring_gather(Wiring *wiring, PyObject *args);
+PyObject *wiring_guess(Wiring *wiring, PyObject *args);
+PyObject *pack_changes(PyObject *module, PyObject *args);
+PyObject *unpack_changes(PyObject *module, PyObject *args);
