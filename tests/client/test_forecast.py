@@ -77,7 +77,8 @@ def test_a_saving_is_what_the_changed_scenario_would_take():
 
 def test_what_scouts_gained_before_replaces_the_guess():
     loop = LoopStatus(["a", "b", "c"], TRIPS_S, 40.0, 256, 12.0, 3.0, 1000, None)
-    assert forecast([job()], None, conditions()).runs[0].basis == "guess"
+    guess = forecast([job()], None, conditions()).runs[0]
+    assert guess.basis == "guess" and guess.hoped_s < guess.total_s < guess.lockstep_s
     run = forecast(
         [job()],
         None,

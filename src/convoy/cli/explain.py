@@ -74,6 +74,8 @@ def show_forecast(forecast: Forecast) -> None:
 
 def _show_run(run: RunForecast) -> None:
     say(f"  The whole run takes {duration(run.total_s)}: {_BASES[run.basis]}.")
+    if run.hoped_s and run.hoped_s < run.total_s / 1.2:
+        say(f"  If its loops are as gentle as thermal ones, it takes about {duration(run.hoped_s)}.")
     if run.lockstep_s > 1.2 * run.total_s:
         say(f"  Without scouts it would take {duration(run.lockstep_s)}.")
     say(f"  The limit is {run.reason}.")

@@ -21,6 +21,7 @@ Basis = Literal["measured", "earlier runs", "model", "guess"]
 # What scouts are taken to do for a loop that has never run: the low end of what vehicles' loops gain.
 _GUESSED_STEPS_PER_TRIP = 8.0
 _GUESSED_SCOUT_STEPS = 30.0
+_HOPED_STEPS_PER_TRIP = 64.0  # what slow thermal loops gain
 _DELAYS_STEPS = (10, 20, 50, 100, 200, 500, 1000)
 _WORTHWHILE = 0.5  # a delay is suggested if it leaves at most this share of the time
 
@@ -59,6 +60,7 @@ class RunForecast(Struct):
     units: list[str]  # of the limiting loop, or the limiting group
     cycle: list[Hop]
     savings: list[Saving] = []
+    hoped_s: float | None = None  # beside a guess: the whole run, if its loops suit scouts well
 
 
 class Forecast(Struct):
@@ -198,7 +200,15 @@ class _Run:
                 )
                 for edge in limit.lockstep.cycle
             ],
+            hoped_s=plan.steps * max(map(self._hoped_step_s, self.stages)) if self.basis == "guess" else None,
         )
+
+    @staticmethod
+    def _hoped_step_s(stage: _Stage) -> float:
+        if stage.basis != "guess":
+            return stage.step_s
+        trip_s = stage.step_s * stage.steps_per_trip
+        return min(max(trip_s / _HOPED_STEPS_PER_TRIP, stage.cpu_step_s), stage.step_s)
 
     def _farthest(self) -> int:
         on_cycle = (edge.producer for edge in self.limit.lockstep.cycle)

@@ -1,0 +1,35 @@
+# The client asks the next broker early, and starts fast
+
+**The problem.** A paused or silently cut broker accepts a TCP connection, or seems to, and then says nothing. The link
+gives up on a handshake after 5 s, so trying brokers in turn would make one `convoy status` in three take 5 s longer,
+exactly when people are looking. The target for `status` is 0.3 s.
+
+**Options.**
+
+- In turn, with a short timeout. Not built: a handshake takes several round trips, so any timeout that is short enough
+  fails a healthy broker 80 ms away.
+- Dial all at once. Not built: 32 TLS handshakes for every command, mostly thrown away.
+- Stagger: dial the next after 0.15 s without dropping the first, and send the request on the first link that opens.
+  If that link then misses its keep-alive (0.75 s of silence), send the same request to the next broker too. Chosen.
+  It is safe because every request is idempotent; a submission carries a random key.
+
+Measured with `bench/client.py`, the worst of 12 calls of `status`: 0.27 s with all brokers up, 0.39 s with one paused,
+0.40 s with one cut off, and 0.25 s with one dead.
+
+A broker that is cut off from its peers but not from the client answers promptly and truthfully that it does not know
+the saved step. Such an answer is kept while one more broker is asked, for at most 0.75 s.
+
+The links live on a thread with its own event loop. `asyncio.run` for each call would fail inside a notebook, and would
+pay a handshake for every page of rows.
+
+**Start-up.** The command imports only the module of the command that was asked for. With that done `status` still took
+0.33 CPU-seconds, and `-X importtime` showed why: recent versions of typer import pydantic to convert arguments.
+
+| typer | `status`, CPU | Peak memory |
+| --- | --- | --- |
+| 0.36.0 | 0.33 s | 51 MB |
+| 0.27.3 | 0.22 s | 43 MB |
+
+Every host agent starts through the same command and keeps that memory, so typer is held at 0.27. Tables are padded by
+hand, and rich is imported only for the live display: importing its tables took 0.07 s, and it wraps or cuts the ids
+that people copy. A test fails if `status` imports any of the heavy libraries.

@@ -1,0 +1,29 @@
+# Result files and their digest
+
+**Parquet encoding.** One thermal vehicle, 180,001 rows of 30 Float64 columns, 43.2 MB raw, written by pyarrow 27:
+
+| Settings | CPU | File |
+| --- | --- | --- |
+| pyarrow's defaults: dictionaries and snappy | 0.43 s | 44.4 MB |
+| zstd, no dictionaries | 0.11 s | 33.5 MB |
+| zstd, byte-stream split | 0.08 s | 24.5 MB |
+
+The defaults make the file larger than the raw values, since simulated signals hardly ever repeat. The last is used;
+DuckDB reads it in the tests.
+
+**Memory.** Peak memory of writing 30 columns of random numbers, for 180,000, 900,000 and 2,700,000 rows: Parquet 133,
+150 and 166 MB; MDF4 247, 263 and 262 MB; CSV 119 and 133 MB (the longest was not run).
+
+**The digest.** Hashing saved rows as they lie would be simplest, but their layout depends on how units are grouped, on
+signals that are connected but not kept, and on the room that a host gives to text. The same values would then have
+different digests on a cluster and in the reference. So each column is hashed apart, in its own type and without
+padding, and the digest is the hash of those hashes. It is computed from the very batches that are written.
+
+**CSV.** Two wishes conflict: values must round-trip, and a model's text must not run as a spreadsheet formula. Putting
+`'` before dangerous text loses information unless `'=x` is escaped too, so it is, and the rule can be undone. A Float32
+is written with the digits of its value as a Float64: its own shortest digits give another number to a reader that
+parses doubles. The manifest lies beside the file, since CSV has no comments that all readers skip.
+
+**The reference runs in a child process** that pipes its rows to the same writers. In one process, a model's `printf`
+would spoil `--json`, a crash would end the other scenarios and leave a half-written file, and a library's globals would
+reach the next scenario.
