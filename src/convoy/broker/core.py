@@ -325,6 +325,8 @@ class Broker:
                 return await desk.rows(customer, request)
             case rq.GetJob():
                 return await desk.job(customer, request)
+            case rq.GetRunIds():
+                return await desk.run_ids(customer, request)
             case rq.GetBatches():
                 return await desk.batches(customer)
             case rq.GetModels():

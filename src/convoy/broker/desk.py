@@ -87,6 +87,9 @@ class Desk:
         older_runs = sum(map(self._directory.count_runs, older))
         return rq.Statuses(await self._surveyor.gather(runs), older_runs, stale=not current)
 
+    async def run_ids(self, customer: str | None, request: rq.GetRunIds) -> rq.RunIds:
+        return rq.RunIds(await self._existing(customer, request.target))
+
     async def batches(self, customer: str | None) -> rq.Batches:
         if not (await self._cluster.directory_log.try_to_catch_up() or self._batches(customer)):
             raise Unavailable("it cannot reach a majority of the brokers, and knows of no batches")

@@ -6,6 +6,7 @@ import resource
 import secrets
 import signal
 import time
+from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 import uvloop
@@ -19,9 +20,10 @@ from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
 from convoy.broker.monitoring import Monitor
 from convoy.broker.tasks import Future
 from convoy.errors import ConvoyError, Refused
-from convoy.wire.http import Request, Response
-from convoy.wire.identity import Authority, Credentials, Identity
+from convoy.wire.http import Http, Request, Response
+from convoy.wire.identity import Authority, Certificate, Credentials, Identity
 from convoy.wire.link import Dialer, Handler, Route, Server, listen
+from convoy.wire.requests import AnyRequest, Reply
 from convoy.wire.server import Applicant, Revocation
 
 log = logging.getLogger(__name__)
@@ -29,6 +31,11 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _SLOW_TICK_S = 0.5
+
+Dashboard = Callable[
+    [Credentials, Callable[[Identity, AnyRequest], Awaitable[Reply]], Callable[[Certificate], bool]], Http
+]
+"""Makes the web pages from the broker's credentials, a way to ask as a user, and a test for revocation."""
 
 
 async def outcome(future: Future[T]) -> T:
@@ -42,7 +49,7 @@ async def outcome(future: Future[T]) -> T:
 class Service:
     """The broker's `Shell`, which also passes on its logs' events, with the time."""
 
-    def __init__(self, config: BrokerConfig) -> None:
+    def __init__(self, config: BrokerConfig, dashboard: Dashboard) -> None:
         self._config = config
         self._credentials = Credentials.load(config.credentials)
         identity = self._credentials.identity
@@ -66,6 +73,11 @@ class Service:
         )  # fmt: skip
         self._peers.broker = self._hosts.broker = self._clients.broker = broker
         self._monitor = Monitor(broker)
+        self._dashboard = dashboard(
+            self._credentials,
+            lambda who, request: outcome(broker.ask(who, request)),
+            lambda certificate: self._server is None or self._server.is_revoked(certificate),
+        )
 
     async def run(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set, then hand over and close."""
@@ -139,7 +151,7 @@ class Service:
         if request.path == "/health":
             return self._monitor.health()
         if request.path != "/metrics":
-            return Response(404, b"Not found\n")
+            return await self._dashboard(request)
         if not self._monitor.may_scrape(request):
             advice = b"Send the token from `convoy broker metrics-token` as a bearer token\n"
             return Response(401, advice, headers={"WWW-Authenticate": "Bearer"})
@@ -195,14 +207,14 @@ async def _collect(broker: Broker) -> None:
         collector.consider(len(broker.held.led), broker.held.released)
 
 
-def serve(config: BrokerConfig) -> None:
+def serve(config: BrokerConfig, dashboard: Dashboard) -> None:
     """Run a broker as this process's only job, until SIGTERM or SIGINT."""
 
     async def main() -> None:
         stop = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
-        service = Service(config)
+        service = Service(config, dashboard)
         collecting = asyncio.create_task(_collect(service.broker))
         await service.run(stop)
         collecting.cancel()

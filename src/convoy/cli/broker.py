@@ -63,11 +63,12 @@ def run(
     from convoy.broker.config import load
     from convoy.broker.monitoring import JsonLines
     from convoy.broker.service import serve
+    from convoy.web.site import Site
 
     handler = logging.StreamHandler()
     handler.setFormatter(JsonLines())
     logging.basicConfig(level=logging.INFO, handlers=[handler])
-    serve(load(config))
+    serve(load(config), Site)
 
 
 @app.command("list")

@@ -28,6 +28,7 @@ COMMANDS = {
     "submit": Command("runs", "submit", "Submit scenarios as one batch."),
     "status": Command("runs", "status", "Show how runs are doing."),
     "results": Command("results", "results", "Write results as Parquet, CSV or MDF4."),
+    "dashboard": Command("dashboard", "dashboard", "Open the dashboard in a browser."),
     "cancel": Command("runs", "cancel", "End runs and free their places."),
     "models": Command("catalogue", "models", "List or describe the models on offer."),
     "check": Command("scenarios", "check", "Check scenarios without running them."),

@@ -266,7 +266,7 @@ class Client:
                 f"{_unfinished(status)}; ask for a partial result (--partial) to get the saved rows"
             )
         plan = self.job(status.id).plan
-        return Result(plan, self._blocks_of(status.id), status.saved_step, selection, status.id, status.batch)
+        return Result(plan, self.blocks_of(status.id), status.saved_step, selection, status.id, status.batch)
 
     def export(
         self,
@@ -302,7 +302,8 @@ class Client:
             raise Refused(written[0].error)
         return written
 
-    def _blocks_of(self, run_id: str) -> Callable[[int], Iterator[tuple[int, int, bytes]]]:
+    def blocks_of(self, run_id: str) -> Callable[[int], Iterator[tuple[int, int, bytes]]]:
+        """A function that, given a step, streams the run's saved rows from there: see `result.Blocks`."""
         from convoy.wire.blocks import unpack
 
         def blocks(step: int) -> Iterator[tuple[int, int, bytes]]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from typing import cast
@@ -17,6 +18,7 @@ log = logging.getLogger(__name__)
 
 REQUEST_LIMIT_BYTES = 32 * 1024
 _ANSWER_LIMIT_S = 120.0
+_PIECE_BYTES = 256 * 1024
 _LINK_REQUEST = f"GET {handshake.PATH}".encode()
 
 
@@ -33,6 +35,7 @@ class Response(Struct):
     body: bytes = b""
     content_type: str = "text/plain; charset=utf-8"
     headers: dict[str, str] = {}
+    file: str | None = None  # a scratch file to send instead of `body`, and to delete
 
 
 Http = Callable[[Request], Awaitable[Response]]
@@ -49,6 +52,14 @@ class Gate(asyncio.Protocol):
         self._http = http
         self._data = b""
         self._answering: asyncio.Task[None] | None = None
+        self._writable = asyncio.Event()
+        self._writable.set()
+
+    def pause_writing(self) -> None:
+        self._writable.clear()
+
+    def resume_writing(self) -> None:
+        self._writable.set()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -98,10 +109,12 @@ class Gate(asyncio.Protocol):
             path, _, query = head.target.decode("latin-1").partition("?")
             headers = {name.decode(): value.decode("latin-1") for name, value in head.headers}
             request = Request(head.method.decode(), unquote(path), dict(parse_qsl(query)), headers, body)
-            loop = asyncio.get_running_loop()
-            self._deadline.cancel()
-            self._deadline = loop.call_later(_ANSWER_LIMIT_S, self._transport.abort)
-            self._answering = loop.create_task(self._answer(parser, request))
+            self._allow_time()
+            self._answering = asyncio.create_task(self._answer(parser, request))
+
+    def _allow_time(self) -> None:
+        self._deadline.cancel()
+        self._deadline = asyncio.get_running_loop().call_later(_ANSWER_LIMIT_S, self._transport.abort)
 
     async def _answer(self, parser: h11.Connection, request: Request) -> None:
         try:
@@ -112,13 +125,27 @@ class Gate(asyncio.Protocol):
             response = Response(500, b"Internal error\n")
             head = _head(response)
         self._transport.write(parser.send(head) + (b"" if request.method == "HEAD" else response.body))
+        if response.file:
+            await self._send_file(response.file, request.method != "HEAD")
         self._transport.close()
+
+    async def _send_file(self, path: str, wanted: bool) -> None:
+        """A piece a turn, as fast as the reader takes it."""
+        file = open(path, "rb")  # noqa: SIM115
+        try:
+            os.unlink(path)
+            while wanted and (piece := await asyncio.to_thread(file.read, _PIECE_BYTES)):
+                self._transport.write(piece)
+                self._allow_time()
+                await self._writable.wait()
+        finally:
+            asyncio.get_running_loop().run_in_executor(None, file.close)  # freeing a large file takes a while
 
 
 def _head(response: Response) -> h11.Response:
     headers = {
         "Content-Type": response.content_type,
-        "Content-Length": str(len(response.body)),
+        "Content-Length": str(os.path.getsize(response.file) if response.file else len(response.body)),
         "Connection": "close",
         "X-Content-Type-Options": "nosniff",
         **response.headers,

@@ -126,6 +126,16 @@ class Statuses(Reply):
     stale: bool = False  # the broker has no majority, so it may not know the newest batches
 
 
+class GetRunIds(Request):
+    """A batch's runs, for those who ask for their statuses a few at a time. Reply: RunIds."""
+
+    target: str
+
+
+class RunIds(Reply):
+    ids: list[str]
+
+
 class GetBatches(Request):
     """Reply: Batches."""
 
@@ -285,10 +295,11 @@ class SetMetricsToken(Request):
 
 CustomerRequest = (
     Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows
-    | Cancel | Delete
+    | GetRunIds | Cancel | Delete
 )  # fmt: skip
 OperatorRequest = AddBroker | RemoveBroker | Override | SetRetention | Invite | Revoke | SetMetricsToken
 AnyRequest = CustomerRequest | OperatorRequest
 AnyReply = (
     Failure | Done | Submitted | Checked | Statuses | Batches | Models | Hosts | BrokerList | RunJob | Rows
-)
+    | RunIds
+)  # fmt: skip

@@ -114,13 +114,13 @@ class Server:
         """Replaces the list, and closes the open links that it covers."""
         self._revocations = list(revocations)
         for link, certificate in list(self._links.items()):
-            if certificate and self._is_revoked(certificate):
+            if certificate and self.is_revoked(certificate):
                 link.close("these credentials were revoked")
 
     def admit(self, link: Link, certificate: Certificate) -> None:
         """Gives a proven peer's link to its handler."""
         peer = certificate.identity
-        if self._is_revoked(certificate):
+        if self.is_revoked(certificate):
             raise Denied(f"the credentials of {peer} were revoked; ask the operator for a new invitation")
         accepted = self._accept(peer)
         if accepted is None:
@@ -142,7 +142,7 @@ class Server:
         log.info("enrolled %s", identity)
         return self._authority.certify(identity, key)
 
-    def _is_revoked(self, certificate: Certificate) -> bool:
+    def is_revoked(self, certificate: Certificate) -> bool:
         return any(revocation.covers(certificate) for revocation in self._revocations)
 
     def _renew(self, link: Link, certificate: Certificate) -> None:

@@ -1,0 +1,168 @@
+"""The dashboard's questions, by path. Each first asks the cluster, as its user, before it trusts a cache."""
+
+import os
+import threading
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+from urllib.parse import quote
+
+import msgspec
+from msgspec import Meta, Struct
+
+from convoy.client.api import Client
+from convoy.client.files import Format, destinations
+from convoy.client.forecast import forecast
+from convoy.client.pace import Conditions
+from convoy.errors import Refused, Unavailable
+from convoy.scenario import limits
+from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.wording import listed, quoted, suggestion
+from convoy.web import outline
+from convoy.web.cache import Cache
+from convoy.web.messages import failure, json_response
+from convoy.web.night import Nights
+from convoy.wire.http import Response
+from convoy.wire.records import Job
+from convoy.wire.requests import BrokerList, GetBrokers
+from convoy.wire.status import RunStatus
+
+if TYPE_CHECKING:
+    from convoy.web.series import Plotter
+
+Q = TypeVar("Q", bound=Struct)
+
+PLOTTED_SIGNALS = 24
+DOWNLOAD_BYTES = 256 << 20  # of values, before they are formatted
+_JOBS_BYTES = 32 << 20
+_DECODED_TIMES = 4  # a job in memory, against its encoding
+_READERS = 3  # plots and downloads that go through rows at once
+
+Step = Annotated[int, Meta(ge=0, le=limits.STEPS)]
+
+
+class _Target(Struct):
+    id: str
+
+
+class _Range(_Target):
+    signals: str = "[]"  # a JSON list, since a name may hold any character
+    first: Step = 0
+    last: Step = limits.STEPS
+
+    def names(self) -> list[str]:
+        try:
+            return msgspec.json.decode(self.signals, type=list[str])
+        except msgspec.MsgspecError:
+            raise Refused("signals must be a JSON list of names") from None
+
+
+class _Plot(_Range):
+    points: Annotated[int, Meta(ge=1, le=4000)] = 1000
+
+
+class _Download(_Range):
+    format: Format = "parquet"
+
+
+def _read(query: dict[str, str], shape: type[Q]) -> Q:
+    try:
+        return msgspec.convert(query, shape, strict=False)
+    except msgspec.ValidationError as error:
+        raise Refused(f"the address is not valid: {error}") from None
+
+
+class Api:
+    def __init__(self, scratch: Path) -> None:
+        self._scratch = scratch
+        self._nights = Nights()
+        self._jobs: Cache[str, Job] = Cache(_JOBS_BYTES)
+        self._plotter: Plotter | None = None
+        self._readers = threading.Semaphore(_READERS)
+        self._downloading = threading.Lock()
+
+    def answer(self, client: Client, path: str, query: dict[str, str]) -> Response:
+        document: Any
+        match path:
+            case "/api/batches":
+                document = client.batches()
+            case "/api/night":
+                document = self._nights.night(client, _read(query, _Target).id)
+            case "/api/load":
+                brokers = client.session.ask(GetBrokers(), BrokerList)
+                document = {"hosts": client.hosts(), "brokers": brokers.brokers, "stale": brokers.stale}
+            case "/api/run":
+                document = self._run(client, _status(client, _read(query, _Target).id))
+            case "/api/outline":
+                status = _status(client, _read(query, _Target).id)
+                document = outline.outline(self._job(client, status).plan)
+            case "/api/series":
+                document = self._series(client, _read(query, _Plot))
+            case "/api/download":
+                return self._download(client, _read(query, _Download))
+            case _:
+                return failure(404, "there is no such page")
+        return json_response(document)
+
+    def _job(self, client: Client, status: RunStatus) -> Job:
+        if (job := self._jobs.get(status.id)) is None:
+            job = client.job(status.id)
+            self._jobs.put(status.id, job, _DECODED_TIMES * len(msgspec.msgpack.encode(job)))
+        return job
+
+    def _run(self, client: Client, status: RunStatus) -> dict[str, object]:
+        outlook = None
+        if status.saved_step is not None:
+            conditions = Conditions.of(client.hosts(), client.models().step_costs_s)
+            outlook = forecast([self._job(client, status)], [status], conditions).runs[0]
+        return {"now": time.time(), "status": status, "forecast": outlook}
+
+    def _series(self, client: Client, asked: _Plot) -> Struct:
+        from convoy.web.series import Plotter  # and with it numpy
+
+        status = _status(client, asked.id)
+        if status.saved_step is None:
+            raise Unavailable(f"{status.name} cannot be read: it waits for {listed(status.waiting_for)}")
+        plan, names = self._job(client, status).plan, asked.names()
+        if not 1 <= len(names) <= PLOTTED_SIGNALS:
+            raise Refused(f"a plot holds 1 to {PLOTTED_SIGNALS} signals")
+        known = {signal.name: signal for signal in outline.signals(plan) if signal.cell is not None}
+        for name in names:
+            if name not in known:
+                raise Refused(f"{plan.name} has no numeric signal {quoted(name)}{suggestion(name, known)}")
+        last = min(asked.last, plan.steps)
+        stride = max(last - asked.first, 0) // asked.points + 1
+        steps = range(asked.first, min((last // stride + 1) * stride, status.saved_step + 1))
+        self._plotter = self._plotter or Plotter()
+        with self._readers:
+            wanted = [known[name] for name in names]
+            return self._plotter.series(
+                status.id, client.blocks_of(status.id), plan.row_cells, wanted, steps, stride
+            )
+
+    def _download(self, client: Client, asked: _Download) -> Response:
+        status = _status(client, asked.id)
+        step_s = self._job(client, status).plan.step_s
+        start_s, stop_s = asked.first * step_s, asked.last * step_s
+        result = client.result(status, signals=asked.names(), start_s=start_s, stop_s=stop_s, partial=True)
+        cells = 1 + sum(column.variable.cells for column in result.columns)
+        if len(result.steps) * cells * CELL_BYTES > DOWNLOAD_BYTES:
+            raise Refused(
+                f"a download holds up to {DOWNLOAD_BYTES >> 20} MiB of values; "
+                f"choose less, or use `convoy results {status.id}`"
+            )
+        self._scratch.mkdir(mode=0o700, exist_ok=True)
+        stem = os.urandom(8).hex()
+        path = self._scratch / f"{stem}.{asked.format}"
+        with self._downloading, self._readers:
+            partial = result.write(path).partial
+        path.with_name(f"{path.name}.manifest.json").unlink(missing_ok=True)
+        name = destinations(self._scratch, [status.name + ".partial" * partial], asked.format)[0].name
+        headers = {"Content-Disposition": f"attachment; filename*=UTF-8''{quote(name, safe='')}"}
+        return Response(200, b"", "application/octet-stream", headers, file=str(path))
+
+
+def _status(client: Client, run: str) -> RunStatus:
+    if "-" not in run or not (runs := client.statuses([run]).runs):  # a batch's id has no dash
+        raise Refused(f"there is no run with the id {quoted(run)}")
+    return runs[0]

@@ -1,0 +1,145 @@
+"""A batch at a glance."""
+
+import time
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct
+
+from convoy.client.api import Client, in_parallel
+from convoy.client.overview import Overview, overview, remaining_s
+from convoy.web.cache import Cache
+from convoy.wire.requests import GetRunIds, RunIds
+from convoy.wire.status import ENDED, RunStatus, State
+
+PAGE_RUNS = 50  # the broker gathers one page in one turn
+_PAGES_AT_ONCE = 3
+_CACHE_BYTES = 48 << 20
+_RUN_BYTES = 1500
+_REBUILD_BYTES = 400
+_SHARED_S = 1.0  # for so long, or a few times what it took to gather, a status serves all who look
+_REST = 3
+
+
+class Row(Struct, omit_defaults=True):
+    id: str
+    name: str
+    state: State
+    saved_step: int | None
+    steps: int
+    steps_per_s: float | None = None
+    took_s: float | None = None
+    remaining_s: float | None = None
+    gain: float | None = None  # steps a round trip, in its slowest loop
+    waiting_for: list[str] = []
+    error: str | None = None
+    recoveries: int = 0
+    moves: int = 0
+
+
+class Rebuild(Struct):
+    """All of a batch's recoveries, or moves, at one supplier."""
+
+    kind: str  # "recovery" or "move"
+    supplier: str
+    units: int = 0
+    runs: int = 0
+    longest_s: float = 0.0
+    run: str = ""  # in which it took longest
+
+
+class Night(Struct):
+    now: float  # Unix times, by the broker's clock
+    started_at: float | None
+    ended_at: float | None
+    overview: Overview
+    others_remaining_s: float | None  # of the runs that are not stalled
+    rebuilds: list[Rebuild]
+    runs: list[Row]
+
+
+class _Seen(NamedTuple):
+    status: RunStatus  # with only the units that were rebuilt
+    gain: float | None
+    good_until_s: float
+
+
+class Nights:
+    def __init__(self) -> None:
+        self._seen: Cache[str, _Seen] = Cache(_CACHE_BYTES)
+
+    def night(self, client: Client, batch: str) -> Night:
+        ids = client.session.ask(GetRunIds(batch), RunIds).ids  # which also proves that they are the user's
+        seen = self._gather(client, ids)
+        runs, now = [each.status for each in seen], time.time()
+        ended = all(run.state in ENDED for run in runs)
+        return Night(
+            now,
+            min((run.started_at for run in runs if run.started_at), default=None),
+            max((run.ended_at for run in runs if run.ended_at), default=None) if ended else None,
+            overview(runs),
+            overview([run for run in runs if run.state != "stalled"]).remaining_s,
+            _rebuilds(runs),
+            [_row(each.status, each.gain, now) for each in seen],
+        )
+
+    def _gather(self, client: Client, ids: list[str]) -> list[_Seen]:
+        began_s = time.monotonic()
+        seen = {id: each for id in ids if (each := self._seen.get(id)) and each.good_until_s > began_s}
+        due = [id for id in ids if id not in seen]
+        pages = [due[first : first + PAGE_RUNS] for first in range(0, len(due), PAGE_RUNS)]
+
+        def fetch(page: list[str]) -> list[tuple[RunStatus, float | None]]:
+            return [_slim(run) for run in client.statuses(page).runs]
+
+        fresh = in_parallel(fetch, pages, at_once=_PAGES_AT_ONCE)
+        now_s = time.monotonic()
+        until_s = now_s + min(max(_SHARED_S, _REST * (now_s - began_s)), 10 * _SHARED_S)
+        for run, gain in (each for page in fresh for each in page):
+            seen[run.id] = _Seen(run, gain, float("inf") if run.state in ENDED else until_s)
+            rebuilds = len(run.recoveries) + len(run.moves)
+            self._seen.put(run.id, seen[run.id], _RUN_BYTES + _REBUILD_BYTES * rebuilds)
+        return [seen[id] for id in ids if id in seen]
+
+
+def _slim(run: RunStatus) -> tuple[RunStatus, float | None]:
+    units = {each.unit: run.units[each.unit] for each in (*run.recoveries, *run.moves)}
+    gain = min((loop.steps_per_round_trip for loop in run.loops), default=None)
+    return msgspec.structs.replace(run, units=units, loops=[], notes=[]), gain or None
+
+
+def _row(run: RunStatus, gain: float | None, now: float) -> Row:
+    left_s = remaining_s(run)
+    return Row(
+        run.id,
+        run.name,
+        run.state,
+        run.saved_step,
+        run.steps,
+        steps_per_s=run.steps_per_s if run.state == "running" else None,
+        took_s=round((run.ended_at or now) - run.started_at, 2) if run.started_at else None,
+        remaining_s=left_s and round(left_s, 1),
+        gain=gain,
+        waiting_for=run.waiting_for,
+        error=run.error,
+        recoveries=len(run.recoveries),
+        moves=len(run.moves),
+    )
+
+
+def _rebuilds(runs: Sequence[RunStatus]) -> list[Rebuild]:
+    totals: dict[tuple[str, str], Rebuild] = {}
+    for run in runs:
+        for kind, rebuilt in (("recovery", run.recoveries), ("move", run.moves)):
+            units: Counter[str] = Counter()
+            for each in rebuilt:
+                supplier = run.units[each.unit].model.partition("/")[0]
+                total = totals.setdefault((kind, supplier), Rebuild(kind, supplier))
+                units[supplier] += 1
+                total.units += 1
+                total.runs += units[supplier] == 1
+                if each.seconds >= total.longest_s:
+                    total.longest_s, total.run = each.seconds, run.id
+    return sorted(totals.values(), key=lambda total: (total.kind == "move", -total.units))

@@ -1,0 +1,76 @@
+"""What never changes about a run: its signals and its coupling graph."""
+
+import itertools
+
+from msgspec import Struct
+
+from convoy.scenario.interface import Value, VariableType
+from convoy.scenario.plan import Connection, Plan
+
+_SHOWN_CHARACTERS = 200
+
+
+class Signal(Struct, omit_defaults=True):
+    """A kept output, or one element of it."""
+
+    name: str
+    column: str  # as `convoy results --signal` knows it
+    type: VariableType
+    cell: int | None  # None for text, which cannot be plotted
+    unit: str | None = None
+    description: str = ""
+    items: tuple[tuple[str, int], ...] = ()
+
+
+class Unit(Struct):
+    name: str
+    model: str
+    sha256: str
+    parameters: dict[str, str]
+
+
+class Node(Struct):
+    """A group, or a table of inputs, which has neither supplier nor stage."""
+
+    supplier: str | None
+    stage: int | None
+    units: list[Unit]
+
+
+class Outline(Struct):
+    step_s: float
+    steps: int
+    signals: list[Signal]
+    nodes: list[Node]
+    connections: tuple[Connection, ...]
+
+
+def signals(plan: Plan) -> list[Signal]:
+    found = []
+    for column in plan.columns:
+        variable = column.variable
+        about = (variable.unit, variable.description, variable.items)
+        if variable.type in ("String", "Binary"):
+            found.append(Signal(column.name, column.name, variable.type, None, *about))
+            continue
+        indices = itertools.product(*(range(1, size + 1) for size in variable.shape))
+        for cell, index in enumerate(indices, column.cell):
+            name = f"{column.name}[{','.join(map(str, index))}]" if index else column.name
+            found.append(Signal(name, column.name, variable.type, cell, *about))
+    return found
+
+
+def _shown(value: Value) -> str:
+    text = value.hex() if isinstance(value, bytes) else str(value)
+    return text if len(text) <= _SHOWN_CHARACTERS else f"{text[:_SHOWN_CHARACTERS]}…"
+
+
+def outline(plan: Plan) -> Outline:
+    nodes = [Node(None, None, [Unit(table.name, "", "", {})]) for table in plan.tables]
+    for group in plan.groups:
+        units = [
+            Unit(unit.name, unit.model, unit.sha256, {k: _shown(v) for k, v in unit.parameters.items()})
+            for unit in group.spec.units
+        ]
+        nodes.append(Node(group.supplier, group.stage, units))
+    return Outline(plan.step_s, plan.steps, signals(plan), nodes, plan.connections)

@@ -1,0 +1,100 @@
+"""What runs inside the broker: the login, the static files, and the way to the analyst."""
+
+import hashlib
+from collections.abc import Callable
+from importlib.resources import files
+from pathlib import PurePath
+
+import msgspec
+
+from convoy.web.liaison import AskBroker, Liaison
+from convoy.web.messages import failure, json_response
+from convoy.web.passes import COOKIE_S, Passes
+from convoy.wire.http import Request, Response
+from convoy.wire.identity import Certificate, Credentials, Denied, Identity
+
+_PUBLIC = frozenset({"login.html", "login.js", "base.css", "icon.svg"})
+_TYPES = {
+    ".html": "text/html; charset=utf-8",
+    ".css": "text/css; charset=utf-8",
+    ".js": "text/javascript; charset=utf-8",
+    ".svg": "image/svg+xml",
+}
+_HEADERS = {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+        "require-trusted-types-for 'script'; trusted-types 'none'"
+    ),
+    "Cross-Origin-Opener-Policy": "same-origin",
+    "Cross-Origin-Resource-Policy": "same-origin",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-store",
+}
+
+
+class Site:
+    def __init__(
+        self, broker: Credentials, ask: AskBroker, is_revoked: Callable[[Certificate], bool]
+    ) -> None:
+        self._name = broker.identity.name
+        self._passes = Passes(broker, is_revoked)
+        self._liaison = Liaison(ask)
+        self._files = {file.name: file.read_bytes() for file in (files("convoy.web") / "static").iterdir()}
+        # Browsers keep cookies by host and not by port, and one host may lead to several clusters.
+        self._cookie = f"convoy-{hashlib.sha256(broker.ca.signature).hexdigest()[:8]}"
+
+    async def __call__(self, request: Request) -> Response:
+        try:
+            response = await self._answer(request)
+        except Denied as error:
+            response = self._file("login.html", 401) if request.path == "/" else failure(401, str(error))
+        response.headers = _HEADERS | response.headers
+        return response
+
+    async def _answer(self, request: Request) -> Response:
+        path = request.path
+        if path != "/" and request.headers.get("sec-fetch-site", "none") not in ("same-origin", "none"):
+            return failure(403, "only the dashboard's own pages may ask for this")
+        if request.method == "POST" and path in ("/login", "/logout"):
+            if request.headers.get("content-type") != "application/json":  # which no form can send
+                return failure(415, "send JSON")
+            return self._sign_in(request.body) if path == "/login" else self._set_cookie("", 0)
+        if request.method not in ("GET", "HEAD"):
+            return failure(405, "the dashboard changes nothing")
+        name = "index.html" if path == "/" else path.removeprefix("/static/")
+        if name in _PUBLIC:
+            return self._file(name)
+        who = self._holder(request)
+        if name in self._files:
+            return self._file(name)
+        if path == "/api/session":
+            return json_response({"user": who, "broker": self._name})
+        if path.startswith("/api/"):
+            return await self._liaison.answer(who, request)
+        return failure(404, "there is no such page")
+
+    def _file(self, name: str, status: int = 200) -> Response:
+        return Response(status, self._files[name], _TYPES[PurePath(name).suffix])
+
+    def _holder(self, request: Request) -> Identity:
+        for cookie in request.headers.get("cookie", "").split(";"):
+            name, _, value = cookie.strip().partition("=")
+            if name == self._cookie:
+                return self._passes.holder(value)
+        raise Denied("you are not signed in")
+
+    def _sign_in(self, body: bytes) -> Response:
+        try:
+            link = msgspec.json.decode(body, type=str)
+        except (msgspec.MsgspecError, ValueError):
+            return failure(400, "send the link's token as a JSON string")
+        response = self._set_cookie(self._passes.spend(link), COOKIE_S)
+        self._liaison.start()  # it gets ready while the page loads
+        return response
+
+    def _set_cookie(self, value: str, age_s: int) -> Response:
+        cookie = f"{self._cookie}={value}; Max-Age={age_s}; Path=/; Secure; HttpOnly; SameSite=Strict"
+        response = json_response({})
+        response.headers["Set-Cookie"] = cookie
+        return response

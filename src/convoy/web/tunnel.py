@@ -1,0 +1,84 @@
+"""A port on the user's own machine that leads to a broker, so that no browser need trust the cluster's CA.
+
+It checks the broker's certificate, takes the profile's proxy, and turns to another broker when one fails.
+It adds no credentials: whoever connects to it gets what they would get from the broker's own port.
+"""
+
+import asyncio
+import contextlib
+import ssl
+
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+from python_socks import ProxyError
+from python_socks.async_.asyncio.v2 import Proxy
+
+from convoy.client.profile import Profile
+from convoy.errors import Unavailable
+from convoy.wire.route import Route, split_address
+
+Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+_CONNECT_S = 2.5
+_PIECE_BYTES = 256 << 10
+
+
+class Tunnel:
+    def __init__(self, profile: Profile, ca: x509.Certificate) -> None:
+        self._addresses = profile.brokers
+        self._order = list(profile.brokers)  # whoever answered last comes first
+        self._route = Route(profile.proxy, profile.ca_file)
+        self._tls = self._route.tls(ca.public_bytes(Encoding.DER))
+
+    async def find_broker(self, only: str | None = None) -> str:
+        """The name of a broker that answers, which is then the first to be tried."""
+        name, (_, writer) = await self._connect([only] if only else list(self._order))
+        writer.close()
+        return name
+
+    async def listen(self, port: int) -> asyncio.Server:
+        return await asyncio.start_server(self._carry, "127.0.0.1", port)
+
+    async def _connect(self, names: list[str]) -> tuple[str, Stream]:
+        problems: list[str] = []
+        for name in names:
+            try:
+                async with asyncio.timeout(_CONNECT_S * (1 + bool(problems))):
+                    stream = await self._open(self._addresses[name])
+            except (OSError, ProxyError) as error:
+                problems.append(f"{name} at {self._addresses[name]}: {str(error) or 'no answer'}")
+            else:
+                self._order.sort(key=name.__ne__)
+                return name, stream
+        raise Unavailable("\n  ".join(["no broker answers", *problems]))
+
+    async def _open(self, address: str) -> Stream:
+        host, port = split_address(address)
+        if not (proxy := self._route.proxy_for(address)):
+            return await asyncio.open_connection(host, port, ssl=self._tls)
+        scheme, _, rest = proxy.partition("://")
+        tls = ssl.create_default_context() if scheme == "https" else None
+        stream = await Proxy.from_url(f"http://{rest}", proxy_ssl=tls).connect(host, port, self._tls)
+        return stream.reader, stream.writer
+
+    async def _carry(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError, Unavailable, asyncio.CancelledError):
+            # Browsers open connections ahead of need, and a broker drops one that stays silent.
+            if not (start := await reader.read(_PIECE_BYTES)):
+                return
+            _, (far_reader, far_writer) = await self._connect(list(self._order))
+            far_writer.write(start)
+            ways = [asyncio.create_task(_pour(*way)) for way in ((reader, far_writer), (far_reader, writer))]
+            try:
+                await asyncio.wait(ways, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                far_writer.transport.abort()
+                for way in ways:
+                    way.cancel()
+
+
+async def _pour(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    with contextlib.suppress(OSError):
+        while data := await reader.read(_PIECE_BYTES):
+            writer.write(data)
+            await writer.drain()
