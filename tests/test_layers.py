@@ -22,7 +22,8 @@ MAY_IMPORT = {
     "host": BASE | {"fmi", "vault"},
     "client": BASE,
     "examples": BASE,
-    "fleet": BASE | {"client", "examples", "host"},
+    "checker": set(),
+    "fleet": BASE | {"checker", "client", "examples", "host"},
     "web": BASE | {"client"},
 }
 INPUT_AND_OUTPUT = {"asyncio", "socket", "time", "os", "sqlite3", "threading", "subprocess"}

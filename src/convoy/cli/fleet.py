@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from convoy.cli import options
+from convoy.cli import chaos, options
 from convoy.cli.output import print_json, say, table
 from convoy.fleet.fleet import Fleet
 
@@ -116,3 +116,6 @@ def heal(names: Names, folder: Folder) -> None:
 def add_broker(folder: Folder) -> None:
     """Add a broker to the running fleet, and print its name."""
     say(Fleet(folder).add_broker())
+
+
+app.add_typer(chaos.app)

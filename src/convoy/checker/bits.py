@@ -1,0 +1,65 @@
+"""Promise 2: every row that any client ever got has the bits of the plain loop."""
+
+import multiprocessing
+import os
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from convoy.checker import lockstep
+from convoy.checker.record import Record, Rows, told
+
+_MOST_PROCESSES = 4
+
+
+def references(record: Record) -> dict[Path, lockstep.Columns]:
+    """Each scenario's rows, as far as any client got them."""
+    counts: dict[Path, int] = {}
+    for fetch, file in _fetches(record):
+        counts[file] = max(counts.get(file, 0), fetch.count)
+    processes = min(len(os.sched_getaffinity(0)), _MOST_PROCESSES)
+    with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
+        models = [record.folder / "models"] * len(counts)
+        return dict(zip(counts, pool.map(lockstep.run, counts, models, counts.values()), strict=True))
+
+
+def rows_are_exact(record: Record, expected: dict[Path, lockstep.Columns]) -> Iterator[str]:
+    lengths: dict[tuple[Path, int, str], int] = {}  # of the pieces that have been compared
+    for fetch, file in _fetches(record):
+        first = 0
+        for name in fetch.pieces:
+            key = file, first, name
+            if key not in lengths:
+                piece = record.piece(name)
+                lengths[key] = piece.num_rows
+                if difference := _difference(piece, first, expected[file]):
+                    yield f"{fetch.run}: {difference}, from {told(fetch)}"
+            first += lengths[key]
+        if first != fetch.count:
+            yield f"{fetch.run}: {first} rows in place of {fetch.count}, from {told(fetch)}"
+
+
+def _fetches(record: Record) -> Iterator[tuple[Rows, Path]]:
+    files, sightings = record.files(), record.sightings()
+    for fetch in record.all(Rows):
+        if fetch.count:
+            yield fetch, files[sightings[fetch.run][0][1].name]
+
+
+def _difference(piece: pa.Table, first: int, expected: lockstep.Columns) -> str | None:
+    if piece.column_names != list(expected):
+        return f"the columns are {piece.column_names}, not {list(expected)}"
+    wrong = []
+    for name, column in expected.items():
+        got, wanted = piece[name].to_numpy(), column[first : first + piece.num_rows]
+        if (got.dtype, got.shape) != (wanted.dtype, wanted.shape):
+            return (
+                f"{name} has {len(got)} of {got.dtype} from step {first}, not {len(wanted)} of {wanted.dtype}"
+            )
+        bits = f"u{got.itemsize}"
+        for row in np.flatnonzero(got.view(bits) != wanted.view(bits))[:1]:
+            wrong.append((row, f"{name} at step {first + row} is {got[row]!r}, not {wanted[row]!r}"))
+    return min(wrong)[1] if wrong else None

@@ -1,0 +1,129 @@
+"""Rules that hold whatever the faults were, and so need no list of them.
+
+Two answers are ordered only if one had arrived before the other was asked for.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from typing import TypeVar
+
+from convoy.checker import lockstep
+from convoy.checker.record import ENDED, Call, Cancel, Record, Rows, Status, Submit, told
+
+T = TypeVar("T")
+
+
+def _with_earlier(answers: list[tuple[Call, T]]) -> Iterator[tuple[Call, T, list[tuple[Call, T]]]]:
+    """Each answer, and those that had arrived before it was asked for and after the previous one was."""
+    to_arrive = sorted(answers, key=lambda answer: -answer[0].answered_s)
+    for call, value in sorted(answers, key=lambda answer: answer[0].asked_s):
+        arrived = []
+        while to_arrive and to_arrive[-1][0].answered_s < call.asked_s:
+            arrived.append(to_arrive.pop())
+        yield call, value, arrived
+
+
+def saved_step_never_falls(record: Record) -> Iterator[str]:
+    """A fetch of rows counts as well: it shows a saved step, and must reach any that was shown."""
+    shown = {
+        id: [(call, run.saved_step) for call, run in seen if run.saved_step is not None]
+        for id, seen in record.sightings().items()
+    }
+    for fetch in record.all(Rows):
+        if not fetch.error:
+            shown[fetch.run].append((fetch, fetch.count - 1))
+    for id, answers in shown.items():
+        best: list[tuple[Call, int]] = []
+        for call, step, earlier in _with_earlier(answers):
+            best = sorted(best + earlier, key=lambda answer: answer[1])[-1:]
+            if best and step < best[0][1]:
+                yield f"{id}: step {step} from {told(call)}, after {best[0][1]} from {told(best[0][0])}"
+                break
+
+
+def statuses_make_sense(record: Record) -> Iterator[str]:
+    files = record.files()
+    scenarios = {file: lockstep.read(file) for file in set(files.values())}
+    for id, seen in record.sightings().items():
+        for call, run in seen:
+            scenario = scenarios[files[run.name]]
+            steps = round(scenario["stop"] / scenario["step"])
+            if (
+                run.steps != steps
+                or (run.saved_step is None and run.state != "stalled")
+                or (run.saved_step is not None and not -1 <= run.saved_step <= steps)
+                or (run.state == "finished" and run.saved_step != steps)
+            ):
+                yield f"{id}: {run.state} at step {run.saved_step} of {run.steps}, from {told(call)}"
+                break
+
+
+def ends_are_final(record: Record) -> Iterator[str]:
+    """A broker without a majority may not know of the end, and says so with null."""
+    for id, seen in record.sightings().items():
+        known = [(call, (run.state, run.saved_step)) for call, run in seen if run.saved_step is not None]
+        ends = [answer for answer in known if answer[1][0] in ENDED]
+        if not ends:
+            continue
+        first, end = min(ends, key=lambda answer: answer[0].answered_s)
+        for call, shown in known:
+            if shown != end and (shown[0] in ENDED or call.asked_s > first.answered_s):
+                yield f"{id}: {shown} from {told(call)}, but {end} from {told(first)}"
+                break
+
+
+def batches_are_whole_and_single(record: Record) -> Iterator[str]:
+    submits = record.all(Submit)
+    submitted = {name: submit for submit in submits for name in submit.scenarios}
+    ids: dict[str, set[str]] = {}
+    for submit in submits:
+        if submit.batch and list(submit.ids) != list(submit.scenarios):
+            yield f"{submit.key}: accepted as {list(submit.ids)} by {told(submit)}"
+        for name, id in submit.ids.items():
+            ids.setdefault(name, set()).add(id)
+    for id, seen in record.sightings().items():
+        for _, run in seen:
+            ids.setdefault(run.name, set()).add(id)
+    for name, found in ids.items():
+        if len(found) > 1:
+            yield f"{name} was submitted once, and exists as {sorted(found)}"
+        if not submitted[name].valid:
+            yield f"{name} exists, though its batch had a scenario that must be refused"
+    for status in record.all(Status):
+        counts = Counter(run.batch for run in status.runs)
+        for batch, name in {run.batch: run.name for run in status.runs}.items():
+            if counts[batch] != (size := len(submitted[name].scenarios)):
+                yield f"{batch}: {counts[batch]} of its {size} runs, from {told(status)}"
+
+
+def acknowledgements_hold(record: Record) -> Iterator[str]:
+    """Clients name only batches and runs that they were told of, so no broker may refuse them."""
+    final = {run.id: run for run in record.final_runs()}
+    for submit in record.all(Submit):
+        if submit.refused and submit.valid:
+            yield f"{submit.key}: refused by {told(submit)}: {submit.error}"
+    known = {id for submit in record.all(Submit) for id in submit.ids.values()} | set(record.sightings())
+    for id in sorted(known - set(final)):
+        yield f"{id} was accepted or shown, and is gone at the end"
+    for call in record.all(Call):
+        if call.refused and not isinstance(call, Submit):
+            yield f"{type(call).__name__} was refused by {told(call)}: {call.error}"
+    for status in record.all(Status):
+        if not status.error and (missing := set(status.targets) - {run.batch for run in status.runs}):
+            yield f"{sorted(missing)} left out by {told(status)}"
+    for cancel in record.all(Cancel):
+        for run in cancel.runs:
+            if run.state not in ENDED and run.saved_step is not None:
+                yield f"{run.id} is {run.state} in the answer to its cancellation, from {told(cancel)}"
+
+
+def runs_finish(record: Record) -> Iterator[str]:
+    cancelled = {cancel.target for cancel in record.all(Cancel)}
+    kept = {fetch.run: fetch.count for fetch in record.all(Rows) if fetch.final and not fetch.error}
+    if not any(run.state == "finished" for run in record.final_runs()):
+        yield "no run finished"
+    for run in record.final_runs():
+        if run.state != "finished" and not (run.state == "cancelled" and cancelled & {run.id, run.batch}):
+            yield f"{run.id} is {run.state} at step {run.saved_step}: {run.error or run.waiting_for}"
+        elif run.saved_step is not None and kept.get(run.id) != run.saved_step + 1:
+            yield f"{run.id} saved step {run.saved_step}, and has {kept.get(run.id)} rows at the end"

@@ -1,0 +1,145 @@
+"""What can only be seen on a node's own machine: its disk, its sockets and its log."""
+
+import contextlib
+import io
+import os
+import re
+import shutil
+import sqlite3
+import tempfile
+import zipfile
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import numpy as np
+import zstandard
+
+from convoy.checker.record import Inspection
+
+_WINDOW_BYTES = 48  # any copy of twice this length is found, wherever it lies
+_FEWEST_BYTE_VALUES = 24  # duller windows, such as padding, say nothing about where they came from
+_SECRET_BYTES = 1 << 16  # of each; a copy of the rest without its beginning is missed
+_WEIGHTS = np.random.default_rng(0).integers(1 << 63, size=_WINDOW_BYTES // 8, dtype=np.uint64) | np.uint64(1)
+_ZSTD_MAGIC = re.compile(rb"\x28\xb5\x2f\xfd")
+_FEED_BYTES = 1 << 14
+_TROUBLE = re.compile(r"Traceback \(most recent call last\)|internal error")
+
+
+class Secrets:
+    """The bytes that must never reach a broker."""
+
+    def __init__(self) -> None:
+        self._sources: dict[bytes, str] = {}
+
+    def add_models(self, folder: Path) -> None:
+        """Each archive and all in it, but for the description, whose published parts brokers do hold."""
+        for path in sorted(folder.rglob("*.fmu")):
+            self._add(path.read_bytes(), path.name)
+            with zipfile.ZipFile(path) as archive:
+                for name in set(archive.namelist()) - {"modelDescription.xml"}:
+                    self._add(archive.read(name), f"{path.name}:{name}")
+
+    def add_snapshots(self, vault: Path) -> None:
+        """Call it while runs go on, as their snapshots are deleted when they end."""
+        for folder, _, names in os.walk(vault):
+            for path in (Path(folder, name) for name in names):
+                with contextlib.suppress(OSError):
+                    data = path.read_bytes()
+                    for form in (data, *_decompressed(data)):
+                        self._add(form, str(path))
+
+    def _add(self, data: bytes, source: str) -> None:
+        self._sources.setdefault(data[:_SECRET_BYTES], source)
+
+    def search(self, folders: Iterable[Path]) -> Inspection:
+        """Looks in every file, in every cell of an SQLite database, and in every zstd frame in either."""
+        hashes = [_hashes(data, shift) for data in self._sources for shift in range(_WINDOW_BYTES)]
+        known = np.unique(np.concatenate([np.zeros(1, np.uint64), *hashes]))
+        size_bytes, findings = 0, set()
+        for path in (path for folder in folders for path in sorted(folder.rglob("*")) if path.is_file()):
+            for stored in _contents(path):
+                for data in (stored, *_decompressed(stored)):
+                    size_bytes += len(data)
+                    found = _hashes(data, 0)
+                    matches = (known[np.searchsorted(known, found) % len(known)] == found) & (found != 0)
+                    windows = {
+                        data[at : at + _WINDOW_BYTES] for at in np.flatnonzero(matches) * _WINDOW_BYTES
+                    }
+                    for window in (each for each in windows if len(set(each)) >= _FEWEST_BYTE_VALUES):
+                        sources = [source for secret, source in self._sources.items() if window in secret]
+                        findings |= {f"{path} holds bytes of {source}" for source in sources[:1]}
+        return Inspection(of="disks", amount=size_bytes, findings=sorted(findings))
+
+
+def _hashes(data: bytes, shift: int) -> np.typing.NDArray[np.uint64]:
+    """Of the windows that follow each other from `shift` on."""
+    count = max(len(data) - shift, 0) // _WINDOW_BYTES
+    words = np.frombuffer(data[shift : shift + count * _WINDOW_BYTES], np.uint64)
+    return np.asarray(words.reshape(count, len(_WEIGHTS)) @ _WEIGHTS)
+
+
+def _contents(path: Path) -> Iterator[bytes]:
+    data = path.read_bytes()
+    yield data
+    if not data.startswith(b"SQLite format 3\0"):
+        return
+    with tempfile.TemporaryDirectory() as scratch:  # opening a database may change it
+        for part in path.parent.glob(f"{path.name}*"):
+            shutil.copy(part, scratch)
+        with (
+            contextlib.closing(sqlite3.connect(Path(scratch, path.name))) as database,
+            contextlib.suppress(sqlite3.DatabaseError, UnicodeDecodeError),  # it was damaged on purpose
+        ):
+            for (table,) in database.execute(
+                "SELECT name FROM sqlite_master WHERE type = 'table'"
+            ).fetchall():
+                for row in database.execute(f'SELECT * FROM "{table}"'):
+                    yield from (cell for cell in row if isinstance(cell, bytes))
+
+
+def _decompressed(data: bytes) -> Iterator[bytes]:
+    """As much as can be had of each zstd frame, and of the frames within those."""
+    decompressor = zstandard.ZstdDecompressor()
+    for magic in _ZSTD_MAGIC.finditer(data):
+        frame, plain = decompressor.decompressobj(), io.BytesIO()
+        with contextlib.suppress(zstandard.ZstdError):
+            for at in range(magic.start(), len(data), _FEED_BYTES):
+                plain.write(frame.decompress(data[at : at + _FEED_BYTES]))
+                if frame.eof:
+                    break
+        yield plain.getvalue()
+        yield from _decompressed(plain.getvalue())
+
+
+def listening(pids: Iterable[int]) -> Inspection:
+    """Listening TCP and Unix sockets, and unconnected UDP ones, of processes in our network namespace."""
+    open_to_all = {}
+    for table, state in ("tcp", "0A"), ("tcp6", "0A"), ("udp", "07"), ("udp6", "07"):
+        open_to_all |= {row[9]: f"{table} {row[1]}" for row in _socket_table(table) if row[3] == state}
+    open_to_all |= {row[6]: f"unix {row[-1]}" for row in _socket_table("unix") if row[3] == "00010000"}
+    looked_at, findings = 0, []
+    for pid in pids:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+                with contextlib.suppress(FileNotFoundError):
+                    socket = re.fullmatch(r"socket:\[(\d+)\]", os.readlink(descriptor))
+                    if socket and socket[1] in open_to_all:
+                        findings.append(f"process {pid} listens on {open_to_all[socket[1]]}")
+            looked_at += 1
+    return Inspection(of="sockets", amount=looked_at, findings=findings)
+
+
+def _socket_table(name: str) -> list[list[str]]:
+    path = Path("/proc/net", name)  # absent without IPv6
+    return (
+        [line.split() for line in path.read_text(errors="replace").splitlines()[1:]] if path.exists() else []
+    )
+
+
+def logged_bugs(logs: Iterable[Path]) -> Inspection:
+    count, findings = 0, []
+    for path in logs:
+        lines = path.read_text(errors="replace").splitlines()
+        count += len(lines)
+        findings += [f"{path}:{n}: {line[:120]}" for n, line in enumerate(lines, 1) if _TROUBLE.search(line)]
+    return Inspection(of="logs", amount=count, findings=findings)

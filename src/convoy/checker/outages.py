@@ -1,0 +1,148 @@
+"""Rules that set what clients saw against the faults that were in force."""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from convoy.checker import lockstep
+from convoy.checker.record import ENDED, Call, Fault, Record, Run, Submit, told
+
+SETTLE_S = 10.0  # twice the target for noticing a fault and for going on after it
+_PROGRESS_S = 5.0
+
+
+class Spell(NamedTuple):
+    """A time in which no fault came or went."""
+
+    from_s: float
+    to_s: float
+    faults: list[Fault]
+
+    @property
+    def out(self) -> set[str]:
+        return {node for fault in self.faults if fault.effect == "outage" for node in fault.nodes}
+
+    def holds(self, call: Call, after_s: float = 0.0) -> bool:
+        return self.from_s + after_s < call.asked_s and call.answered_s < self.to_s
+
+
+def spells(record: Record) -> Iterator[Spell]:
+    faults = [fault for fault in record.all(Fault) if fault.effect != "harmless"]
+    changes = sorted(span for f in faults for span in [(f.began_s, f.held_s), (f.lifted_s, f.ended_s)])
+    from_s = min((call.asked_s for call in record.all(Call)), default=0.0)
+    for start_s, end_s in [*changes, (float("inf"), float("inf"))]:
+        if from_s < start_s:
+            yield Spell(from_s, start_s, [f for f in faults if f.held_s <= from_s and start_s <= f.lifted_s])
+        from_s = max(from_s, end_s)
+
+
+def _open_runs(record: Record, after_s: float) -> Iterator[tuple[Spell, list[tuple[Call, Run]]]]:
+    """For each spell and run, the statuses that did not show it ended."""
+    sightings = record.sightings().values()
+    for spell in spells(record):
+        for seen in sightings:
+            age_s = seen[0][0].answered_s - spell.from_s  # a new run needs time to notice, too
+            wait_s = after_s and after_s + max(age_s, 0.0)
+            if within := [(c, run) for c, run in seen if spell.holds(c, wait_s) and run.state not in ENDED]:
+                yield spell, within
+
+
+def _suppliers(record: Record) -> dict[str, set[str]]:
+    """By the run's name."""
+    files = record.files()
+    units = {file: lockstep.read(file)["units"].values() for file in set(files.values())}
+    return {name: {unit["model"].split("/")[0] for unit in units[file]} for name, file in files.items()}
+
+
+def _unreachable(record: Record, nodes: set[str]) -> set[str]:
+    hosts = record.setup.hosts
+    return set(hosts.values()) - {supplier for host, supplier in hosts.items() if host not in nodes}
+
+
+def minorities_show_null(record: Record) -> Iterator[str]:
+    brokers = set(record.setup.brokers)
+    for after_s in 0.0, SETTLE_S:
+        for spell, seen in _open_runs(record, after_s):
+            if len(brokers - spell.out) > record.setup.replicas // 2:
+                continue
+            for call, run in seen:
+                if run.saved_step is not None or (after_s and not spell.out & set(run.waiting_for)):
+                    yield (
+                        f"{run.id}: {run.state} at step {run.saved_step}, waiting for {run.waiting_for}, "
+                        f"from {told(call)}, with {sorted(brokers & spell.out)} out since {spell.from_s:.2f}"
+                    )
+                    break
+
+
+def lost_suppliers_stall(record: Record) -> Iterator[str]:
+    suppliers = _suppliers(record)
+    for spell, seen in _open_runs(record, SETTLE_S):
+        lost = _unreachable(record, spell.out) & suppliers[seen[0][1].name]
+        known = [(call, run) for call, run in seen if run.saved_step is not None]
+        for call, run in known if lost else ():
+            first = known[0][1].saved_step
+            if run.state != "stalled" or not lost <= set(run.waiting_for) or run.saved_step != first:
+                yield (
+                    f"{run.id}: {run.state} at step {run.saved_step} (from {first}), waiting for "
+                    f"{run.waiting_for}, from {told(call)}, with {sorted(lost)} out since {spell.from_s:.2f}"
+                )
+                break
+
+
+def others_go_on(record: Record) -> Iterator[str]:
+    """With a majority and a host of each of its suppliers, a run is not stalled, and saves steps."""
+    suppliers = _suppliers(record)
+    for spell, seen in _open_runs(record, SETTLE_S):
+        unusable = {node for fault in spell.faults for node in fault.nodes}  # draining hosts too
+        if _unreachable(record, unusable) & suppliers[seen[0][1].name] or _may_lack_majority(record, spell):
+            continue
+        since = f"with only {sorted(unusable)} out since {spell.from_s:.2f}"
+        running = [(call, run) for call, run in seen if run.state == "running"]
+        if stalled := [(call, run) for call, run in seen if run.state == "stalled"]:
+            call, run = stalled[0]
+            yield f"{run.id}: stalled for {run.waiting_for}, from {told(call)}, {since}"
+        elif running:
+            (first, before), (last, after) = running[0], running[-1]
+            if last.asked_s - first.answered_s > _PROGRESS_S and before.saved_step == after.saved_step:
+                yield f"{after.id}: no step saved from {told(first)} to {told(last)}, {since}"
+
+
+def _may_lack_majority(record: Record, spell: Spell) -> bool:
+    """A broker that restarts while another is out may have to wait for that one, so it counts as out too."""
+    brokers = set(record.setup.brokers)
+    began_s = [fault.began_s for fault in spell.faults if brokers & set(fault.nodes)]
+    since_s = min(began_s, default=float("inf")) - SETTLE_S
+    overlapping = [f for f in record.all(Fault) if f.ended_s > since_s and f.began_s < spell.to_s]
+    return len(brokers & {node for fault in overlapping for node in fault.nodes}) > record.setup.replicas // 2
+
+
+def only_lost_units_are_rebuilt(record: Record) -> Iterator[str]:
+    """A unit has at most one recovery for each fault of a host on which it may then have been."""
+    faults = [fault for fault in record.all(Fault) if fault.effect in ("outage", "worker")]
+    sightings = record.sightings()
+    submitted_s = {name: s.asked_s for s in reversed(record.all(Submit)) for name in s.scenarios}
+    for run in record.final_runs():
+        for unit, count in Counter(recovery.unit for recovery in run.recoveries).items():
+            supplier = run.units[unit].model.split("/")[0]
+            trail = [(c, r.units[unit].host) for c, r in sightings[run.id] if unit in r.units]
+            causes = sum(
+                _may_have_been_on(host, fault, trail)
+                for fault in faults
+                if fault.ended_s > submitted_s[run.name] - SETTLE_S
+                for host in fault.nodes
+                if record.setup.hosts.get(host) == supplier
+            )
+            if count > causes:
+                hosts = [host for host, _ in itertools.groupby(host for _, host in trail if host)]
+                yield f"{run.id}: {unit} was rebuilt {count} times for {causes} faults, on {hosts}"
+
+
+def _may_have_been_on(host: str, fault: Fault, trail: list[tuple[Call, str | None]]) -> bool:
+    """False if the unit was seen on one other host before the fault, and on no further one until after it."""
+    placed = [(call, where) for call, where in trail if where]
+    before = [where for call, where in placed if call.answered_s < fault.began_s][-1:]
+    during = [w for call, w in placed if call.answered_s >= fault.began_s and call.asked_s <= fault.ended_s]
+    after = [where for call, where in placed if call.asked_s > fault.ended_s][:1]
+    hosts = {*before, *during, *after}
+    return not before or host in hosts or len(hosts) > 1

@@ -1,0 +1,112 @@
+"""A real fleet under load and faults, recorded for the checker."""
+
+import contextlib
+import threading
+import time
+import tomllib
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import tomli_w
+
+from convoy.checker import machines
+from convoy.checker.outages import SETTLE_S
+from convoy.errors import Refused
+from convoy.examples.write import make, save
+from convoy.fleet.chaos_clients import Customers
+from convoy.fleet.chaos_faults import KINDS, Faults
+from convoy.fleet.fleet import Fleet
+
+RECORD_FOLDER = "record"
+_LOOK_S = 1.0
+_RECOVERY_TARGET_S = 0.02  # so that even these short runs of cheap models take snapshots
+
+
+@dataclass(frozen=True)
+class Options:
+    example: str = "demo"
+    runs: int = 4  # different scenarios
+    steps: int = 2000
+    seed: int = 1
+    brokers: int = 3
+    replicas: int = 3
+    witness: bool = True
+    open_runs: int = 6  # customers submit while fewer are under way
+
+
+def run(folder: Path, options: Options, seconds: float) -> Path:
+    """Random faults for that long. Returns the record's folder."""
+    with stage(folder, options) as faults, ThreadPoolExecutor(64) as pool:
+        dice, started_s = Random(options.seed), time.monotonic()
+        under_way: list[Future[None]] = []
+        try:
+            at_s = 2.0
+            while at_s < seconds:
+                time.sleep(max(started_s + at_s - time.monotonic(), 0.0))
+                (kind,) = dice.choices(list(KINDS), list(KINDS.values()))
+                if dice.random() < 0.1:  # long and alone, so that the checker can say what must stall
+                    lasts_s = gap_s = SETTLE_S + dice.uniform(6.0, 10.0)
+                else:
+                    lasts_s, gap_s = dice.uniform(0.0, 2.5) ** 2, dice.expovariate(1 / 2.0)
+                under_way.append(pool.submit(kind, faults, Random(dice.random()), lasts_s))
+                at_s += gap_s
+            for fault in under_way:
+                fault.result()
+        finally:
+            faults.stopping.set()
+    return folder / RECORD_FOLDER
+
+
+@contextlib.contextmanager
+def stage(folder: Path, options: Options) -> Iterator[Faults]:
+    """A fleet under load. After the block its runs are waited for, it is stopped, and its record is whole."""
+    if folder.exists() and any(folder.iterdir()):
+        raise Refused(f"{folder} is not empty; choose another folder")
+    files = _write_example(folder, options)
+    secrets = machines.Secrets()
+    secrets.add_models(folder / "models")
+    with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet:
+        customers = Customers(
+            folder / RECORD_FOLDER, fleet.profile, files, folder / "models", options.seed, options.open_runs
+        )
+        customers.describe(options.replicas, all_faults_recorded=True)
+        faults, over = Faults(fleet, customers, options.replicas), threading.Event()
+
+        def keep_watch() -> None:
+            while not over.wait(_LOOK_S):
+                faults.restart_the_dead()
+                secrets.add_snapshots(fleet.folder / "vaults")
+                pids = [pid for node in fleet.status(*faults.hosts) for pid in node.pids]
+                customers.writer.add(machines.listening(pids))
+
+        with ThreadPoolExecutor(1) as pool:
+            watch = pool.submit(keep_watch)
+            try:
+                with customers.at_work():
+                    yield faults
+            finally:
+                over.set()
+        watch.result()
+    nodes = fleet.status()
+    customers.writer.add(machines.logged_bugs(Path(node.log) for node in nodes))
+    disks = [Path(node.data) for node in nodes if node.role == "broker"]
+    customers.writer.add(secrets.search([*disks, *(fleet.folder / "backups").glob("broker-*")]))
+
+
+def _write_example(folder: Path, options: Options) -> list[Path]:
+    """With one more scenario on suppliers of its own, which must go on when the others stall."""
+    example = make(options.example, options.runs, options.steps, options.seed)
+    if options.example != "exact":
+        bystander = make("exact", 1, options.steps, options.seed)
+        example.suppliers = example.suppliers | bystander.suppliers
+        example.scenarios += bystander.scenarios
+    files = save(example, folder)
+    fleet = tomllib.loads(example.fleet_text())
+    fleet["brokers"] = {"count": options.brokers, "replicas": options.replicas, "witness": options.witness}
+    for supplier in fleet["suppliers"].values():
+        supplier |= {"hosts": max(supplier["hosts"], 2), "recovery_target_s": _RECOVERY_TARGET_S}
+    (folder / "fleet.toml").write_text(tomli_w.dumps(fleet))
+    return files

@@ -1,0 +1,300 @@
+"""The faults that `convoy fleet chaos` makes. Each one ends by itself, and goes into the record."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from random import Random
+from typing import Literal
+
+import psutil
+
+from convoy.checker.record import Fault, Inspection
+from convoy.client.api import Client
+from convoy.errors import ConvoyError
+from convoy.fleet.chaos_clients import Customers
+from convoy.fleet.fleet import Fleet
+from convoy.wire.requests import BrokerList, GetBrokers
+
+Effect = Literal["outage", "worker", "drain", "harmless"]
+Disk = Literal["its own", "an empty", "an old", "a damaged"]
+_DISKS: list[Disk] = ["an empty", "an old", "a damaged"]
+
+
+class Faults:
+    """Each method in `KINDS` takes its dice and how long the fault lasts, and may run beside the others.
+
+    A node has one fault at a time. Never do more brokers lack data than docs/guarantees.md allows.
+    """
+
+    def __init__(self, fleet: Fleet, customers: Customers, replicas: int) -> None:
+        self._fleet, self._customers, self._writer = fleet, customers, customers.writer
+        self._minority = replicas // 2
+        self._nodes = {node.name: node for node in fleet.status()}
+        self.brokers = [name for name, node in self._nodes.items() if node.role == "broker"]
+        self.hosts = [name for name, node in self._nodes.items() if node.role == "host"]
+        self.stopping = threading.Event()  # ends every fault early
+        self._lock = threading.Lock()
+        self._taken: set[str] = set()
+        self._refilling: set[str] = set()
+        self._damaged: set[str] = set()  # until emptied: damage is found only when a record is read
+
+    def broker(self, dice: Random, seconds: float) -> None:
+        self.outage(dice, seconds, [self._busy_broker(dice)])
+
+    def brokers_together(self, dice: Random, seconds: float) -> None:
+        self.outage(dice, seconds, dice.sample(self.brokers, dice.randint(1, len(self.brokers))))
+
+    def all_but_one_broker(self, dice: Random, seconds: float) -> None:
+        survivor = self._busy_broker(dice)
+        self.outage(dice, seconds, [name for name in self.brokers if name != survivor])
+
+    def broker_restart(self, dice: Random, seconds: float) -> None:
+        """As for an upgrade. It goes on answering for a while, so the outage is never sure."""
+        with self._take([self._busy_broker(dice)]) as names:
+            for node in self._fleet.status(*names) if names else ():
+                with (
+                    self._recorded("outage", "SIGTERM", names),
+                    contextlib.suppress(psutil.Error, IndexError),
+                ):
+                    process = psutil.Process(node.pids[0])
+                    process.terminate()
+                    while process.status() != psutil.STATUS_ZOMBIE and not self.stopping.wait(0.05):
+                        pass
+                self._fleet.kill(*names)
+                self._fleet.start(*names)
+
+    def broker_disk(self, dice: Random, seconds: float) -> None:
+        name = dice.choice(sorted(self._damaged) or self.brokers)
+        with self._take([name]) as names:
+            disk = dice.choice(_DISKS) if names and self._may_lose_data(name) else "its own"
+            self._kill(dice, seconds, names, lose_memory=dice.random() < 0.5, disk=disk)
+
+    def power_cut(self, dice: Random, seconds: float) -> None:
+        with self._take(self.brokers + dice.choice([[], [], self.hosts])) as names:
+            self._kill(dice, seconds, names, lose_memory=True)
+
+    def host(self, dice: Random, seconds: float) -> None:
+        self.outage(dice, seconds, [self._busy_host(dice)])
+
+    def host_disk(self, dice: Random, seconds: float) -> None:
+        with self._take([self._busy_host(dice)]) as names:
+            self._kill(dice, seconds, names, disk=dice.choice(_DISKS))
+
+    def master_and_host(self, dice: Random, seconds: float) -> None:
+        runs = self._customers.running()
+        if runs and (run := dice.choice(runs)).master:
+            host = dice.choice(list(run.units.values())).host
+            self.outage(dice, seconds, [name for name in (run.master, host) if name])
+
+    def supplier(self, dice: Random, seconds: float) -> None:
+        company = self._nodes[self._busy_host(dice)].company
+        self.outage(dice, seconds, [name for name in self.hosts if self._nodes[name].company == company])
+
+    def worker(self, dice: Random, seconds: float) -> None:
+        """Any of a host's processes but the agent and the scouts."""
+        self._hit_process(dice, seconds, "worker", scout=False)
+
+    def scout(self, dice: Random, seconds: float) -> None:
+        self._hit_process(dice, seconds, "harmless", scout=True)
+
+    def drain(self, dice: Random, seconds: float) -> None:
+        def command(*words: str) -> None:
+            config = self._nodes[names[0]].config
+            subprocess.run(
+                [sys.executable, "-m", "convoy", "host", *words, "--config", config], capture_output=True
+            )
+
+        with self._take([self._busy_host(dice)]) as names:
+            if names:
+                with self._recorded("drain", "drain", names) as hold:
+                    hold(0.0)
+                    command("drain", "--timeout", f"{seconds + 1:.1f}")
+                    command("undrain")
+
+    def vault(self, dice: Random, seconds: float) -> None:
+        company = self._nodes[self._busy_host(dice)].company
+        vault, what = self._fleet.folder / "vaults" / company, dice.choice(["away", "emptied", "damaged"])
+        with self._take([f"{company}'s vault"]) as names, self._recorded("harmless", what, names) as hold:
+            if names and what == "damaged":
+                _damage(dice, vault, files=1000)
+            elif names and what == "emptied":
+                shutil.rmtree(vault, ignore_errors=True)
+            elif names:
+                with contextlib.suppress(FileNotFoundError):
+                    away = vault.rename(vault.with_name(f"{company}.{dice.random()}"))
+                    hold(seconds)
+                    shutil.copytree(away, vault, dirs_exist_ok=True)
+
+    def outage(self, dice: Random, seconds: float, wanted: Sequence[str], how: str | None = None) -> None:
+        how = how or dice.choice(["kill", "pause", "cut"])
+        with self._take(wanted) as names:
+            if how == "kill":
+                self._kill(dice, seconds, names, lose_memory=dice.random() < 0.3)
+            elif names:
+                fleet = self._fleet
+                do, undo = (fleet.pause, fleet.resume) if how == "pause" else (fleet.cut, fleet.heal)
+                with self._recorded("outage", how, names) as hold:
+                    do(*names)
+                    hold(seconds)
+                    undo(*names)
+
+    def restart_the_dead(self) -> None:
+        """As a service manager would. Only a broker with a damaged disk may have exited by itself."""
+        with self._lock:
+            free = [name for name in self._nodes if name not in self._taken]
+            dead = [node.name for node in self._fleet.status(*free) if node.state == "dead"] if free else []
+            findings = [f"{name} exited by itself" for name in dead if name not in self._damaged]
+            self._writer.add(Inspection(of="processes", amount=len(free), findings=findings))
+            if dead:
+                with self._recorded("outage", "exited", dead):
+                    self._fleet.start(*dead)
+
+    def _kill(
+        self,
+        dice: Random,
+        seconds: float,
+        names: list[str],
+        lose_memory: bool = False,
+        disk: Disk = "its own",
+    ) -> None:
+        if not names:
+            return
+        what = f"{'reboot' if lose_memory else 'kill'}, back with {disk} disk"
+        with self._recorded("outage", what, names) as hold:
+            self._fleet.kill(*names, lose_memory=lose_memory)
+            for name in names:
+                self._change_disk(dice, name, disk)
+            hold(seconds)
+            for name in dice.sample(names, len(names)):
+                self._fleet.start(name)
+                time.sleep(dice.uniform(0.0, 1.0) if name in self.brokers and len(names) > 1 else 0.0)
+
+    def _change_disk(self, dice: Random, name: str, disk: Disk) -> None:
+        data = Path(self._nodes[name].data)
+        backup = self._fleet.folder / "backups" / name
+        if disk == "its own":
+            if name not in self._damaged and (not backup.exists() or dice.random() < 0.5):
+                shutil.rmtree(backup, ignore_errors=True)
+                shutil.copytree(data, backup)
+        elif disk == "a damaged":
+            self._damaged.update({name} & set(self.brokers))
+            _damage(dice, data, files=3)
+        else:
+            self._damaged.discard(name)
+            shutil.rmtree(data)
+            if disk == "an old" and backup.exists():
+                shutil.copytree(backup, data)
+            data.mkdir(exist_ok=True)
+
+    def _may_lose_data(self, name: str) -> bool:
+        """If so, the broker counts as lacking data until it says that it is `up`."""
+        for other in self._refilling - self._taken:
+            with contextlib.suppress(ConvoyError), Client(self._fleet.operator_profile, 1.0) as operator:
+                listed = operator.session.ask(GetBrokers(), BrokerList).brokers
+                if other not in self._taken and any(b.name == other and b.state == "up" for b in listed):
+                    self._refilling.discard(other)
+        with self._lock:
+            allowed = len(self._refilling | self._damaged | {name}) <= self._minority
+            self._refilling.update([name] if allowed else [])
+        return allowed
+
+    def _hit_process(self, dice: Random, seconds: float, effect: Effect, scout: bool) -> None:
+        with self._take([self._busy_host(dice)]) as names, contextlib.suppress(psutil.NoSuchProcess):
+            pids = self._fleet.status(*names)[0].pids[1:] if names else []
+            found = [
+                process
+                for process in map(psutil.Process, pids)
+                if (process.name() == "convoy-scout") == scout
+            ]
+            if not found:
+                return
+            process, pause = dice.choice(found), dice.random() < 0.3
+            what = f"{'pause' if pause else 'kill'} {'scout' if scout else 'worker'} {process.pid}"
+            with self._recorded(effect, what, names) as hold:
+                process.send_signal(signal.SIGSTOP if pause else signal.SIGKILL)
+                hold(seconds if pause else 0.0)
+                if pause:
+                    process.resume()
+
+    def _busy_broker(self, dice: Random) -> str:
+        return dice.choice(self.brokers + [run.master for run in self._customers.running() if run.master])
+
+    def _busy_host(self, dice: Random) -> str:
+        used = [unit.host for run in self._customers.running() for unit in run.units.values() if unit.host]
+        return dice.choice(sorted(set(used)) or self.hosts)
+
+    @contextlib.contextmanager
+    def _take(self, wanted: Sequence[str]) -> Iterator[list[str]]:
+        """Those of the nodes that have no fault yet."""
+        with self._lock:
+            names = [name for name in wanted if name not in self._taken]
+            self._taken.update(names)
+        try:
+            yield names
+        finally:
+            with self._lock:
+                self._taken.difference_update(names)
+
+    @contextlib.contextmanager
+    def _recorded(self, effect: Effect, what: str, names: list[str]) -> Iterator[Callable[[float], None]]:
+        """Gives the function that waits while the fault is surely in force."""
+        began_s = held_s = lifted_s = self._writer.now_s()
+
+        def hold(seconds: float) -> None:
+            nonlocal held_s, lifted_s
+            held_s = self._writer.now_s()
+            self.stopping.wait(seconds)
+            lifted_s = self._writer.now_s()
+
+        try:
+            yield hold
+        finally:
+            times = {
+                "began_s": began_s,
+                "held_s": held_s,
+                "lifted_s": lifted_s,
+                "ended_s": self._writer.now_s(),
+            }
+            if names:
+                self._writer.add(Fault(effect=effect, what=what, nodes=names, **times))
+
+
+KINDS: dict[Callable[[Faults, Random, float], None], int] = {  # and how often each is drawn
+    Faults.broker: 4,
+    Faults.brokers_together: 1,
+    Faults.all_but_one_broker: 2,
+    Faults.broker_restart: 1,
+    Faults.broker_disk: 4,
+    Faults.power_cut: 1,
+    Faults.host: 4,
+    Faults.host_disk: 2,
+    Faults.master_and_host: 2,
+    Faults.supplier: 3,
+    Faults.worker: 3,
+    Faults.scout: 1,
+    Faults.drain: 2,
+    Faults.vault: 2,
+}
+
+
+def _damage(dice: Random, folder: Path, files: int) -> None:
+    """Flips bits in some files, zeroes a sector of them, or cuts them short."""
+    paths = sorted(Path(parent, name) for parent, _, names in os.walk(folder) for name in names)
+    for path in dice.sample(paths, min(files, len(paths))):
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            size, how = os.fstat(file.fileno()).st_size, dice.choice(["flip", "flip", "zero", "shorten"])
+            for _ in range(dice.randint(1, 8) if size else 0):
+                at = file.seek(dice.randrange(size))
+                if how == "shorten":
+                    file.truncate()
+                    break
+                old = os.pread(file.fileno(), 512, at)
+                new = bytes([old[0] ^ 1 << dice.randrange(8)]) if how == "flip" else bytes(len(old))
+                os.pwrite(file.fileno(), new, at)
