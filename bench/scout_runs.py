@@ -24,7 +24,8 @@ def measure(case: str, steps: int | None, seed: int, scouts: bool) -> float:
         fleet.check(batch)
     loops, steps = batch.runs[0]["loops"], example.steps
     print(
-        f"{case}{'' if scouts else ' without scouts'}, seed {seed}: {steps} steps in {batch.stepping_s:.1f} s,"
+        f"{case}{'' if scouts else ' without scouts'}, seed {seed}:"
+        f" {steps} steps in {batch.stepping_s:.1f} s,"
         f" {steps / batch.stepping_s:.1f} a second, bit-identical;"
         f" scout steps for each real one {[loop['scout_steps_per_step'] for loop in loops]},"
         f" scout CPU {sum(loop['scout_cpu_s'] for loop in loops) / steps * 1e6:.0f} µs"

@@ -9,10 +9,12 @@ from pathlib import Path
 from convoy.errors import Refused
 from convoy.fmi.group import Group, ModelError
 from convoy.host.pipe import Broke, Create, FromWorker, Save, Saved, ToWorker
+from convoy.host.survey import survey
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire._native import Rows
 from convoy.wire.changes import Changes
 from convoy.wire.stepping import (
+    SURVEY_STEPS,
     Attach,
     Attached,
     Exchange,
@@ -182,7 +184,16 @@ class Stepper:
             self._scouted.forget()
         inputs = self._guessed.unpack(guess.first_step, guess.count, guess.changes)
         count = math.ceil(guess.count * guess.share)
-        timeout_s = _SCOUT_GRACE_S + _SCOUT_PATIENCE * count * self._step_cost_s
-        count, rows, cpu_s = self.group.scout(inputs, count, timeout_s)
-        changes = self._scouted.pack(guess.first_step, rows)
-        self._send(Scouted(self._copy, self._turn, count, changes, cpu_s, self.group.scouts_off))
+        answer = Scouted(self._copy, self._turn, 0, b"", 0.0)
+
+        def scout(inputs: bytes, count: int = SURVEY_STEPS) -> bytes:
+            timeout_s = _SCOUT_GRACE_S + _SCOUT_PATIENCE * count * self._step_cost_s
+            answer.count, rows, cpu_s = self.group.scout(inputs, count, timeout_s)
+            answer.cpu_s += cpu_s
+            return rows
+
+        if guess.survey is not None and count >= SURVEY_STEPS:
+            answer.gains = survey(self._spec, inputs, guess.survey, scout)
+        answer.changes = self._scouted.pack(guess.first_step, scout(inputs, count))
+        answer.off = self.group.scouts_off
+        self._send(answer)

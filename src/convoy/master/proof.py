@@ -41,10 +41,10 @@ class Proof:
         self._trials.pop(node, None)
         self._doubtful.add(node)
 
-    def extend(self) -> None:
-        """Raise each group's proven step as far as the trials allow."""
+    def extend(self) -> bool:
+        """Raise each group's proven step as far as the trials allow. False if there was nothing new."""
         if not self._doubtful:
-            return
+            return False
         sheet, matched = self._sheet, self.matched
         for node in self._doubtful:
             trial = self._trials.get(node)
@@ -68,3 +68,4 @@ class Proof:
                                 falling = True
         for node, step in reach.items():
             node.proven = step
+        return True

@@ -1,15 +1,16 @@
-"""Rounds of scouts in one feedback loop: which group goes when, and how far.
+"""Rounds of scouts in one feedback loop.
 
 Nothing here can change a result. That rests on proof.py alone.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from convoy.master.context import Context
 from convoy.master.copy import Copy
 from convoy.master.flow import Flow
 from convoy.master.graph import Node, Stage, last_fed_step
 from convoy.master.proof import Proof, Trial
+from convoy.master.turns import Turns
 from convoy.master.window import Conditions, Sample, Window
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.changes import Changes
@@ -17,8 +18,6 @@ from convoy.wire.records import Job
 from convoy.wire.stepping import Guess, Scouted
 
 _WINDOW_BYTES = 1 << 20  # the most that one group's guesses and answers may take in a round, unpacked
-_PATIENCE = 0.3  # the share of its own round for which a group waits for an answer that it would read
-_OVERDUE_S = 1.0  # an answer this late may never come, as when its real unit has failed
 _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
 _PACE_S = 5.0  # the time over which the pace is averaged
 
@@ -28,12 +27,9 @@ class _Member:
     node: Node
     guessed: Changes
     scouted: Changes
-    producers: list["_Member"] = field(default_factory=list)
     asked: int = 0  # the steps of the window that it has not answered yet
-    asked_s: float = 0.0
+    surveyed: bool = False  # in that round
     follows: bool = False  # its worker holds the last round's rows
-    round_s: float = 0.0  # how long its answers take
-    due_s: float = 0.0  # when its answer is expected or, once that has come, the end of its patience
     cpu_s: float = 0.0  # in this sample
     total_cpu_s: float = 0.0
     total_steps: int = 0
@@ -64,12 +60,12 @@ class Scouting:
             node: _Member(node, Changes(node.group.spec.input_cells), Changes(node.group.spec.output_cells))
             for node in stage.nodes
         }
-        for node, member in self._members.items():
-            member.producers = [self._members[p] for p in dict.fromkeys(p for p, _, _ in node.inner)]
+        self._turns = Turns(stage.nodes)
         most_steps = _WINDOW_BYTES // max(node.step_bytes for node in stage.nodes)
         self.window = Window(most_steps, _plain_steps(stage.nodes), off)
         self.active = False
         self._horizon, self._horizon_s, self._starved = 0, 0.0, False
+        self._horizon_stale = True  # it may move even if no more is proven
         self._answers = 0  # in this sample
         self._sample = context.now_s, stage.released, 0  # its start: time, step and scouted steps
         self._steps_per_s = self._longest_trip_s = 0.0
@@ -90,7 +86,7 @@ class Scouting:
         return (self._steps_per_s if lately else mean) * self._longest_trip_s
 
     def take(self, node: Node, scouted: Scouted) -> None:
-        member, now_s, count = self._members[node], self._context.now_s, scouted.count
+        member, count = self._members[node], scouted.count
         if not member.asked:
             return
         if not 0 <= count <= member.asked:
@@ -101,8 +97,9 @@ class Scouting:
             consumed = member.guessed.rows[: count * node.group.spec.input_cells * CELL_BYTES]
             self._proof.take(node, Trial(first, count, consumed), rows)
         member.asked, member.follows = 0, scouted.off is None
-        member.round_s += (min(now_s - member.asked_s, 2 * member.round_s) - member.round_s) / 4
-        member.due_s = now_s + _PATIENCE * member.round_s
+        self._turns.note_answer(node, self._context.now_s)
+        if member.surveyed:
+            self._turns.note_gains(node, scouted.gains)
         member.cpu_s += scouted.cpu_s
         member.total_cpu_s += scouted.cpu_s
         member.total_steps += count
@@ -122,6 +119,7 @@ class Scouting:
         """The group's turn is over, so its scout will not answer."""
         member = self._members[node]
         member.asked, member.follows = 0, False
+        self._turns.forget(node)
         self._proof.forget(node)
 
     def forbid(self, reason: str) -> None:
@@ -140,69 +138,58 @@ class Scouting:
     def _front(self) -> int:
         return min([node.proven for node in self._stage.nodes])
 
-    def _ready(self) -> list[_Member]:
-        """The groups that are free, and would not just miss an answer by going now."""
-        ready, now_s = [], self._context.now_s
-        latest_s, overdue_s = now_s - self.window.gap_s, now_s - _OVERDUE_S
-        for member in self._members.values():
-            if not member.asked and member.asked_s <= latest_s:
-                for producer in member.producers:
-                    if producer.asked and overdue_s < producer.due_s < member.due_s:
-                        break
-                else:
-                    ready.append(member)
-        return ready
-
     def advance(self) -> None:
-        """Prove what can be proven, and set off each group that is ready and has news."""
-        if not (ready := self._ready()):
-            return
-        self._proof.extend()
-        horizon, matched = self._move_horizon(), self._proof.matched
-        for member in ready:
-            node = member.node
-            if copy := node.copy:
-                last, limit = min(horizon, node.outer_limit), node.limit()
-                # Without news, its real steps can wait for the next tick, unless they are its last.
-                if matched[node] < last or limit >= last or copy.done < node.real:
-                    self._feed(copy, min(limit, horizon))
-                overtakes = copy.bulk and copy.done < copy.sent
-                if matched[node] < last and copy.attached and limit <= copy.sent < last and not overtakes:
-                    self._ask(member, copy, last)
+        """Set off each group whose turn it is, if it has news."""
+        self._turns.offer(self._context.now_s, self.window.gap_s, self._go)
 
-    def _move_horizon(self) -> int:
+    def _go(self, node: Node) -> bool:
+        if not (copy := node.copy):
+            return False
+        if self._proof.extend() or self._horizon_stale:
+            self._move_horizon()
+        last, limit = min(self._horizon, node.outer_limit), node.limit()
+        news = self._proof.matched[node] < last
+        # Without news, its real steps can wait for the next tick, unless they are its last.
+        if news or limit >= last or copy.done < node.real:
+            self._feed(copy, min(limit, self._horizon))
+        overtakes = copy.bulk and copy.done < copy.sent
+        return (
+            news and copy.attached and limit <= copy.sent < last and not overtakes and self._ask(copy, last)
+        )
+
+    def _move_horizon(self) -> None:
         flow, now_s, steps = self._flow, self._context.now_s, self.window.steps
-        wanted, supply = self._front() + steps, min([node.outer_limit for node in self._stage.nodes])
-        if wanted > min(supply, flow.ceiling):
+        wanted = self._front() + steps
+        supply = min([flow.ceiling, *[node.outer_limit for node in self._stage.nodes]])
+        self._horizon_stale = wanted > supply
+        if wanted > supply:
             self._starved = True
-            wanted = min(supply, flow.ceiling)
             # A block of inputs takes about as many rounds as a trickle does.
-            if (
-                wanted < min(self._horizon + steps // 2, flow.end_step)
-                and now_s < self._horizon_s + _GATHER_S
-            ):
-                return min(self._horizon, wanted)
-        self._horizon, self._horizon_s = wanted, now_s
-        return wanted
+            trickle = self._horizon <= supply < min(self._horizon + steps // 2, flow.end_step)
+            if trickle and now_s < self._horizon_s + _GATHER_S:
+                return
+        self._horizon, self._horizon_s = min(wanted, supply), now_s
 
     def _feed(self, copy: Copy, limit: int) -> None:
         if copy.sent < limit:
             self._flow.feed_copy(copy, limit)
 
-    def _ask(self, member: _Member, copy: Copy, last: int) -> None:
+    def _ask(self, copy: Copy, last: int) -> bool:
+        node, member = copy.node, self._members[copy.node]
         first, count, guessed = copy.sent + 1, last - copy.sent, member.guessed
-        inputs = self._flow.sheet.inputs(member.node.index, first, count, guessed=True)
+        inputs = self._flow.sheet.inputs(node.index, first, count, guessed=True)
         if not member.follows:
             guessed.forget()
             member.scouted.forget()
         elif first == guessed.first_step and inputs == guessed.rows:
-            return
+            return False
         changes = guessed.pack(first, inputs)
-        member.round_s = max(member.round_s, copy.host.round_trip_s)
-        member.asked, member.asked_s = count, self._context.now_s
-        member.due_s = member.asked_s + member.round_s
+        survey = self._turns.note_asked(node, count, copy.host.round_trip_s, self._context.now_s)
+        member.asked, member.surveyed = count, survey is not None
         self.size_bytes += len(changes)
-        self._flow.send(copy.host.name, Guess(copy.name, copy.turn, first, count, changes, member.follows))
+        guess = Guess(copy.name, copy.turn, first, count, changes, member.follows, survey)
+        self._flow.send(copy.host.name, guess)
+        return True
 
     def tick(self) -> None:
         """Measure the loop, let the window follow, and send the real steps that have waited."""
@@ -214,11 +201,16 @@ class Scouting:
             span_s = min(now_s - self._first_s, _PACE_S)
             self._steps_per_s += (steps / elapsed_s - self._steps_per_s) * min(elapsed_s / span_s, 1.0)
             now = self._conditions(copies, front)
-            rounds = min(self._answers / len(members), elapsed_s / now.round_trip_s)
+            exchanges = self._answers / len(members)
+            rounds = min(exchanges * now.ring_size, elapsed_s / now.round_trip_s)
             scouted = (self.scouted_steps - began_scouted) / len(members)
             cpus_s = [member.cpu_s for member in members]
-            self.window.observe(Sample(elapsed_s, steps, rounds, scouted, cpus_s, self._starved), now)
+            self.window.observe(
+                Sample(elapsed_s, steps, rounds, exchanges, scouted, cpus_s, self._starved), now
+            )
             self._follow_window()
+            self._turns.tick(now_s, self.window.paying)
+            self._horizon_stale = True
             self._sample, self._answers, self._starved = (now_s, front, self.scouted_steps), 0, False
             for member in members:
                 member.cpu_s = 0.0
@@ -241,6 +233,7 @@ class Scouting:
         shared = [copy.host for copy in copies if copy.host.load.units > len(job.plan.units)]
         return Conditions(
             max(sum(trips_s) / len(trips_s), 1e-4),
+            self._turns.ring_size,
             [member.step_cost_s for member in self._members.values()],
             0.0 if forecasts.outranks_others(job) else max([host.lag_s for host in shared], default=0.0),
             remaining_s / max(forecasts.longest_s(job), remaining_s, 1e-3),

@@ -9,7 +9,8 @@ from typing import NamedTuple
 _FIRST_STEPS = 256
 _LEAST_STEPS = 8
 _WORK = 30  # the scout steps that each proven step earns; past this a longer window gains little
-_GROWTH = 1.5  # steps of window for each proven step whose earnings were not spent
+_RING_WORK = 20  # the same, while groups take turns
+_GROWTH = 0.8  # steps of window for each proven step whose earnings were not spent
 _FIRST_COMPUTE, _MOST_COMPUTE = 0.25, 1.5  # a window's time in the costliest group, in round trips
 
 _WORTH = 1.4  # scouts must make the loop this much faster
@@ -17,7 +18,7 @@ _ALLOWANCE, _MOST_CREDIT = 48, 512  # how far they may fall short of that, in pl
 _SHORT_REST, _LONG_REST = 64, 1024  # plain rounds before the next try; the long rest doubles each time
 
 _EXCHANGE_CPU_S = 0.0004  # of broker, agent and worker together, for one group's round
-_THRIFT = 2.0  # a step costs least CPU when a window costs about this many times its exchanges
+_THRIFT = 3.0  # a step costs least CPU when a window costs about this many times its exchanges
 _LAG_S, _SPARE_LAG_S = 0.012, 0.004  # from which CPU is short: for any run, and for one with time to spare
 _SPARE = 0.7  # a run has time to spare if it needs less than this share of what its batch's last one does
 _MOST_GAP_S = 1.0
@@ -28,14 +29,16 @@ class Sample(NamedTuple):
 
     elapsed_s: float
     steps: int
-    rounds: float
-    scout_steps: float  # the mean of its groups
+    rounds: float  # the round trips that it has taken
+    exchanges: float  # this and the next are the means of its groups
+    scout_steps: float
     scout_cpus_s: list[float]  # by group
     starved: bool  # its window was cut short by an earlier stage, the log or the run's end
 
 
 class Conditions(NamedTuple):
     round_trip_s: float  # the mean of its groups
+    ring_size: int  # a group scouts once in so many rounds
     step_costs_s: list[float]  # by group
     lag_s: float  # the worst among the hosts on which it should make room for other runs
     urgency: float  # the time that it still needs, over that of its batch's last run
@@ -57,6 +60,10 @@ class Window:
     @property
     def steps(self) -> int:
         return round(self._size)
+
+    @property
+    def paying(self) -> bool:
+        return self._size > 0 and min(self._gained, self._credit) > _ALLOWANCE
 
     def forbid(self, reason: str) -> None:
         self._size, self.off, self._rest = 0.0, reason, float("inf")
@@ -82,7 +89,9 @@ class Window:
         short = now.lag_s > (_SPARE_LAG_S if spare else _LAG_S)
         size = self._size
         if not sample.starved:
-            size += _GROWTH * (sample.steps - sample.scout_steps / _WORK)
+            size += _GROWTH * (
+                sample.steps - sample.scout_steps / (_WORK if now.ring_size == 1 else _RING_WORK)
+            )
         if short:
             thrifty = _THRIFT * _EXCHANGE_CPU_S * len(now.step_costs_s) / max(sum(now.step_costs_s), 1e-9)
             size = min(size, max(thrifty, self._size * 0.5**sample.elapsed_s))
@@ -104,7 +113,7 @@ class Window:
         price = _WORTH * (sample.rounds * now.round_trip_s + scouts_s) / plain_round_s
         if now.lag_s > _LAG_S:
             exchanges_s, step_s = _EXCHANGE_CPU_S * len(now.step_costs_s), sum(now.step_costs_s)
-            cpu_s = sample.rounds * exchanges_s + sum(sample.scout_cpus_s) + sample.steps * step_s
+            cpu_s = sample.exchanges * exchanges_s + sum(sample.scout_cpus_s) + sample.steps * step_s
             price = max(price, cpu_s / (exchanges_s + self._plain_steps * step_s))
         profit = sample.steps / self._plain_steps - price
         self._gained += profit

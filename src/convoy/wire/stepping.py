@@ -16,6 +16,9 @@ from convoy.wire.hosting import Brokers, Load, Message, Offer, Pulse
 SNAPSHOT_MARGIN_STEPS = 64
 """So many saved steps are replayed after a snapshot at least, so that a wrongly restored state shows."""
 
+SURVEY_STEPS = 32
+Gain = tuple[int, int, int]  # an input cell, an output cell, and the power of 2 by which it follows that
+
 
 def digest(first_step: int, inputs: bytes) -> int:
     """Names the input rows that a block of steps consumed."""
@@ -92,6 +95,7 @@ class Guess(ForCopy):
     count: int
     changes: bytes  # see changes.py
     follows: bool = False  # these changes, and the answer's, are from the round before
+    survey: list[int] | None = None  # input cells whose gains are wanted, over the first SURVEY_STEPS
     share: float = 1.0  # of the steps, which the host can afford; its agent sets this
 
 
@@ -149,6 +153,7 @@ class Scouted(ForCopy):
     changes: bytes
     cpu_s: float
     off: str | None = None  # why this copy has no scouts
+    gains: list[Gain] | None = None
 
 
 class Failed(ForCopy):
