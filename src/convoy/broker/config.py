@@ -10,6 +10,7 @@ from convoy.scenario import toml_file
 from convoy.scenario.definition import at
 from convoy.wire.identity import check_name
 from convoy.wire.route import split_address
+from convoy.wire.server import PublicTls
 
 
 class BrokerConfig(Struct, frozen=True):
@@ -22,6 +23,7 @@ class BrokerConfig(Struct, frozen=True):
     witness: Path | None = None
     proxy: str | None = None
     replicas: int = 3
+    tls: PublicTls | None = None  # served in place of the cluster's certificate
 
 
 def check_site(name: str, site: Site) -> None:

@@ -91,6 +91,7 @@ class Service:
                 self._http,
                 self._authority,
                 self._redeem,
+                self._config.tls,
             )
             self.directory_changed(self.broker.cluster.directory)
             log.info("listening", extra={"broker": self._config.name, "address": self._server.address})

@@ -119,6 +119,7 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
                 "authority": f"../{_AUTHORITY}",
                 "witness": str(witness),
                 "replicas": described.replicas,
+                "tls": msgspec.to_builtins(section.tls),
             }
             identity = Identity("broker", OPERATOR.company, name)
             configs.write_broker(folder / name, authority, identity, peers[name], founding.brokers, settings)

@@ -20,12 +20,24 @@ Processes = Annotated[int, Meta(ge=1, le=256)]
 _UNIT_PATH = re.compile(r"(/[\w.+-]+)+/?", re.ASCII)  # nothing that a systemd unit would interpret
 
 
+class Tls(Struct):
+    """A public certificate's files, on the broker's machine."""
+
+    certificate: str
+    key: str
+
+    def __post_init__(self) -> None:
+        for key, path in ("certificate", self.certificate), ("key", self.key):
+            _check_absolute(key, path)
+
+
 class BrokerMachine(Struct):
     address: Addresses  # as other brokers reach it
     processes: Processes | None = None
     public_address: Addresses | None = None  # as hosts and customers do, if that differs
     listen: Addresses | None = None
     data: str | None = None
+    tls: Tls | None = None
 
     def __post_init__(self) -> None:
         _check_paths(data=self.data)
@@ -78,8 +90,8 @@ class Supplier(Struct, kw_only=True):
         _check_paths(data=self.data)
         vault = getattr(self, "vault", "")
         for key, path in ("models", self.models), ("ca_file", self.ca_file), ("vault", vault):
-            if path and not path.startswith(("/", "s3://")):
-                raise ValueError(f"{key}: must be an absolute path on those machines, not {quoted(path)}")
+            if path and not path.startswith("s3://"):
+                _check_absolute(key, path)
 
     def hosts(self, supplier: str) -> list[tuple[str, str]]:
         """Each host's machine and name."""
@@ -143,6 +155,11 @@ def read(path: Path) -> Sites:
     for name, supplier in sites.suppliers.items():
         configs.check_host_settings(configs.host_settings(supplier), f"{path}: suppliers.{name}")
     return sites
+
+
+def _check_absolute(key: str, path: str) -> None:
+    if not path.startswith("/"):
+        raise ValueError(f"{key}: must be an absolute path on those machines, not {quoted(path)}")
 
 
 def _check_paths(**paths: str | None) -> None:

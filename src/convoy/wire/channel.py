@@ -195,6 +195,11 @@ class Link(WSListener):
         self._silence_limit_s = silence_limit_s
         self._call(handler.connected)
 
+    def tls_certificate(self) -> bytes:
+        """What the listening end showed in the TLS handshake, in DER."""
+        der: bytes = self._transport.underlying_transport.get_extra_info("ssl_object").getpeercert(True)
+        return der
+
     def send_certificate(self, der: bytes) -> None:
         if not self.closed:
             self._write(bytes([_CERTIFICATE]) + der)

@@ -1,6 +1,7 @@
 """The side of a connection that dials."""
 
 import asyncio
+import hashlib
 import logging
 import os
 import random
@@ -20,7 +21,7 @@ from convoy.wire import handshake
 from convoy.wire.channel import FRAME_LIMIT_BYTES, HANDSHAKE_LIMIT_S, Handler, Link
 from convoy.wire.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome
 from convoy.wire.identity import Certificate, Credentials, Denied, Identity
-from convoy.wire.route import Route, describe_proxy, split_address
+from convoy.wire.route import Route, describe_proxy, public_tls, split_address
 
 log = logging.getLogger(__name__)
 picows_log = logging.getLogger("convoy.wire.picows")
@@ -33,7 +34,9 @@ _FIRST_BACKOFF_S = 0.05
 _LAST_BACKOFF_S = 1.0
 _DENIED_BACKOFF_S = 5.0
 _DEFAULT_ROUTE = Route()
+_NAME_THE_PROXY = "if a proxy inspects TLS, set ca_file to the certificate of the proxy's authority"
 _tls = lru_cache(maxsize=16)(Route.tls)
+_public_addresses: set[str] = set()  # where a public certificate was last met
 
 
 class Greeter:
@@ -45,8 +48,11 @@ class Greeter:
         ca: x509.Certificate,
         answer: Callable[[bytes], Proof | Enrol],
         conclude: Callable[[Link, Identity, Welcome | Enrolled], None],
+        is_broker: bool = False,
     ) -> None:
         self.ca = ca
+        self.is_broker = is_broker
+        self.public_tls = False  # neither the cluster's authority nor ca_file vouches for this connection
         self.nonce = os.urandom(handshake.NONCE_BYTES)
         self.outcome: asyncio.Future[Link | ConvoyError] = asyncio.get_running_loop().create_future()
         self._name = name
@@ -66,7 +72,7 @@ class Greeter:
                 reason = "".join(filter(str.isprintable, message.reason))
                 raise Denied(reason) if message.final else Unavailable(reason)
             if isinstance(message, Challenge):
-                self._broker = self._check(message)
+                self._broker = self._check(link, message)
                 statement = handshake.statement("dialler", self._broker.name, self.nonce, message.nonce)
                 link.send(self._answer(statement))
             elif self._broker is None:
@@ -82,40 +88,58 @@ class Greeter:
         if not self.outcome.done():
             self.outcome.set_result(Unavailable(link.close_reason))
 
-    def _check(self, challenge: Challenge) -> Identity:
+    def _check(self, link: Link, challenge: Challenge) -> Identity:
         certificate = Certificate(challenge.certificate, self.ca)
         peer = certificate.identity
         statement = handshake.statement("broker", peer.name, self.nonce, challenge.nonce)
-        certificate.check_proof(challenge.signature, statement)
+        certificate.check_proof(challenge.signature, statement + challenge.public_tls)
         if peer.role != "broker" or self._name not in (None, peer.name):
             raise Denied(f"{peer} answers at that address")
+        # Or any authority that this machine trusts could let someone sit in the middle.
+        if self.public_tls and hashlib.sha256(link.tls_certificate()).digest() not in challenge.public_tls:
+            raise Denied(f"its TLS certificate is not the one that the broker serves; {_NAME_THE_PROXY}")
         return peer
+
+
+async def _open(address: str, route: Route, greeter: Greeter, link: Link) -> None:
+    """Opens the WebSocket under the cluster's certificate or a public one, whichever the broker serves."""
+
+    async def attempt(public: bool) -> None:
+        greeter.public_tls = public
+        own = _tls(route, greeter.ca.public_bytes(Encoding.DER))
+        _, listener = await picows.ws_connect(
+            lambda: link,
+            f"wss://{address}{handshake.PATH}{PROTOCOL}.{greeter.nonce.hex()}",
+            ssl_context=public_tls(not greeter.is_broker) if public else own,
+            proxy=route.proxy_for(address),
+            websocket_handshake_timeout=None,
+            enable_auto_pong=False,
+            max_frame_size=FRAME_LIMIT_BYTES,
+            max_redirects=0,
+            logger_name=picows_log,
+        )
+        if listener is None:
+            raise Unavailable("the connection was closed before the WebSocket opened")
+
+    public = address in _public_addresses
+    _public_addresses.discard(address)
+    try:
+        await attempt(public)
+    except ssl.SSLCertVerificationError:
+        await attempt(not public)
 
 
 async def greet(name: str | None, address: str, route: Route, greeter: Greeter) -> Link:
     """Connects and runs the handshake. Any failure becomes a sentence that says where it lies."""
     split_address(address)
     proxy = route.proxy_for(address)
-    context = _tls(route, greeter.ca.public_bytes(Encoding.DER))
     where = f"{name or 'the broker'} at {address}"
     if proxy:
         where += f" through the proxy {describe_proxy(proxy)}"
     link = Link(greeter, handshake.FromBroker)
     try:
         async with asyncio.timeout(HANDSHAKE_LIMIT_S):
-            _, listener = await picows.ws_connect(
-                lambda: link,
-                f"wss://{address}{handshake.PATH}{PROTOCOL}.{greeter.nonce.hex()}",
-                ssl_context=context,
-                proxy=proxy,
-                websocket_handshake_timeout=None,
-                enable_auto_pong=False,
-                max_frame_size=FRAME_LIMIT_BYTES,
-                max_redirects=0,
-                logger_name=picows_log,
-            )
-        if listener is None:
-            raise Unavailable("the connection was closed before the WebSocket opened")
+            await _open(address, route, greeter, link)
         outcome = await greeter.outcome
         if isinstance(outcome, ConvoyError):
             raise outcome
@@ -127,6 +151,8 @@ async def greet(name: str | None, address: str, route: Route, greeter: Greeter) 
         if not greeter.outcome.cancel() and not greeter.outcome.cancelled():
             link.close()  # established in the very turn of the cancellation
         raise
+    if greeter.public_tls:
+        _public_addresses.add(address)
     return link
 
 
@@ -135,8 +161,8 @@ def _explain(error: Exception) -> ConvoyError:
         return error
     if isinstance(error, ssl.SSLCertVerificationError):
         return Denied(
-            f"its TLS certificate is not trusted ({error}); if a proxy inspects TLS, set ca_file to the "
-            "certificate of the proxy's authority; otherwise these credentials are for another cluster"
+            f"its TLS certificate is not trusted ({error}); {_NAME_THE_PROXY}; otherwise these credentials "
+            "are for another cluster, or the broker's public certificate is at fault"
         )
     if isinstance(error, picows.WSHandshakeError) and (response := error.response):
         theirs = response.headers.get(handshake.PROTOCOL_HEADER)
@@ -184,7 +210,8 @@ async def dial(
         link.on_certificate = renew
         link.establish(broker, handler, message_type, SILENCE_LIMIT_S)
 
-    return await greet(name, address, route, Greeter(name, credentials.ca, prove, establish))
+    greeter = Greeter(name, credentials.ca, prove, establish, credentials.identity.role == "broker")
+    return await greet(name, address, route, greeter)
 
 
 class Dialer:

@@ -4,6 +4,7 @@ import ipaddress
 import os
 import re
 import ssl
+from functools import cache
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -60,6 +61,19 @@ class Route(Struct, frozen=True):
             except OSError as error:
                 raise Refused(f"{self.ca_file}: cannot read certificates from it: {error.strerror}") from None
         return context
+
+
+@cache
+def public_tls(verified: bool = True) -> ssl.SSLContext:
+    """For a broker that serves a public certificate: trusts the machine's store, and checks the name.
+
+    Brokers dial each other unverified, since they use private addresses and must outlive that certificate.
+    """
+    if verified:
+        return ssl.create_default_context()
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    return context
 
 
 def describe_proxy(proxy: str) -> str:

@@ -9,11 +9,14 @@ import ssl
 import weakref
 from collections.abc import Awaitable, Callable, Iterable
 from http import HTTPStatus
+from pathlib import Path
 from typing import Any, cast
 
 import aiofastnet
 import picows
+from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
 from msgspec import Struct
 
 from convoy.errors import ConvoyError, Refused
@@ -69,12 +72,39 @@ class Revocation(Struct, frozen=True):
         return named and identity.company == self.company and certificate.enrolled_unix_s <= self.unix_s
 
 
+class PublicTls(Struct, frozen=True):
+    """A certificate from a public authority, with its chain, and its key. Both are PEM files."""
+
+    certificate: Path
+    key: Path
+
+    def load_into(self, context: ssl.SSLContext) -> x509.Certificate:
+        """Leaves the context as it was if the files are not a pair, as in the middle of a renewal."""
+        try:
+            leaf = x509.load_pem_x509_certificates(self.certificate.read_bytes())[0]
+            for each in ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), context:
+                each.load_cert_chain(self.certificate, self.key, password="")
+        except (OSError, ValueError) as error:
+            raise Refused(
+                f"{self.certificate} and {self.key} must be a certificate chain and its unencrypted key, "
+                f"in PEM form: {error}"
+            ) from None
+        return leaf
+
+
 class Server:
     """A broker's port. With the authority, it also enrols newcomers and renews certificates."""
 
     def __init__(
-        self, credentials: Credentials, accept: Accept, authority: Authority | None, redeem: Redeem | None
+        self,
+        credentials: Credentials,
+        accept: Accept,
+        authority: Authority | None,
+        redeem: Redeem | None,
+        public: PublicTls | None,
     ) -> None:
+        self.public_sha256s: dict[x509.ObjectIdentifier, bytes] = {}  # OpenSSL keeps one for each kind of key
+        self._public = public
         self.credentials = credentials
         self.address = ""  # with the real port, if 0 was asked for
         self._accept = accept
@@ -160,10 +190,14 @@ class Server:
             if self._authority and self.credentials.certificate.due_for_renewal():
                 self.credentials.renew(self._authority.renew(self.credentials.certificate))
             self._load_certificate()
-        except OSError as error:
-            log.error("cannot renew the certificate in %s: %s", self.credentials.folder, error)
+        except (OSError, Refused) as error:
+            log.error("cannot renew the certificate of %s: %s", self.credentials.identity, error)
 
     def _load_certificate(self) -> None:
+        if self._public:
+            leaf = self._public.load_into(self._tls)
+            self.public_sha256s[leaf.public_key_algorithm_oid] = leaf.fingerprint(SHA256())
+            return
         folder = self.credentials.folder
         self._tls.load_cert_chain(folder / CERTIFICATE_FILE, folder / KEY_FILE)
 
@@ -216,8 +250,9 @@ class _Doorman:
 
     def connected(self, link: Link) -> None:
         self._server.watch(link)
-        signature = self._credentials.sign(handshake.statement("broker", *self._context))
-        link.send(Challenge(self._credentials.certificate.der, self._nonce, signature))
+        public_tls = b"".join(self._server.public_sha256s.values())
+        signature = self._credentials.sign(handshake.statement("broker", *self._context) + public_tls)
+        link.send(Challenge(self._credentials.certificate.der, self._nonce, signature, public_tls))
 
     def received(self, link: Link, message: Proof | Enrol) -> None:
         try:
@@ -258,8 +293,9 @@ async def listen(
     http: Http | None = None,
     authority: Authority | None = None,
     redeem: Redeem | None = None,
+    public: PublicTls | None = None,
 ) -> Server:
     """Opens a broker's port. `accept` gives a proven peer's handler and message type, or None to refuse."""
-    server = Server(credentials, accept, authority, redeem)
+    server = Server(credentials, accept, authority, redeem, public)
     await server.open(address, http)
     return server
