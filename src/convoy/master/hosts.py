@@ -179,6 +179,8 @@ class Hosts:
                 host.round_trip_s,
                 host.load.step_cpu_s,
                 host.load.scout_cpu_s,
+                host.load.lag_s,
+                host.late_s,
             )
             for host in self
         ]

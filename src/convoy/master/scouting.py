@@ -235,6 +235,6 @@ class Scouting:
             max(sum(trips_s) / len(trips_s), 1e-4),
             self._turns.ring_size,
             [member.step_cost_s for member in self._members.values()],
-            0.0 if forecasts.outranks_others(job) else max([host.lag_s for host in shared], default=0.0),
+            0.0 if forecasts.outranks_others(job) else max([h.load.lag_s for h in shared], default=0.0),
             remaining_s / max(forecasts.longest_s(job), remaining_s, 1e-3),
         )

@@ -71,3 +71,5 @@ class HostStatus(Struct):
     round_trip_s: float
     step_cpu_s: float  # since it started
     scout_cpu_s: float
+    lag_s: float = 0.0  # how long work waits for its CPU
+    late_s: float = 0.0  # what its heartbeats take beyond the round trip
