@@ -1,0 +1,52 @@
+// The frame around the pages, and the way from an address to a page.
+
+import { address, get, poll } from "./data.js";
+import { onKeys } from "./dom.js";
+import { loadPage } from "./load.js";
+import { post, spendLink } from "./login.js";
+import { nightPage } from "./night.js";
+import { runPage } from "./run.js";
+
+const byId = (id) => document.getElementById(id);
+const forever = new AbortController().signal;
+const dark = matchMedia("(prefers-color-scheme: dark)");
+let leave = new AbortController();
+
+async function route() {
+  if (location.hash.startsWith("#login=")) {
+    await spendLink(); // it may be another user's
+    return location.reload();
+  }
+  leave.abort();
+  leave = new AbortController();
+  const { page, id, settings } = address();
+  byId("to-runs").ariaCurrent = page === "suppliers" ? null : "page";
+  byId("to-suppliers").ariaCurrent = page === "suppliers" ? "page" : null;
+  const open = page === "run" ? runPage : page === "suppliers" ? loadPage : nightPage;
+  open(byId("view"), leave.signal, id, settings);
+}
+
+function switchTheme() {
+  const system = dark.matches ? "dark" : "light";
+  const theme = (localStorage.theme || system) === "dark" ? "light" : "dark";
+  document.documentElement.dataset.theme = localStorage.theme = theme === system ? "" : theme;
+  dispatchEvent(new Event("repaint"));
+}
+
+dark.addEventListener("change", () => dispatchEvent(new Event("repaint")));
+byId("theme").onclick = switchTheme;
+byId("keys").onclick = () => byId("help").showModal();
+byId("help").onclick = () => byId("help").close();
+byId("sign-out").onclick = () => post("/logout", null).then(() => location.replace("/"));
+onKeys(forever, {
+  r: () => byId("to-runs").click(),
+  s: () => byId("to-suppliers").click(),
+  t: switchTheme,
+  "?": () => byId("keys").click(),
+});
+addEventListener("hashchange", route);
+route();
+poll(forever, 20_000, async () => {
+  const { user, broker } = await get("session", {}, forever);
+  byId("who").textContent = `${user.name} · ${user.role === "operator" ? "all companies" : user.company} · ${broker}`;
+});

@@ -1,0 +1,90 @@
+// Asking the broker, and the page's address.
+
+import { moment } from "./words.js";
+
+const PATIENCE_MS = 60_000;
+
+/** Asking again will not help. */
+export class Refusal extends Error {}
+
+export async function ask(path, query, signal, patience_ms = PATIENCE_MS) {
+  const deadline = AbortSignal.any([signal, AbortSignal.timeout(patience_ms)]);
+  const response = await fetch(`/api/${path}?${new URLSearchParams(query)}`, { signal: deadline }).catch(() => {
+    const tunnel = location.protocol === "http:" ? "; is `convoy dashboard` still running?" : "";
+    throw new Error(`no broker answers${tunnel}`);
+  });
+  if (response.ok) return response;
+  if (response.status === 401) location.reload();
+  const { error } = await response.json().catch(() => ({ error: response.statusText }));
+  throw new (response.status === 400 ? Refusal : Error)(error);
+}
+
+export async function get(path, query, signal) {
+  const document = await (await ask(path, query, signal)).json();
+  signal.throwIfAborted();
+  return document;
+}
+
+const troubles = new Map();
+
+function report(key, text) {
+  if (text) troubles.set(key, text);
+  else troubles.delete(key);
+  const banner = document.getElementById("trouble");
+  banner.hidden = !troubles.size;
+  banner.textContent = troubles.values().next().value ?? "";
+}
+
+function rest(milliseconds) {
+  return new Promise((resolve) => {
+    const wake = () => (document.hidden ? document.addEventListener("visibilitychange", wake, { once: true }) : resolve());
+    setTimeout(wake, milliseconds);
+  });
+}
+
+/**
+ * Does `work` again and again while the page is seen, until it gives false or `signal` aborts. While it
+ * fails, a banner says so, and since when. A refusal ends it, and goes to `refused`.
+ */
+export async function poll(signal, period_ms, work, refused) {
+  let fresh_s = null;
+  const key = Symbol();
+  signal.addEventListener("abort", () => report(key, null));
+  while (!signal.aborted) {
+    const began = performance.now();
+    try {
+      const again = await work();
+      report(key, null);
+      fresh_s = Date.now() / 1000;
+      if (again === false) return;
+    } catch (error) {
+      if (signal.aborted) return;
+      if (error instanceof Refusal && refused) return report(key, null), refused(error.message);
+      const age = fresh_s ? ` This is how things stood at ${moment(fresh_s)}.` : "";
+      report(key, `Not up to date: ${error.message.replace(/[^?]$/, "$&.")}${age} Trying again…`);
+    }
+    await rest(troubles.has(key) ? 2000 : Math.max(period_ms, Math.min(2 * (performance.now() - began), 10_000)));
+  }
+}
+
+/** `#/run/ID?tab=units` is { page: "run", id: "ID", settings }. */
+export function address() {
+  const [path, ...query] = location.hash.slice(2).split("?");
+  const [page, id] = path.split("/");
+  return { page, id, settings: new URLSearchParams(query.join("?")) };
+}
+
+export function link(page, id, settings = {}) {
+  const query = new URLSearchParams(settings).toString();
+  return `#/${page}/${id}${query && `?${query}`}`;
+}
+
+/** Puts settings in the address, so that a reload, a bookmark or a colleague finds the same view. */
+export function remember(changes) {
+  const { page, id, settings } = address();
+  for (const [name, value] of Object.entries(changes)) {
+    settings.delete(name);
+    for (const each of [value].flat()) if (each != null) settings.append(name, each);
+  }
+  history.replaceState(null, "", page ? link(page, id, settings) : location.hash || "#/");
+}

@@ -1,0 +1,41 @@
+// The link's token lies in the fragment, which reaches no proxy, log or referrer.
+
+export function post(path, document) {
+  const headers = { "Content-Type": "application/json" };
+  return fetch(path, { method: "POST", headers, body: JSON.stringify(document) });
+}
+
+/** Spends the address's token, if it has one. Gives a sentence if that fails. */
+export async function spendLink() {
+  const token = location.hash.match(/^#login=(.*)/)?.[1];
+  if (token === undefined) return null;
+  history.replaceState(null, "", "/");
+  const response = await post("/login", token);
+  return response.ok ? null : (await response.json()).error;
+}
+
+async function signIn() {
+  const [problem, busy, advice] = ["problem", "busy", "advice"].map((id) => document.getElementById(id));
+  [busy.hidden, advice.hidden] = [false, true];
+  const hadLink = location.hash.startsWith("#login=");
+  let text;
+  try {
+    text = await spendLink();
+    // A browser that follows a link from another site holds its cookie back, but not on this request.
+    const session = await fetch("/api/session");
+    if (session.ok) return location.reload();
+    const reason = (await session.json()).error;
+    if (reason !== "you are not signed in") text ??= reason;
+    else if (hadLink) text ??= "this browser did not keep the cookie; try `convoy dashboard --direct`";
+  } catch {
+    text = "the broker does not answer";
+  }
+  [busy.hidden, advice.hidden, problem.hidden] = [true, false, !text];
+  problem.textContent = text && `${text[0].toUpperCase()}${text.slice(1)}${/[.?]$/.test(text) ? "" : "."}`;
+}
+
+document.documentElement.dataset.theme = localStorage.theme ?? "";
+if (document.body.classList.contains("login")) {
+  addEventListener("hashchange", signIn);
+  signIn();
+}

@@ -1,0 +1,42 @@
+// Quantities in words.
+
+const grouped = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const time = new Intl.DateTimeFormat("en-GB", { timeStyle: "short" });
+const day = new Intl.DateTimeFormat("en-GB", { weekday: "short", day: "numeric", month: "short" });
+
+export const whole = (number) => grouped.format(number);
+export const rough = (number) => (number < 99.95 ? number.toFixed(1) : whole(number));
+export const count = (number, noun, plural = `${noun}s`) => `${whole(number)} ${number === 1 ? noun : plural}`;
+export const percent = (share) => `${Math.floor(100 * share + 1e-9)}%`;
+export const sentence = (text) => text[0].toUpperCase() + text.slice(1);
+export const isEnded = (run) => ["finished", "failed", "cancelled"].includes(run.state);
+export const progress = (run) => Math.max(run.saved_step ?? 0, 0) / run.steps;
+
+export function duration(seconds) {
+  if (seconds == null) return "";
+  if (seconds <= 0) return "0 s";
+  if (seconds < 0.9995) {
+    const [scaled, unit] = seconds < 0.0009995 ? [seconds * 1e6, "µs"] : [seconds * 1e3, "ms"];
+    return `${scaled < 10 ? +scaled.toPrecision(2) : scaled.toFixed(0)} ${unit}`;
+  }
+  if (seconds < 99.5) return `${seconds.toFixed(seconds < 9.95 ? 1 : 0)} s`;
+  if (seconds < 600) return `${(seconds / 60).toFixed(1)} min`;
+  const minutes = Math.round(seconds / 60);
+  return minutes < 60 ? `${minutes} min` : `${whole(Math.floor(minutes / 60))} h ${`${minutes % 60}`.padStart(2, "0")} min`;
+}
+
+export function size(bytes) {
+  const power = Math.min(Math.max(Math.floor(Math.log10(bytes || 1) / 3), 0), 4);
+  return `${+(bytes / 1000 ** power).toPrecision(3)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+/** The time of day, with the date unless it is today. */
+export function moment(unix_s, dated = false) {
+  const date = new Date(Math.min(unix_s, 2 ** 35) * 1000);
+  dated ||= date.toDateString() !== new Date().toDateString();
+  return `${dated ? `${day.format(date)}, ` : ""}${time.format(date)}`;
+}
+
+export function listed(names, most = 4) {
+  return names.slice(0, most).join(", ") + (names.length > most ? ` and ${whole(names.length - most)} more` : "");
+}
