@@ -133,6 +133,23 @@ def test_a_restart_keeps_replaced_versions_and_probes_nothing_again(tmp_path, fm
     assert library.model(*expected[1][:2]).folder.startswith(str(moved.data))
 
 
+@pytest.mark.parametrize("patterns", [["*.so"], ["model.fmu"], ["prepared-*"], ["index", "*.so"]])
+def test_a_restart_prepares_a_damaged_model_again(tmp_path, fmus, patterns):
+    config = host_config(tmp_path)
+    (config.models / "lag.fmu").write_bytes(fmus["lag2"])
+    key = "lag", sha256(fmus["lag2"])
+
+    def on_offer():
+        model = asyncio.run(opened(config)).model(*key)
+        return model, [path.read_bytes() for name in ("*.so", "*.fmu") for path in config.data.rglob(name)]
+
+    sound = on_offer()
+    for pattern in patterns:
+        (path,) = config.data.rglob(pattern)
+        path.write_bytes(path.read_bytes().replace(b"lag2", b"lag4").replace(b"DoStep", b"DoStop"))
+    assert on_offer() == sound
+
+
 def test_a_host_with_an_emptied_disk_gets_a_replaced_version_from_the_vault(tmp_path, fmus, monkeypatch):
     monkeypatch.setattr(share, "PERIOD_S", 0.05)
     config, old = host_config(tmp_path), sha256(fmus["lag2"])

@@ -9,6 +9,7 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -194,7 +195,11 @@ class Library:
             version.needed_at = time.time()  # runs may have waited for this host
             text_bytes = self._text_bytes(version.name)
             prepared = self._shelf.load(version.sha256, text_bytes)
-            if prepared and not prepared.problem:
+            if (
+                prepared
+                and not prepared.problem
+                and await in_thread(partial(self._shelf.is_intact, prepared))
+            ):
                 self._add(version, prepared)
                 continue
             self._shelf.record(version.sha256, text_bytes).unlink(missing_ok=True)  # probe it again

@@ -31,7 +31,7 @@ def prepare(order: Order) -> Answer:
         shutil.copyfile(order.fmu, copy)
         with copy.open("rb") as file:
             sha256 = hashlib.file_digest(file, "sha256").hexdigest()
-        if shelf.load(sha256, order.text_bytes):
+        if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.is_intact(prepared):
             return Answer(sha256)
         folder = shelf.unpacked(sha256, order.text_bytes)
         shutil.rmtree(folder, ignore_errors=True)

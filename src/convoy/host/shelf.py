@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+import xxhash
 from msgspec import Struct
 
 from convoy import fmi
@@ -22,6 +23,7 @@ from convoy.fmi.model import Model
 T = TypeVar("T")
 
 PREPARE_TIMEOUT_S = 1800  # for one model, building it from source included
+_CHECKSUM_BYTES = 8
 _LONGEST_ANSWER_BYTES = 1 << 20
 
 
@@ -37,6 +39,7 @@ class Prepared(Struct):
     memory_bytes: int
     problem: str | None  # why it does not run with its default parameters
     restore_problem: str | None
+    checksums: dict[str, bytes] = {}  # of its files on the shelf
 
 
 class Order(Struct):
@@ -56,8 +59,9 @@ class Answer(Struct):
 def write(path: Path, value: object) -> None:
     """Replaces the file at once, and durably."""
     draft = path.with_suffix(".draft")
+    data = msgspec.msgpack.encode(value)
     with draft.open("wb") as file:
-        file.write(msgspec.msgpack.encode(value))
+        file.write(xxhash.xxh3_64_digest(data) + data)
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
@@ -66,9 +70,20 @@ def write(path: Path, value: object) -> None:
 def read(path: Path, schema: type[T]) -> T | None:
     """None if the file is missing, damaged or from another release: all that is read so can be made again."""
     try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=schema)
+        stored = path.read_bytes()
+        data = stored[_CHECKSUM_BYTES:]
+        intact = stored[:_CHECKSUM_BYTES] == xxhash.xxh3_64_digest(data)
+        return msgspec.msgpack.decode(data, type=schema) if intact else None
     except (OSError, msgspec.DecodeError, UnicodeDecodeError):
         return None
+
+
+def _checksum(path: Path) -> bytes:
+    checksum = xxhash.xxh3_64()
+    with path.open("rb") as file:
+        while data := file.read(1 << 20):
+            checksum.update(data)
+    return checksum.digest()
 
 
 class Shelf:
@@ -89,8 +104,9 @@ class Shelf:
 
     def save(self, text_bytes: int, prepared: Prepared) -> None:
         sha256 = prepared.model.sha256
-        for file in (self.folder / sha256).rglob("*"):
+        for file in (self.fmu(sha256), *self.unpacked(sha256, text_bytes).rglob("*")):
             if file.is_file():
+                prepared.checksums[str(file.relative_to(self.folder))] = _checksum(file)
                 with file.open("rb") as stream:
                     os.fsync(stream.fileno())
         write(self.record(sha256, text_bytes), prepared)
@@ -102,6 +118,13 @@ class Shelf:
         if prepared and (prepared.model.folder, prepared.platform, prepared.installed_ns) == wanted:
             return prepared
         return None
+
+    def is_intact(self, prepared: Prepared) -> bool:
+        """Reads all its files. A damaged library would crash every run, or silently compute other bits."""
+        try:
+            return all(_checksum(self.folder / name) == saved for name, saved in prepared.checksums.items())
+        except OSError:
+            return False
 
     async def prepare(self, fmus: Sequence[tuple[Path, int]]) -> AsyncGenerator[Answer, None]:
         """One answer for each (FMU, text_bytes), in order, from one process unless an FMU ends it."""
