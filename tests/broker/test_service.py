@@ -7,11 +7,14 @@ import os
 import signal
 import ssl
 import time
+from types import SimpleNamespace
 
 import pytest
 from support.fleets import convoy, running
 from support.net import Recorder
 
+from convoy.broker.disk import Damaged
+from convoy.broker.service import Service
 from convoy.client.api import Client
 from convoy.errors import ConvoyError
 from convoy.wire import requests as rq
@@ -110,3 +113,10 @@ def test_a_rolling_restart_and_a_replacement_lose_nothing(night):
     assert [broker["name"] for broker in brokers] == ["broker-2", "broker-3", "broker-4"]
     night.fleet.kill("broker-2")
     night.assert_matches_reference(night.client.wait(batch))
+
+
+def test_a_damaged_store_is_not_counted_as_a_bug():
+    service = SimpleNamespace(_monitor=SimpleNamespace(errors=0))
+    for error, errors in (Damaged("logs.sqlite is damaged"), 0), (KeyError("run"), 1):
+        Service.crashed(service, error)
+        assert service._monitor.errors == errors

@@ -14,6 +14,7 @@ import uvloop
 from convoy.broker.config import BrokerConfig
 from convoy.broker.core import TICK_S, Broker
 from convoy.broker.directory import Directory
+from convoy.broker.disk import Damaged
 from convoy.broker.disk_driver import DiskDriver
 from convoy.broker.garbage import Collector
 from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
@@ -168,6 +169,8 @@ class Service:
             self.broker.work(time.monotonic())
 
     def crashed(self, error: Exception) -> None:
+        if isinstance(error, Damaged):
+            return  # no bug: the disk's driver ends the broker, and says why
         self._monitor.errors += 1
         log.error("internal error", exc_info=error)
 
