@@ -20,6 +20,7 @@ _WINDOW_BYTES = 48  # any copy of twice this length is found, wherever it lies
 _FEWEST_BYTE_VALUES = 24  # duller windows, such as padding, say nothing about where they came from
 _SECRET_BYTES = 1 << 16  # of each; a copy of the rest without its beginning is missed
 _WEIGHTS = np.random.default_rng(0).integers(1 << 63, size=_WINDOW_BYTES // 8, dtype=np.uint64) | np.uint64(1)
+_NAME = re.compile(rb"\w{5}")  # a snapshot repeats the names and parameters that its broker sent
 _ZSTD_MAGIC = re.compile(rb"\x28\xb5\x2f\xfd")
 _FEED_BYTES = 1 << 14
 _TROUBLE = re.compile(r"Traceback \(most recent call last\)|internal error")
@@ -28,16 +29,15 @@ _TROUBLE = re.compile(r"Traceback \(most recent call last\)|internal error")
 class Secrets:
     """The bytes that must never reach a broker."""
 
-    def __init__(self) -> None:
-        self._sources: dict[bytes, str] = {}
-
-    def add_models(self, folder: Path) -> None:
+    def __init__(self, models: Path) -> None:
         """Each archive and all in it, but for the description, whose published parts brokers do hold."""
-        for path in sorted(folder.rglob("*.fmu")):
+        self._sources: dict[bytes, str] = {}
+        for path in sorted(models.rglob("*.fmu")):
             self._add(path.read_bytes(), path.name)
             with zipfile.ZipFile(path) as archive:
                 for name in set(archive.namelist()) - {"modelDescription.xml"}:
                     self._add(archive.read(name), f"{path.name}:{name}")
+        self._of_models = set(self._sources)
 
     def add_snapshots(self, vault: Path) -> None:
         """Call it while runs go on, as their snapshots are deleted when they end."""
@@ -65,10 +65,14 @@ class Secrets:
                     windows = {
                         data[at : at + _WINDOW_BYTES] for at in np.flatnonzero(matches) * _WINDOW_BYTES
                     }
-                    for window in (each for each in windows if len(set(each)) >= _FEWEST_BYTE_VALUES):
-                        sources = [source for secret, source in self._sources.items() if window in secret]
-                        findings |= {f"{path} holds bytes of {source}" for source in sources[:1]}
+                    findings |= {f"{path} holds bytes of {s}" for s in map(self._source, windows) if s}
         return Inspection(of="disks", amount=size_bytes, findings=sorted(findings))
+
+    def _source(self, window: bytes) -> str | None:
+        if len(set(window)) < _FEWEST_BYTE_VALUES:
+            return None
+        secrets = self._of_models if _NAME.search(window) else self._sources
+        return min((self._sources[secret] for secret in secrets if window in secret), default=None)
 
 
 def _hashes(data: bytes, shift: int) -> np.typing.NDArray[np.uint64]:
@@ -113,7 +117,7 @@ def _decompressed(data: bytes) -> Iterator[bytes]:
 
 def listening(pids: Iterable[int]) -> Inspection:
     """Listening TCP and Unix sockets, and unconnected UDP ones, of processes in our network namespace."""
-    open_to_all = {}
+    open_to_all: dict[str, str] = {}
     for table, state in ("tcp", "0A"), ("tcp6", "0A"), ("udp", "07"), ("udp6", "07"):
         open_to_all |= {row[9]: f"{table} {row[1]}" for row in _socket_table(table) if row[3] == state}
     open_to_all |= {row[6]: f"unix {row[-1]}" for row in _socket_table("unix") if row[3] == "00010000"}

@@ -94,6 +94,8 @@ def others_go_on(record: Record) -> Iterator[str]:
     """With a majority and a host of each of its suppliers, a run is not stalled, and saves steps."""
     suppliers = _suppliers(record)
     for spell, seen in _open_runs(record, SETTLE_S):
+        if any(fault.effect == "worker" for fault in spell.faults):
+            continue  # a paused worker looks like a slow step, and is given a minute
         unusable = {node for fault in spell.faults for node in fault.nodes}  # draining hosts too
         if _unreachable(record, unusable) & suppliers[seen[0][1].name] or _may_lack_majority(record, spell):
             continue

@@ -86,8 +86,7 @@ def inspect(
 
     from convoy.checker import machines
 
-    secrets = machines.Secrets()
-    secrets.add_models(models)
+    secrets = machines.Secrets(models)
     for folder in vault or ():
         secrets.add_snapshots(folder)
     try:

@@ -21,8 +21,10 @@ from convoy.fleet.chaos_faults import KINDS, Faults
 from convoy.fleet.fleet import Fleet
 
 RECORD_FOLDER = "record"
+_COSTLY_SUBSTEPS = 8000  # cheap models are quicker to replay, and never get a snapshot
+_BYSTANDER_STEPS = 1500  # half a minute without scouts
 _LOOK_S = 1.0
-_RECOVERY_TARGET_S = 0.02  # so that even these short runs of cheap models take snapshots
+_RECOVERY_TARGET_S = 0.1  # so that even these short runs take snapshots
 
 
 @dataclass(frozen=True)
@@ -66,8 +68,7 @@ def stage(folder: Path, options: Options) -> Iterator[Faults]:
     if folder.exists() and any(folder.iterdir()):
         raise Refused(f"{folder} is not empty; choose another folder")
     files = _write_example(folder, options)
-    secrets = machines.Secrets()
-    secrets.add_models(folder / "models")
+    secrets = machines.Secrets(folder / "models")
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet:
         customers = Customers(
             folder / RECORD_FOLDER, fleet.profile, files, folder / "models", options.seed, options.open_runs
@@ -99,11 +100,15 @@ def stage(folder: Path, options: Options) -> Iterator[Faults]:
 def _write_example(folder: Path, options: Options) -> list[Path]:
     """With one more scenario on suppliers of its own, which must go on when the others stall."""
     example = make(options.example, options.runs, options.steps, options.seed)
+    if motor := example.scenarios[0].units.get("motor"):
+        motor.parameters["substeps"] = _COSTLY_SUBSTEPS
     if options.example != "exact":
         bystander = make("exact", 1, options.steps, options.seed)
         example.suppliers = example.suppliers | bystander.suppliers
         example.scenarios += bystander.scenarios
     files = save(example, folder)
+    if options.example != "exact":
+        files[-1].write_text(example.scenarios[-1].text(min(options.steps, _BYSTANDER_STEPS)))
     fleet = tomllib.loads(example.fleet_text())
     fleet["brokers"] = {"count": options.brokers, "replicas": options.replicas, "witness": options.witness}
     for supplier in fleet["suppliers"].values():

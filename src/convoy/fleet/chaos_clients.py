@@ -56,7 +56,8 @@ class Customers:
         (folder / "scenarios").mkdir()
         for name, file in zip(self._scenarios, files, strict=True):
             shutil.copy(file, folder / "scenarios" / name)
-        self._profiles: dict[str | None, Path] = {None: profile, **_one_for_each_broker(profile, folder)}
+        self._profiles: dict[str | None, Path] = {None: profile}
+        self._profiles.update(_one_for_each_broker(profile, folder).items())
         self._seed, self._open_runs, self._tag = seed, open_runs, f"chaos{secrets.token_hex(3)}"
         self._clients: dict[str | None, Client] = {}
         self._batches: list[str] = []  # that were acknowledged

@@ -34,7 +34,7 @@ class Faults:
     """
 
     def __init__(self, fleet: Fleet, customers: Customers, replicas: int) -> None:
-        self._fleet, self._customers, self._writer = fleet, customers, customers.writer
+        self._fleet, self.customers, self._writer = fleet, customers, customers.writer
         self._minority = replicas // 2
         self._nodes = {node.name: node for node in fleet.status()}
         self.brokers = [name for name, node in self._nodes.items() if node.role == "broker"]
@@ -71,10 +71,8 @@ class Faults:
                 self._fleet.start(*names)
 
     def broker_disk(self, dice: Random, seconds: float) -> None:
-        name = dice.choice(sorted(self._damaged) or self.brokers)
-        with self._take([name]) as names:
-            disk = dice.choice(_DISKS) if names and self._may_lose_data(name) else "its own"
-            self._kill(dice, seconds, names, lose_memory=dice.random() < 0.5, disk=disk)
+        name = dice.choice(sorted(self._damaged) * 4 + self.brokers)
+        self.swap_disk(dice, seconds, name, dice.choice(_DISKS))
 
     def power_cut(self, dice: Random, seconds: float) -> None:
         with self._take(self.brokers + dice.choice([[], [], self.hosts])) as names:
@@ -84,11 +82,10 @@ class Faults:
         self.outage(dice, seconds, [self._busy_host(dice)])
 
     def host_disk(self, dice: Random, seconds: float) -> None:
-        with self._take([self._busy_host(dice)]) as names:
-            self._kill(dice, seconds, names, disk=dice.choice(_DISKS))
+        self.swap_disk(dice, seconds, self._busy_host(dice), dice.choice(_DISKS))
 
     def master_and_host(self, dice: Random, seconds: float) -> None:
-        runs = self._customers.running()
+        runs = self.customers.running()
         if runs and (run := dice.choice(runs)).master:
             host = dice.choice(list(run.units.values())).host
             self.outage(dice, seconds, [name for name in (run.master, host) if name])
@@ -145,6 +142,13 @@ class Faults:
                     hold(seconds)
                     undo(*names)
 
+    def swap_disk(self, dice: Random, seconds: float, name: str, disk: Disk) -> None:
+        """An old disk is a copy from an earlier death. A broker keeps its own if too many would lack data."""
+        with self._take([name]) as names:
+            if name in self.brokers and not (names and self._may_lose_data(name)):
+                disk = "its own"
+            self._kill(dice, seconds, names, lose_memory=dice.random() < 0.5, disk=disk)
+
     def restart_the_dead(self) -> None:
         """As a service manager would. Only a broker with a damaged disk may have exited by itself."""
         with self._lock:
@@ -182,7 +186,7 @@ class Faults:
         if disk == "its own":
             if name not in self._damaged and (not backup.exists() or dice.random() < 0.5):
                 shutil.rmtree(backup, ignore_errors=True)
-                shutil.copytree(data, backup)
+                shutil.copytree(data, backup, symlinks=True)
         elif disk == "a damaged":
             self._damaged.update({name} & set(self.brokers))
             _damage(dice, data, files=3)
@@ -190,7 +194,7 @@ class Faults:
             self._damaged.discard(name)
             shutil.rmtree(data)
             if disk == "an old" and backup.exists():
-                shutil.copytree(backup, data)
+                shutil.copytree(backup, data, symlinks=True)
             data.mkdir(exist_ok=True)
 
     def _may_lose_data(self, name: str) -> bool:
@@ -224,10 +228,10 @@ class Faults:
                     process.resume()
 
     def _busy_broker(self, dice: Random) -> str:
-        return dice.choice(self.brokers + [run.master for run in self._customers.running() if run.master])
+        return dice.choice(self.brokers + [run.master for run in self.customers.running() if run.master])
 
     def _busy_host(self, dice: Random) -> str:
-        used = [unit.host for run in self._customers.running() for unit in run.units.values() if unit.host]
+        used = [unit.host for run in self.customers.running() for unit in run.units.values() if unit.host]
         return dice.choice(sorted(set(used)) or self.hosts)
 
     @contextlib.contextmanager
@@ -286,7 +290,8 @@ KINDS: dict[Callable[[Faults, Random, float], None], int] = {  # and how often e
 
 def _damage(dice: Random, folder: Path, files: int) -> None:
     """Flips bits in some files, zeroes a sector of them, or cuts them short."""
-    paths = sorted(Path(parent, name) for parent, _, names in os.walk(folder) for name in names)
+    found = (Path(parent, name) for parent, _, names in os.walk(folder) for name in names)
+    paths = sorted(path for path in found if not path.is_symlink())  # a link may lead out of the folder
     for path in dice.sample(paths, min(files, len(paths))):
         with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
             size, how = os.fstat(file.fileno()).st_size, dice.choice(["flip", "flip", "zero", "shorten"])
