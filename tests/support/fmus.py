@@ -29,6 +29,7 @@ QUIRKS = {
     "exit": "calls exit",
     "hang": "sleeps for ever",
     "spin": "computes for ever",
+    "spin_over_limit": "the same, but never for `at_step`, so that a host's probe of it ends",
     "error": "logs `secret_state is out of range` and returns Error",
     "fatal": "returns Fatal",
     "discard": "returns Discard",

@@ -65,8 +65,8 @@ def _strongest(links: list[Link], least_gain: float) -> list[int]:
     for _, walk in walks.values():
         seen: dict[Signal, int] = {}
         for place, (source, _, _) in enumerate(walk):
-            if cycle := walk[seen.get(source, place) : place]:
-                if (mean := sum(gain for _, _, gain in cycle) / len(cycle)) > best:
-                    best, strongest = mean, list(dict.fromkeys(group for (group, _), _, _ in cycle))
+            cycle = walk[seen.get(source, place) : place]
+            if cycle and (mean := sum(gain for _, _, gain in cycle) / len(cycle)) > best:
+                best, strongest = mean, list(dict.fromkeys(group for (group, _), _, _ in cycle))
             seen[source] = place
     return strongest

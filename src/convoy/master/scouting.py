@@ -19,6 +19,7 @@ from convoy.wire.stepping import Guess, Scouted
 
 _WINDOW_BYTES = 1 << 20  # the most that one group's guesses and answers may take in a round, unpacked
 _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
+_FEED_S = 1.0  # real steps go with a guess, or alone after this long
 _PACE_S = 5.0  # the time over which the pace is averaged
 
 
@@ -30,6 +31,7 @@ class _Member:
     asked: int = 0  # the steps of the window that it has not answered yet
     surveyed: bool = False  # in that round
     follows: bool = False  # its worker holds the last round's rows
+    fed_s: float = 0.0  # when its real units were last sent steps
     cpu_s: float = 0.0  # in this sample
     total_cpu_s: float = 0.0
     total_steps: int = 0
@@ -149,7 +151,7 @@ class Scouting:
             self._move_horizon()
         last, limit = min(self._horizon, node.outer_limit), node.limit()
         news = self._proof.matched[node] < last
-        # Without news, its real steps can wait for the next tick, unless they are its last.
+        # Without news, its real steps can wait, unless they are its last.
         if news or limit >= last or copy.done < node.real:
             self._feed(copy, min(limit, self._horizon))
         overtakes = copy.bulk and copy.done < copy.sent
@@ -172,6 +174,7 @@ class Scouting:
 
     def _feed(self, copy: Copy, limit: int) -> None:
         if copy.sent < limit:
+            self._members[copy.node].fed_s = self._context.now_s
             self._flow.feed_copy(copy, limit)
 
     def _ask(self, copy: Copy, last: int) -> bool:
@@ -217,8 +220,9 @@ class Scouting:
         if self.active:
             for copy in copies:
                 node = copy.node
-                limit = node.limit()
-                if not self._members[node].asked and (node.proven >= limit or copy.sent < node.real):
+                member, limit = self._members[node], node.limit()
+                waited = node.proven >= limit and now_s > member.fed_s + _FEED_S + self.window.gap_s
+                if not member.asked and (waited or copy.sent < node.real):
                     self._feed(copy, min(limit, self._flow.ceiling))
                 if node.unchecked:
                     self._flow.check(node, limit)

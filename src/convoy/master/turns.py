@@ -12,7 +12,7 @@ from convoy.wire.stepping import SURVEY_STEPS, Gain
 _PATIENCE = 0.3  # the share of its own round for which a group waits for an answer that it would read
 _OVERDUE_S = 1.0  # an answer this late may never come, as when its real unit has failed
 _REST_LAPS = 1.0  # a group in no ring goes once in so many laps of the strongest ring
-_SURVEY_S = 5.0
+_SURVEY_S = 10.0
 
 
 @dataclass(slots=True, eq=False)
@@ -47,7 +47,7 @@ class Turns:
         """Call `go` for each group whose turn it is. It says whether the group had news, and went."""
         overdue_s = now_s - _OVERDUE_S
         for ring in self._rings:
-            if any([seat.away and seat.due_s > overdue_s for seat in ring]):
+            if any(seat.away and seat.due_s > overdue_s for seat in ring):
                 continue
             for _ in range(len(ring)):
                 if ring[0].asked_s > now_s - gap_s:

@@ -11,6 +11,7 @@ _LEAST_STEPS = 8
 _WORK = 30  # the scout steps that each proven step earns; past this a longer window gains little
 _RING_WORK = 20  # the same, while groups take turns
 _GROWTH = 0.8  # steps of window for each proven step whose earnings were not spent
+_WARM_ROUNDS = 16  # the first window proves little until it has converged
 _FIRST_COMPUTE, _MOST_COMPUTE = 0.25, 1.5  # a window's time in the costliest group, in round trips
 
 _WORTH = 1.4  # scouts must make the loop this much faster
@@ -53,9 +54,9 @@ class Window:
         self._size = 0.0
         self.gap_s = 0.0  # the least time between a group's rounds
         self.off = off
-        self._rest = 0.0 if off is None else float("inf")  # this and the next three are in plain rounds
+        self._rest = 0.0 if off is None else float("inf")  # this and the credits are in plain rounds
         self._long_rest = _LONG_REST
-        self._credit = self._gained = 0.0
+        self._credit = self._gained = self._rounds = 0.0
 
     @property
     def steps(self) -> int:
@@ -79,10 +80,12 @@ class Window:
 
     def observe(self, sample: Sample, now: Conditions) -> None:
         steps_per_trip = now.round_trip_s / max(*now.step_costs_s, 1e-9)
+        first_size = min(_FIRST_STEPS * self._plain_steps, _FIRST_COMPUTE * steps_per_trip)
         if not self._size:
             self._rest -= sample.steps / self._plain_steps
             if self._rest <= 0:
-                self._resize(min(_FIRST_STEPS * self._plain_steps, _FIRST_COMPUTE * steps_per_trip))
+                self._resize(first_size)
+                self._rounds = 0.0
                 self.off, self.gap_s, self._credit, self._gained = None, 0.0, _ALLOWANCE, 0.0
             return
         spare = now.urgency < _SPARE
@@ -92,6 +95,9 @@ class Window:
             size += _GROWTH * (
                 sample.steps - sample.scout_steps / (_WORK if now.ring_size == 1 else _RING_WORK)
             )
+        if sample.starved or self._rounds < _WARM_ROUNDS:
+            size = max(size, first_size)  # the first steps ran cold, so their cost was too high
+        self._rounds += sample.rounds
         if short:
             thrifty = _THRIFT * _EXCHANGE_CPU_S * len(now.step_costs_s) / max(sum(now.step_costs_s), 1e-9)
             size = min(size, max(thrifty, self._size * 0.5**sample.elapsed_s))
@@ -101,7 +107,8 @@ class Window:
             self.gap_s = min(max(self.gap_s, now.round_trip_s) * 1.2**sample.elapsed_s, _MOST_GAP_S)
         else:
             self.gap_s *= 0.8**sample.elapsed_s
-        self._judge(sample, now)
+        if not sample.starved:
+            self._judge(sample, now)
 
     def _resize(self, steps: float) -> None:
         self._size = min(max(steps, self._least_steps), self._most_steps)

@@ -81,7 +81,7 @@ static int misbehave(Instance *m) {
     if (IS("abort")) abort();
     if (IS("exit")) exit(3);
     while (IS("hang")) sleep(1000);
-    while (IS("spin")) __asm__ volatile("");
+    while (IS("spin") || (IS("spin_over_limit") && fabs(REAL(u)) > REAL(limit))) __asm__ volatile("");
     if (IS("error")) return complain(m, ERROR, "secret_state is out of range", (int)m->state.step);
     if (IS("fatal")) return FATAL;
     if (IS("discard")) return DISCARD;

@@ -1,0 +1,110 @@
+"""Scouts on a real fleet, with models that resist being copied or choke on guesses."""
+
+import time
+
+import pytest
+from support import fmus
+from support.fleets import Night
+
+from convoy.client.api import Client
+from convoy.fleet.fleet import Fleet
+
+ON_GUESSES = ["crash", "spin_over_limit", "error", "nan"]
+UNCOPIABLE = {"threads": "threads", "thread_pool": "threads", "reads_file": "files", "writes_file": "files"}
+STEPS = 150
+CAP_CORES = 0.02
+
+FLEET = f"""
+[brokers]
+count = 1
+[suppliers.ash]
+hosts = 1
+round_trip_ms = 20
+models = "models/ash"
+scouts = true
+[suppliers.birch]
+hosts = 1
+round_trip_ms = 20
+models = "models/birch"
+scouts = true
+defaults = {{ parameters = ["*"], paths = ["path"] }}
+[suppliers.capped]
+hosts = 1
+round_trip_ms = 20
+models = "models/capped"
+scouts = true
+scout_cores = {CAP_CORES}
+[suppliers.unwilling]
+hosts = 1
+round_trip_ms = 20
+models = "models/unwilling"
+"""
+
+
+@pytest.fixture(scope="module")
+def night(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("scouts")
+    models = {"ash": ["plain"], "birch": ["plain", *ON_GUESSES, *UNCOPIABLE], "unwilling": ["plain"]}
+    for supplier, names in (models | {"capped": ["plain"]}).items():
+        (folder / "models" / supplier).mkdir(parents=True)
+        for name in names:
+            fmus.build(name, folder / "models" / supplier)
+    (folder / "fleet.toml").write_text(FLEET)
+    with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet, Client(fleet.profile) as client:
+        yield Night(folder, [], fleet, client)
+
+
+def loop_with(night, model, parameters="", steps=STEPS):
+    """`a.y` stays below 3, but would tend to 5 if `b.y` kept its first value, as a first guess has it."""
+    file = night.folder / f"{model.replace('/', '-')}.toml"
+    file.write_text(f"""
+        step = 0.02
+        stop = {steps * 0.02}
+        units.a = {{ model = "ash/plain", parameters = {{ gain = 1, y0 = 0 }} }}
+        units.b = {{ model = "{model}", parameters = {{ gain = -0.5, y0 = 5, at_step = -1{parameters} }} }}
+        connections = [{{ from = "a.y", to = "b.u" }}, {{ from = "b.y", to = "a.u" }}]
+    """)
+    return file
+
+
+def finish(night, files):
+    return night.client.wait(night.client.submit(files).batch)
+
+
+def test_models_that_fail_only_on_guesses_give_the_right_result(night):
+    files = [loop_with(night, f"birch/{name}", ", limit = 3", steps=400) for name in ON_GUESSES]
+    runs = finish(night, files)
+    night.assert_matches_reference(runs, files)
+    assert all(run.loops[0].scout_steps_per_step > 0 and not run.recoveries for run in runs)
+    assert runs[1].loops[0].scout_cpu_s > 3 * runs[2].loops[0].scout_cpu_s  # the guesses did reach the limit
+
+
+def test_models_that_cannot_be_copied_step_in_lockstep_and_status_says_why(night):
+    source, journal = night.folder / "source", night.folder / "journal"
+    source.write_bytes(bytes(range(STEPS)))
+    paths = {"reads_file": f', path = "{source}"', "writes_file": f', path = "{journal}"'}
+    files = [loop_with(night, f"birch/{name}", paths.get(name, "")) for name in UNCOPIABLE]
+    runs = finish(night, files)
+    assert journal.read_text().split() == [str(step) for step in range(1, STEPS + 1)]
+    night.assert_matches_reference(runs, files)
+    for run, word in zip(runs, UNCOPIABLE.values(), strict=True):
+        assert run.loops[0].scouts_off.startswith("birch: a model uses") and word in run.loops[0].scouts_off
+
+
+def test_status_names_the_supplier_that_has_no_scouts(night):
+    (run,) = finish(night, [loop_with(night, "unwilling/plain", steps=20)])
+    assert (run.loops[0].scouts_off, run.loops[0].scout_cpu_s) == ("not switched on by unwilling", 0)
+
+
+def test_scouts_keep_to_their_owners_cap(night):
+    def used_s(supplier):
+        return next(host.scout_cpu_s for host in night.client.hosts() if host.supplier == supplier)
+
+    batch = night.client.submit([loop_with(night, "capped/plain", steps=10**7)] * 12).batch
+    night.until(batch, lambda run: used_s("capped") > 0)
+    time.sleep(3)  # the first forks
+    before_s, began_s = used_s("capped"), time.monotonic()
+    time.sleep(5)
+    spent_s, span_s = used_s("capped") - before_s, time.monotonic() - began_s
+    night.client.cancel(batch)
+    assert spent_s < 1.5 * CAP_CORES * (span_s + 1)
