@@ -3,22 +3,35 @@
 python bench/scout_runs.py [--steps N] [--seed S] [--lockstep] CASE...
 
 A case is an example's name, with another model for the pack after a colon: driver, thermal:cells_fine.
+`gainless` is a loop in which each unit repeats its input, so that no guess can converge.
 """
 
 import argparse
 
 from support import machine, running
 
+from convoy.examples.layout import Example, Supplier
 from convoy.examples.write import make
 
 LOCKSTEP_STEPS = 300
 
 
-def measure(case: str, steps: int | None, seed: int, scouts: bool) -> float:
+def example_of(case: str, steps: int | None, seed: int) -> Example:
+    if case == "gainless":
+        example = make("exact", 1, steps, seed)
+        example.suppliers = dict.fromkeys(example.suppliers, Supplier(2, 60))
+        for unit, gain in zip(example.scenarios[0].units.values(), (1e6, -1e6), strict=True):
+            unit.parameters |= {"decay": 1e6, "gain": gain * 1.001}
+        return example
     name, _, cells = case.partition(":")
     example = make(name, 1, steps, seed)
     if cells:
         example.scenarios[0].units["pack"].model = cells
+    return example
+
+
+def measure(case: str, steps: int | None, seed: int, scouts: bool) -> float:
+    example = example_of(case, steps, seed)
     with running(example) as fleet:
         batch = fleet.submit(scouts=scouts)
         fleet.check(batch)
@@ -47,7 +60,7 @@ def main() -> None:
     for case in options.cases:
         pace = measure(case, options.steps, options.seed, scouts=True)
         if options.lockstep:
-            print(f"  {pace / measure(case, LOCKSTEP_STEPS, options.seed, scouts=False):.1f} times lockstep")
+            print(f"  {pace / measure(case, LOCKSTEP_STEPS, options.seed, scouts=False):.2f} times lockstep")
 
 
 if __name__ == "__main__":

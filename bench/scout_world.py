@@ -162,7 +162,6 @@ class Outcome:
     steps_per_s: float
     work: float  # the scouts' CPU over the real units'
     asks: float  # for each real step, over all groups
-    messages: float  # the same
     size_bytes: float  # the same
     window_steps: int
 
@@ -209,7 +208,6 @@ class Bench:
             steps / (status.ended_at - status.started_at),
             totals["scout_s"] / totals["real_s"],
             totals["Guess"] / steps,
-            sum(totals[kind] for kind in ("Guess", "Scouted", "Inputs", "Outputs")) / steps,
             totals["bytes"] / steps,
             max(loop.window_steps for loop in status.loops),
         )
@@ -221,12 +219,12 @@ class Bench:
 
 
 @contextmanager
-def prepared(example: Example) -> Iterator[tuple[list[Path], tuple]]:
-    """The example's scenario files, and the arguments of a Bench."""
+def prepared(example: Example) -> Iterator[tuple]:
+    """The arguments of a Bench for scenarios that use this example's models."""
     with tempfile.TemporaryDirectory(prefix="convoy-bench-") as scratch:
         folder = Path(scratch)
         with patch.dict(RECIPES, bms=replace(RECIPES["bms"], saves_state=True)):
-            files = save(example, folder)
+            save(example, folder)
         fmus = sorted(folder.glob("models/*/*.fmu"))
         models = {fmu.stem: unpack(fmu, folder / "unpacked" / fmu.stem) for fmu in fmus}
         interfaces = [
@@ -236,4 +234,4 @@ def prepared(example: Example) -> Iterator[tuple[list[Path], tuple]]:
             )
             for fmu, m in zip(fmus, models.values(), strict=True)
         ]  # fmt: skip
-        yield files, (folder, models, interfaces, {name: probe(m).step_cost_s for name, m in models.items()})
+        yield folder, models, interfaces, {name: probe(model).step_cost_s for name, model in models.items()}
