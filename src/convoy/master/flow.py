@@ -19,6 +19,7 @@ _FLIGHT_BYTES = 8 << 20  # sent to one copy and not yet answered
 _BULK_FLIGHT_BYTES = 1 << 20
 _BULK_STEPS = 4096  # a copy that is further behind than this waits behind other traffic
 _BATCH_STEPS = 1024  # a group in no loop is fed once so many rows wait for it, or else at the next tick
+_BUSY_LAG_S = 0.004
 
 
 class Inconsistent(Exception):
@@ -150,6 +151,13 @@ class Flow:
             node.copy and node.outer_limit >= min(node.copy.sent + _BATCH_STEPS, self.ceiling)
         ):
             self.feed(node)
+
+    def can_wait(self, node: Node) -> bool:
+        """Whether only a few rows wait for a group in no loop, on a host that has better things to do."""
+        copy, limit = node.copy, min(node.outer_limit, self.ceiling)
+        if copy is None or copy.host.load.lag_s < _BUSY_LAG_S or node.unchecked:
+            return False
+        return limit < min(copy.sent + _BATCH_STEPS, self.end_step)
 
     def feed_copy(self, copy: Copy, limit: int) -> None:
         if not copy.attached:

@@ -23,6 +23,7 @@ from convoy.wire.stepping import Attached, Declined, Failed, FromCopy, Lost, Out
 _SAVE_S = 0.5  # rows are saved this often, or as soon as they fill a record
 _RECORD_BYTES = 1 << 20
 _RECORD_STEPS = 8192
+_THRIFTY_TICKS = 5  # where CPU is short, a group in no loop is fed this rarely
 _MOST_REWINDS = 3
 _STRIKES = {"crashed": 3, "hung": 3, "killed": 1, "unknown": 0}  # anyone can kill a process
 _MOST_STRIKES = 6  # at one step
@@ -45,7 +46,7 @@ class Run:
         self._record_steps = min(_RECORD_BYTES // max(job.plan.row_cells * CELL_BYTES, 1) + 1, _RECORD_STEPS)
         self._paces: deque[tuple[float, int]] = deque(maxlen=20)  # time, saved step
         self._failures: dict[Node, Failure] = {}
-        self._rewinds = 0
+        self._rewinds = self._ticks = 0
         self._end_index: int | None = None
         self.over = False  # its end is saved
         self.phase: Opening | Crew = Opening(self.flow, self.roster, context, len(job.plan.units))
@@ -87,10 +88,13 @@ class Run:
         if isinstance(self.phase, Opening):
             self._follow(self.phase)
             return
+        self._ticks += 1
         try:
             for stage in self.flow.stages:
                 if stage.scouting:
                     stage.scouting.tick()
+                elif self._ticks % _THRIFTY_TICKS and self.flow.can_wait(stage.nodes[0]):
+                    continue
                 self._advance(stage)
             self._write(self._context.now_s - self._written_s >= _SAVE_S)
         except Inconsistent as error:

@@ -18,11 +18,12 @@ _WORTH = 1.4  # scouts must make the loop this much faster
 _ALLOWANCE, _MOST_CREDIT = 48, 512  # how far they may fall short of that, in plain rounds
 _SHORT_REST, _LONG_REST = 64, 1024  # plain rounds before the next try; the long rest doubles each time
 
-_EXCHANGE_CPU_S = 0.0004  # of broker, agent and worker together, for one group's round
-_THRIFT = 3.0  # a step costs least CPU when a window costs about this many times its exchanges
+_EXCHANGE_CPU_S = 0.0007  # of broker, agent and worker together, for one group's round
+_THRIFT = 2.0  # a step costs least CPU when a window costs about this many times its exchanges
 _LAG_S, _SPARE_LAG_S = 0.012, 0.004  # from which CPU is short: for any run, and for one with time to spare
 _SPARE = 0.7  # a run has time to spare if it needs less than this share of what its batch's last one does
 _MOST_GAP_S = 1.0
+_SHORT_OF_CPU = "its hosts are short of CPU, and plain steps take less of it"
 
 
 class Sample(NamedTuple):
@@ -56,7 +57,7 @@ class Window:
         self.off = off
         self._rest = 0.0 if off is None else float("inf")  # this and the credits are in plain rounds
         self._long_rest = _LONG_REST
-        self._credit = self._gained = self._rounds = 0.0
+        self._credit = self._cpu_credit = self._gained = self._rounds = 0.0
 
     @property
     def steps(self) -> int:
@@ -83,7 +84,8 @@ class Window:
         first_size = min(_FIRST_STEPS * self._plain_steps, _FIRST_COMPUTE * steps_per_trip)
         if not self._size:
             self._rest -= sample.steps / self._plain_steps
-            if self._rest <= 0:
+            if self._rest <= 0 and not (self.off == _SHORT_OF_CPU and now.lag_s > _SPARE_LAG_S):
+                self._cpu_credit = _MOST_CREDIT
                 self._resize(first_size)
                 self._rounds = 0.0
                 self.off, self.gap_s, self._credit, self._gained = None, 0.0, _ALLOWANCE, 0.0
@@ -118,12 +120,18 @@ class Window:
         plain_round_s = now.round_trip_s + self._plain_steps * max(now.step_costs_s)
         scouts_s = max(sample.scout_cpus_s) + sample.steps * max(now.step_costs_s)
         price = _WORTH * (sample.rounds * now.round_trip_s + scouts_s) / plain_round_s
-        if now.lag_s > _LAG_S:
-            exchanges_s, step_s = _EXCHANGE_CPU_S * len(now.step_costs_s), sum(now.step_costs_s)
-            cpu_s = sample.exchanges * exchanges_s + sum(sample.scout_cpus_s) + sample.steps * step_s
-            price = max(price, cpu_s / (exchanges_s + self._plain_steps * step_s))
-        profit = sample.steps / self._plain_steps - price
+        worth = sample.steps / self._plain_steps
+        profit = worth - price
         self._gained += profit
         self._credit = min(self._credit + profit, _MOST_CREDIT)
         if self._credit < 0:
             self.back_off("they gained nothing when last tried")
+            return
+        # A shortage of CPU often passes, as when a batch starts, so it has a longer leash and a short rest.
+        if now.lag_s > _LAG_S:
+            exchanges_s, step_s = _EXCHANGE_CPU_S * len(now.step_costs_s), sum(now.step_costs_s)
+            cpu_s = sample.exchanges * exchanges_s + sum(sample.scout_cpus_s) + sample.steps * step_s
+            worth -= cpu_s / (exchanges_s + self._plain_steps * step_s)
+        self._cpu_credit = min(self._cpu_credit + worth, _MOST_CREDIT)
+        if self._cpu_credit < 0:
+            self._size, self.off, self._rest = 0.0, _SHORT_OF_CPU, _SHORT_REST
