@@ -76,6 +76,7 @@ class Stepper:
         if group.start() != beginning.row:
             raise ModelError(self._spec.units[0].name, 0, "differs", "row 0 differs from the saved one")
         if create.snapshot:
+            self._restored_step = create.start.snapshot_step  # so that any turn blames it, should it fail
             group.restore(Path(create.snapshot))
             self._restored_step = group.step
             self._keep_from(group.step + 1)

@@ -1,0 +1,46 @@
+"""Faults that fall between two halves of something, and places that are hard to come by."""
+
+import pytest
+from msgspec.structs import replace
+from support import toys
+from support.stepping import Host, World
+
+from convoy.errors import Refused
+from convoy.master.run import Run
+from convoy.scenario.definition import Scenario, Unit, Wire
+from convoy.wire.records import Kind
+
+SUPPLIERS = ["ash", "birch"]
+
+
+def world_of(**settings):
+    world = World()
+    for name in SUPPLIERS:
+        world.supplier(name, **settings)
+    world.run(1)
+    return world
+
+
+def host_of(world, log, unit):
+    return world.hosts[log.status().units[unit].host]
+
+
+def scenario_of(units, wires, steps):
+    wires = tuple(Wire(f"{source}.x", f"{target}.a") for source, target in wires)
+    return Scenario("toy", "toy.toml", 1.0, float(steps), units, wires)
+
+
+def test_a_refused_snapshot_is_blamed_even_if_the_first_report_of_it_is_lost(monkeypatch):
+    world, scenario = world_of(), toys.ring(SUPPLIERS, 400)
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().saved_step >= 200)
+
+    def refuse(group, path):
+        world.after(0.01, world.fail_over)
+        raise Refused("the snapshot is damaged")
+
+    monkeypatch.setattr(toys.ToyGroup, "restore", refuse)
+    host_of(world, log, "u1").kill()
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)
+    assert "unfaithful" in log.status().notes[0]
