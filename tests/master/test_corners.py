@@ -44,3 +44,16 @@ def test_a_refused_snapshot_is_blamed_even_if_the_first_report_of_it_is_lost(mon
     world.finish()
     assert log.rows() == toys.lockstep(scenario)
     assert "unfaithful" in log.status().notes[0]
+
+
+def test_a_run_waits_for_the_only_host_with_enough_seats():
+    world, interface = World(), toys.interface("ash")
+    for name, seats in [("small", 1), ("large", 2)]:
+        world.hosts[name] = Host(world, name, interface, 0.06, seats=seats)
+    world.hosts["large"].cut = True
+    log = world.submit(toys.ring(["ash", "ash"], 10))
+    world.run(10)
+    assert (log.status().state, log.status().waiting_for) == ("stalled", ["ash"])
+    world.hosts["large"].cut = False
+    world.finish()
+    assert log.status().state == "finished"

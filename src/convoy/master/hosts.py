@@ -52,7 +52,15 @@ class Host:
         return self.late_s + self.load.lag_s
 
     def runs(self, group: Group) -> bool:
-        return all(_version(unit) in self.models for unit in group.spec.units)
+        return self._seats([_version(unit) for unit in group.spec.units])
+
+    def _seats(self, versions: list[tuple[str, str, str]]) -> bool:
+        """Whether it has these models, and the seats for so many of each."""
+        for version in set(versions):
+            offered = self.models.get(version)
+            if offered is None or (offered.seats is not None and versions.count(version) > offered.seats):
+                return False
+        return True
 
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
@@ -60,14 +68,10 @@ class Host:
         cores = _WORKER_CORES + _PACE_STEPS_PER_S * sum(offered.step_cost_s for offered in offers)
         return cores, _WORKER_BYTES + sum(offered.memory_bytes for offered in offers)
 
-    def could_hold(self, group: Group) -> bool:
-        """Whether it has the memory and the seats for the group, once it is empty."""
-        versions = [_version(unit) for unit in group.spec.units]
-        for version in set(versions):
-            seats = self.models[version].seats
-            if seats is not None and versions.count(version) > seats:
-                return False
-        return self.demand(group)[1] <= self.offer.memory_bytes
+    def could_hold(self, *groups: Group) -> bool:
+        """Whether it has the memory and the seats for the groups together, once it is empty."""
+        seated = self._seats([_version(unit) for group in groups for unit in group.spec.units])
+        return seated and sum(self.demand(group)[1] for group in groups) <= self.offer.memory_bytes
 
 
 class Hosts:
