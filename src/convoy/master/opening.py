@@ -3,7 +3,7 @@
 Nothing is saved before row 0, so any mishap on the way just starts it over.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from typing import Literal
 
 from convoy.master.context import Context
@@ -11,8 +11,10 @@ from convoy.master.copy import Copy
 from convoy.master.failure import Failure, describe
 from convoy.master.flow import Flow
 from convoy.master.graph import Node
+from convoy.master.hosts import Host
 from convoy.master.roster import Roster
 from convoy.master.runlog import ExchangeRecord
+from convoy.scenario.plan import Group
 from convoy.scenario.wording import printable
 from convoy.wire.stepping import (
     Beginning,
@@ -38,6 +40,7 @@ class Opening:
         self._most_rounds = units
         self.phase: Literal["waiting", "reserving", "exchanging", "leaving"] = "waiting"
         self._retry_s = 0.0
+        self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
         self._pending: set[Node] = set()
         self._inputs: list[list[bytes]] = []
         self._changed = self._settled = False
@@ -56,7 +59,7 @@ class Opening:
             self._start_over()
         elif self.phase == "waiting" and now_s >= self._retry_s and not self.lacking():
             self.phase, self._pending = "reserving", set(self._flow.nodes)
-            for node in self._flow.nodes:
+            for node in sorted(self._flow.nodes, key=lambda node: -len(node.group.spec.units)):
                 self._place(node)
         elif self.phase == "reserving":
             for copy in copies:
@@ -68,7 +71,11 @@ class Opening:
         if self.phase != "reserving":
             return
         if candidates := hosts.candidates(node.group, refusals):
-            host = hosts.choose(node.group, candidates, self._context.now_s)
+            host = self._choose(node, candidates)
+            if host is None:
+                self._cramped = True
+                self._start_over()
+                return
             if node.copy and node.copy.host is host:
                 node.copy.placed_s = self._context.now_s
                 return
@@ -80,6 +87,19 @@ class Opening:
             self.outcome = Failure(0, node.index, f"{node.group.supplier} refused the run: {reason}.")
         else:
             self._start_over()
+
+    def _choose(self, node: Node, candidates: list[Host]) -> Host | None:
+        """A host on which the group fits beside those of this run that are there."""
+        hosts, beside = self._context.hosts, defaultdict[Host, list[Group]](list)
+        for other in self._flow.nodes:
+            if other.copy and other is not node:
+                beside[other.copy.host].append(other.group)
+        roomy = [h for h in candidates if not beside[h] or h.could_hold(node.group, *beside[h])]
+        if not roomy:
+            return None
+        if self._cramped:
+            return hosts.random.choice(roomy)
+        return hosts.choose(node.group, roomy, self._context.now_s)
 
     def _start_over(self) -> None:
         self._roster.release_all()
