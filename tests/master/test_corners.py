@@ -66,3 +66,13 @@ def test_a_run_is_packed_on_hosts_that_have_just_enough_seats():
     world.run(1)
     world.submit(scenario_of({name: Unit("ash/toy") for name in "pqrs"}, ["pq", "qp"], 10))
     assert world.finish() < 3
+
+
+def test_two_runs_that_each_hold_a_seat_that_the_other_lacks_both_finish():
+    world, scenario = world_of(seats=1), toys.ring(SUPPLIERS, 200)
+    logs = [world.submit(scenario, scouts=False) for _ in range(2)]
+    world.until(lambda: all(log.status().saved_step > 20 for log in logs))
+    host_of(world, logs[0], "u0").kill()
+    host_of(world, logs[1], "u1").kill()
+    world.until(lambda: all(log.last(Kind.END) for log in logs), limit_s=90)
+    assert [log.rows() for log in logs] == [toys.lockstep(scenario)] * 2

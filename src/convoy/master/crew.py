@@ -17,6 +17,7 @@ from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS, Start
 TEND_S = 0.2  # between ticks
 _STEADY_S = 2.5  # a supplier's hosts come back one by one, so the first must not inherit the others' groups
 _SHUN_S = 5.0  # how long a host that declined a group is not asked again
+_REFUSED_S = 20.0  # a group that is declined for so long may wait for a run that waits for this one
 _MOVE_S = 60.0  # a successor that has not caught up by then never will
 _LISTED = 1000  # the newest recoveries and moves
 
@@ -27,6 +28,7 @@ class _History:
 
     lost_at: float | None = None
     retry_s: float = 0.0
+    refused_since_s: float | None = None  # until a copy begins a turn
     losses: int = 0  # since a copy last caught up
     shunned: dict[str, float] = field(default_factory=dict)  # host: until when
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
@@ -111,7 +113,10 @@ class Crew:
         if not candidates:
             return None
         host = self._context.hosts.choose(node.group, candidates, self._context.now_s)
-        copy = self._roster.reserve(node, host, urgent=True)
+        return self._launch(self._roster.reserve(node, host, urgent=True))
+
+    def _launch(self, copy: Copy) -> Copy:
+        node = copy.node
         copy.may_restore = node.group.exact_state and node.index not in self._record.unfaithful_groups
         snapshot_step = max(self._flow.saved_step - SNAPSHOT_MARGIN_STEPS, 0)
         beginning = self.exchange.beginnings[node.index]
@@ -143,6 +148,24 @@ class Crew:
     def shun(self, copy: Copy) -> None:
         self.histories[copy.node].shunned[copy.host.name] = self._context.now_s + _SHUN_S
 
+    def is_deadlocked(self, declined: Copy) -> bool:
+        """Notes a refusal. True if only giving up the run's other places is likely to end them."""
+        history, now_s = self.histories[declined.node], self._context.now_s
+        if declined is not declined.node.copy:
+            return False
+        if history.refused_since_s is None:
+            history.refused_since_s = now_s
+        return now_s - history.refused_since_s >= _REFUSED_S
+
+    def relaunch(self) -> None:
+        """Rebuild every group in the place that it has just been granted."""
+        self.changed = True
+        for node, history in self.histories.items():
+            assert node.copy
+            history.lost_at, history.refused_since_s = history.lost_at or self._context.unix_s, None
+            history.shunned.clear()
+            self._launch(node.copy)
+
     def distrust_snapshots(self, node: Node) -> None:
         if node.index not in self._record.unfaithful_groups:
             self._record.unfaithful_groups.append(node.index)
@@ -151,6 +174,7 @@ class Crew:
     def note_progress(self, copy: Copy, steps_per_s: float) -> None:
         """List a copy that has caught up, and let a successor take over once it nearly has."""
         node, history = copy.node, self.histories[copy.node]
+        history.refused_since_s = None
         if copy is node.successor:
             if copy.bulk or node.real - copy.done > moves.takeover_steps(copy, steps_per_s):
                 self._flow.feed_copy(copy, min(node.real, node.limit()))

@@ -8,6 +8,7 @@ from typing import Literal
 
 from convoy.master.context import Context
 from convoy.master.copy import Copy
+from convoy.master.crew import Crew
 from convoy.master.failure import Failure, describe
 from convoy.master.flow import Flow
 from convoy.master.graph import Node
@@ -33,7 +34,11 @@ _RETRY_S = 0.5
 
 
 class Opening:
-    def __init__(self, flow: Flow, roster: Roster, context: Context, units: int) -> None:
+    def __init__(
+        self, flow: Flow, roster: Roster, context: Context, units: int, crew: Crew | None = None
+    ) -> None:
+        """With a `crew`, the run is under way and needs only places. The crew is then the outcome."""
+        self._crew = crew
         self._flow = flow
         self._roster = roster
         self._context = context
@@ -41,15 +46,18 @@ class Opening:
         self.phase: Literal["waiting", "reserving", "exchanging", "leaving"] = "waiting"
         self._retry_s = 0.0
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
-        self._pending: set[Node] = set()
+        self._pending = set(flow.nodes)
         self._inputs: list[list[bytes]] = []
         self._changed = self._settled = False
         self._refusals: dict[Node, dict[str, str]] = {node: {} for node in flow.nodes}  # host: reason
         self._crashes: Counter[tuple[Node, int]] = Counter()
-        self.outcome: ExchangeRecord | Failure | None = None
+        self.outcome: ExchangeRecord | Crew | Failure | None = None
 
     def lacking(self) -> list[Node]:
-        """The groups that no host would take now."""
+        """The groups that no host would take now. A run that is under way lacks any that it waits for."""
+        return self._homeless() or [node for node in self._flow.nodes if self._crew and node in self._pending]
+
+    def _homeless(self) -> list[Node]:
         return [node for node in self._flow.nodes if not self._context.hosts.candidates(node.group)]
 
     def tick(self) -> None:
@@ -57,7 +65,7 @@ class Opening:
         copies = [node.copy for node in self._flow.nodes if node.copy]
         if any(copy.session != copy.host.session or not copy.host.reachable for copy in copies):
             self._start_over()
-        elif self.phase == "waiting" and now_s >= self._retry_s and not self.lacking():
+        elif self.phase == "waiting" and now_s >= self._retry_s and not self._homeless():
             self.phase, self._pending = "reserving", set(self._flow.nodes)
             for node in sorted(self._flow.nodes, key=lambda node: -len(node.group.spec.units)):
                 self._place(node)
@@ -82,10 +90,11 @@ class Opening:
             if node.copy:
                 self._roster.release(node.copy)
             node.copy = self._roster.reserve(node, host, urgent=False)
-        elif refusals and hosts.candidates(node.group):
+        elif refusals and hosts.candidates(node.group) and not self._crew:
             reason = printable(next(iter(refusals.values()))[:500]).rstrip(".")
             self.outcome = Failure(0, node.index, f"{node.group.supplier} refused the run: {reason}.")
         else:
+            refusals.clear()
             self._start_over()
 
     def _choose(self, node: Node, candidates: list[Host]) -> Host | None:
@@ -133,6 +142,9 @@ class Opening:
                 self._start_over()
 
     def _start(self) -> None:
+        if self._crew:
+            self.outcome = self._crew
+            return
         self.phase, self._pending = "exchanging", set(self._flow.nodes)
         self._inputs = [[] for _ in self._flow.nodes]
         for node in self._flow.nodes:

@@ -110,6 +110,9 @@ class Run:
     def _follow(self, opening: Opening) -> None:
         if isinstance(opening.outcome, Failure):
             self.end("failed", opening.outcome.sentence)
+        elif isinstance(opening.outcome, Crew):
+            self.phase = opening.outcome
+            self.phase.relaunch()
         elif opening.outcome:
             self._log.append(Kind.EXCHANGE, 0, msgspec.msgpack.encode(opening.outcome))
             self.record.started_at = self._context.unix_s
@@ -176,6 +179,9 @@ class Run:
                 self._fail_at(node, failure._replace(digest=message.digest))
             case Lost():
                 self._take_loss(crew, copy, message)
+            case Declined() if crew.is_deadlocked(copy):
+                self.roster.release_all()
+                self.phase = Opening(self.flow, self.roster, self._context, 0, crew)
             case Declined():
                 crew.shun(copy)
                 crew.replace(copy)
