@@ -76,3 +76,20 @@ def test_two_runs_that_each_hold_a_seat_that_the_other_lacks_both_finish():
     host_of(world, logs[1], "u1").kill()
     world.until(lambda: all(log.last(Kind.END) for log in logs), limit_s=90)
     assert [log.rows() for log in logs] == [toys.lockstep(scenario)] * 2
+
+
+def test_a_failure_ends_a_run_in_which_a_block_reaches_past_it():
+    """The new master cannot check d's block, which runs past the failure, on the rows that u gives again."""
+    world = world_of(exact_state=False)
+    world.supplier("cedar", round_trip_s=1.0)
+    units = {"u": Unit("ash/toy"), "d": Unit("birch/toy"), "bad": Unit("cedar/toy", {"error_at": 50})}
+    scenario = scenario_of(units, ["ud"], 150)
+    world.run(2)
+    log = world.submit(scenario)
+    world.until(lambda: log.last(Kind.PLACES))
+    (worker,) = host_of(world, log, "d").workers
+    world.until(lambda: worker.stepper.group.step == 150)
+    host_of(world, log, "u").kill()
+    world.fail_over()
+    world.until(lambda: log.status().state == "failed", limit_s=30)
+    assert log.rows() == toys.lockstep(scenario)[:50]

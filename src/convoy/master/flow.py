@@ -189,6 +189,14 @@ class Flow:
             )
             copy.sent = last
 
+    def overshoots(self, stage: Stage) -> bool:
+        """Whether an earlier master fed a block past a failure, on rows that this one may never get."""
+        return any(
+            first <= self.end_step < first + count - 1 and node.limit() < first + count - 1
+            for node in stage.nodes
+            for first, count, _ in node.unchecked
+        )
+
     def rewind(self, stage: Stage) -> None:
         """Forget every row that has not left the stage. Its groups then need new copies."""
         for node in stage.nodes:

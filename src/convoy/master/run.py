@@ -91,6 +91,8 @@ class Run:
         self._ticks += 1
         try:
             for stage in self.flow.stages:
+                if self._failures and self.flow.overshoots(stage):
+                    self._rebuild(self.phase, stage)
                 if stage.scouting:
                     stage.scouting.tick()
                 elif self._ticks % _THRIFTY_TICKS and self.flow.can_wait(stage.nodes[0]):
@@ -227,13 +229,17 @@ class Run:
         if stage.scouting and self._scouts_off(stage) is None:
             stage.scouting.forbid(_DISAGREED)
             self.record.unfaithful_stages.append(stage.index)
+        for node in stage.nodes:
+            if node.copy and node.copy.from_snapshot:
+                crew.distrust_snapshots(node)
+        self._rebuild(crew, stage)
+
+    def _rebuild(self, crew: Crew, stage: Stage) -> None:
         self.flow.rewind(stage)
         for node in stage.nodes:
             self._failures.pop(node, None)
         self.flow.end_step = min([self.job.plan.steps, *(f.step - 1 for f in self._failures.values())])
         for node in stage.nodes:
-            if node.copy and node.copy.from_snapshot:
-                crew.distrust_snapshots(node)
             for copy in filter(None, (node.successor, node.copy)):
                 crew.replace(copy)
 
