@@ -93,3 +93,17 @@ def test_a_failure_ends_a_run_in_which_a_block_reaches_past_it():
     world.fail_over()
     world.until(lambda: log.status().state == "failed", limit_s=30)
     assert log.rows() == toys.lockstep(scenario)[:50]
+
+
+def test_a_group_that_has_taken_its_last_step_does_not_hold_up_a_drain():
+    world, ring = world_of(), toys.ring(SUPPLIERS, 400)
+    world.supplier("cedar")
+    scenario = replace(ring, units={**ring.units, "early": Unit("cedar/toy")})
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().saved_step > 20)
+    host = host_of(world, log, "early")
+    host.agent.draining = True
+    world.until(lambda: not host.agent.tenants, limit_s=5)
+    world.fail_over()
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)

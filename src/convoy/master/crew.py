@@ -81,6 +81,9 @@ class Crew:
                 self._tend_successor(node.successor)
             if node.real < self._flow.end_step:
                 self._tend(node)
+            elif node.copy and node.copy.host.load.draining:
+                self._roster.release(node.copy)  # its rows are here, and the next master can rebuild it
+                self.changed = True
 
     def _tend(self, node: Node) -> None:
         copy, now_s, random = node.copy, self._context.now_s, self._context.hosts.random
