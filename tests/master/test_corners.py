@@ -107,3 +107,22 @@ def test_a_group_that_has_taken_its_last_step_does_not_hold_up_a_drain():
     world.fail_over()
     world.finish()
     assert log.rows() == toys.lockstep(scenario)
+
+
+def test_a_bug_in_one_runs_tick_does_not_starve_the_others(monkeypatch):
+    world = world_of()
+    for _ in range(8):
+        world.submit(toys.ring(SUPPLIERS, 50))
+    tick, tended = Run.tick, set()
+
+    def faulty(run):
+        tended.add(run.job.id)
+        if run.job.id == "run0":
+            raise ZeroDivisionError
+        tick(run)
+
+    monkeypatch.setattr(Run, "tick", faulty)
+    with pytest.raises(ExceptionGroup):
+        for _ in range(4):
+            world.masters.tick(world.now_s, world.now_s)
+    assert {"run0", "run4"} <= tended

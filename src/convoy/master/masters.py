@@ -43,8 +43,15 @@ class Masters:
                 moves.review(hosts, now_s)
             for job, epoch, log in list(self._unreadable.values()):
                 self.lead(job, epoch, log, now_s)
+        bugs = []
         for run in list(self._runs.values())[self._ticks % _SHIFTS :: _SHIFTS]:
-            run.tick()
+            try:
+                run.tick()
+            except Exception as error:  # one run's trouble must not starve the others
+                error.add_note(f"in run {run.job.id}")
+                bugs.append(error)
+        if bugs:
+            raise ExceptionGroup("runs could not be tended", bugs)
 
     def host_connected(self, host: str, supplier: str, now_s: float) -> None:
         known = self.hosts.get(host, supplier)
