@@ -188,3 +188,20 @@ def test_retention_is_off_until_it_is_set_and_spares_batches_under_way():
     cluster.demand(rq.SetRetention(7), who=OPERATOR)
     cluster.run(12)
     assert [status.id for status in cluster.status()] == going + fresh
+
+
+def test_a_run_is_not_denied_by_a_directory_master_whose_entry_for_it_is_damaged():
+    cluster = Cluster()
+    [run] = cluster.submit([ring()])
+    cluster.run(1)
+    directory = cluster["b1"].broker.cluster.directory
+    for machine in cluster.machines.values():
+        machine.kill()
+    cluster["b1"].disk.damage("directory", directory.version)
+    cluster["b1"].boot()
+    cluster["b2"].boot()
+    cluster["b1"].lets_out = lambda peer, message: type(message).__name__ != "Fetch"
+    cluster.until(lambda: cluster["b1"].logs.leads("directory"))
+    assert not cluster.ask(rq.GetStatus([run]), "b1").refused
+    cluster["b1"].lets_out = None
+    assert cluster.finish([run])[0].state == "finished"

@@ -122,7 +122,9 @@ class DirectoryLog:
         if epoch is None:
             return None
         if question.entry is None:
-            return self._directory.version if await confirmed(self._logs, [DIRECTORY]) else None
+            # Not the version applied here, which stops short of a damaged entry.
+            proven = await confirmed(self._logs, [DIRECTORY])
+            return self._logs.last_index(DIRECTORY, _ENTRY_KIND) if proven else None
         index = self._logs.append(DIRECTORY, _ENTRY_KIND, 0, question.entry)
         await self._changed.until(lambda: self.epoch != epoch or self._directory.version >= index, _TRY_S)
         # Under another epoch, the entry at that index may be another master's.

@@ -73,6 +73,11 @@ class Logs(Engine):
         found = self._node.reader.find_last(log, kind, self.saved_index(log))
         return found[1] if found else -1
 
+    def last_index(self, log: str, kind: int) -> int:
+        """The index of the last saved record of a kind, or 0. It reads no record."""
+        found = self._node.reader.find_last(log, kind, self.saved_index(log))
+        return found[0] if found else 0
+
     def saved_index(self, log: str) -> int:
         """How far this broker can read."""
         replica = self._held(log)
