@@ -33,7 +33,7 @@ if TYPE_CHECKING:
 Q = TypeVar("Q", bound=Struct)
 
 PLOTTED_SIGNALS = 24
-DOWNLOAD_BYTES = 256 << 20  # of values, before they are formatted
+DOWNLOAD_BYTES = 128 << 20  # of values, before they are formatted
 _JOBS_BYTES = 32 << 20
 _DECODED_TIMES = 4  # a job in memory, against its encoding
 _READERS = 3  # plots and downloads that go through rows at once
@@ -113,7 +113,8 @@ class Api:
     def _run(self, client: Client, status: RunStatus) -> dict[str, object]:
         outlook = None
         if status.saved_step is not None:
-            conditions = Conditions.of(client.hosts(), client.models().step_costs_s)
+            measured = all(unit.step_cost_s for unit in status.units.values())
+            conditions = Conditions.of(client.hosts(), {} if measured else client.models().step_costs_s)
             outlook = forecast([self._job(client, status)], [status], conditions).runs[0]
         return {"now": time.time(), "status": status, "forecast": outlook}
 

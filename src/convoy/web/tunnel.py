@@ -15,7 +15,7 @@ from python_socks.async_.asyncio.v2 import Proxy
 
 from convoy.client.profile import Profile
 from convoy.errors import Unavailable
-from convoy.wire.route import Route, split_address
+from convoy.wire.route import Route, public_tls, split_address
 
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -29,6 +29,7 @@ class Tunnel:
         self._order = list(profile.brokers)  # whoever answered last comes first
         self._route = Route(profile.proxy, profile.ca_file)
         self._tls = self._route.tls(ca.public_bytes(Encoding.DER))
+        self._public_tls = public_tls()
 
     async def find_broker(self, only: str | None = None) -> str:
         """The name of a broker that answers, which is then the first to be tried."""
@@ -53,12 +54,18 @@ class Tunnel:
         raise Unavailable("\n  ".join(["no broker answers", *problems]))
 
     async def _open(self, address: str) -> Stream:
+        try:
+            return await self._open_with(address, self._tls)
+        except ssl.SSLCertVerificationError:
+            return await self._open_with(address, self._public_tls)
+
+    async def _open_with(self, address: str, tls: ssl.SSLContext) -> Stream:
         host, port = split_address(address)
         if not (proxy := self._route.proxy_for(address)):
-            return await asyncio.open_connection(host, port, ssl=self._tls)
+            return await asyncio.open_connection(host, port, ssl=tls)
         scheme, _, rest = proxy.partition("://")
-        tls = ssl.create_default_context() if scheme == "https" else None
-        stream = await Proxy.from_url(f"http://{rest}", proxy_ssl=tls).connect(host, port, self._tls)
+        proxy_tls = self._public_tls if scheme == "https" else None
+        stream = await Proxy.from_url(f"http://{rest}", proxy_ssl=proxy_tls).connect(host, port, tls)
         return stream.reader, stream.writer
 
     async def _carry(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -44,7 +44,7 @@ export function show(element, ...parts) {
 
 function morph(old, fresh) {
   if (old instanceof Text) return void (old.data = fresh.data);
-  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name) && name !== "open") old.removeAttribute(name);
   for (const { name, value } of fresh.attributes) {
     if (name === "style") old.style.cssText = value;
     else old.setAttribute(name, value);

@@ -1,50 +1,61 @@
 // Places a coupling graph in layers from top to bottom (Sugiyama's method). Each loop gets layers of its own.
 
-const GAP_PX = 22;
+const GAP_PX = 44;
 const BEND_PX = 4;
-const LAYER_GAP_PX = 36;
+const LAYER_GAP_PX = 40;
 const BAND_PX = 14;
 const SWEEPS = 12;
 const mean = (values) => values.reduce((sum, value) => sum + value, 0) / values.length;
 
-/** A loop's nodes, ordered so that few edges point back: first whichever feeds most and reads least. */
-function untangled(nodes, edges) {
-  const left = new Set(nodes);
-  const order = [];
-  while (left.size) {
-    const score = new Map([...left].map((node) => [node, 0]));
-    for (const { from, to } of edges) {
-      if (!left.has(to)) continue;
-      if (left.has(from)) score.set(from, score.get(from) + 1).set(to, score.get(to) - 1);
-      else score.set(to, score.get(to) + 0.5);
-    }
-    const best = [...left].reduce((a, b) => (score.get(b) > score.get(a) ? b : a));
-    order.push(best);
-    left.delete(best);
+/**
+ * A loop has no direction, so its edges may point up or down. It grows from its busiest node, and each node
+ * takes the layer nearest its neighbours that holds none of them. Gives each node's depth, from 0.
+ */
+function loopDepths(nodes, neighbours) {
+  const depths = new Map();
+  const widest = Math.max(4, Math.ceil(Math.sqrt(nodes.length)));
+  const placed = (node) => neighbours.get(node).filter((other) => depths.has(other));
+  const urgency = (node) => 1000 * placed(node).length + neighbours.get(node).length;
+  for (const left = new Set(nodes); left.size; ) {
+    const node = [...left].reduce((a, b) => (urgency(b) > urgency(a) ? b : a));
+    const [near, taken] = [placed(node).map((other) => depths.get(other)), [...depths.values()]];
+    const crowd = (depth) => taken.filter((other) => other === depth).length;
+    const cost = (depth) => near.reduce((sum, other) => sum + Math.abs(other - depth), crowd(depth) / widest);
+    const choices = [...new Set([0, ...taken.flatMap((depth) => [depth + 1, depth - 1])])];
+    const free = choices.filter((depth) => !near.includes(depth) && crowd(depth) < widest);
+    depths.set(node, free.reduce((a, b) => (cost(b) < cost(a) ? b : a)));
+    left.delete(node);
   }
-  return order;
+  // The end that the earlier stages feed goes on top.
+  const fed = nodes.filter((node) => neighbours.get(node).some((other) => other.layer !== undefined));
+  const [low, high] = [Math.min(...depths.values()), Math.max(...depths.values())];
+  const flipped = mean(fed.map((node) => depths.get(node))) > (low + high) / 2;
+  return new Map([...depths].map(([node, depth]) => [node, flipped ? high - depth : depth - low]));
 }
 
 function assignLayers(stages, edges) {
-  const neighbours = (node) => edges.flatMap(({ from, to }) => (to === node ? [from] : from === node ? [to] : []));
-  const below = (node) => Math.max(-1, ...neighbours(node).map((other) => other.layer ?? -1)) + 1;
+  const neighbours = new Map(stages.flat().map((node) => [node, []]));
+  for (const { from, to } of edges) neighbours.get(from).push(to), neighbours.get(to).push(from);
   const bands = [];
   let deepest = -1;
-  for (const stage of stages) {
-    const floor = stage.length > 1 ? deepest + 1 : 0;
-    for (const node of untangled(stage, edges)) {
-      node.layer = Math.max(below(node), floor);
-      if (stage.length === 1) for (const band of bands) if (node.layer >= band.top && node.layer <= band.bottom) node.layer = band.bottom + 1;
-      deepest = Math.max(deepest, node.layer);
+  for (const nodes of stages) {
+    if (nodes.length > 1) {
+      const top = deepest + 1;
+      for (const [node, depth] of loopDepths(nodes, neighbours)) node.layer = top + depth;
+      bands.push({ nodes, top, bottom: Math.max(...nodes.map((node) => node.layer)) });
+    } else {
+      const [node] = nodes;
+      node.layer = Math.max(-1, ...neighbours.get(node).map((other) => other.layer ?? -1)) + 1;
+      for (const { top, bottom } of bands) if (node.layer >= top && node.layer <= bottom) node.layer = bottom + 1;
     }
-    if (stage.length > 1) bands.push({ nodes: stage, top: floor, bottom: deepest });
+    deepest = Math.max(deepest, ...nodes.map((node) => node.layer));
   }
   return bands;
 }
 
 /** Moves each point towards its neighbours, in the layer's order and without overlap. */
 function settle(layer, goals) {
-  const apart = (a, b) => (a.width + b.width) / 2 + (a.height && b.height ? GAP_PX : GAP_PX / 2);
+  const apart = (a, b) => (a.width + b.width) / 2 + (a.height && b.height ? GAP_PX : GAP_PX / 3);
   const [rightwards, leftwards] = [[...goals], [...goals]];
   for (let i = 1; i < layer.length; i++) rightwards[i] = Math.max(goals[i], rightwards[i - 1] + apart(layer[i - 1], layer[i]));
   for (let i = layer.length - 2; i >= 0; i--) leftwards[i] = Math.min(goals[i], leftwards[i + 1] - apart(layer[i], layer[i + 1]));

@@ -4,9 +4,10 @@ import { get, link, poll, remember } from "./data.js";
 import { bar, dim, empty, figure, h, onChoice, show, state } from "./dom.js";
 import { loadSummary } from "./load.js";
 import { STATES, listing, runList, runMap } from "./runs.js";
-import { count, duration, isEnded, listed, moment, percent, progress, whole } from "./words.js";
+import { count, duration, isEnded, moment, percent, progress, whole } from "./words.js";
 
 const LISTED = 5;
+const LISTED_REBUILDS = 3;
 const total = (runs, part) => runs.reduce((sum, run) => sum + (part(run) ?? 0), 0);
 
 function finish({ now, started_at, ended_at, overview, others_remaining_s: others_s, runs }) {
@@ -34,7 +35,7 @@ function figures(night) {
     figure("Finished", `${whole(finished)} of ${count(runs.length, "run")}`, others.map(([name, n]) => `${whole(n)} ${name}`).join(", ") || "none failed"),
     figure("Steps saved", h(".line", h("b", percent(saved)), bar(...parts)), note),
     finish(night),
-    figure("Recoveries", whole(overview.recoveries), `and ${count(total(runs, (run) => run.moves), "move")} between hosts`),
+    figure("Recoveries", whole(overview.recoveries), `${count(total(runs, (run) => run.moves), "move")} between hosts`),
   ];
 }
 
@@ -45,9 +46,9 @@ function attention({ runs, overview }, batch) {
     const filter = link("batch", batch, { state: "stalled", find: name });
     return h(".item", state("stalled", h("span", h("a", { href: filter }, count(number, "run")), " waiting for ", h("b", name))));
   });
-  // Failures that differ only in their numbers have one cause.
+  // Failures that differ only in their steps and references have one cause.
   const failed = runs.filter((run) => run.state === "failed");
-  const causes = [...Map.groupBy(failed, (run) => run.error?.replace(/\b\d[\d,.]*/g, "")).values()];
+  const causes = [...Map.groupBy(failed, (run) => run.error?.replace(/reference \S+|\b\d[\d,.]*/g, "")).values()];
   const failures = causes.sort((a, b) => b.length - a.length).slice(0, LISTED).map(([run, ...alike]) => {
     const more = alike.length > 0 && [" and ", h("a", { href: link("batch", batch, { state: "failed" }) }, `${whole(alike.length)} more`)];
     return h(".item", state("failed", h("span", runLink(run), more, " failed")), h("p.dim", run.error));
@@ -60,10 +61,11 @@ function rebuilds({ rebuilds }) {
   const item = ({ kind, supplier, units, runs, longest_s, run }) => {
     const what = `${count(units, "unit")} ${kind === "move" ? "moved" : "recovered"} in ${count(runs, "run")}`;
     const longest = h("a.push", { href: link("run", run, { tab: "units" }), title: "The longest" }, `≤ ${duration(longest_s)}`);
-    return h(".item.line", h("b", supplier), h("span.dim.cut", what), longest);
+    return h(".item.line.slim", h("b", supplier), h("span.dim.cut", what), longest);
   };
-  const rest = [...new Set(rebuilds.slice(LISTED).map((each) => each.supplier))];
-  return [rebuilds.slice(0, LISTED).map(item), rest.length > 0 && h(".item.dim", `and more at ${listed(rest)}`)];
+  const rest = rebuilds.slice(LISTED_REBUILDS);
+  const more = rest.length > 0 && h("details", h("summary.item.dim", `and ${whole(rest.length)} more`), rest.map(item));
+  return [rebuilds.slice(0, LISTED_REBUILDS).map(item), more];
 }
 
 function chips({ states }, chosen) {

@@ -26,8 +26,8 @@ function unitsTab(signal, id, outline) {
     const headings = ["Unit", "Model", "Host", ">Group's step", "Recovers by", ">Would take", "~Parameters"];
     show(
       element,
-      card("Recoveries and moves", rebuilt.length ? table(["Unit", "Was", "Model", "From", ">Caught up at step", ">In"], rebuilt) : h(".item.dim", "No unit was rebuilt.")),
       card("Units", h(".scroll", table(headings, Object.entries(status.units).map(unitRow)))),
+      card("Recoveries and moves", rebuilt.length ? table(["Unit", "Was", "Model", "From", ">Caught up at step", ">In"], rebuilt) : h(".item.dim", "No unit was rebuilt.")),
     );
   }
 
@@ -50,10 +50,11 @@ function figures(run) {
   const saved = saved_step === null ? "not known without a majority of brokers" : `step ${whole(Math.max(saved_step, 0))} of ${whole(status.steps)}`;
   const pace = isEnded(status) ? started_at && saved_step > 0 && saved_step / (ended_at - started_at) : status.state === "running" && status.steps_per_s;
   const gain = Math.min(...status.loops.map((loop) => loop.steps_per_round_trip));
-  const cause = { delay: "Delay to", cpu: "CPU at", "no scouts": "No scouts at" }[forecast?.cause];
+  const steps = status.state !== "stalled" && (saved_step > 0 || !isEnded(status));
+  const cause = steps && { delay: "Delay to", cpu: "CPU at", "no scouts": "No scouts at" }[forecast?.cause];
   return [
     figure("Saved", h(".line", h("b", saved_step === null ? "?" : percent(progress(status))), bar([progress(status), status.state])), saved),
-    figure("Pace", pace ? `${pace < 10 ? rough(pace) : whole(pace)} steps/s` : "–", gain === Infinity ? "" : gain ? `${rough(gain)} steps a round trip` : ""),
+    figure("Pace", pace ? `${pace < 10 ? rough(pace) : whole(pace)} steps/s` : "–", Boolean(pace) && gain > 0 && gain < Infinity && `${rough(gain)} steps a round trip`),
     timing(run),
     figure("Limited by", cause ? `${cause} ${forecast.suppliers.join(", ")}` : "–", cause && forecast.lockstep_s > 1.2 * forecast.total_s && `without scouts: ${duration(forecast.lockstep_s)}`),
   ];

@@ -2,7 +2,7 @@
 
 import { link } from "./data.js";
 import { bar, colour, dim, empty, h, matcher, onChoice, onKeys, onRepaint, paper, search, show, state } from "./dom.js";
-import { count, duration, percent, progress, rough, whole } from "./words.js";
+import { count, duration, isEnded, percent, progress, rough, whole } from "./words.js";
 
 export const STATES = ["failed", "stalled", "running", "queued", "finished", "cancelled"];
 const ROW_PX = 28;
@@ -21,7 +21,7 @@ function remark(run) {
 
 const COLUMNS = {
   Run: { key: (run) => run.name },
-  State: { key: (run) => STATES.indexOf(run.state) },
+  State: { key: (run) => STATES.indexOf(run.state) - (isEnded(run) ? 0 : progress(run) / 2) },
   Saved: { key: progress },
   "Steps/s": { key: (run) => run.steps_per_s, text: whole },
   "Steps/trip": { key: (run) => run.gain, text: rough, title: "Steps a round trip in its slowest loop: scouts' gain" },
@@ -132,8 +132,8 @@ export function runMap(signal) {
       const [x, y] = [(index % across) * pitch, Math.floor(index / across) * pitch];
       const strength = lit.has(run.id) ? 1 : 0.2;
       const share = run.state === "failed" ? 1 : progress(run);
-      pen.fillStyle = colour(run.state);
-      pen.globalAlpha = strength * ({ queued: 0.2, stalled: 0.45 }[run.state] ?? 0.3);
+      pen.fillStyle = colour(run.state === "stalled" ? "amber" : run.state);
+      pen.globalAlpha = strength * ({ queued: 0.2, stalled: 0.5 }[run.state] ?? 0.3);
       pen.fillRect(x, y, side, side);
       pen.globalAlpha = strength * (run.state === "finished" ? 0.75 : 1);
       pen.fillRect(x, y + side * (1 - share), side, side * share);

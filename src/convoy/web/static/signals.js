@@ -59,14 +59,22 @@ export function signalsTab(signal, id, outline, settings) {
   let wanted = settings.has("s") ? [...new Set(settings.getAll("s"))].filter(Boolean) : firstChoice([...known.values()]);
   const chosen = () => wanted.filter((name) => known.has(name)).slice(0, MOST_SIGNALS);
   const view = { first: 0, last: outline.steps, step_s: outline.step_s, saved: -1, cursor: null, brush: null };
-  let [baseline, base] = [settings.get("base"), null];
+  let [baseline, base, zoomed] = [settings.get("base"), null, false];
   let [traces, lanes, fetched, fetching, settling, problem, drag] = [[], [], {}, null, 0, null, null];
 
   // The view
 
+  /** All the saved rows, with room to grow, so that the axis of a live run jumps only now and then. */
+  function everything() {
+    let last = outline.steps;
+    while (last > LEAST_STEPS * 4 && last * 0.7 > view.saved && view.saved >= 0) last *= 0.7;
+    return Math.ceil(last);
+  }
+
   function look(first, last) {
-    const span = clamp(Math.round(last - first), Math.min(LEAST_STEPS, outline.steps), outline.steps);
-    view.first = clamp(Math.round((first + last - span) / 2), 0, outline.steps - span);
+    const span = clamp(Math.round(last - first), Math.min(LEAST_STEPS, outline.steps), everything());
+    zoomed = span < everything();
+    view.first = clamp(Math.round((first + last - span) / 2), 0, everything() - span);
     view.last = view.first + span;
     draw();
     clearTimeout(settling);
@@ -75,14 +83,14 @@ export function signalsTab(signal, id, outline, settings) {
 
   function settle() {
     if (signal.aborted) return;
-    const seconds = (step) => (view.last - view.first < outline.steps ? +(step * view.step_s).toPrecision(12) : null);
+    const seconds = (step) => (zoomed ? +(step * view.step_s).toPrecision(12) : null);
     remember({ s: wanted.length ? wanted : "", from: seconds(view.first), to: seconds(view.last), base: baseline });
     fetchRows();
   }
 
   const zoom = (factor, at = (view.first + view.last) / 2) => look(at - (at - view.first) * factor, at + (view.last - at) * factor);
   const pan = (steps) => look(view.first + steps, view.last + steps);
-  const reset = () => look(0, outline.steps);
+  const reset = () => look(0, everything());
   const inner = () => Math.max(area.clientWidth - LEFT_PX - RIGHT_PX, 100);
   const stepAt = ({ clientX }) => view.first + clamp((clientX - area.getBoundingClientRect().left - LEFT_PX) / inner(), 0, 1) * (view.last - view.first);
 
@@ -240,7 +248,7 @@ export function signalsTab(signal, id, outline, settings) {
   const scope = h("select", { "aria-label": "What to download" }, h("option", { value: "view" }, "Download this view"), h("option", { value: "all" }, "Download the run"));
   const formats = Object.entries({ csv: "CSV", parquet: "Parquet", mf4: "MDF4" });
   const downloads = h("span.line.chips", scope, formats.map(([format, label]) => button(label, "Every row, exactly", () => download(format))));
-  const zooms = [button("−", "Zoom out (-)", () => zoom(2)), button("+", "Zoom in (+), or drag across the plot", () => zoom(0.5)), button("All", "The whole run (0)", reset)];
+  const zooms = [button("−", "Zoom out (-)", () => zoom(2)), button("+", "Zoom in (+), or drag across the plot", () => zoom(0.5)), button("All", "All the saved rows (0)", reset)];
   caption.style.flex = "1 1 200px";
   caption.style.marginLeft = "6px";
   const plots = h("section.card.fill", h("header.toolbar", zooms, caption, pinned, downloads), message, area, axis);
@@ -250,6 +258,7 @@ export function signalsTab(signal, id, outline, settings) {
   onKeys(signal, { "+": () => zoom(0.5), "=": () => zoom(0.5), "-": () => zoom(2), 0: reset, ArrowLeft: nudge(-1), ArrowRight: nudge(1), b: pin });
   const [from, to] = ["from", "to"].map((name) => parseFloat(settings.get(name)) / view.step_s);
   if (from < to && from < outline.steps && to > 0) {
+    zoomed = true;
     view.first = clamp(Math.round(from), 0, outline.steps - 1);
     view.last = clamp(Math.round(to), view.first + 1, outline.steps);
   }
@@ -258,6 +267,7 @@ export function signalsTab(signal, id, outline, settings) {
 
   function update({ status }) {
     view.saved = status.saved_step ?? view.saved;
+    if (!zoomed) [view.first, view.last] = [0, everything()];
     if (isBehind() && !fetching) settle();
   }
 
