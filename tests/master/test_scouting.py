@@ -64,8 +64,8 @@ def test_a_run_gives_way_only_if_cpu_is_short_and_it_has_time_to_spare():
 
 
 def test_scouts_that_cost_more_cpu_than_they_save_stop_when_cpu_is_short():
-    assert window_after(20, lambda size: 3)[0].off is None
-    assert window_after(20, lambda size: 3, step_cost_s=1e-4, lag_s=0.02)[0].off
+    assert window_after(60, lambda size: 3, step_cost_s=1e-4)[0].off is None
+    assert "CPU" in window_after(60, lambda size: 2, step_cost_s=1e-4, lag_s=0.02)[0].off
 
 
 def test_a_survey_finds_which_outputs_follow_which_inputs():
@@ -94,6 +94,12 @@ def test_strong_cycles_do_not_depend_on_the_signals_units():
     (cycle,) = strong_cycles(gains)
     assert (cycle * 2)[cycle.index(u0) :][:3] == [u0, u1, u2] and len(cycle) == 3
     assert strong_cycles({node: [(0, 0, -6)] for node in nodes}) == []
+
+
+def test_no_turns_are_taken_where_two_strong_cycles_cross():
+    u0, u1, u2, u3 = ring_with_a_chord()
+    gains = {u0: [(0, 0, -1), (1, 0, 0)], u1: [(0, 0, 0)], u2: [(0, 0, 0)], u3: [(0, 0, 0)]}
+    assert strong_cycles(gains) == []
 
 
 def test_the_groups_of_a_strong_cycle_go_one_at_a_time():

@@ -4,12 +4,15 @@ If all n groups of a cycle scout at once, n chains of guesses chase each other r
 no sooner than one alone would. So one chain does as well, for an nth of the CPU and the messages.
 """
 
+from itertools import pairwise
+
 from convoy.master.graph import Node
 from convoy.wire.stepping import SURVEY_STEPS, Gain
 
 # Mean gains from group to group, as powers of 2.
 _STRONG = -2.0  # such a cycle sets the loop's pace, so the other groups can go less often...
 _NOTABLE = -5.0  # ...unless they form one like this
+_RIVAL = -1.0
 _MOST_CELLS = 32  # of one group; a survey costs a short window for each
 _MOST_GAINS = 2048
 _HOPS = 24
@@ -41,11 +44,24 @@ def strong_cycles(gains: dict[Node, list[Gain]]) -> list[list[Node]]:
         for node, some in gains.items()
         for cell, output, gain in some
     ]
-    cycles: list[list[Node]] = []
-    while len(cycle := _strongest(links, _NOTABLE if cycles else _STRONG)) > 1:
-        cycles.append([nodes[index] for index in cycle])
-        links = [link for link in links if link[0][0] not in cycle and link[1][0] not in cycle]
-    return cycles
+    cycles: list[list[int]] = []
+    free = links
+    while len(cycle := _strongest(free, _NOTABLE if cycles else _STRONG)) > 1:
+        cycles.append(cycle)
+        free = [link for link in free if link[0][0] not in cycle and link[1][0] not in cycle]
+    if cycles and _has_rival(cycles, links):
+        return []
+    return [[nodes[index] for index in cycle] for cycle in cycles]
+
+
+def _has_rival(cycles: list[list[int]], links: list[Link]) -> bool:
+    """Whether a cycle about as strong crosses the first. Turns would slow that one down."""
+    first = cycles[0]
+    for hop in pairwise([*first, first[0]]):
+        rival = set(_strongest([link for link in links if (link[0][0], link[1][0]) != hop], _RIVAL))
+        if not any(rival.issubset(cycle) for cycle in cycles):
+            return True
+    return False
 
 
 def _strongest(links: list[Link], least_gain: float) -> list[int]:
