@@ -14,6 +14,7 @@ from convoy.wire.status import RunStatus
 from convoy.wire.stepping import ForCopy, FromHost, Release, Strays
 
 _SHIFTS = 4  # each run is tended at every fourth tick, which makes crew.TEND_S
+_PUNCTUAL_S, _LATE_S = 0.054, 0.1  # gaps between ticks: the longest that is no lag, and that is no pause
 _PULSE_S = 1.0
 _LONGEST_TICK_S = 0.25  # time that this broker spent paused or starved does not count against hosts
 _AFTER_EVERY_EPOCH = 1 << 62
@@ -32,6 +33,8 @@ class Masters:
     def tick(self, now_s: float, unix_s: float) -> None:
         self._context.now_s, self._context.unix_offset_s = now_s, unix_s - now_s
         self.hosts.age(min(now_s - self._tick_s, _LONGEST_TICK_S))
+        late_s = max(min(now_s - self._tick_s, _LATE_S) - _PUNCTUAL_S, 0.0)
+        self._context.lag_s += (late_s - self._context.lag_s) / 60
         self._tick_s = now_s
         self._ticks += 1
         if now_s - self._pulse_s >= _PULSE_S:

@@ -235,10 +235,11 @@ class Scouting:
         trips_s = [copy.host.round_trip_s for copy in copies]
         self._longest_trip_s = max(trips_s)
         shared = [copy.host for copy in copies if copy.host.load.units > len(job.plan.units)]
+        lag_s = max([host.load.lag_s for host in shared]) + self._context.lag_s if shared else 0.0
         return Conditions(
             max(sum(trips_s) / len(trips_s), 1e-4),
             self._turns.ring_size,
             [member.step_cost_s for member in self._members.values()],
-            0.0 if forecasts.outranks_others(job) else max([h.load.lag_s for h in shared], default=0.0),
+            0.0 if forecasts.outranks_others(job) else lag_s,
             remaining_s / max(forecasts.longest_s(job), remaining_s, 1e-3),
         )

@@ -42,7 +42,7 @@ class Conditions(NamedTuple):
     round_trip_s: float  # the mean of its groups
     ring_size: int  # a group scouts once in so many rounds
     step_costs_s: list[float]  # by group
-    lag_s: float  # the worst among the hosts on which it should make room for other runs
+    lag_s: float  # its broker's, and the worst among the hosts on which it should make room for other runs
     urgency: float  # the time that it still needs, over that of its batch's last run
 
 
