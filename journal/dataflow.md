@@ -41,7 +41,7 @@ stage from its last checked row. A scout that disagrees with its real unit takes
 
 Replays travel behind other traffic, so an `Attach` can overtake the blocks of an earlier attachment on the same
 connection. The first plan was to trim overlaps at both ends. A late block with the right first step and another length
-then left the two ends waiting for each other. Numbering each attachment, and ignoring every block of another, removed
+would then leave the two ends waiting for each other. Numbering each attachment, and ignoring every block of another, removed
 all the overlap cases.
 
 ## A failed run keeps the same rows every time

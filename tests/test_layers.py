@@ -23,7 +23,7 @@ MAY_IMPORT = {
     "client": BASE,
     "examples": BASE,
     "checker": set(),
-    "fleet": BASE | {"checker", "client", "examples", "host"},
+    "fleet": BASE | {"checker", "client", "examples", "host", "broker"},
     "web": BASE | {"client"},
 }
 INPUT_AND_OUTPUT = {"asyncio", "socket", "time", "os", "sqlite3", "threading", "subprocess"}

@@ -1,0 +1,128 @@
+"""Measures how evenly one supplier's 5 hosts share 1,500 units of very uneven cost, and then slows one.
+
+Each run is a one-step loop of five packs and another supplier's lag, without scouts. A pack's cost is set by a
+parameter, so placement cannot know it beforehand. The host is slowed fivefold by stopping all its processes
+for four fifths of the time. The runs are then cancelled, and their saved rows checked.
+"""
+
+import argparse
+import os
+import signal
+import threading
+import time
+from collections import Counter
+from random import Random
+from statistics import mean, median
+
+from support import Fleet, first_difference, machine, running
+
+from convoy.client.api import Client
+from convoy.examples.layout import Connection, Example, Scenario, Supplier, Unit
+from convoy.fleet.fleet import Fleet as Nodes
+
+PACKS = 5
+STEPS = 3000
+
+
+def example(runs: int, seed: int) -> Example:
+    random, scenarios = Random(seed), []
+    for _ in range(runs):
+        size = random.lognormvariate(3.0, 1.5)  # a run's packs are alike, so that groups are uneven too
+        units = {"load": Unit("driveline", "lag2")}
+        connections = [Connection(f"pack{PACKS - 1}.soc", "load.u"), Connection("load.x", "pack0.current")]
+        for number in range(PACKS):
+            substeps = min(max(round(size * random.lognormvariate(0, 0.5)), 1), 1200)
+            units[f"pack{number}"] = Unit("voltcell", "cells", {"substeps": substeps})
+            if number:
+                connections.append(
+                    Connection(f"pack{number - 1}.temperature", f"pack{number}.plate_temperature")
+                )
+        scenarios.append(Scenario("balance: five packs in a loop", units, connections))
+    return Example(
+        "balance", {"voltcell": Supplier(5, 60, cores=2), "driveline": Supplier(5, 40)}, scenarios, STEPS
+    )
+
+
+def spread(client: Client, span_s: float) -> float:
+    """The busiest host's CPU in steps, over the mean."""
+
+    def used_s() -> dict[str, float]:
+        return {host.name: host.step_cpu_s for host in client.hosts() if host.supplier == "voltcell"}
+
+    before = used_s()
+    time.sleep(span_s)
+    seconds = [after - before[name] for name, after in used_s().items()]
+    return max(seconds) / mean(seconds)
+
+
+def paces(client: Client, batch: str, span_s: float) -> dict[str, float]:
+    before, began_s = {run.id: run.saved_step or 0 for run in client.status(batch)}, time.monotonic()
+    time.sleep(span_s)
+    runs, elapsed_s = client.status(batch), time.monotonic() - began_s
+    return {run.id: ((run.saved_step or 0) - before[run.id]) / elapsed_s for run in runs}
+
+
+def throttle(group: int, over: threading.Event) -> None:
+    random = Random(0)
+    while not over.is_set():
+        period_s = random.uniform(
+            0.05, 0.25
+        )  # a fixed one can fall into step with the loops, and cost nothing
+        os.killpg(group, signal.SIGSTOP)
+        time.sleep(0.8 * period_s)
+        os.killpg(group, signal.SIGCONT)
+        time.sleep(0.2 * period_s)
+
+
+def slow_a_host(fleet: Fleet, client: Client, batch: str) -> None:
+    usual, runs = paces(client, batch, 10), client.status(batch)
+    host = Counter(run.units["pack0"].host for run in runs).most_common(1)[0][0]
+    hit = [run.id for run in runs if run.units["pack0"].host == host]
+    over, began_s = threading.Event(), time.monotonic()
+    group = os.getpgid(Nodes(fleet.directory).status(str(host))[0].pids[0])
+    thread = threading.Thread(target=throttle, args=(group, over))
+    thread.start()
+    try:
+        for _ in range(7):
+            now = paces(client, batch, 5)
+            shares = sorted(now[run] / usual[run] for run in hit)
+            left = sum(run.units["pack0"].host == host for run in client.status(batch))
+            print(
+                f"{time.monotonic() - began_s:.0f} s after slowing {host}: {left} of its {len(hit)} groups are left;"
+                f" their runs' pace is {median(shares):.0%} (median), {shares[0]:.0%} (worst)",
+                flush=True,
+            )
+    finally:
+        over.set()
+        thread.join()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--runs", type=int, default=300)
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    print(machine())
+    with (
+        running(example(options.runs, options.seed)) as fleet,
+        Client(fleet.directory / "profile.toml") as client,
+    ):
+        batch, began_s = client.submit(fleet.scenarios, scouts=False).batch, time.monotonic()
+        time.sleep(5)
+        for _ in range(5):
+            ratio, moves = spread(client, 10), sum(len(run.moves) for run in client.status(batch)) // PACKS
+            print(
+                f"{time.monotonic() - began_s:.0f} s: the busiest host has {ratio:.2f} times the mean; {moves} moves",
+                flush=True,
+            )
+        slow_a_host(fleet, client, batch)
+        for run, scenario in zip(client.cancel(batch), fleet.scenarios, strict=True):
+            if run.moves:
+                saved = client.result(run.id, partial=True).table()
+                if difference := first_difference(saved, fleet.reference(scenario).slice(0, saved.num_rows)):
+                    raise SystemExit(f"{run.name} differs from the reference: {difference}")
+    print("every run that moved equals the reference")
+
+
+if __name__ == "__main__":
+    main()
