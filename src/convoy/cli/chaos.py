@@ -31,6 +31,7 @@ def chaos(
     steps: int = 2000,
     seed: Seed = 1,
     seconds: Seconds = 60,
+    gap: Annotated[float, typer.Option(min=0.1, help="The mean seconds between short faults.")] = 2,
     brokers: int = 3,
     replicas: Replicas = 3,
     witness: bool = True,
@@ -46,7 +47,7 @@ def chaos(
         f"Faults for {seconds:g} s; then the runs finish, and are checked. All is kept in {folder}.", err=True
     )
     chosen = chaos.Options(example, runs, steps, seed, brokers, replicas, witness, open_runs)
-    verify(chaos.run(folder, chosen, seconds), as_json)
+    verify(chaos.run(folder, chosen, seconds, gap), as_json)
 
 
 @app.command()

@@ -23,6 +23,7 @@ from convoy.fleet.fleet import Fleet
 RECORD_FOLDER = "record"
 _COSTLY_SUBSTEPS = 8000  # cheap models are quicker to replay, and never get a snapshot
 _BYSTANDER_STEPS = 1500  # half a minute without scouts
+_LONG_EVERY_S = 20.0  # of short faults, between long ones
 _LOOK_S = 1.0
 _RECOVERY_TARGET_S = 0.1  # so that even these short runs take snapshots
 
@@ -37,9 +38,10 @@ class Options:
     replicas: int = 3
     witness: bool = True
     open_runs: int = 6  # customers submit while fewer are under way
+    cancels: bool = True
 
 
-def run(folder: Path, options: Options, seconds: float) -> Path:
+def run(folder: Path, options: Options, seconds: float, mean_gap_s: float) -> Path:
     """Random faults for that long. Returns the record's folder."""
     with stage(folder, options) as faults, ThreadPoolExecutor(64) as pool:
         dice, started_s = Random(options.seed), time.monotonic()
@@ -49,10 +51,12 @@ def run(folder: Path, options: Options, seconds: float) -> Path:
             while at_s < seconds:
                 time.sleep(max(started_s + at_s - time.monotonic(), 0.0))
                 (kind,) = dice.choices(list(KINDS), list(KINDS.values()))
-                if dice.random() < 0.1:  # long and alone, so that the checker can say what must stall
+                if (
+                    dice.random() < mean_gap_s / _LONG_EVERY_S
+                ):  # alone, so the checker can say what must stall
                     lasts_s = gap_s = SETTLE_S + dice.uniform(6.0, 10.0)
                 else:
-                    lasts_s, gap_s = dice.uniform(0.0, 2.5) ** 2, dice.expovariate(1 / 2.0)
+                    lasts_s, gap_s = dice.uniform(0.0, 2.5) ** 2, dice.expovariate(1 / mean_gap_s)
                 under_way.append(pool.submit(kind, faults, Random(dice.random()), lasts_s))
                 at_s += gap_s
             for fault in under_way:
@@ -86,7 +90,7 @@ def stage(folder: Path, options: Options) -> Iterator[Faults]:
         with ThreadPoolExecutor(1) as pool:
             watch = pool.submit(keep_watch)
             try:
-                with customers.at_work():
+                with customers.at_work(options.cancels):
                     yield faults
             finally:
                 over.set()

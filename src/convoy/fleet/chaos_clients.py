@@ -80,7 +80,7 @@ class Customers:
         return [run for run in list(self._runs.values()) if run.state == "running"]
 
     @contextlib.contextmanager
-    def at_work(self) -> Iterator[None]:
+    def at_work(self, cancels: bool = True) -> Iterator[None]:
         """Submits and cancels until the block ends. Then it waits for the runs, and reads them all."""
         with contextlib.ExitStack() as stack:
             for broker, profile in self._profiles.items():
@@ -89,7 +89,7 @@ class Customers:
             stack.callback(self._watching.set)
             stack.callback(self._loading.set)
             loaders = [pool.submit(self._submit_batches, number) for number in range(_SUBMITTERS)]
-            loaders.append(pool.submit(self._cancel_some))
+            loaders += [pool.submit(self._cancel_some)] if cancels else []
             watchers = [pool.submit(self._poll, broker) for broker in self._profiles]
             watchers += [pool.submit(self._fetch_some, number) for number in range(2)]
             yield

@@ -1,0 +1,68 @@
+"""Promise 4: no model or snapshot reaches a broker, and nothing listens on a host."""
+
+import json
+import os
+import socket
+import sqlite3
+import zipfile
+from contextlib import closing
+from random import Random
+
+import pytest
+import zstandard
+from support.checker import assert_promises_kept, until
+from support.fleets import convoy
+
+from convoy.checker import machines
+from convoy.fleet.chaos import Options, stage
+
+LIBRARY, STATE = Random(1).randbytes(20_000), Random(2).randbytes(200)
+
+
+def test_a_recovery_from_a_snapshot_leaves_nothing_on_the_brokers(tmp_path):
+    with stage(tmp_path, Options("demo", runs=1, steps=1500, open_runs=1, cancels=False)) as faults:
+        until(lambda: any(tmp_path.glob("fleet/vaults/driveline/*/snapshots/*/*.whole")))
+        faults.outage(Random(1), 0.0, ["driveline-1", "driveline-2"], "kill")
+    assert assert_promises_kept(tmp_path)["recoveries from snapshots"]
+
+
+@pytest.fixture
+def machine(tmp_path):
+    for name in "models/acme", "vault", "data":
+        (tmp_path / name).mkdir(parents=True)
+    with zipfile.ZipFile(tmp_path / "models/acme/lag.fmu", "w", zipfile.ZIP_DEFLATED) as archive:
+        archive.writestr("binaries/linux64/lag.so", LIBRARY)
+    (tmp_path / "vault/snapshot").write_bytes(b"head" + zstandard.compress(STATE))
+    (tmp_path / "data/innocent").write_bytes(Random(3).randbytes(100_000) + bytes(1000))
+    return tmp_path
+
+
+def inspect(machine, expect):
+    options = "--models", "models", "--vault", "vault", "--broker-data", "data"
+    lines = convoy("fleet", "inspect", *options, cwd=machine, expect=expect).stdout.splitlines()
+    return [finding for line in lines for finding in json.loads(line).get("findings", [])]
+
+
+def test_the_search_passes_an_innocent_disk(machine):
+    assert inspect(machine, expect=0) == []
+
+
+def test_the_search_finds_a_piece_of_a_model(machine):
+    (machine / "data/file").write_bytes(b"odd" + LIBRARY[777:877])
+    assert "data/file holds bytes of lag.fmu" in inspect(machine, expect=1)[0]
+
+
+def test_the_search_finds_a_snapshot_in_a_compressed_record_that_spans_pages(machine):
+    nibbles = Random(4).randbytes(50_000).hex().encode()  # so that zstd stores nothing as it came
+    record = b"head" + zstandard.compress(nibbles + STATE + nibbles[::-1], 19)
+    assert STATE[:48] not in record
+    with closing(sqlite3.connect(machine / "data/logs.sqlite")) as database, database:
+        database.execute("CREATE TABLE records AS SELECT ? AS data", [record])
+    assert inspect(machine, expect=1) == ["data/logs.sqlite holds bytes of vault/snapshot"]
+
+
+def test_a_listening_socket_is_found():
+    before = machines.listening([os.getpid()]).findings
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        (found,) = set(machines.listening([os.getpid()]).findings) - set(before)
+        assert found.endswith(f":{server.getsockname()[1]:04X}")
