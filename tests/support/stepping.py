@@ -67,33 +67,33 @@ class Worker:
         self.stepper, self.stuck, self.answers, self.cpu = None, None, [], itertools.count(0, 0.02)
 
     def send(self, message):
-        self.host.world.after(0.0002, self._receive, message)
+        self.host.after(0.0002, self._attempt, self._receive, message)
 
-    def _receive(self, message):
-        if self.events is None or self.stuck:
-            return
-        if isinstance(message, Create):
-            group = toys.ToyGroup(message.spec, self.host.files, self.host.world.flaw)
-            self.stepper = Stepper(message, lambda: group, self.answers.append, lambda: next(self.cpu))
-        else:
-            self.stepper.receive(message)
-        self.host.world.after(0.0002, self._work)
-
-    def _work(self):
+    def _attempt(self, action, *arguments):
         if self.events is None or self.stuck:
             return
         try:
-            self.stepper.work()
+            action(*arguments)
         except toys.Crash as crash:
             self.stuck = crash
             if not crash.hangs:
                 self.events.ended(-11)
-            return
+
+    def _receive(self, message):
+        if isinstance(message, Create):
+            group = self.host.make_group(message.spec)
+            self.stepper = Stepper(message, lambda: group, self.answers.append, lambda: next(self.cpu))
+        else:
+            self.stepper.receive(message)
+        self.host.after(0.0002, self._attempt, self._work)
+
+    def _work(self):
+        self.stepper.work()
         answers, self.answers[:] = self.answers[:], []
         if answers:
             self.events.answered(answers)
         if not self.stepper.idle:
-            self.host.world.after(0.002, self._work)
+            self.host.after(self.host.slice_s, self._attempt, self._work)
 
     def progress(self):
         if self.stuck:
@@ -110,6 +110,8 @@ class Worker:
 class Host:
     """The agent's shell, and its library."""
 
+    slice_s = 0.002  # the time that a worker takes between two slices of a block
+
     def __init__(self, world, name, interface, round_trip_s, **settings):
         self.world, self.name, self.interface, self.round_trip_s = world, name, interface, round_trip_s
         self.seats = settings.pop("seats", None)
@@ -124,7 +126,13 @@ class Host:
     def start(self):
         self.files, self.workers, self.numbers = {}, [], itertools.count()
         self.agent = Agent(self.config, self, self)
-        self.world.after(0, self._tick, self.agent)
+        self.after(0, self._tick, self.agent)
+
+    def after(self, delay_s, call, *arguments):
+        self.world.after(delay_s, call, *arguments)
+
+    def make_group(self, spec):
+        return toys.ToyGroup(spec, self.files, self.world.flaw)
 
     def kill(self):
         self.agent = None

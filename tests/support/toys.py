@@ -6,6 +6,8 @@ A toy forgets old inputs by integer division, so its loops reach a bitwise fixed
 import copy
 import pickle
 import struct
+from array import array
+from bisect import bisect_right
 from dataclasses import dataclass, field
 
 from convoy.fmi.group import ModelError
@@ -78,6 +80,14 @@ def ring(suppliers, steps, delay_steps=1, memory=2000, **parameters):
     return Scenario("ring", "ring.toml", 1.0, float(steps), units, tuple(wires))
 
 
+def carried(scenario, wire, rows, k):
+    """What a connection gives step k. A table has one column, and holds its values."""
+    row = max(k - wire.delay_steps, 0) // wire.sample_steps * wire.sample_steps
+    if table := scenario.tables.get(wire.source.partition(".")[0]):
+        return int(array("d", table.values)[bisect_right(array("d", table.times_s), row) - 1])
+    return rows[row][wire.source]
+
+
 def lockstep(scenario):
     """Rows 0 to N, each a dict by UNIT.VARIABLE."""
     toys = {name: Toy(unit.parameters) for name, unit in scenario.units.items()}
@@ -85,20 +95,20 @@ def lockstep(scenario):
     def read():
         return {f"{name}.{key}": value for name, toy in toys.items() for key, value in toy.read().items()}
 
-    def set_inputs(row_of):
+    def set_inputs(rows, k):
         for wire in scenario.connections:
             unit, variable = wire.target.split(".")
-            toys[unit].inputs[variable] = row_of(wire)[wire.source]
+            toys[unit].inputs[variable] = carried(scenario, wire, rows, k)
 
     reading = read()
     for _ in toys:
-        set_inputs(lambda _, reading=reading: reading)
+        set_inputs([reading], 0)
         before, reading = reading, read()
         if before == reading:
             break
     rows = [read()]
     for k in range(1, round(scenario.stop_s) + 1):
-        set_inputs(lambda w, k=k: rows[max(k - w.delay_steps, 0) // w.sample_steps * w.sample_steps])
+        set_inputs(rows, k)
         for toy in toys.values():
             toy.step(k)
         rows.append(read())
@@ -171,7 +181,9 @@ class ToyGroup:
 
     def scout(self, inputs, count, timeout_s):
         scout = copy.copy(self)
-        scout.toys, scout.rows = copy.deepcopy(self.toys), dict(self.rows)
+        scout.toys, scout.rows = [copy.copy(toy) for toy in self.toys], dict(self.rows)
+        for toy in scout.toys:
+            toy.inputs = dict(toy.inputs)
         return *scout.advance(inputs, count, 1e3, "scout"), 1e-6 * count
 
     def save(self, path):

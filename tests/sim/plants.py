@@ -1,0 +1,79 @@
+"""Bugs that the simulators must catch. Each takes pytest's `monkeypatch`."""
+
+from convoy.host.agent import Agent
+from convoy.log.engine import Engine
+from convoy.log.follow import on_append
+from convoy.log.merge import Merge
+from convoy.log.messages import Trust
+from convoy.log.outbox import Outbox
+from convoy.log.replica import Replica
+from convoy.master.flow import Flow
+from convoy.master.proof import Proof
+from convoy.master.sheet import Sheet
+from sim.disk import FakeDisk
+
+
+def no_fsync(patch):
+    patch.setattr(FakeDisk, "sync", lambda disk: None)
+
+
+def acknowledging_before_the_fsync(patch):
+    patch.setattr(Outbox, "send", Outbox.send_now)
+
+
+def no_merge_at_start(patch):
+    patch.setattr(Merge, "covers", lambda merge, names: True)
+
+
+def no_fencing(patch):
+    def follow_anyone(node, elections, peer, replica, append):
+        replica.head.promised = min(replica.head.promised, append.epoch)
+        on_append(node, elections, peer, replica, append)
+
+    patch.setattr("convoy.log.follow.on_append", follow_anyone)
+
+
+def voting_for_any_log(patch):
+    patch.setattr(Replica, "trust", lambda *_: Trust.SURE)
+
+
+def a_witness_that_passes_any_disk(patch):
+    start = Engine.__init__
+
+    def trusting(engine, name, stored, *rest):
+        start(engine, name, type(stored)(stored.heads, stored.ledger, current=True), *rest)
+
+    patch.setattr(Engine, "__init__", trusting)
+
+
+def no_fencing_at_hosts(patch):
+    patch.setattr(Agent, "_admits", lambda agent, run, epoch: True)
+
+
+def an_input_one_step_late(patch):
+    feed, inputs = Flow.feed_copy, Sheet.inputs
+
+    def feed_late(flow, copy, limit):
+        with patch.context() as meanwhile:
+            meanwhile.setattr(
+                Sheet, "inputs", lambda sheet, group, k, count: inputs(sheet, group, k - 1, count)
+            )
+            feed(flow, copy, limit)
+
+    patch.setattr(Flow, "feed_copy", feed_late)
+
+
+def no_digest_check(patch):
+    for module in ("master.flow", "master.run", "host.stepper"):
+        patch.setattr(f"convoy.{module}.digest", lambda first_step, inputs: 0)
+
+
+def a_proof_of_one_step_too_many(patch):
+    extend = Proof.extend
+
+    def overreach(proof):
+        extend(proof)
+        for node, trial in proof._trials.items():
+            node.proven += trial.first_step <= node.proven + 1 < trial.first_step + trial.steps
+
+    patch.setattr(Proof, "extend", overreach)

@@ -1,0 +1,203 @@
+"""The promises, judged from what is saved, what clients are told, and what models are given.
+
+Expectations come from the scenario and the contract's plain loop. Of the product it uses only formats.
+"""
+
+import struct
+from collections import defaultdict
+
+from msgspec import msgpack
+from support import toys
+
+from convoy.log.model import DIRECTORY
+from convoy.wire import blocks
+from convoy.wire.records import Job, Kind
+from convoy.wire.status import ENDED, RunStatus
+from convoy.wire.stepping import Attach, Attached
+from sim import checker
+from sim.checker import require
+from sim.system.models import FAILURES, loop_of
+
+
+class Oracle:
+    """What lockstep makes of one scenario."""
+
+    def __init__(self, scenario):
+        self.scenario = scenario
+        self.rows = toys.lockstep(scenario)
+        self.wires = {tuple(wire.target.split(".")): wire for wire in scenario.connections}
+        failures = [
+            (step, name)
+            for name, unit in scenario.units.items()
+            for key, step in unit.parameters.items()
+            if key in FAILURES
+        ]
+        self.last_step = min([step for step, _ in failures], default=len(self.rows)) - 1
+        self.culprits = [name for step, name in failures if step == self.last_step + 1]
+        self.misled = set()  # units in a loop with a scout that has lied
+
+
+class Run:
+    """What the log of one run has saved, and what clients have been told of it."""
+
+    def __init__(self):
+        self.oracle = self.columns = self.end = None
+        self.saved_step = self.shown_step = -1
+        self.shown_ended = self.cancelled = False
+
+
+class Checker(checker.Checker):
+    def __init__(self, disks, least_copies):
+        super().__init__(disks, least_copies)
+        self.oracles = {}  # by the name of a scenario, or of any of its units
+        self.runs = defaultdict(Run)
+        self.started_runs = set()
+        self._turn_epochs, self._copy_epochs = {}, {}
+        self._batch_names = {}  # by scenario: those submitted with it
+        self._batch_ids = {}  # by those names
+
+    def submitting(self, scenarios):
+        for scenario in scenarios:
+            self.oracles |= dict.fromkeys([scenario.name, *scenario.units], Oracle(scenario))
+            self._batch_names[scenario.name] = tuple(each.name for each in scenarios)
+
+    # Hosts
+
+    def overhear(self, message):
+        """Once a copy has answered one master, it answers no earlier one."""
+        if isinstance(message, Attach):
+            self._turn_epochs[message.copy, message.turn] = message.epoch
+        elif isinstance(message, Attached):
+            epoch = self._turn_epochs.get((message.copy, message.turn), 0)
+            newest = self._copy_epochs[message.copy] = max(self._copy_epochs.get(message.copy, 0), epoch)
+            require(epoch == newest, f"{message.copy} answered epoch {epoch} after {newest}")
+
+    def scout_lied(self, unit):
+        oracle = self.oracles[unit]
+        if unit not in oracle.misled:
+            oracle.misled |= loop_of(oracle.scenario, unit)
+
+    def unit_steps(self, unit, step, inputs):
+        oracle = self.oracles[unit]
+        require(step < len(oracle.rows), f"{unit} took step {step}, after the last")
+        for name, value in inputs.items():
+            right = toys.carried(oracle.scenario, oracle.wires[unit, name], oracle.rows, step)
+            if value != right:
+                require(unit in oracle.misled, f"{unit} took step {step} on {name} = {value}, not {right}")
+
+    def snapshot_stored(self, run, step):
+        require(
+            step <= self.runs[run].saved_step, f"the vault got a snapshot of {run} at unsaved step {step}"
+        )
+
+    # Logs
+
+    def _newly_saved(self, log, record):
+        super()._newly_saved(log, record)
+        if log == DIRECTORY:
+            return
+        run = self.runs[log]
+        require(run.end is None, f"{log} saved a record after its end")
+        if record.kind == Kind.JOB:
+            plan = msgpack.decode(record.data, type=Job).plan
+            run.oracle, run.columns = self.oracles[plan.name], plan.columns
+        elif record.kind == Kind.ROWS:
+            first, last = self._compare(log, record.data)
+            require(first == run.saved_step + 1, f"{log} saved step {first} after {run.saved_step}")
+            run.saved_step = last
+        elif record.kind == Kind.END:
+            run.end = msgpack.decode(record.data, type=RunStatus)
+            self._check_end(log, run)
+
+    def _compare(self, name, data):
+        run, (first, count, cells, rows) = self.runs[name], blocks.unpack(data)
+        last = first + count - 1
+        require(last <= run.oracle.last_step, f"{name} has a row {last}, which lockstep never reaches")
+        for step, row in enumerate(struct.iter_unpack(f"<{cells}q", rows), first):
+            given = {column.name: row[column.cell] for column in run.columns}
+            require(given == run.oracle.rows[step], f"row {step} of {name} is not lockstep's")
+        return first, last
+
+    def _check_end(self, name, run):
+        end, oracle = run.end, run.oracle
+        told = f"{name} ({end.name}) {end.state} at step {end.saved_step} ({end.error})"
+        require(end.saved_step == run.saved_step, f"{told}, but {run.saved_step} is saved")
+        if end.state == "cancelled":
+            require(run.cancelled, f"{told}, which nobody asked for")
+            return
+        state = "failed" if oracle.culprits else "finished"
+        right = (end.state, end.saved_step) == (state, oracle.last_step)
+        require(right, f"{told}, but should have {state} at {oracle.last_step}")
+        if oracle.culprits:
+            words = end.error.replace(",", " ").replace(".", " ")
+            named = any(f'"{unit}"' in words for unit in oracle.culprits)
+            require(
+                named and f"step {oracle.last_step + 1} " in words, f"{told} blames the wrong unit or step"
+            )
+            require("secret" not in words, f"{told} quotes the model")
+
+    # Clients
+
+    def accepted(self, batch, names):
+        """A client was told that the batch has the runs of these scenarios."""
+        names = tuple(names)
+        require(names == self._batch_names[names[0]], f"batch {batch} has only {names}")
+        require(self._batch_ids.setdefault(names, batch) == batch, f"{names} were accepted twice")
+
+    def asking(self):
+        """Notes what clients know now, and returns the check of a status that is asked for after this."""
+        known = {name: (run.shown_step, run.shown_ended) for name, run in self.runs.items()}
+
+        def check(status):
+            name, run = status.id, self.runs[status.id]
+            shown_step, shown_ended = known.get(name, (-1, False))
+            if status.saved_step is None:
+                require(status.state == "stalled", f"{name} is {status.state} without a saved step")
+                return
+            require(status.saved_step >= shown_step, f"{name} went from {shown_step} to {status.saved_step}")
+            require(status.saved_step <= run.saved_step, f"{name} shows unsaved step {status.saved_step}")
+            if shown_ended or status.state in ENDED:
+                require(status == run.end, f"{name} is shown as {status.state}, which is not its saved end")
+                run.shown_ended = True
+            run.shown_step = max(run.shown_step, status.saved_step)
+
+        return check
+
+    def reading(self, name, first_step):
+        """As `asking`, for a page of rows."""
+        run = self.runs[name]
+        shown_step = run.shown_step
+
+        def check(page):
+            step = first_step
+            for data in page.blocks:
+                first, last = self._compare(name, data)
+                require(first <= step <= last <= run.saved_step, f"{name} gave rows {first} to {last}")
+                step = last + 1
+            require(page.next_step == step, f"{name} goes on at {page.next_step}, not {step}")
+            require(
+                page.blocks or first_step > shown_step, f"{name} lacks step {first_step}, which was shown"
+            )
+            require(not page.ended or (run.end and step > run.saved_step), f"{name} ends early, at {step}")
+
+        return check
+
+
+def leftovers(machines, hosts):
+    """The tables that are not empty, of those that must be once every run has ended."""
+    tables = {}
+    for machine in machines:
+        masters, held = machine.broker.cluster.masters, machine.broker.held
+        tables[machine.name] = {
+            "runs": masters._runs, "unreadable runs": masters._unreadable, "copies": masters._context.copies,
+            "led runs": held.led, "arriving jobs": held._arriving, "promised bytes": held.promised_bytes,
+        }  # fmt: skip
+    for host in hosts:
+        agent, places = host.agent, host.agent.places
+        tables[host.name] = {
+            "copies": agent.tenants, "runs": agent._by_run, "reservations": agent._reservations,
+            "queue": places._queue, "grants": places._granted, "units": agent.units,
+            "cores": places.started.cores + places.queued_cores, "memory": places.started.memory_bytes,
+            "workers": [worker for worker in host.workers if worker.events], "files": host.files,
+        }  # fmt: skip
+    return [f"{name}: {what}" for name, own in tables.items() for what, table in own.items() if table]

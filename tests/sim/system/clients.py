@@ -1,0 +1,115 @@
+"""Customers and an operator who ask any broker, hedge and retry, and show the checker every answer."""
+
+from collections import defaultdict
+
+from msgspec import msgpack
+from support.front import CUSTOMER, OPERATOR
+
+from convoy.wire import requests as rq
+from sim.checker import require
+
+_HEDGE_S = 0.75
+_decode_request, _decode_reply = msgpack.Decoder(rq.AnyRequest).decode, msgpack.Decoder(rq.AnyReply).decode
+
+
+class Clients:
+    def __init__(self, cluster, random, note):
+        self._cluster, self._checker, self._random, self._note = cluster, cluster.checker, random, note
+        self.runs = []  # those that any answer has named
+        self.unanswered = 0  # of the requests that are repeated until they are answered
+
+    def _ask(self, request, then, who=CUSTOMER):
+        """One try, whose answer may never come."""
+        cluster = self._cluster
+        machine = self._random.choice(list(cluster.machines.values()))
+
+        def serve():
+            machine.broker.ask(who, _decode_request(msgpack.encode(request))).then(
+                lambda reply: cluster.after(0.01, then, _decode_reply(msgpack.encode(reply)))
+            )
+
+        machine.process.after(0.01, serve)
+
+    def _insist(self, request, then, who=CUSTOMER):
+        """`then` hears each answer that is not an invitation to try again: there may be several."""
+        answered = False
+        self.unanswered += 1
+
+        def take(reply):
+            nonlocal answered
+            if not isinstance(reply, rq.Failure) or reply.refused:
+                self.unanswered -= not answered
+                answered = True
+                then(reply)
+
+        def attempt():
+            if not answered:
+                self._ask(request, take, who)
+                self._cluster.after(self._random.choice([0.0, _HEDGE_S, _HEDGE_S, 3.0]), attempt)
+
+        attempt()
+
+    def _learn(self, batch, runs):
+        self._checker.accepted(batch, [run.name for run in runs])
+        self.runs += [run.id for run in runs if run.id not in self.runs]
+
+    def submit(self, scenarios, **settings):
+        def answered(reply):
+            if isinstance(reply, rq.Failure):
+                self._note(f"refused: {reply.text}")
+                require("could never start" in reply.text, f"a sound batch was refused: {reply.text}")
+            else:
+                self._note(f"accepted {', '.join(f'{run.name} as {run.id}' for run in reply.runs)}")
+                self._learn(reply.batch, reply.runs)
+
+        self._checker.submitting(scenarios)
+        self._insist(self._cluster.submission(scenarios, **settings), answered)
+
+    def _look(self, request, check):
+        def answered(reply):
+            if isinstance(reply, rq.Failure):
+                require(not reply.refused, f"{request} was refused: {reply.text}")
+            else:
+                check(reply)
+
+        self._ask(request, answered)
+
+    def check_statuses(self, whole_batches):
+        check_status = self._checker.asking()
+
+        def check(reply):
+            batches = defaultdict(list)
+            for status in reply.runs:
+                check_status(status)
+                batches[status.batch].append(status)
+            for batch, runs in batches.items() if whole_batches else ():
+                self._learn(batch, runs)
+
+        return check
+
+    def poll(self):
+        targets = self._random.sample(self.runs, min(len(self.runs), self._random.randint(0, 2)))
+        self._look(rq.GetStatus(targets), self.check_statuses(whole_batches=not targets))
+
+    def read(self):
+        if self.runs:
+            run = self._random.choice(self.runs)
+            shown_step = self._checker.runs[run].shown_step
+            first = max(self._random.choice([shown_step, shown_step + 1, shown_step // 2]), 0)
+            self._look(
+                rq.GetRows(run, first, self._random.choice([1, 2000])), self._checker.reading(run, first)
+            )
+
+    def cancel(self):
+        if self.runs:
+            run = self._random.choice(self.runs)
+            self._note(f"cancel {run}")
+            self._checker.runs[run].cancelled = True
+            self._look(rq.Cancel(run), self.check_statuses(whole_batches=False))
+
+    def operate(self, request, then=lambda: None):
+        def answered(reply):
+            self._note(f"{request}: {reply.text}")
+            then()
+
+        self._insist(request, answered, OPERATOR)

@@ -1,0 +1,137 @@
+"""Random scenarios, and toy groups that show the checker their inputs and misbehave by chance."""
+
+from array import array
+from collections import Counter
+
+from support import toys
+
+from convoy.errors import Refused
+from convoy.fmi.group import ModelError
+from convoy.scenario.definition import Scenario, Series, Unit, Wire
+
+MOST_UNITS = 6
+FAILURES = ("error_at", "crash_at", "hang_at")
+
+
+def random_scenario(random, name, suppliers):
+    """Rings and single units, wired to each other and to a table. Unit names are unique to the scenario."""
+    steps = random.choice([1, 20, 120, 120, 250, 400])
+    names = [f"{name}u{number}" for number in range(random.randint(1, MOST_UNITS))]
+    units = {
+        unit: Unit(
+            f"{random.choice(suppliers)}/toy",
+            {"x0": random.randrange(10**6), "memory": random.choice([3, 40, 2000, 2000])},
+        )
+        for unit in names
+    }
+    while random.random() < 0.25:
+        step = random.choice([0, 1, steps, *(random.randint(1, steps) for _ in range(9))])
+        units[random.choice(names)].parameters[random.choice(FAILURES)] = step
+    sources, rest = {}, names
+    while rest:
+        size = random.randint(1, 3)
+        ring, rest = rest[:size], rest[size:]
+        for unit, before in zip(ring, [ring[-1], *ring], strict=False):
+            if unit != before:
+                sources[f"{unit}.a"] = f"{before}.x"
+    for number, unit in enumerate(names):
+        for target in toys.INPUTS:
+            producers = names[:number] if random.random() < 0.85 else names
+            if producers and random.random() < 0.4:
+                source = f"{random.choice(producers)}.{random.choice(toys.OUTPUTS)}"
+                sources.setdefault(f"{unit}.{target}", source)
+            elif random.random() < 0.1:
+                sources.setdefault(f"{unit}.{target}", "cycle.load")
+    delays = random.choice([[1], [1, 1, 2, 17], [3, 8, 17]])
+    wires = [
+        Wire(source, target, random.choice(delays), random.choice([1, 1, 1, 3, 10]))
+        for target, source in sources.items()
+    ]
+    tables = {}
+    if "cycle.load" in sources.values():
+        times_s = array("d", range(0, steps + 1, random.choice([1, 7, 50])))
+        values = array("d", [random.randrange(10**5) for _ in times_s])
+        tables["cycle"] = Series(("load",), (None,), times_s.tobytes(), values.tobytes(), "hold", True)
+    return Scenario(name, f"{name}.toml", 1.0, float(steps), units, tuple(wires), tables)
+
+
+def loop_of(scenario, unit):
+    """The units that both feed it and are fed by it, however indirectly."""
+    edges = {(wire.source.split(".")[0], wire.target.split(".")[0]) for wire in scenario.connections}
+    before, after = {unit}, {unit}
+    for _ in scenario.units:
+        before |= {source for source, target in edges if target in before}
+        after |= {target for source, target in edges if source in after}
+    return frozenset(before & after)
+
+
+def fits(scenario, seats):
+    """Whether its groups can be packed on hosts with these suppliers and seats."""
+
+    def pack(groups, free):
+        return not groups or any(
+            pack(groups[1:], [*free[:at], (supplier, count - groups[0][1]), *free[at + 1 :]])
+            for at, (supplier, count) in enumerate(free)
+            if supplier == groups[0][0] and count >= groups[0][1]
+        )
+
+    sizes = Counter(
+        (unit.model.split("/")[0], loop_of(scenario, name)) for name, unit in scenario.units.items()
+    )
+    return pack([(supplier, size) for (supplier, _), size in sizes.items()], seats)
+
+
+class WatchedGroup(toys.ToyGroup):
+    def __init__(self, spec, host):
+        super().__init__(spec, host.files, self._flaw)
+        self._cluster, self._slice_steps = host.world, host.slice_steps
+        self._real = True
+
+    def _chance(self, mishap):
+        chance = self._cluster.chances.get(mishap)
+        return bool(chance) and self._cluster.random.random() < chance
+
+    def _flaw(self, what, step):
+        if what == "scout" and self._chance("lie"):
+            self._cluster.checker.scout_lied(self.spec.units[0].name)
+            return True
+        return what == "restore" and self._chance("restore wrongly")
+
+    def read(self):
+        for index, unit in enumerate(self.spec.units):
+            if unit.parameters.get("error_at") == 0:
+                raise ModelError(unit.name, 0, "error", "a secret")
+            if 0 in (unit.parameters.get("crash_at"), unit.parameters.get("hang_at")):
+                raise toys.Crash(index, 0, unit.parameters.get("hang_at") == 0)
+        return super().read()
+
+    def _set(self, inputs, k):
+        super()._set(inputs, k)
+        if k and self._real:
+            for toy, unit in zip(self.toys, self.spec.units, strict=True):
+                given = {feed.variable: toy.inputs[feed.variable] for feed in unit.feeds if not feed.inside}
+                self._cluster.checker.unit_steps(unit.name, k, given)
+
+    def advance(self, inputs, count, budget_s, what="step"):
+        self._real = what == "step"
+        if self._real:
+            count = min(count, self._slice_steps)
+        elif self._chance("scout fails"):
+            count = self._cluster.random.randrange(count)
+        return super().advance(inputs, count, budget_s, what)
+
+    def save(self, path):
+        if self._chance("crash in saving"):
+            raise toys.Crash(0, self.step, self._cluster.random.random() < 0.3)
+        if self._chance("full disk"):
+            raise OSError("no space left on device")
+        return super().save(path)
+
+    def restore(self, path):
+        if self._chance("damaged snapshot"):
+            raise Refused("the snapshot is damaged")
+        if self._chance("error in restoring"):
+            raise ModelError(self.spec.units[0].name, 0, "error", "a secret")
+        if self._chance("crash in restoring"):
+            raise toys.Crash(0, 0, self._cluster.random.random() < 0.3)
+        super().restore(path)

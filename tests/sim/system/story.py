@@ -1,0 +1,375 @@
+"""One seed: the whole system under random work and faults. Once healed, it must finish and tidy up."""
+
+from contextlib import ExitStack
+from random import Random
+from unittest.mock import patch
+
+from support import toys
+
+from convoy.log.model import DIRECTORY
+from convoy.wire import requests as rq
+from sim.checker import require
+from sim.faults import FAULTY_S, Faults
+from sim.system.checker import leftovers
+from sim.system.clients import Clients
+from sim.system.cluster import Cluster, Host
+from sim.system.models import MOST_UNITS, fits, random_scenario
+
+SUPPLIERS = ["ash", "birch", "cedar"]
+PATIENCE_S = 60.0  # after healing, some run must save a step or end this often
+TIDY_S = 20.0
+
+# Short runs reach the code behind these limits only if the limits are small.
+SMALL_LIMITS = {
+    "convoy.master.flow._CREDIT_STEPS": 40,
+    "convoy.master.flow._BLOCK_BYTES": 500,
+    "convoy.master.flow._FLIGHT_BYTES": 2000,
+    "convoy.master.flow._BULK_FLIGHT_BYTES": 1000,
+    "convoy.master.flow._BULK_STEPS": 20,
+    "convoy.master.flow._BATCH_STEPS": 8,
+    "convoy.master.run._RECORD_STEPS": 16,
+    "convoy.master.sheet._TABLE_STEPS": 4,
+    "convoy.master.sheet._READ_BYTES": 1,
+    "convoy.master.window._FIRST_STEPS": 16,
+    "convoy.master.window._LONG_REST": 32,
+    "convoy.master.moves._SETTLE_S": 1.0,
+    "convoy.master.crew._MOVE_S": 3.0,
+    "convoy.master.crew.SNAPSHOT_MARGIN_STEPS": 4,
+    "convoy.host.snapshotting.SNAPSHOT_MARGIN_STEPS": 4,
+    "convoy.host.stepper._RESEND_BYTES": 300,
+    "convoy.host.tenant._OUTLOOK_S": 1.0,
+}
+# The moments at which a fault is most likely to fall between two halves of something.
+AMBUSHED = [
+    "Reserve", "Reserved", "Declined", "Start", "Reading", "Attach", "Attach", "Attached", "Failed", "Failed",
+    "Lost", "Release", "Detach", "Strays",
+]  # fmt: skip
+MISHAPS = {
+    "lie": 0.002, "scout fails": 0.2, "restore wrongly": 0.5, "damaged snapshot": 0.4, "full disk": 0.3,
+    "error in restoring": 0.4, "crash in restoring": 0.4, "crash in saving": 0.05,
+}  # fmt: skip
+
+
+class Story(Faults):
+    def __init__(self, seed, trace=False):
+        self.random = random = Random(seed)
+        self.replicas = random.choice([3, 3, 3, 5])
+        brokers, witness = self.replicas + random.choice([0, 0, 0, 1, 2]), random.random() < 0.5
+        super().__init__(Cluster(random.getrandbits(64), brokers, self.replicas, witness), trace)
+        self.checker, self.hosts = self.cluster.checker, self.cluster.hosts
+        self.names = list(self.brokers)
+        self.clients = Clients(self.cluster, random, self.note)
+        self.leaving = None  # a broker that the operator is replacing
+        self.batches = 0
+        self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
+        self.cluster.chances = {name: chance for name, chance in MISHAPS.items() if random.random() < 0.25}
+        self.note(f"{brokers} brokers, {self.replicas} replicas, witness {witness}")
+        self.note(f"small limits {self.limits}, mishaps {self.cluster.chances}")
+        self.suppliers = SUPPLIERS[: random.choice([2, 3, 3])]
+        self.places = random.choice(["ample", "ample", "ample", "scarce", "tight"])
+        for supplier in self.suppliers:
+            self.found(supplier)
+        # Each seed has only some kinds of fault, so that rare ones get long stretches to themselves.
+        broker_faults = [
+            self.crash, self.cut_power, self.cut_all_power, self.swap_disk, self.damage_record,
+            self.fill_disk, self.slow_disk, self.pause, self.partition, self.cut_one_way,
+            self.degrade_network, self.stop_gently, self.add_broker, self.replace_broker,
+        ]  # fmt: skip
+        host_faults = [
+            self.kill_host, self.kill_supplier, self.pause_host, self.cut_host, self.cut_supplier,
+            self.cut_link, self.drop_link, self.kill_worker, self.drain, self.slow_host,
+            self.break_vault, self.kill_master_and_host, self.cut_all_power_and_hosts,
+        ]  # fmt: skip
+        self.broker_faults = random.sample(broker_faults, random.randint(1, 6))
+        self.host_faults = random.sample(host_faults, random.randint(1, 6))
+        self.broker_gap_s, self.host_gap_s = random.choice([1.0, 3.0, 6.0]), random.choice([0.5, 1.5, 4.0])
+        self.ambushed = set(random.sample(AMBUSHED, random.randint(0, 4)))
+        self.cluster.tap = self.ambush
+
+    def found(self, supplier):
+        """Any one host can hold a whole run, unless places are tight: then it takes all of them together."""
+        random = self.random
+        interface = toys.interface(supplier, random.random() < 0.85, random.random() < 0.7)
+        round_trip_s = random.uniform(0.02, 0.08)
+        settings = {"cores": random.choice([1, 1, 0.01]), "scout_cores": random.choice([None, None, 1e-4])}
+        for number in range(1, random.choice([1, 2, 2, 3]) + 1):
+            if self.places == "scarce":
+                settings |= random.choice([{"seats": MOST_UNITS}, {"memory_bytes": 25 << 20}])
+            elif self.places == "tight":
+                settings["seats"] = random.randint(1, 4)
+            name = f"{supplier}-{number}"
+            self.clock.run(random.random() * 0.1)
+            self.hosts[name] = host = Host(self.cluster, name, interface, round_trip_s, **settings)
+            host.slice_steps, host.slice_s = random.choice([(200, 0.002), (20, 0.2), (5, 0.1), (5, 0.2)])
+            self.note(f"{name}: {settings}, scouts {interface.scouts}, exact_state {interface.exact_state}")
+
+    def run(self):
+        with ExitStack() as stack:
+            for name, value in self.limits.items():
+                stack.enter_context(patch(name, value))
+            self.clock.run(1.0)
+            self.repeat(self.submit, 6.0)
+            self.repeat(self.clients.poll, 0.5)
+            self.repeat(self.clients.read, 1.0)
+            self.repeat(self.clients.cancel, 30.0)
+            self.repeat(self.strike_broker, self.broker_gap_s)
+            self.repeat(self.strike_host, self.host_gap_s)
+            self.tend()
+            self.submit()
+            self.clock.run(FAULTY_S)
+            self.heal()
+            self.check_progress()
+            self.check_results()
+            self.check_tidy()
+        return self
+
+    def repeat(self, action, mean_gap_s):
+        def turn():
+            if self.faulty:
+                action()
+                self.repeat(action, mean_gap_s)
+
+        self.clock.after(self.random.expovariate(1 / mean_gap_s), turn)
+
+    # Work
+
+    def submit(self):
+        random = self.random
+        self.batches += 1
+        names = [f"s{self.batches}{letter}" for letter in "abc"[: random.choice([1, 1, 2, 3])]]
+        scenarios = [self.scenario(name) for name in names]
+        self.clients.submit(scenarios, scouts=random.random() < 0.7, priority=random.choice([0, 0, 1, -1]))
+
+    def scenario(self, name):
+        seats = [(host.interface.supplier, host.seats or MOST_UNITS) for host in self.hosts.values()]
+        while not fits(scenario := random_scenario(self.random, name, self.suppliers), seats):
+            pass
+        return scenario
+
+    def logs(self):
+        return [DIRECTORY, *self.unended(), *self.clients.runs]
+
+    def unended(self):
+        return [run for run in self.clients.runs if not self.checker.runs[run].end]
+
+    def tend(self):
+        for name in self.cluster.live():
+            if self.random.random() < 0.1:  # mostly, the product should meet the damage first
+                self.scrub(self.brokers[name])
+            self.discharge(self.brokers[name])
+        self.clock.after(0.5, self.tend)
+
+    # Faults of brokers
+
+    def pick_broker(self):
+        """Mostly a master."""
+        names = [name for name in self.names if name != self.lost]
+        masters = [name for name in names if self.brokers[name].broker.held.led]
+        return self.random.choice(masters if masters and self.random.random() < 0.6 else names)
+
+    def strike_broker(self):
+        fault, name = self.random.choice(self.broker_faults), self.pick_broker()
+        self.note(f"{fault.__name__} {name}")
+        fault(name)
+
+    def strand(self, name):
+        """What it has sent to hosts arrives once it has been deposed."""
+        before = set(self.network.cuts)
+        self.network.cut([name], [*self.names, *self.hosts])
+        self.clock.after(
+            self.random.uniform(2, 4), self.network.cuts.difference_update, self.network.cuts - before
+        )
+
+    def stop_gently(self, name):
+        machine = self.brokers[name]
+        if machine.process.running:
+            process = machine.process
+            machine.broker.stop().then(lambda _: process.after(0, self.crash, name))
+
+    def add_broker(self, _, then=lambda: None):
+        name = f"b{len(self.brokers) + 1}"
+        if len(self.brokers) < 8:
+            self.names.append(name)
+            self.cluster.start_machine(name)
+            self.clients.operate(rq.AddBroker(name, f"{name}:443", name), then)
+
+    def replace_broker(self, name):
+        """One that works, or one that has just died for good."""
+        if self.leaving is None and len(self.brokers) < 8:
+            self.leaving = name
+            self.lose_for_good(name)
+            self.add_broker(name, lambda: self.clients.operate(rq.RemoveBroker(name)))
+
+    # Faults of hosts
+
+    def pick_host(self):
+        """Mostly one at work."""
+        hosts = list(self.hosts.values())
+        busy = [host for host in hosts if host.process.alive and host.agent.tenants]
+        return self.random.choice(busy if busy and self.random.random() < 0.8 else hosts)
+
+    def colleagues(self, host):
+        return [other for other in self.hosts.values() if other.interface is host.interface]
+
+    def strike_host(self):
+        fault, host = self.random.choice(self.host_faults), self.pick_host()
+        self.note(f"{fault.__name__} {host.name}")
+        fault(host)
+
+    def ambush(self, host, broker, message):
+        if self.faulty and type(message).__name__ in self.ambushed and self.random.random() < 0.15:
+            self.clock.after(self.random.random() * host.round_trip_s, self.spring, host, broker)
+
+    def spring(self, host, broker):
+        if self.faulty and broker != self.lost:
+            fault, *victims = self.random.choice(
+                [(fault, host) for fault in (self.kill_worker, self.kill_host)]
+                + [(fault, broker) for fault in (self.pause, self.crash, self.strand, self.strand)]
+                + [(self.drop_link, host, broker)] * 3
+            )
+            self.note(f"ambush: {fault.__name__} between {host.name} and {broker}")
+            fault(*victims)
+
+    def much_later(self, action, *arguments):
+        """Long enough, often, for a host to be given up."""
+        self.clock.after(self.random.choice([0.5, 5, 12]) * self.random.random(), action, *arguments)
+
+    def revive_host(self, host):
+        if not host.process.alive:
+            self.note(f"start {host.name}")
+            host.start()
+
+    def kill_host(self, host):
+        host.kill(closing=self.random.random() < 0.5)
+        needed = host is self.colleagues(host)[0] or self.places == "tight"
+        if needed or self.random.random() < 0.8:  # else it stays dead
+            self.much_later(self.revive_host, host)
+
+    def kill_supplier(self, host):
+        for each in self.colleagues(host):
+            self.kill_host(each)
+
+    def kill_master_and_host(self, host):
+        self.random.choice([self.crash, self.cut_power])(self.pick_broker())
+        self.kill_host(host)
+
+    def cut_all_power_and_hosts(self, host):
+        if self.random.random() < 0.3:
+            self.cut_all_power(None)
+            for each in self.hosts.values():
+                self.kill_host(each)
+
+    def pause_host(self, host):
+        host.process.pause()
+        self.much_later(host.process.resume)
+
+    def cut_hosts(self, hosts, brokers):
+        sides, before = [[host.name for host in hosts], brokers], set(self.network.cuts)
+        self.random.shuffle(sides)
+        self.network.cut(*sides, both_ways=self.random.random() < 0.6)
+        self.much_later(self.network.cuts.difference_update, self.network.cuts - before)
+
+    def cut_host(self, host):
+        self.cut_hosts([host], self.names)
+
+    def cut_supplier(self, host):
+        self.cut_hosts(self.colleagues(host), self.names)
+
+    def cut_link(self, host):
+        self.cut_hosts([host], [self.pick_broker()])
+
+    def drop_link(self, host, broker=None):
+        """Either end closes it, and what was on its way there is lost."""
+        if link := host.links.get(broker or self.pick_broker()):
+            self.random.choice([link, link.other]).close(host.round_trip_s / 2)
+
+    def kill_worker(self, host):
+        if host.process.running and (workers := [worker for worker in host.workers if worker.events]):
+            self.random.choice(workers).events.ended(self.random.choice([-9, None]))
+
+    def drain(self, host):
+        host.agent.draining = True
+        self.much_later(setattr, host.agent, "draining", False)
+
+    def slow_host(self, host):
+        host.jitter_s = self.random.choice([0.02, 0.2, 1.0])
+        self.much_later(setattr, host, "jitter_s", 0.0)
+
+    def break_vault(self, _):
+        if self.random.random() < 0.5:
+            self.cluster.vault.clear()
+        else:
+            self.cluster.vault_is_down = True
+            self.much_later(setattr, self.cluster, "vault_is_down", False)
+
+    # The end
+
+    def heal(self):
+        """Hosts come back by themselves, if at all. Models go on misbehaving."""
+        super().heal()
+        if self.lost:
+            self.clock.after(5.0, self.clients.operate, rq.Override([self.lost], True))
+
+    def wait(self, condition, describe, limit_s=PATIENCE_S):
+        if not self.clock.run_until(condition, limit_s, 0.25):
+            raise TimeoutError(f"not within {limit_s} s: {describe()}")
+
+    def progress(self):
+        return [(run.saved_step, run.end is None) for run in self.checker.runs.values()]
+
+    def statuses(self):
+        """Of every run there is, from a broker that is sure of that."""
+        answers = []
+
+        def answered():
+            check = self.clients.check_statuses(whole_batches=True)
+            answers.append(reply := self.cluster.ask(rq.GetStatus(), self.random.choice(self.staying())))
+            return isinstance(reply, rq.Statuses) and not reply.stale and (check(reply) or True)
+
+        self.wait(answered, lambda: answers[-1])
+        return answers[-1].runs
+
+    def staying(self):
+        return [name for name in self.cluster.live() if name != self.leaving]
+
+    def check_progress(self):
+        self.wait(lambda: not self.clients.unanswered, lambda: "an answer to every request")
+        self.statuses()
+        while self.unended():
+            before = self.progress()
+            self.wait(
+                lambda before=before: self.progress() != before,
+                lambda: [
+                    (s.id, s.name, s.state, s.saved_step, s.waiting_for, s.notes)
+                    for s in self.statuses()
+                    if s.id in self.unended()
+                ],
+            )
+
+    def check_results(self):
+        self.wait(lambda: all(s.saved_step is not None for s in self.statuses()), self.statuses)
+        listed = {status.id for status in self.statuses()}
+        require(listed == set(self.clients.runs), "an accepted run is no longer listed")
+        require(self.checker.started_runs <= listed, "a run of a batch that was not accepted has started")
+        self.check_progress()  # one try of a batch may have been refused, and a slower one accepted
+        for run in self.clients.runs:
+            known, rows = self.checker.runs[run], self.cluster.rows(run, self.random.choice(self.staying()))
+            require(
+                rows == known.oracle.rows[: known.saved_step + 1], f"the result of {run} is not lockstep's"
+            )
+
+    def check_tidy(self):
+        def left():
+            hosts = [host for host in self.hosts.values() if host.process.alive]
+            return leftovers([self.brokers[name] for name in self.staying()], hosts)
+
+        def brokers():
+            return [
+                set(self.brokers[name].broker.cluster.directory.brokers) == set(self.names) - {self.leaving}
+                for name in self.staying()
+            ]
+
+        self.wait(lambda: not left(), left, TIDY_S)
+        self.wait(
+            lambda: all(brokers()), lambda: f"{self.leaving} being replaced: {brokers()}", 2 * PATIENCE_S
+        )

@@ -1,0 +1,73 @@
+"""Random stories of the whole system must pass, and must fail once a bug is planted."""
+
+import os
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from sim import plants
+from sim.checker import Violation
+from sim.seeds import failure
+from sim.system.checker import Checker
+from sim.system.story import Story
+
+SEEDS = 200
+
+
+@pytest.mark.parametrize("first", range(0, SEEDS, 10))
+def test_seeds(first):
+    assert [line for seed in range(first, first + 10) if (line := failure(Story, seed))] == []
+
+
+def test_a_seed_repeats_itself_in_another_process():
+    def trace(hash_seed):
+        environment = {
+            **os.environ,
+            "PYTHONPATH": str(Path(__file__).parents[2]),
+            "PYTHONHASHSEED": hash_seed,
+        }
+        command = [sys.executable, "-m", "sim.system", "--seed", "1"]
+        return subprocess.run(command, env=environment, capture_output=True, check=True).stdout
+
+    assert trace("1") == trace("2")
+
+
+def violations(seeds=3000):
+    for seed in range(seeds):
+        with suppress(TimeoutError):  # only broken promises count
+            try:
+                Story(seed).run()
+            except Violation as violation:
+                yield str(violation)
+
+
+@pytest.mark.parametrize(
+    ("plant", "words"),
+    [
+        (plants.no_fsync, "synced copies"),
+        (plants.no_merge_at_start, ""),
+        (plants.no_fencing, ""),
+        (plants.no_fencing_at_hosts, "answered epoch"),
+        (plants.an_input_one_step_late, "took step"),
+        (plants.a_proof_of_one_step_too_many, "took step"),
+    ],
+)
+def test_a_planted_bug_is_caught(plant, words, monkeypatch):
+    plant(monkeypatch)
+    assert words in next(violations())
+
+
+@pytest.mark.parametrize("digests", [True, False])
+def test_only_the_digests_keep_the_rows_of_a_late_input_from_being_saved(digests, monkeypatch):
+    monkeypatch.setattr(Checker, "unit_steps", lambda *_: None)  # which would see it first
+    plants.an_input_one_step_late(monkeypatch)
+    if not digests:
+        plants.no_digest_check(monkeypatch)
+    found = list(violations(8))
+    assert found
+    assert all(("does not repeat itself" if digests else "is not lockstep's") in text for text in found), (
+        found
+    )
