@@ -136,7 +136,7 @@ def test_the_coupling_graph(page, morning):
     page.goto(f"{page.origin}#/run/{morning.steady.id}?tab=coupling")
     expect(page.locator(".node")).to_have_count(4)
     expect(page.locator(".band")).to_contain_text("Loop 1")
-    expect(page.locator(".edge.delayed > text")).to_have_text(["500", "500"])
+    expect(page.locator(".edge.delayed > text")).to_have_text(["500"])
     page.locator(".node", has_text="westwork").click()
     expect(page.get_by_text("east.x → west.u delay 500").last).to_be_visible()
     page.keyboard.press("3")

@@ -48,5 +48,6 @@ addEventListener("hashchange", route);
 route();
 poll(forever, 20_000, async () => {
   const { user, broker } = await get("session", {}, forever);
-  byId("who").textContent = `${user.name} · ${user.role === "operator" ? "all companies" : user.company} · ${broker}`;
+  byId("who").textContent =
+    `${user.name} · ${user.role === "operator" ? "all companies" : user.company} · ${broker}`;
 });

@@ -9,10 +9,12 @@ export class Refusal extends Error {}
 
 export async function ask(path, query, signal, patience_ms = PATIENCE_MS) {
   const deadline = AbortSignal.any([signal, AbortSignal.timeout(patience_ms)]);
-  const response = await fetch(`/api/${path}?${new URLSearchParams(query)}`, { signal: deadline }).catch(() => {
-    const tunnel = location.protocol === "http:" ? "; is `convoy dashboard` still running?" : "";
-    throw new Error(`no broker answers${tunnel}`);
-  });
+  const response = await fetch(`/api/${path}?${new URLSearchParams(query)}`, { signal: deadline }).catch(
+    () => {
+      const tunnel = location.protocol === "http:" ? "; is `convoy dashboard` still running?" : "";
+      throw new Error(`no broker answers${tunnel}`);
+    },
+  );
   if (response.ok) return response;
   if (response.status === 401) location.reload();
   const { error } = await response.json().catch(() => ({ error: response.statusText }));
@@ -37,7 +39,8 @@ function report(key, text) {
 
 function rest(milliseconds) {
   return new Promise((resolve) => {
-    const wake = () => (document.hidden ? document.addEventListener("visibilitychange", wake, { once: true }) : resolve());
+    const wake = () =>
+      document.hidden ? document.addEventListener("visibilitychange", wake, { once: true }) : resolve();
     setTimeout(wake, milliseconds);
   });
 }
@@ -59,11 +62,13 @@ export async function poll(signal, period_ms, work, refused) {
       if (again === false) return;
     } catch (error) {
       if (signal.aborted) return;
-      if (error instanceof Refusal && refused) return report(key, null), refused(error.message);
+      if (error instanceof Refusal && refused) return (report(key, null), refused(error.message));
       const age = fresh_s ? ` This is how things stood at ${moment(fresh_s)}.` : "";
       report(key, `Not up to date: ${error.message.replace(/[^?]$/, "$&.")}${age} Trying again…`);
     }
-    await rest(troubles.has(key) ? 2000 : Math.max(period_ms, Math.min(2 * (performance.now() - began), 10_000)));
+    await rest(
+      troubles.has(key) ? 2000 : Math.max(period_ms, Math.min(2 * (performance.now() - began), 10_000)),
+    );
   }
 }
 

@@ -44,7 +44,8 @@ export function show(element, ...parts) {
 
 function morph(old, fresh) {
   if (old instanceof Text) return void (old.data = fresh.data);
-  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name) && name !== "open") old.removeAttribute(name);
+  for (const name of old.getAttributeNames())
+    if (!fresh.hasAttribute(name) && name !== "open") old.removeAttribute(name);
   for (const { name, value } of fresh.attributes) {
     if (name === "style") old.style.cssText = value;
     else old.setAttribute(name, value);
@@ -80,7 +81,12 @@ export function bar(...parts) {
 export function table(headings, rows) {
   const kinds = headings.map((heading) => ({ class: { ">": "number", "~": "prose" }[heading[0]] }));
   const head = headings.map((heading, index) => h("th", kinds[index], heading.replace(/^[>~]/, "")));
-  const body = rows.map((row) => h("tr", row.map((cell, index) => h("td", kinds[index], cell))));
+  const body = rows.map((row) =>
+    h(
+      "tr",
+      row.map((cell, index) => h("td", kinds[index], cell)),
+    ),
+  );
   return h("table", h("thead", h("tr", head)), h("tbody", body));
 }
 
@@ -91,7 +97,9 @@ addEventListener("repaint", () => colours.clear());
 export function colour(variable, within) {
   const key = `${variable} ${within}`;
   if (!colours.has(key)) {
-    const probe = document.body.appendChild(h("i", { class: within, style: { color: `var(--${variable})` } }));
+    const probe = document.body.appendChild(
+      h("i", { class: within, style: { color: `var(--${variable})` } }),
+    );
     colours.set(key, getComputedStyle(probe).color);
     probe.remove();
   }
@@ -101,7 +109,10 @@ export function colour(variable, within) {
 /** A cleared, sharp canvas, to be drawn on in CSS pixels. */
 export function paper(canvas) {
   const { clientWidth: width, clientHeight: height } = canvas;
-  [canvas.width, canvas.height] = [Math.round(width * devicePixelRatio), Math.round(height * devicePixelRatio)];
+  [canvas.width, canvas.height] = [
+    Math.round(width * devicePixelRatio),
+    Math.round(height * devicePixelRatio),
+  ];
   const pen = canvas.getContext("2d");
   pen.scale(devicePixelRatio, devicePixelRatio);
   pen.font = `11px ${getComputedStyle(document.body).fontFamily}`;
@@ -119,7 +130,8 @@ export function onRepaint(element, signal, draw) {
 /** Single keys, except while the user types. An action that gives false lets the key through. */
 export function onKeys(signal, actions) {
   const listen = (event) => {
-    const typing = event.target.matches?.("input[type=search], select") || document.querySelector("dialog[open]");
+    const typing =
+      event.target.matches?.("input[type=search], select") || document.querySelector("dialog[open]");
     if (typing || event.metaKey || (event.ctrlKey && !event.getModifierState("AltGraph"))) return;
     if (event.altKey && event.key.length > 1) return;
     if (Object.hasOwn(actions, event.key) && actions[event.key](event) !== false) event.preventDefault();
@@ -133,7 +145,12 @@ export function search(label, signal, changed, entered) {
     if (key === "Enter") entered();
     if (key === "Escape" || key === "ArrowDown") field.blur();
   };
-  const settings = { type: "search", placeholder: `${label}  ( / )`, "aria-label": label, spellcheck: "false" };
+  const settings = {
+    type: "search",
+    placeholder: `${label}  ( / )`,
+    "aria-label": label,
+    spellcheck: "false",
+  };
   const field = h("input", { ...settings, oninput: changed, onkeydown });
   onKeys(signal, { "/": () => (field.focus(), field.select()) });
   return field;
@@ -141,6 +158,9 @@ export function search(label, signal, changed, entered) {
 
 /** A test for text that holds every word of a filter. */
 export function matcher(filter) {
-  const words = filter.toLowerCase().split(/[\s*]+/).filter(Boolean);
+  const words = filter
+    .toLowerCase()
+    .split(/[\s*]+/)
+    .filter(Boolean);
   return (text) => words.every((word) => text.toLowerCase().includes(word));
 }

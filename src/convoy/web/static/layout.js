@@ -16,14 +16,17 @@ function loopDepths(nodes, neighbours) {
   const widest = Math.max(4, Math.ceil(Math.sqrt(nodes.length)));
   const placed = (node) => neighbours.get(node).filter((other) => depths.has(other));
   const urgency = (node) => 1000 * placed(node).length + neighbours.get(node).length;
-  for (const left = new Set(nodes); left.size; ) {
+  for (const left = new Set(nodes); left.size;) {
     const node = [...left].reduce((a, b) => (urgency(b) > urgency(a) ? b : a));
     const [near, taken] = [placed(node).map((other) => depths.get(other)), [...depths.values()]];
     const crowd = (depth) => taken.filter((other) => other === depth).length;
     const cost = (depth) => near.reduce((sum, other) => sum + Math.abs(other - depth), crowd(depth) / widest);
     const choices = [...new Set([0, ...taken.flatMap((depth) => [depth + 1, depth - 1])])];
     const free = choices.filter((depth) => !near.includes(depth) && crowd(depth) < widest);
-    depths.set(node, free.reduce((a, b) => (cost(b) < cost(a) ? b : a)));
+    depths.set(
+      node,
+      free.reduce((a, b) => (cost(b) < cost(a) ? b : a)),
+    );
     left.delete(node);
   }
   // The end that the earlier stages feed goes on top.
@@ -35,7 +38,7 @@ function loopDepths(nodes, neighbours) {
 
 function assignLayers(stages, edges) {
   const neighbours = new Map(stages.flat().map((node) => [node, []]));
-  for (const { from, to } of edges) neighbours.get(from).push(to), neighbours.get(to).push(from);
+  for (const { from, to } of edges) (neighbours.get(from).push(to), neighbours.get(to).push(from));
   const bands = [];
   let deepest = -1;
   for (const nodes of stages) {
@@ -46,7 +49,8 @@ function assignLayers(stages, edges) {
     } else {
       const [node] = nodes;
       node.layer = Math.max(-1, ...neighbours.get(node).map((other) => other.layer ?? -1)) + 1;
-      for (const { top, bottom } of bands) if (node.layer >= top && node.layer <= bottom) node.layer = bottom + 1;
+      for (const { top, bottom } of bands)
+        if (node.layer >= top && node.layer <= bottom) node.layer = bottom + 1;
     }
     deepest = Math.max(deepest, ...nodes.map((node) => node.layer));
   }
@@ -57,8 +61,10 @@ function assignLayers(stages, edges) {
 function settle(layer, goals) {
   const apart = (a, b) => (a.width + b.width) / 2 + (a.height && b.height ? GAP_PX : GAP_PX / 3);
   const [rightwards, leftwards] = [[...goals], [...goals]];
-  for (let i = 1; i < layer.length; i++) rightwards[i] = Math.max(goals[i], rightwards[i - 1] + apart(layer[i - 1], layer[i]));
-  for (let i = layer.length - 2; i >= 0; i--) leftwards[i] = Math.min(goals[i], leftwards[i + 1] - apart(layer[i], layer[i + 1]));
+  for (let i = 1; i < layer.length; i++)
+    rightwards[i] = Math.max(goals[i], rightwards[i - 1] + apart(layer[i - 1], layer[i]));
+  for (let i = layer.length - 2; i >= 0; i--)
+    leftwards[i] = Math.min(goals[i], leftwards[i + 1] - apart(layer[i], layer[i + 1]));
   layer.forEach((point, index) => (point.x = (rightwards[index] + leftwards[index]) / 2));
 }
 
@@ -78,22 +84,38 @@ function spreadPorts(ends) {
 export function layOut(stages, edges) {
   const bands = assignLayers(stages, edges);
   const layers = [];
-  const add = (point) => ((layers[point.layer] ??= []).push(Object.assign(point, { above: [], below: [] })), point);
+  const add = (point) => (
+    (layers[point.layer] ??= []).push(Object.assign(point, { above: [], below: [] })),
+    point
+  );
   stages.flat().forEach(add);
   for (const edge of edges) {
     edge.rises = edge.from.layer > edge.to.layer;
     const [top, bottom] = edge.rises ? [edge.to, edge.from] : [edge.from, edge.to];
-    const bends = Array.from({ length: bottom.layer - top.layer - 1 }, (_, index) => add({ layer: top.layer + index + 1, width: BEND_PX, height: 0 }));
+    const bends = Array.from({ length: bottom.layer - top.layer - 1 }, (_, index) =>
+      add({ layer: top.layer + index + 1, width: BEND_PX, height: 0 }),
+    );
     edge.chain = [top, ...bends, bottom];
-    edge.chain.slice(1).forEach((point, index) => (point.above.push(edge.chain[index]), edge.chain[index].below.push(point)));
+    edge.chain
+      .slice(1)
+      .forEach((point, index) => (point.above.push(edge.chain[index]), edge.chain[index].below.push(point)));
   }
-  for (const layer of layers) settle(layer, layer.map(() => 0));
+  for (const layer of layers)
+    settle(
+      layer,
+      layer.map(() => 0),
+    );
   for (let sweep = 0; sweep < 2 * SWEEPS; sweep++) {
-    const pulls = (point) => (sweep >= SWEEPS ? [...point.above, ...point.below] : sweep % 2 ? point.below : point.above);
+    const pulls = (point) =>
+      sweep >= SWEEPS ? [...point.above, ...point.below] : sweep % 2 ? point.below : point.above;
     for (const layer of sweep % 2 ? layers.toReversed() : layers) {
-      for (const point of layer) point.goal = pulls(point).length ? mean(pulls(point).map((other) => other.x)) : point.x;
+      for (const point of layer)
+        point.goal = pulls(point).length ? mean(pulls(point).map((other) => other.x)) : point.x;
       layer.sort((a, b) => a.goal - b.goal);
-      settle(layer, layer.map((point) => point.goal));
+      settle(
+        layer,
+        layer.map((point) => point.goal),
+      );
     }
   }
   let y = BAND_PX;
@@ -109,13 +131,28 @@ export function layOut(stages, edges) {
   [exits, entries].forEach(spreadPorts);
   edges.forEach((edge, index) => {
     const [exit, entry] = [exits[index], entries[index]];
-    const through = edge.chain.slice(1, -1).flatMap((bend) => [[bend.x, rows[bend.layer].top], [bend.x, rows[bend.layer].bottom]]);
+    const through = edge.chain.slice(1, -1).flatMap((bend) => [
+      [bend.x, rows[bend.layer].top],
+      [bend.x, rows[bend.layer].bottom],
+    ]);
     const [leaves, arrives] = [rows[exit.node.layer].bottom, rows[entry.node.layer].top];
-    edge.points = [[exit.x, exit.node.y + exit.node.height], [exit.x, leaves], ...through, [entry.x, arrives], [entry.x, entry.node.y]];
+    edge.points = [
+      [exit.x, exit.node.y + exit.node.height],
+      [exit.x, leaves],
+      ...through,
+      [entry.x, arrives],
+      [entry.x, entry.node.y],
+    ];
   });
   const points = layers.flat();
-  const left = points.reduce((least, point) => Math.min(least, point.x - point.width / 2), Infinity) - 2 * BAND_PX;
-  const right = points.reduce((most, point) => Math.max(most, point.x + point.width / 2), -Infinity) + 2 * BAND_PX;
-  for (const band of bands) Object.assign(band, { y: rows[band.top].top - 2 * BAND_PX, bottom_y: rows[band.bottom].bottom + BAND_PX });
+  const left =
+    points.reduce((least, point) => Math.min(least, point.x - point.width / 2), Infinity) - 2 * BAND_PX;
+  const right =
+    points.reduce((most, point) => Math.max(most, point.x + point.width / 2), -Infinity) + 2 * BAND_PX;
+  for (const band of bands)
+    Object.assign(band, {
+      y: rows[band.top].top - 2 * BAND_PX,
+      bottom_y: rows[band.bottom].bottom + BAND_PX,
+    });
   return { bands, left, width: right - left, height: y - LAYER_GAP_PX + BAND_PX };
 }

@@ -12,7 +12,18 @@ function totals(name, hosts) {
   const [cores, busy] = [sum(up, "cores"), sum(up, "busy_cores")];
   const [step_s, scout_s] = [sum(hosts, "step_cpu_s"), sum(hosts, "scout_cpu_s")];
   const trip_s = trips_s[trips_s.length >> 1];
-  return { name, hosts, up, cores, busy, share: busy / (cores || 1), units: sum(up, "units"), trip_s, step_s, scout_s };
+  return {
+    name,
+    hosts,
+    up,
+    cores,
+    busy,
+    share: busy / (cores || 1),
+    units: sum(up, "units"),
+    trip_s,
+    step_s,
+    scout_s,
+  };
 }
 
 /** By name, so that the rows hold still. */
@@ -51,8 +62,18 @@ function hostCell(host) {
 }
 
 function supplierTable(hosts) {
-  if (!hosts.length) return empty("No hosts", "No supplier that shares a model with you has a host connected.");
-  const headings = ["Supplier", ">Hosts", "Each host's CPU", ">Round trip", ">Units", ">Busy cores", "Load", ">"];
+  if (!hosts.length)
+    return empty("No hosts", "No supplier that shares a model with you has a host connected.");
+  const headings = [
+    "Supplier",
+    ">Hosts",
+    "Each host's CPU",
+    ">Round trip",
+    ">Units",
+    ">Busy cores",
+    "Load",
+    ">",
+  ];
   const rows = suppliers(hosts).map((s) => [
     h("b", s.name),
     hostCount(s),
@@ -93,11 +114,20 @@ export function loadPage(view, signal) {
     show(
       view,
       h(".line.wrap", h("h1", "Suppliers"), dim("All customers' load, as this broker hears of it")),
-      stale && h("p.notice.stalled", "This broker cannot reach a majority of the others, so its list may be old."),
+      stale &&
+        h("p.notice.stalled", "This broker cannot reach a majority of the others, so its list may be old."),
       h(
         ".card.figures",
-        figure("Hosts connected", `${whole(all.up.length)} of ${whole(hosts.length)}`, count(suppliers(hosts).length, "supplier")),
-        figure("Busy cores", `${rough(all.busy)} of ${whole(all.cores)}`, `stepping ${count(all.units, "unit")}`),
+        figure(
+          "Hosts connected",
+          `${whole(all.up.length)} of ${whole(hosts.length)}`,
+          count(suppliers(hosts).length, "supplier"),
+        ),
+        figure(
+          "Busy cores",
+          `${rough(all.busy)} of ${whole(all.cores)}`,
+          `stepping ${count(all.units, "unit")}`,
+        ),
         figure("Scouts' share of CPU", percent(scouting), "since each host started"),
         figure("Brokers up", `${up} of ${brokers.length}`, ""),
       ),

@@ -12,30 +12,62 @@ const total = (runs, part) => runs.reduce((sum, run) => sum + (part(run) ?? 0), 
 
 function finish({ now, started_at, ended_at, overview, others_remaining_s: others_s, runs }) {
   if (runs.every(isEnded)) {
-    return figure("Ended", ended_at ? moment(ended_at) : "–", started_at && ended_at && `after ${duration(ended_at - started_at)}`);
+    return figure(
+      "Ended",
+      ended_at ? moment(ended_at) : "–",
+      started_at && ended_at && `after ${duration(ended_at - started_at)}`,
+    );
   }
   const { remaining_s, states } = overview;
-  if (remaining_s !== null) return figure("Forecast finish", moment(now + remaining_s), `in about ${duration(remaining_s)}`);
-  if (!states.stalled) return figure("Forecast finish", "Not known yet", states.running ? "no pace is measured yet" : "no run has its places yet");
-  return figure("Forecast finish", "Stalled", others_s === null ? "no forecast while runs wait" : `the other runs by ${moment(now + others_s)}`);
+  if (remaining_s !== null)
+    return figure("Forecast finish", moment(now + remaining_s), `in about ${duration(remaining_s)}`);
+  if (!states.stalled)
+    return figure(
+      "Forecast finish",
+      "Not known yet",
+      states.running ? "no pace is measured yet" : "no run has its places yet",
+    );
+  return figure(
+    "Forecast finish",
+    "Stalled",
+    others_s === null ? "no forecast while runs wait" : `the other runs by ${moment(now + others_s)}`,
+  );
 }
 
 function figures(night) {
   const { runs, overview } = night;
   const steps = total(runs, (run) => run.steps);
   const savedBy = (name) => total(runs, (run) => (run.state === name ? progress(run) * run.steps : 0));
-  const parts = ["finished", "running", "stalled", "failed", "cancelled"].map((name) => [savedBy(name) / steps, name]);
+  const parts = ["finished", "running", "stalled", "failed", "cancelled"].map((name) => [
+    savedBy(name) / steps,
+    name,
+  ]);
   const saved = total(parts, ([share]) => share);
   const { finished = 0, failed = 0, stalled = 0, cancelled = 0 } = overview.states;
   const others = Object.entries({ failed, stalled, cancelled }).filter(([, number]) => number);
   const pace = total(runs, (run) => run.steps_per_s);
   const unknown = runs.filter((run) => run.saved_step === null).length;
-  const note = unknown ? `not known for ${count(unknown, "run")}` : pace ? `${whole(pace)} steps a second` : `${whole(saved * steps)} of ${whole(steps)}`;
+  const note = unknown
+    ? `not known for ${count(unknown, "run")}`
+    : pace
+      ? `${whole(pace)} steps a second`
+      : `${whole(saved * steps)} of ${whole(steps)}`;
   return [
-    figure("Finished", `${whole(finished)} of ${count(runs.length, "run")}`, others.map(([name, n]) => `${whole(n)} ${name}`).join(", ") || "none failed"),
+    figure(
+      "Finished",
+      `${whole(finished)} of ${count(runs.length, "run")}`,
+      others.map(([name, n]) => `${whole(n)} ${name}`).join(", ") || "none failed",
+    ),
     figure("Steps saved", h(".line", h("b", percent(saved)), bar(...parts)), note),
     finish(night),
-    figure("Recoveries", whole(overview.recoveries), `${count(total(runs, (run) => run.moves), "move")} between hosts`),
+    figure(
+      "Recoveries",
+      whole(overview.recoveries),
+      `${count(
+        total(runs, (run) => run.moves),
+        "move",
+      )} between hosts`,
+    ),
   ];
 }
 
@@ -44,37 +76,70 @@ const runLink = (run) => h("a", { href: link("run", run.id) }, run.name);
 function attention({ runs, overview }, batch) {
   const stalls = Object.entries(overview.waiting_for).map(([name, number]) => {
     const filter = link("batch", batch, { state: "stalled", find: name });
-    return h(".item", state("stalled", h("span", h("a", { href: filter }, count(number, "run")), " waiting for ", h("b", name))));
+    return h(
+      ".item",
+      state(
+        "stalled",
+        h("span", h("a", { href: filter }, count(number, "run")), " waiting for ", h("b", name)),
+      ),
+    );
   });
   // Failures that differ only in their steps and references have one cause.
   const failed = runs.filter((run) => run.state === "failed");
-  const causes = [...Map.groupBy(failed, (run) => run.error?.replace(/reference \S+|\b\d[\d,.]*/g, "")).values()];
-  const failures = causes.sort((a, b) => b.length - a.length).slice(0, LISTED).map(([run, ...alike]) => {
-    const more = alike.length > 0 && [" and ", h("a", { href: link("batch", batch, { state: "failed" }) }, `${whole(alike.length)} more`)];
-    return h(".item", state("failed", h("span", runLink(run), more, " failed")), h("p.dim", run.error));
-  });
-  const rest = causes.length > LISTED && h(".item.dim", `and ${count(causes.length - LISTED, "other cause")} of failure`);
-  return stalls.length || failures.length ? [stalls, failures, rest] : h(".item", state("finished", "Nothing is stalled, and nothing has failed."));
+  const causes = [
+    ...Map.groupBy(failed, (run) => run.error?.replace(/reference \S+|\b\d[\d,.]*/g, "")).values(),
+  ];
+  const failures = causes
+    .sort((a, b) => b.length - a.length)
+    .slice(0, LISTED)
+    .map(([run, ...alike]) => {
+      const more = alike.length > 0 && [
+        " and ",
+        h("a", { href: link("batch", batch, { state: "failed" }) }, `${whole(alike.length)} more`),
+      ];
+      return h(".item", state("failed", h("span", runLink(run), more, " failed")), h("p.dim", run.error));
+    });
+  const rest =
+    causes.length > LISTED &&
+    h(".item.dim", `and ${count(causes.length - LISTED, "other cause")} of failure`);
+  return stalls.length || failures.length
+    ? [stalls, failures, rest]
+    : h(".item", state("finished", "Nothing is stalled, and nothing has failed."));
 }
 
 function rebuilds({ rebuilds }) {
   const item = ({ kind, supplier, units, runs, longest_s, run }) => {
     const what = `${count(units, "unit")} ${kind === "move" ? "moved" : "recovered"} in ${count(runs, "run")}`;
-    const longest = h("a.push", { href: link("run", run, { tab: "units" }), title: "The longest" }, `≤ ${duration(longest_s)}`);
+    const longest = h(
+      "a.push",
+      { href: link("run", run, { tab: "units" }), title: "The longest" },
+      `≤ ${duration(longest_s)}`,
+    );
     return h(".item.line.slim", h("b", supplier), h("span.dim.cut", what), longest);
   };
   const rest = rebuilds.slice(LISTED_REBUILDS);
-  const more = rest.length > 0 && h("details", h("summary.item.dim", `and ${whole(rest.length)} more`), rest.map(item));
+  const more =
+    rest.length > 0 && h("details", h("summary.item.dim", `and ${whole(rest.length)} more`), rest.map(item));
   return [rebuilds.slice(0, LISTED_REBUILDS).map(item), more];
 }
 
 function chips({ states }, chosen) {
-  const chip = (name) => h("button.state", { class: name, "data-state": name, "aria-pressed": `${name === chosen}` }, h("b", whole(states[name] ?? 0)), name);
+  const chip = (name) =>
+    h(
+      "button.state",
+      { class: name, "data-state": name, "aria-pressed": `${name === chosen}` },
+      h("b", whole(states[name] ?? 0)),
+      name,
+    );
   return STATES.filter((name) => states[name] || name === chosen).map(chip);
 }
 
 function batchPage(view, signal, batch, given, picker) {
-  const settings = { state: given.get("state") ?? "", find: given.get("find") ?? "", sort: given.get("sort") ?? "" };
+  const settings = {
+    state: given.get("state") ?? "",
+    find: given.get("find") ?? "",
+    sort: given.get("sort") ?? "",
+  };
   let night;
   Object.assign(listing, { batch, settings });
 
@@ -92,15 +157,27 @@ function batchPage(view, signal, batch, given, picker) {
   }
 
   const [list, map] = [runList(signal, settings, change), runMap(signal)];
-  const filters = onChoice(h(".line.wrap.chips.push"), "state", (name) => change({ state: settings.state === name ? "" : name }));
-  const [top, needs, rebuilt, load] = [h(".card.figures"), h("div"), h("div"), h("div", empty(null, "Loading…"))];
+  const filters = onChoice(h(".line.wrap.chips.push"), "state", (name) =>
+    change({ state: settings.state === name ? "" : name }),
+  );
+  const [top, needs, rebuilt, load] = [
+    h(".card.figures"),
+    h("div"),
+    h("div"),
+    h("div", empty(null, "Loading…")),
+  ];
   const side = (title, body, more) => h("section.card", h("header", h("h2", title), more), body);
   const rebuiltCard = side("Recoveries and moves", rebuilt);
   const title = h(".line.wrap", h("h1", `Batch ${batch}`), picker);
   const page = h(
     ".split",
     h(".stack", h("section.card", h("header", h("h2", "At a glance"), filters), map.element), list.element),
-    h(".stack.scroll", side("Needs attention", needs), rebuiltCard, side("Supplier load", load, h("a.push", { href: "#/suppliers" }, "Details"))),
+    h(
+      ".stack.scroll",
+      side("Needs attention", needs),
+      rebuiltCard,
+      side("Supplier load", load, h("a.push", { href: "#/suppliers" }, "Details")),
+    ),
   );
   view.replaceChildren(title, empty(null, "Gathering the runs' status…"));
 
@@ -131,7 +208,9 @@ export function nightPage(view, signal, id, settings) {
     leave.abort();
     [shown, leave] = [batch, new AbortController()];
     if (batch) return batchPage(view, AbortSignal.any([signal, leave.signal]), batch, settings, picker);
-    view.replaceChildren(empty("No runs yet", "Submit some with ", h("code", "convoy submit FILE"), ", and they appear here."));
+    view.replaceChildren(
+      empty("No runs yet", "Submit some with ", h("code", "convoy submit FILE"), ", and they appear here."),
+    );
   }
 
   document.title = "Convoy";
@@ -140,7 +219,12 @@ export function nightPage(view, signal, id, settings) {
   poll(signal, 5000, async () => {
     const batches = (await get("batches", {}, signal)).reverse();
     const several = new Set(batches.map((batch) => batch.customer)).size > 1;
-    const option = (b) => h("option", { value: b.id }, `${moment(b.submitted_at, true)} · ${count(b.runs, "run")} · ${several ? `${b.customer} · ` : ""}${b.id}`);
+    const option = (b) =>
+      h(
+        "option",
+        { value: b.id },
+        `${moment(b.submitted_at, true)} · ${count(b.runs, "run")} · ${several ? `${b.customer} · ` : ""}${b.id}`,
+      );
     if (!location.hash.startsWith("#/batch/") && shown !== batches[0]?.id) open(batches[0]?.id);
     show(picker, batches.map(option));
     picker.value = shown;

@@ -8,27 +8,37 @@ const MARGIN_PX = 8;
 
 /** Round values between two ends, each with its label. */
 export function ticks(low, high, wanted) {
-  const raw = (high / wanted - low / wanted) || 1;
+  const raw = high / wanted - low / wanted || 1;
   const power = Math.floor(Math.log10(raw));
   const gap = [1, 2, 5, 10].map((factor) => factor * 10 ** power).find((each) => each >= raw);
   const last = Math.floor(Math.log10(gap) + 1e-9);
   const first = Math.floor(Math.log10(Math.max(Math.abs(low), Math.abs(high), gap)));
   const plain = first < 7 && (first > -4 || last > -6);
-  const label = (value) => (plain ? value.toFixed(Math.max(-last, 0)) : value ? value.toExponential(Math.min(first - last, 15)) : "0");
+  const label = (value) =>
+    plain ? value.toFixed(Math.max(-last, 0)) : value ? value.toExponential(Math.min(first - last, 15)) : "0";
   const start = Math.ceil(low / gap);
   const values = Array.from({ length: wanted + 2 }, (_, index) => (start + index) * gap + 0);
   return values.filter((value) => value <= high).map((value) => [value, label(value)]);
 }
 
-const across = ({ first, last }, width) => (step) => LEFT_PX + ((step - first) / (last - first)) * (width - LEFT_PX - RIGHT_PX);
-const timeTicks = (view, width) => ticks(view.first * view.step_s, view.last * view.step_s, Math.max(Math.floor(width / 85), 2));
+const across =
+  ({ first, last }, width) =>
+  (step) =>
+    LEFT_PX + ((step - first) / (last - first)) * (width - LEFT_PX - RIGHT_PX);
+const timeTicks = (view, width) =>
+  ticks(view.first * view.step_s, view.last * view.step_s, Math.max(Math.floor(width / 85), 2));
 
 /** The step at the middle of a point. `scale` turns a baseline's steps into this run's. */
-const stepOf = (trace, index) => trace.scale * Math.min(trace.first_step + index * trace.stride + (trace.stride - 1) / 2, trace.last_step);
-export const indexAt = (trace, step) => Math.floor((Math.round(step / trace.scale) - trace.first_step) / trace.stride);
+const stepOf = (trace, index) =>
+  trace.scale * Math.min(trace.first_step + index * trace.stride + (trace.stride - 1) / 2, trace.last_step);
+export const indexAt = (trace, step) =>
+  Math.floor((Math.round(step / trace.scale) - trace.first_step) / trace.stride);
 
 function visible(trace, view) {
-  return [Math.max(indexAt(trace, view.first) - 1, 0), Math.min(indexAt(trace, view.last) + 2, trace.low.length)];
+  return [
+    Math.max(indexAt(trace, view.first) - 1, 0),
+    Math.min(indexAt(trace, view.last) + 2, trace.low.length),
+  ];
 }
 
 function extent(traces, view) {
@@ -90,7 +100,8 @@ export function drawLane(canvas, traces, view) {
     if (traces.some((trace) => trace.low.length)) pen.fillText(label, LEFT_PX - 8, y(value), LEFT_PX - 10);
   }
   pen.fillStyle = colour("well");
-  for (const [time_s] of timeTicks(view, width)) pen.fillRect(Math.round(x(time_s / view.step_s)), MARGIN_PX / 2, 1, tall);
+  for (const [time_s] of timeTicks(view, width))
+    pen.fillRect(Math.round(x(time_s / view.step_s)), MARGIN_PX / 2, 1, tall);
   pen.strokeStyle = colour("line");
   pen.strokeRect(LEFT_PX + 0.5, MARGIN_PX / 2 + 0.5, inner, tall - 1);
   pen.beginPath();

@@ -7,7 +7,11 @@ import { listing } from "./runs.js";
 import { signalsTab } from "./signals.js";
 import { count, duration, isEnded, moment, percent, progress, rough, whole } from "./words.js";
 
-const TABS = { signals: ["Signals", signalsTab], coupling: ["Coupling", couplingTab], units: ["Units and recoveries", unitsTab] };
+const TABS = {
+  signals: ["Signals", signalsTab],
+  coupling: ["Coupling", couplingTab],
+  units: ["Units and recoveries", unitsTab],
+};
 
 function unitsTab(signal, id, outline) {
   const element = h(".stack.scroll");
@@ -17,17 +21,40 @@ function unitsTab(signal, id, outline) {
     const { sha256, parameters } = specs.get(name);
     const values = Object.entries(parameters).map((pair) => pair.join(" = "));
     const model = [unit.model, " ", h("code.dim", { title: sha256 }, sha256.slice(0, 8))];
-    return [h("b", name), model, unit.host ?? dim("none"), duration(unit.step_cost_s), unit.recovers_by, duration(unit.expected_recovery_s), dim(values.join(", "))];
+    return [
+      h("b", name),
+      model,
+      unit.host ?? dim("none"),
+      duration(unit.step_cost_s),
+      unit.recovers_by,
+      duration(unit.expected_recovery_s),
+      dim(values.join(", ")),
+    ];
   }
 
   function update({ status }) {
-    const rebuildRow = (what) => (r) => [h("b", r.unit), what, status.units[r.unit].model, r.from_step ? `snapshot of step ${whole(r.from_step)}` : "replay from the start", whole(r.to_step), duration(r.seconds)];
-    const rebuilt = [...status.recoveries.map(rebuildRow("recovered")), ...status.moves.map(rebuildRow("moved"))];
+    const rebuildRow = (what) => (r) => [
+      h("b", r.unit),
+      what,
+      status.units[r.unit].model,
+      r.from_step ? `snapshot of step ${whole(r.from_step)}` : "replay from the start",
+      whole(r.to_step),
+      duration(r.seconds),
+    ];
+    const rebuilt = [
+      ...status.recoveries.map(rebuildRow("recovered")),
+      ...status.moves.map(rebuildRow("moved")),
+    ];
     const headings = ["Unit", "Model", "Host", ">Group's step", "Recovers by", ">Would take", "~Parameters"];
     show(
       element,
       card("Units", h(".scroll", table(headings, Object.entries(status.units).map(unitRow)))),
-      card("Recoveries and moves", rebuilt.length ? table(["Unit", "Was", "Model", "From", ">Caught up at step", ">In"], rebuilt) : h(".item.dim", "No unit was rebuilt.")),
+      card(
+        "Recoveries and moves",
+        rebuilt.length
+          ? table(["Unit", "Was", "Model", "From", ">Caught up at step", ">In"], rebuilt)
+          : h(".item.dim", "No unit was rebuilt."),
+      ),
     );
   }
 
@@ -36,33 +63,68 @@ function unitsTab(signal, id, outline) {
 
 function timing({ now, status, forecast }) {
   const { started_at, ended_at } = status;
-  if (isEnded(status)) return figure("Ended", ended_at ? moment(ended_at) : "–", started_at && ended_at ? `after ${duration(ended_at - started_at)}` : "it never started");
+  if (isEnded(status))
+    return figure(
+      "Ended",
+      ended_at ? moment(ended_at) : "–",
+      started_at && ended_at ? `after ${duration(ended_at - started_at)}` : "it never started",
+    );
   const left_s = forecast?.remaining_s;
   if (left_s == null) return figure("Forecast finish", "Stalled", "no forecast while it waits");
   const basis = forecast.basis === "measured" ? "" : ", by a rough estimate";
-  if (status.state === "queued") return figure("Forecast finish", "Queued", `then about ${duration(left_s)}${basis}`);
+  if (status.state === "queued")
+    return figure("Forecast finish", "Queued", `then about ${duration(left_s)}${basis}`);
   return figure("Forecast finish", moment(now + left_s), `in about ${duration(left_s)}${basis}`);
 }
 
 function figures(run) {
   const { status, forecast } = run;
   const { saved_step, started_at, ended_at } = status;
-  const saved = saved_step === null ? "not known without a majority of brokers" : `step ${whole(Math.max(saved_step, 0))} of ${whole(status.steps)}`;
-  const pace = isEnded(status) ? started_at && saved_step > 0 && saved_step / (ended_at - started_at) : status.state === "running" && status.steps_per_s;
+  const saved =
+    saved_step === null
+      ? "not known without a majority of brokers"
+      : `step ${whole(Math.max(saved_step, 0))} of ${whole(status.steps)}`;
+  const pace = isEnded(status)
+    ? started_at && saved_step > 0 && saved_step / (ended_at - started_at)
+    : status.state === "running" && status.steps_per_s;
   const gain = Math.min(...status.loops.map((loop) => loop.steps_per_round_trip));
   const steps = status.state !== "stalled" && (saved_step > 0 || !isEnded(status));
   const cause = steps && { delay: "Delay to", cpu: "CPU at", "no scouts": "No scouts at" }[forecast?.cause];
   return [
-    figure("Saved", h(".line", h("b", saved_step === null ? "?" : percent(progress(status))), bar([progress(status), status.state])), saved),
-    figure("Pace", pace ? `${pace < 10 ? rough(pace) : whole(pace)} steps/s` : "–", Boolean(pace) && gain > 0 && gain < Infinity && `${rough(gain)} steps a round trip`),
+    figure(
+      "Saved",
+      h(
+        ".line",
+        h("b", saved_step === null ? "?" : percent(progress(status))),
+        bar([progress(status), status.state]),
+      ),
+      saved,
+    ),
+    figure(
+      "Pace",
+      pace ? `${pace < 10 ? rough(pace) : whole(pace)} steps/s` : "–",
+      Boolean(pace) && gain > 0 && gain < Infinity && `${rough(gain)} steps a round trip`,
+    ),
     timing(run),
-    figure("Limited by", cause ? `${cause} ${forecast.suppliers.join(", ")}` : "–", cause && forecast.lockstep_s > 1.2 * forecast.total_s && `without scouts: ${duration(forecast.lockstep_s)}`),
+    figure(
+      "Limited by",
+      cause ? `${cause} ${forecast.suppliers.join(", ")}` : "–",
+      cause &&
+        forecast.lockstep_s > 1.2 * forecast.total_s &&
+        `without scouts: ${duration(forecast.lockstep_s)}`,
+    ),
   ];
 }
 
 function notices(status) {
-  const waiting = status.waiting_for.length > 0 && `Waiting for ${status.waiting_for.join(", ")}. Its saved steps are kept, and it goes on by itself.`;
-  return [status.error && h("p.notice.failed", status.error), waiting && h("p.notice.stalled", waiting), status.notes.map((note) => h("p.notice.queued", note))];
+  const waiting =
+    status.waiting_for.length > 0 &&
+    `Waiting for ${status.waiting_for.join(", ")}. Its saved steps are kept, and it goes on by itself.`;
+  return [
+    status.error && h("p.notice.failed", status.error),
+    waiting && h("p.notice.stalled", waiting),
+    status.notes.map((note) => h("p.notice.queued", note)),
+  ];
 }
 
 export function runPage(view, signal, id = "", settings) {
@@ -75,16 +137,31 @@ export function runPage(view, signal, id = "", settings) {
     for (const pair of Object.entries(changes)) settings.set(...pair);
     location.hash = link("run", run, settings);
   };
-  const neighbour = (step) => (listing.ids.includes(id) ? listing.ids[listing.ids.indexOf(id) + step] : undefined);
-  const stepper = (step, label, title) => h("button", { title, onclick: () => neighbour(step) && go(neighbour(step)) }, label);
-  const [previous, next] = [stepper(-1, "‹ Previous", "Previous run ([)"), stepper(1, "Next ›", "Next run (])")];
+  const neighbour = (step) =>
+    listing.ids.includes(id) ? listing.ids[listing.ids.indexOf(id) + step] : undefined;
+  const stepper = (step, label, title) =>
+    h("button", { title, onclick: () => neighbour(step) && go(neighbour(step)) }, label);
+  const [previous, next] = [
+    stepper(-1, "‹ Previous", "Previous run ([)"),
+    stepper(1, "Next ›", "Next run (])"),
+  ];
   const enable = () => ([previous.disabled, next.disabled] = [!neighbour(-1), !neighbour(1)]);
   const tabs = Object.entries(TABS).map(([name, [label]]) => {
     const onclick = (event) => (event.preventDefault(), go(id, { tab: name }));
-    return h("a", { href: link("run", id, { tab: name }), "aria-current": name === tab && "page", onclick }, label);
+    return h(
+      "a",
+      { href: link("run", id, { tab: name }), "aria-current": name === tab && "page", onclick },
+      label,
+    );
   });
   const [title, top, remarks] = [h(".line"), h(".card.figures"), h(".stack")];
-  const head = h(".line.wrap", h("a", { href: back }, `Batch ${batch}`), dim("/"), title, h("span.push.line", previous, next));
+  const head = h(
+    ".line.wrap",
+    h("a", { href: back }, `Batch ${batch}`),
+    dim("/"),
+    title,
+    h("span.push.line", previous, next),
+  );
   let body = empty(null, "Loading…");
   let content;
   remarks.style.flex = "none";
@@ -95,16 +172,30 @@ export function runPage(view, signal, id = "", settings) {
   const slow = setTimeout(() => content || signal.aborted || view.replaceChildren(head, body), 400);
 
   async function refresh() {
-    const [run, outline] = await Promise.all([get("run", { id }, signal), content ? null : outlineOf(id, signal)]);
+    const [run, outline] = await Promise.all([
+      get("run", { id }, signal),
+      content ? null : outlineOf(id, signal),
+    ]);
     const { status } = run;
     document.title = `${status.name} · Convoy`;
-    const about = [id, count(Object.keys(status.units).length, "unit"), status.master && !isEnded(status) && `led by ${status.master}`];
-    show(title, h("h1.cut", status.name), h("span.pill", { class: status.state }, state(status.state)), h("span.dim.cut", about.filter(Boolean).join(" · ")));
+    const about = [
+      id,
+      count(Object.keys(status.units).length, "unit"),
+      status.master && !isEnded(status) && `led by ${status.master}`,
+    ];
+    show(
+      title,
+      h("h1.cut", status.name),
+      h("span.pill", { class: status.state }, state(status.state)),
+      h("span.dim.cut", about.filter(Boolean).join(" · ")),
+    );
     show(top, figures(run));
     show(remarks, notices(status));
     if (!content) {
       content = outline && TABS[tab][1](signal, id, outline, settings);
-      body = content?.element ?? empty("Its scenario cannot be read now", "Too few of the brokers that hold it answer.");
+      body =
+        content?.element ??
+        empty("Its scenario cannot be read now", "Too few of the brokers that hold it answer.");
       view.replaceChildren(head, top, remarks, h("nav", tabs), body);
     }
     content?.update(run);
@@ -116,7 +207,10 @@ export function runPage(view, signal, id = "", settings) {
     view.replaceChildren(head, empty("No such run", reason));
   });
   if (listing.batch !== batch) {
-    const adopt = ({ runs }) => (Object.assign(listing, { batch, ids: runs.map((run) => run.id), settings: {} }), enable());
+    const adopt = ({ runs }) => (
+      Object.assign(listing, { batch, ids: runs.map((run) => run.id), settings: {} }),
+      enable()
+    );
     get("night", { id: batch }, signal).then(adopt, () => {}); // without it, there is no next run to go to
   }
   onKeys(signal, {

@@ -1,7 +1,21 @@
 // A batch's runs, as a map and as a list. Both cost the same for 40 runs and for 10,000.
 
 import { link } from "./data.js";
-import { bar, colour, dim, empty, h, matcher, onChoice, onKeys, onRepaint, paper, search, show, state } from "./dom.js";
+import {
+  bar,
+  colour,
+  dim,
+  empty,
+  h,
+  matcher,
+  onChoice,
+  onKeys,
+  onRepaint,
+  paper,
+  search,
+  show,
+  state,
+} from "./dom.js";
 import { count, duration, isEnded, percent, progress, rough, whole } from "./words.js";
 
 export const STATES = ["failed", "stalled", "running", "queued", "finished", "cancelled"];
@@ -15,7 +29,10 @@ export const listing = { batch: null, ids: [], chosen: null, settings: {} };
 function remark(run) {
   if (run.error) return run.error;
   if (run.waiting_for) return `waiting for ${run.waiting_for.join(", ")}`;
-  const rebuilt = [run.recoveries && count(run.recoveries, "recovery", "recoveries"), run.moves && count(run.moves, "move")];
+  const rebuilt = [
+    run.recoveries && count(run.recoveries, "recovery", "recoveries"),
+    run.moves && count(run.moves, "move"),
+  ];
   return rebuilt.filter(Boolean).join(", ");
 }
 
@@ -24,7 +41,11 @@ const COLUMNS = {
   State: { key: (run) => STATES.indexOf(run.state) - (isEnded(run) ? 0 : progress(run) / 2) },
   Saved: { key: progress },
   "Steps/s": { key: (run) => run.steps_per_s, text: whole },
-  "Steps/trip": { key: (run) => run.gain, text: rough, title: "Steps a round trip in its slowest loop: scouts' gain" },
+  "Steps/trip": {
+    key: (run) => run.gain,
+    text: rough,
+    title: "Steps a round trip in its slowest loop: scouts' gain",
+  },
   Took: { key: (run) => run.took_s, text: duration },
   Left: { key: (run) => run.remaining_s, text: duration },
   Remark: { key: (run) => remark(run) || null },
@@ -51,18 +72,29 @@ function row(run) {
     state(run.state),
     h("span.line", bar([progress(run), run.state]), h("span.percent.number.dim", saved)),
     numbers.map(({ key, text }) => h("span.number", key(run) == null ? "" : text(key(run)))),
-    h("span.cut", { class: run.error || run.waiting_for ? ["toned", run.state] : "dim", title: remark(run) }, remark(run)),
+    h(
+      "span.cut",
+      { class: run.error || run.waiting_for ? ["toned", run.state] : "dim", title: remark(run) },
+      remark(run),
+    ),
   );
 }
 
 /** `settings` holds `state`, `find` and `sort`; `changed` is told when the user alters them. */
 export function runList(signal, settings, changed) {
   let [all, shown] = [[], []];
-  const head = onChoice(h(".run-row.head"), "sort", (name) => changed({ sort: settings.sort === name ? `-${name}` : name }));
+  const head = onChoice(h(".run-row.head"), "sort", (name) =>
+    changed({ sort: settings.sort === name ? `-${name}` : name }),
+  );
   const [body, tally] = [h("div"), dim()];
   const scroller = h(".scroll", { onscroll: draw }, head, body);
   const open = (run) => Boolean(run) && void (location.hash = link("run", run.id));
-  const field = search("Filter runs", signal, () => changed({ find: field.value }), () => open(shown[0]));
+  const field = search(
+    "Filter runs",
+    signal,
+    () => changed({ find: field.value }),
+    () => open(shown[0]),
+  );
 
   function draw() {
     const first = Math.max(Math.min(Math.floor(scroller.scrollTop / ROW_PX), shown.length) - 5, 0);
@@ -82,12 +114,14 @@ export function runList(signal, settings, changed) {
 
   function update(runs) {
     const fits = matcher(settings.find);
-    const wanted = (run) => (!settings.state || run.state === settings.state) && fits(`${run.name} ${run.id} ${remark(run)}`);
+    const wanted = (run) =>
+      (!settings.state || run.state === settings.state) && fits(`${run.name} ${run.id} ${remark(run)}`);
     const isFirst = !all.length;
     [all, shown] = [runs, sorted(runs.filter(wanted), settings.sort)];
     listing.ids = shown.map((run) => run.id);
     if (field.value !== settings.find) field.value = settings.find;
-    tally.textContent = shown.length < all.length ? `${whole(shown.length)} of ${whole(all.length)}` : whole(all.length);
+    tally.textContent =
+      shown.length < all.length ? `${whole(shown.length)} of ${whole(all.length)}` : whole(all.length);
     const heading = ([name, { text, title }]) => {
       const order = { [name]: "↑", [`-${name}`]: "↓" }[settings.sort];
       return h("button", { "data-sort": name, "data-order": order, class: text && "number", title }, name);
@@ -103,16 +137,24 @@ export function runList(signal, settings, changed) {
     k: () => choose(-1),
     Enter: ({ target }) => target === document.body && open(shown.find((run) => run.id === listing.chosen)),
   });
-  return { update, element: h("section.card.fill", h("header", h("h2", "Runs"), tally, h("span.push", field)), scroller) };
+  return {
+    update,
+    element: h("section.card.fill", h("header", h("h2", "Runs"), tally, h("span.push", field)), scroller),
+  };
 }
 
 /** One square a run, in the order of submission, filled as far as it is saved. */
 export function runMap(signal) {
   const hint = "One square a run, filled as far as it is saved.";
   let [runs, lit, pitch, across] = [[], new Set(), 1, 1];
-  const under = ({ offsetX: x, offsetY: y }) => x < across * pitch && runs[Math.floor(y / pitch) * across + Math.floor(x / pitch)];
+  const under = ({ offsetX: x, offsetY: y }) =>
+    x < across * pitch && runs[Math.floor(y / pitch) * across + Math.floor(x / pitch)];
   const caption = h("p.dim.cut", hint);
-  const describe = (run) => [h("b", run.name), ` · ${run.state} · ${percent(progress(run))}`, remark(run) && ` · ${remark(run)}`];
+  const describe = (run) => [
+    h("b", run.name),
+    ` · ${run.state} · ${percent(progress(run))}`,
+    remark(run) && ` · ${remark(run)}`,
+  ];
   const canvas = h("canvas", {
     role: "img",
     "aria-label": hint,
@@ -123,7 +165,7 @@ export function runMap(signal) {
 
   function draw() {
     const fitting = (size) => Math.max(Math.floor(canvas.clientWidth / size), 1);
-    for (pitch = 26; pitch > 4 && Math.ceil(runs.length / fitting(pitch)) * pitch > MAP_PX; ) pitch--;
+    for (pitch = 26; pitch > 4 && Math.ceil(runs.length / fitting(pitch)) * pitch > MAP_PX;) pitch--;
     across = fitting(pitch);
     canvas.style.height = `${Math.ceil(runs.length / across) * pitch}px`;
     const { pen } = paper(canvas);

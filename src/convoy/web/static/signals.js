@@ -1,45 +1,15 @@
 // A run's signals: choosing them, zooming, and fetching the rows that the view needs.
 
 import { Refusal, ask, get, remember } from "./data.js";
-import { dim, empty, h, matcher, onChoice, onKeys, onRepaint, search, show } from "./dom.js";
+import { dim, empty, h, onChoice, onKeys, onRepaint, show } from "./dom.js";
+import { firstChoice, picker } from "./picker.js";
 import { LEFT_PX, RIGHT_PX, drawAxis, drawLane, indexAt } from "./plot.js";
 import { count, sentence, whole } from "./words.js";
 
 const MOST_SIGNALS = 24;
-const LISTED_SIGNALS = 600;
 const LEAST_STEPS = 4;
 const SETTLE_MS = 60;
 const clamp = (value, low, high) => Math.min(Math.max(value, low), high);
-
-/** At first, one signal each of a few units, so that the page is not blank. */
-function firstChoice(signals) {
-  const seen = new Set();
-  const isNew = (...keys) => keys.every((key) => !seen.has(key)) && keys.map((key) => seen.add(key));
-  return signals.filter(({ name, unit }) => isNew(`of ${name.split(".")[0]}`, unit ?? name)).slice(0, 4).map((each) => each.name);
-}
-
-function picker(signal, signals, chosen, toggle) {
-  const list = h(".scroll", { onchange: ({ target }) => toggle(target.value) });
-  const fitting = () => signals.filter(({ name, unit = "" }) => matcher(field.value)(`${name} ${unit}`));
-  const field = search("Filter signals", signal, draw, () => fitting().length && toggle(fitting()[0].name));
-
-  function item({ name, unit, cell, type, description }) {
-    const title = [name, description, cell === null ? "Text cannot be plotted; download it." : type].filter(Boolean).join("\n");
-    const box = h("input", { type: "checkbox", value: name, disabled: cell === null, "aria-label": name });
-    return h("label", { title }, box, h("span.cut", name.slice(name.indexOf(".") + 1)), h("span.dim.push", unit));
-  }
-
-  function draw() {
-    const found = fitting();
-    const units = [...Map.groupBy(found.slice(0, LISTED_SIGNALS), ({ name }) => name.split(".")[0])];
-    const rest = found.length > LISTED_SIGNALS && empty(null, `and ${whole(found.length - LISTED_SIGNALS)} more; filter to find them`);
-    show(list, units.map(([unit, own]) => [h("h3.cut", unit), own.map(item)]), rest, !found.length && empty(null, "No signal fits."));
-    for (const box of list.querySelectorAll("input")) box.checked = chosen().includes(box.value);
-  }
-
-  draw();
-  return { draw, element: h("section.card.fill.picker", h("header", field), list) };
-}
 
 function reading(trace, step, { items = [], type }) {
   const index = trace ? indexAt(trace, step) : -1;
@@ -47,18 +17,32 @@ function reading(trace, step, { items = [], type }) {
   const text = (value) => {
     if (value === null) return "infinite";
     if (type === "Boolean") return value ? "true" : "false";
-    return items.find((item) => item[1] === value)?.[0] ?? `${Number.isInteger(value) ? value : +value.toPrecision(trace.high ? 5 : 8)}`;
+    return (
+      items.find((item) => item[1] === value)?.[0] ??
+      `${Number.isInteger(value) ? value : +value.toPrecision(trace.high ? 5 : 8)}`
+    );
   };
   const [low, high] = [text(trace.low[index]), text((trace.high ?? trace.low)[index])];
   return low === high ? low : `${low} … ${high}`;
 }
 
 export function signalsTab(signal, id, outline, settings) {
-  const known = new Map(outline.signals.filter((each) => each.cell !== null).map((each) => [each.name, each]));
+  const known = new Map(
+    outline.signals.filter((each) => each.cell !== null).map((each) => [each.name, each]),
+  );
   // Signals that this run lacks stay in the address, for the next run.
-  let wanted = settings.has("s") ? [...new Set(settings.getAll("s"))].filter(Boolean) : firstChoice([...known.values()]);
+  let wanted = settings.has("s")
+    ? [...new Set(settings.getAll("s"))].filter(Boolean)
+    : firstChoice([...known.values()]);
   const chosen = () => wanted.filter((name) => known.has(name)).slice(0, MOST_SIGNALS);
-  const view = { first: 0, last: outline.steps, step_s: outline.step_s, saved: -1, cursor: null, brush: null };
+  const view = {
+    first: 0,
+    last: outline.steps,
+    step_s: outline.step_s,
+    saved: -1,
+    cursor: null,
+    brush: null,
+  };
   let [baseline, base, zoomed] = [settings.get("base"), null, false];
   let [traces, lanes, fetched, fetching, settling, problem, drag] = [[], [], {}, null, 0, null, null];
 
@@ -84,15 +68,23 @@ export function signalsTab(signal, id, outline, settings) {
   function settle() {
     if (signal.aborted) return;
     const seconds = (step) => (zoomed ? +(step * view.step_s).toPrecision(12) : null);
-    remember({ s: wanted.length ? wanted : "", from: seconds(view.first), to: seconds(view.last), base: baseline });
+    remember({
+      s: wanted.length ? wanted : "",
+      from: seconds(view.first),
+      to: seconds(view.last),
+      base: baseline,
+    });
     fetchRows();
   }
 
-  const zoom = (factor, at = (view.first + view.last) / 2) => look(at - (at - view.first) * factor, at + (view.last - at) * factor);
+  const zoom = (factor, at = (view.first + view.last) / 2) =>
+    look(at - (at - view.first) * factor, at + (view.last - at) * factor);
   const pan = (steps) => look(view.first + steps, view.last + steps);
   const reset = () => look(0, everything());
   const inner = () => Math.max(area.clientWidth - LEFT_PX - RIGHT_PX, 100);
-  const stepAt = ({ clientX }) => view.first + clamp((clientX - area.getBoundingClientRect().left - LEFT_PX) / inner(), 0, 1) * (view.last - view.first);
+  const stepAt = ({ clientX }) =>
+    view.first +
+    clamp((clientX - area.getBoundingClientRect().left - LEFT_PX) / inner(), 0, 1) * (view.last - view.first);
 
   const gestures = {
     onpointerdown(event) {
@@ -116,7 +108,8 @@ export function signalsTab(signal, id, outline, settings) {
     onwheel(event) {
       if (area.scrollHeight > area.clientHeight + 1 && !event.ctrlKey) return; // the lanes scroll
       event.preventDefault();
-      if (Math.abs(event.deltaX) > Math.abs(event.deltaY)) pan((event.deltaX / inner()) * (view.last - view.first));
+      if (Math.abs(event.deltaX) > Math.abs(event.deltaY))
+        pan((event.deltaX / inner()) * (view.last - view.first));
       else zoom(Math.exp(clamp(event.deltaY, -150, 150) / 400), stepAt(event));
     },
   };
@@ -125,22 +118,33 @@ export function signalsTab(signal, id, outline, settings) {
 
   async function tracesOf(run, names, scale, stop) {
     if (!names.length) return [];
-    const [first, last] = [Math.floor(view.first / scale), Math.ceil(view.last / scale)].map((step) => Math.min(step, 1e9));
+    const [first, last] = [Math.floor(view.first / scale), Math.ceil(view.last / scale)].map((step) =>
+      Math.min(step, 1e9),
+    );
     const points = Math.min(Math.round(1.5 * inner()), 4000);
-    const { traces, ...series } = await get("series", { id: run, signals: JSON.stringify(names), first, last, points }, stop);
+    const { traces, ...series } = await get(
+      "series",
+      { id: run, signals: JSON.stringify(names), first, last, points },
+      stop,
+    );
     return traces.map((trace) => ({ ...series, ...trace, scale, baseline: run !== id }));
   }
 
   async function baselineTraces(stop) {
     if (!baseline || baseline === id) return [];
     try {
-      base ??= await Promise.all([get("outline", { id: baseline }, stop), get("run", { id: baseline }, stop)]);
+      base ??= await Promise.all([
+        get("outline", { id: baseline }, stop),
+        get("run", { id: baseline }, stop),
+      ]);
     } catch (error) {
       if (!(error instanceof Refusal)) throw error;
       baseline = null; // it was deleted
       return [];
     }
-    const names = chosen().filter((name) => base[0].signals.some((each) => each.name === name && each.cell !== null));
+    const names = chosen().filter((name) =>
+      base[0].signals.some((each) => each.name === name && each.cell !== null),
+    );
     return tracesOf(baseline, names, base[0].step_s / view.step_s, stop);
   }
 
@@ -167,7 +171,12 @@ export function signalsTab(signal, id, outline, settings) {
     downloads.inert = true;
     show(message, h("p.notice.running", "Preparing the file…"));
     try {
-      const response = await ask("download", { id, format, signals: JSON.stringify(signals), ...range }, signal, 600_000);
+      const response = await ask(
+        "download",
+        { id, format, signals: JSON.stringify(signals), ...range },
+        signal,
+        600_000,
+      );
       const name = decodeURIComponent(response.headers.get("Content-Disposition").split("''")[1]);
       const href = URL.createObjectURL(await response.blob());
       h("a", { href, download: name }).click();
@@ -184,7 +193,8 @@ export function signalsTab(signal, id, outline, settings) {
   function toggle(name) {
     const full = !wanted.includes(name) && chosen().length >= MOST_SIGNALS;
     show(message, full && h("p.notice.stalled", `A plot holds up to ${MOST_SIGNALS} signals.`));
-    if (!full && known.has(name)) wanted = wanted.includes(name) ? wanted.filter((each) => each !== name) : [...wanted, name];
+    if (!full && known.has(name))
+      wanted = wanted.includes(name) ? wanted.filter((each) => each !== name) : [...wanted, name];
     choices.draw();
     arrange();
     settle();
@@ -197,40 +207,75 @@ export function signalsTab(signal, id, outline, settings) {
 
   /** Signals in the same unit share a lane. */
   function arrange() {
-    const groups = Map.groupBy(chosen().map((name) => known.get(name)), (each) => each.unit ?? each);
+    const groups = Map.groupBy(
+      chosen().map((name) => known.get(name)),
+      (each) => each.unit ?? each,
+    );
     let tones = 0;
     lanes = [...groups.values()].map((signals) => ({
-      signals: signals.map((each) => ({ ...each, tone: `trace-${tones++ % 8}`, discrete: !each.type.startsWith("Float") })),
+      signals: signals.map((each) => ({
+        ...each,
+        tone: `trace-${tones++ % 8}`,
+        discrete: !each.type.startsWith("Float"),
+      })),
       legend: h(".legend"),
-      canvas: h("canvas", { ...gestures, role: "img", "aria-label": `Plot of ${signals.map((each) => each.name).join(", ")}` }),
+      canvas: h("canvas", {
+        ...gestures,
+        role: "img",
+        "aria-label": `Plot of ${signals.map((each) => each.name).join(", ")}`,
+      }),
     }));
-    const blank = known.size ? empty("No signal is chosen", "Choose some from the list.") : empty("Nothing to plot", "This run keeps no numeric signal.");
-    area.replaceChildren(...(lanes.length ? lanes.map((lane) => h(".lane", lane.legend, lane.canvas)) : [blank]));
+    const blank = known.size
+      ? empty("No signal is chosen", "Choose some from the list.")
+      : empty("Nothing to plot", "This run keeps no numeric signal.");
+    area.replaceChildren(
+      ...(lanes.length ? lanes.map((lane) => h(".lane", lane.legend, lane.canvas)) : [blank]),
+    );
   }
 
   function summary() {
     if (problem) return h("span.toned.failed", problem);
     if (!lanes.length) return "";
-    if (view.cursor !== null) return [h("b", `${+(view.cursor * view.step_s).toPrecision(12)} s`), dim(` · step ${whole(view.cursor)}`)];
+    if (view.cursor !== null)
+      return [
+        h("b", `${+(view.cursor * view.step_s).toPrecision(12)} s`),
+        dim(` · step ${whole(view.cursor)}`),
+      ];
     if (fetching && !traces.length) return dim("Reading the rows…");
-    if (view.saved < view.first) return dim(view.saved < 0 ? "No row is saved." : "No row in this range is saved.");
+    if (view.saved < view.first)
+      return dim(view.saved < 0 ? "No row is saved." : "No row in this range is saved.");
     const { stride = 1 } = traces.find((trace) => !trace.baseline) ?? {};
     const rows = count(Math.min(view.last, view.saved) - view.first + 1, "row");
-    return dim(`${rows} · ${stride > 1 ? `least and greatest of every ${whole(stride)}` : "every row is drawn"}`);
+    return dim(
+      `${rows} · ${stride > 1 ? `least and greatest of every ${whole(stride)}` : "every row is drawn"}`,
+    );
   }
 
   function legendOf(each) {
-    const [own, other] = [false, true].map((flag) => traces.find((trace) => trace.name === each.name && trace.baseline === flag));
+    const [own, other] = [false, true].map((flag) =>
+      traces.find((trace) => trace.name === each.name && trace.baseline === flag),
+    );
     const step = view.cursor ?? Math.min(view.last, own?.last_step ?? 0);
     const was = reading(other, step, each);
     const remove = h("button.quiet", { "data-remove": each.name, "aria-label": `Remove ${each.name}` }, "×");
-    return h("span", { class: each.tone, title: each.description }, h("i"), each.name, h("b", reading(own, step, each)), dim(each.unit), was && dim(`(baseline ${was})`), remove);
+    return h(
+      "span",
+      { class: each.tone, title: each.description },
+      h("i"),
+      each.name,
+      h("b", reading(own, step, each)),
+      dim(each.unit),
+      was && dim(`(baseline ${was})`),
+      remove,
+    );
   }
 
   function draw() {
     for (const { signals, legend } of lanes) show(legend, signals.map(legendOf));
     for (const { signals, canvas } of lanes) {
-      const styled = traces.flatMap((trace) => signals.filter((each) => each.name === trace.name).map((each) => ({ ...each, ...trace })));
+      const styled = traces.flatMap((trace) =>
+        signals.filter((each) => each.name === trace.name).map((each) => ({ ...each, ...trace })),
+      );
       drawLane(canvas, styled, view);
     }
     axis.hidden = !lanes.length;
@@ -238,24 +283,58 @@ export function signalsTab(signal, id, outline, settings) {
     drawAxis(axis, view, area.clientWidth);
     show(caption, summary());
     pinned.ariaPressed = `${Boolean(baseline)}`;
-    pinned.textContent = !baseline ? "Set as baseline" : `Baseline: ${baseline === id ? "this run" : (base?.[1].status.name ?? "…")}`;
+    pinned.textContent = !baseline
+      ? "Set as baseline"
+      : `Baseline: ${baseline === id ? "this run" : (base?.[1].status.name ?? "…")}`;
   }
 
   const choices = picker(signal, outline.signals, chosen, toggle);
-  const [area, axis, caption, message] = [onChoice(h(".scroll.lanes"), "remove", toggle), h("canvas.axis"), h("span.cut"), h("div")];
+  const [area, axis, caption, message] = [
+    onChoice(h(".scroll.lanes"), "remove", toggle),
+    h("canvas.axis"),
+    h("span.cut"),
+    h("div"),
+  ];
   const button = (label, title, onclick) => h("button", { title, onclick }, label);
   const pinned = button("", "Draw this run faintly behind the runs that you open next (b)", pin);
-  const scope = h("select", { "aria-label": "What to download" }, h("option", { value: "view" }, "Download this view"), h("option", { value: "all" }, "Download the run"));
+  const scope = h(
+    "select",
+    { "aria-label": "What to download" },
+    h("option", { value: "view" }, "Download this view"),
+    h("option", { value: "all" }, "Download the run"),
+  );
   const formats = Object.entries({ csv: "CSV", parquet: "Parquet", mf4: "MDF4" });
-  const downloads = h("span.line.chips", scope, formats.map(([format, label]) => button(label, "Every row, exactly", () => download(format))));
-  const zooms = [button("−", "Zoom out (-)", () => zoom(2)), button("+", "Zoom in (+), or drag across the plot", () => zoom(0.5)), button("All", "All the saved rows (0)", reset)];
+  const downloads = h(
+    "span.line.chips",
+    scope,
+    formats.map(([format, label]) => button(label, "Every row, exactly", () => download(format))),
+  );
+  const zooms = [
+    button("−", "Zoom out (-)", () => zoom(2)),
+    button("+", "Zoom in (+), or drag across the plot", () => zoom(0.5)),
+    button("All", "All the saved rows (0)", reset),
+  ];
   caption.style.flex = "1 1 200px";
   caption.style.marginLeft = "6px";
-  const plots = h("section.card.fill", h("header.toolbar", zooms, caption, pinned, downloads), message, area, axis);
+  const plots = h(
+    "section.card.fill",
+    h("header.toolbar", zooms, caption, pinned, downloads),
+    message,
+    area,
+    axis,
+  );
   arrange();
   onRepaint(area, signal, () => (draw(), inner() > 1.3 * fetched.width && !fetching && fetchRows()));
   const nudge = (sign) => () => pan(sign * Math.ceil((view.last - view.first) / 4));
-  onKeys(signal, { "+": () => zoom(0.5), "=": () => zoom(0.5), "-": () => zoom(2), 0: reset, ArrowLeft: nudge(-1), ArrowRight: nudge(1), b: pin });
+  onKeys(signal, {
+    "+": () => zoom(0.5),
+    "=": () => zoom(0.5),
+    "-": () => zoom(2),
+    0: reset,
+    ArrowLeft: nudge(-1),
+    ArrowRight: nudge(1),
+    b: pin,
+  });
   const [from, to] = ["from", "to"].map((name) => parseFloat(settings.get(name)) / view.step_s);
   if (from < to && from < outline.steps && to > 0) {
     zoomed = true;

@@ -6,7 +6,8 @@ const day = new Intl.DateTimeFormat("en-GB", { weekday: "short", day: "numeric",
 
 export const whole = (number) => grouped.format(number);
 export const rough = (number) => (number < 99.95 ? number.toFixed(1) : whole(number));
-export const count = (number, noun, plural = `${noun}s`) => `${whole(number)} ${number === 1 ? noun : plural}`;
+export const count = (number, noun, plural = `${noun}s`) =>
+  `${whole(number)} ${number === 1 ? noun : plural}`;
 export const percent = (share) => `${Math.floor(100 * share + 1e-9)}%`;
 export const sentence = (text) => text[0].toUpperCase() + text.slice(1);
 export const isEnded = (run) => ["finished", "failed", "cancelled"].includes(run.state);
@@ -22,7 +23,9 @@ export function duration(seconds) {
   if (seconds < 99.5) return `${seconds.toFixed(seconds < 9.95 ? 1 : 0)} s`;
   if (seconds < 600) return `${(seconds / 60).toFixed(1)} min`;
   const minutes = Math.round(seconds / 60);
-  return minutes < 60 ? `${minutes} min` : `${whole(Math.floor(minutes / 60))} h ${`${minutes % 60}`.padStart(2, "0")} min`;
+  return minutes < 60
+    ? `${minutes} min`
+    : `${whole(Math.floor(minutes / 60))} h ${`${minutes % 60}`.padStart(2, "0")} min`;
 }
 
 export function size(bytes) {
@@ -38,5 +41,7 @@ export function moment(unix_s, dated = false) {
 }
 
 export function listed(names, most = 4) {
-  return names.slice(0, most).join(", ") + (names.length > most ? ` and ${whole(names.length - most)} more` : "");
+  return (
+    names.slice(0, most).join(", ") + (names.length > most ? ` and ${whole(names.length - most)} more` : "")
+  );
 }
