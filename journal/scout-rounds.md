@@ -32,6 +32,7 @@ The runs have 5,000 steps, and `thermal` 20,000.
 | Whole rows instead of changes | 183 (16; 0.47; 9.3) | 1172 (20; 0.12; 10.7) | 256 (14; 0.43; 7.8) | 312 (14; 0.43; 8.9) |
 
 On seed 2, 20 of the night's driver vehicles made 240 to 362 steps a second over 10,000 steps, and none lost its scouts.
+On a real fleet, the whole `driver` run took 1,317 s for 30 scout steps a step before turns were built (seed 71), and 849 s for 20 after (seed 72).
 
 ## What won
 
@@ -63,7 +64,7 @@ That is a third of the bytes, real steps included. Rows that did not change cost
   the error differs by many digits along the window, so that no one set of weights suits it, and that it stirs up rows which had settled. We tried only
   one weighting. A linear model of each group, solved round the loop by the master, might do better, and was not built.
 - **A window for each group** changed nothing.
-- **A horizon that moves smoothly**, instead of with the proven front, gave 92 steps a second for 49 scout steps, which lies on the curve
+- **A horizon that moves smoothly**, instead of with the proven front, gave 92 steps a second for 49 scout steps, which is barely above the curve
   of fixed windows (80 for 48, 115 for 64). Its code was not kept.
 - **Recomputing from the first changed input** was not built; see scout-mechanisms.md. A scout does skip rows when nothing changed.
 
