@@ -2,32 +2,39 @@ PYTHON ?= python3
 VENV := .venv
 BIN := $(VENV)/bin
 NATIVE := $(wildcard src/convoy/*/native/*)
+PIP_INSTALL := pip install --quiet --disable-pip-version-check
 
-.PHONY: demo install test lint
+.PHONY: demo install test lint wheel-demo
 
 demo: $(VENV)/.installed
 	$(BIN)/convoy demo
 
 install: $(VENV)/.installed
 
-# Fleets in tests are many processes each, so there is one test process for every four cores.
+# Fleets in tests are many processes each, so there is one test process for every four cores, and one more.
 test: $(VENV)/.developing
-	$(BIN)/pytest -q -n $$(( ($$(nproc) + 3) / 4 + 1 )) --dist loadgroup
+	$(BIN)/pytest -q -ra -n $$(( ($$(nproc) + 3) / 4 + 1 )) --dist loadgroup
 
 lint: $(VENV)/.developing
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 
+# Builds the sdist and from it the wheel, and runs the demo from that wheel alone, outside the checkout.
+wheel-demo: $(VENV)/.developing
+	scratch=$$(mktemp -d) && trap 'rm -rf "$$scratch"' EXIT && \
+	$(BIN)/python -m build --quiet --outdir "$$scratch" && cd "$$scratch" && \
+	$(PYTHON) -m venv venv && venv/bin/$(PIP_INSTALL) *.whl && venv/bin/convoy demo
+
 $(BIN)/pip:
 	$(PYTHON) -m venv $(VENV)
 
 $(VENV)/.installed: pyproject.toml setup.py $(NATIVE) | $(BIN)/pip
-	$(BIN)/pip install --quiet --disable-pip-version-check --editable .
+	$(BIN)/$(PIP_INSTALL) --editable .
 	$(BIN)/python -m compileall -q src
 	@touch $@
 
 $(VENV)/.developing: pyproject.toml setup.py $(NATIVE) | $(BIN)/pip
-	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
+	$(BIN)/$(PIP_INSTALL) --editable '.[dev]'
 	$(BIN)/python -m compileall -q src
 	@touch $@ $(VENV)/.installed
