@@ -126,3 +126,25 @@ def test_a_bug_in_one_runs_tick_does_not_starve_the_others(monkeypatch):
         for _ in range(4):
             world.masters.tick(world.now_s, world.now_s)
     assert {"run0", "run4"} <= tended
+
+
+@pytest.mark.parametrize("under_way", [False, True])
+def test_a_host_whose_workers_all_die_does_not_attract_a_group_for_ever(under_way):
+    world, scenario = world_of(hosts=1), toys.ring(SUPPLIERS, 100)
+    healthy = world.hosts["ash-1"]
+    if under_way:
+        log = world.submit(scenario, scouts=False)
+        world.run(2)
+
+    def die(spec):
+        raise toys.Crash(-1, 0, False)
+
+    world.hosts["sick"] = Host(world, "sick", healthy.interface, 0.06, cores=100.0)
+    world.hosts["sick"].make_group = die
+    world.run(1)
+    if under_way:
+        healthy.workers[0].events.ended(-9)
+    else:
+        log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.last(Kind.END), limit_s=15)
+    assert log.rows() == toys.lockstep(scenario)

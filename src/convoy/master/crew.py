@@ -30,6 +30,7 @@ class _History:
     retry_s: float = 0.0
     refused_since_s: float | None = None  # until a copy begins a turn
     losses: int = 0  # since a copy last caught up
+    lost_on: Counter[Host] = field(default_factory=Counter)  # likewise, successors included
     shunned: dict[str, float] = field(default_factory=dict)  # host: until when
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
 
@@ -115,7 +116,8 @@ class Crew:
     def _start(self, node: Node, candidates: list[Host]) -> Copy | None:
         if not candidates:
             return None
-        host = self._context.hosts.choose(node.group, candidates, self._context.now_s)
+        lost_on = self.histories[node].lost_on
+        host = self._context.hosts.choose(node.group, candidates, lost_on, self._context.now_s)
         return self._launch(self._roster.reserve(node, host, urgent=True))
 
     def _launch(self, copy: Copy) -> Copy:
@@ -139,6 +141,7 @@ class Crew:
         """Give up on a copy. The group gets another at once, unless copies keep being lost."""
         node, history = copy.node, self.histories[copy.node]
         working = copy is node.copy
+        history.lost_on[copy.host] += 1
         self._roster.release(copy)
         if working:
             self.changed = True
@@ -194,4 +197,5 @@ class Crew:
         for unit in copy.node.group.spec.units:
             entries.append(Recovery(unit.name, copy.restored_step or 0, copy.done, round(max(seconds, 0), 3)))
         del entries[:-_LISTED]
+        self.histories[copy.node].lost_on.clear()
         self.changed = True

@@ -1,6 +1,6 @@
 """What one broker knows of the suppliers' hosts, and which of them a group should go to."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from random import Random
@@ -120,19 +120,22 @@ class Hosts:
             if host.reachable and not host.load.draining and host.name not in avoid and host.runs(group)
         ]
 
-    def choose(self, group: Group, candidates: list[Host], now_s: float) -> Host:
-        """The one that would be least crowded. A little chance keeps masters from all picking the same."""
+    def choose(self, group: Group, candidates: list[Host], losses: Counter[Host], now_s: float) -> Host:
+        """The one that would be least crowded. A little chance keeps masters from all picking the same.
+
+        The group's recent `losses` count first, since a host whose workers die is always the emptiest.
+        """
         # Places are sized from a short probe. What they turn out to use, scouts included, says by how much.
         reserved_cores = sum(host.load.reserved_cores for host in candidates)
         scale = max(sum(host.load.busy_cores for host in candidates) / (reserved_cores or 1.0), 1.0)
 
-        def cost(host: Host) -> tuple[bool, bool, float]:
+        def cost(host: Host) -> tuple[bool, int, bool, float]:
             load, (cores, memory_bytes) = host.load, host.demand(group)
             full = load.reserved_bytes + memory_bytes > host.offer.memory_bytes
             expected_cores = scale * load.reserved_cores
             used_cores = max(expected_cores, (expected_cores + load.busy_cores) / 2)
             crowding = (used_cores + scale * (host.promised_cores + cores)) / host.offer.cores
-            return full, host.slow_until_s > now_s, crowding * self.random.uniform(1.0, 1.05)
+            return full, losses[host], host.slow_until_s > now_s, crowding * self.random.uniform(1.0, 1.05)
 
         return min([host for host in candidates if host.could_hold(group)] or candidates, key=cost)
 

@@ -50,6 +50,7 @@ class Opening:
         self._inputs: list[list[bytes]] = []
         self._changed = self._settled = False
         self._refusals: dict[Node, dict[str, str]] = {node: {} for node in flow.nodes}  # host: reason
+        self._lost_on = {node: Counter[Host]() for node in flow.nodes}
         self._crashes: Counter[tuple[Node, int]] = Counter()
         self.outcome: ExchangeRecord | Crew | Failure | None = None
 
@@ -72,6 +73,7 @@ class Opening:
         elif self.phase == "reserving":
             for copy in copies:
                 if copy.node in self._pending and now_s - copy.placed_s > _REPLACE_S:
+                    self._lost_on[copy.node].clear()  # the host that failed it may be free, and well again
                     self._place(copy.node)
 
     def _place(self, node: Node) -> None:
@@ -108,7 +110,7 @@ class Opening:
             return None
         if self._cramped:
             return hosts.random.choice(roomy)
-        return hosts.choose(node.group, roomy, self._context.now_s)
+        return hosts.choose(node.group, roomy, self._lost_on[node], self._context.now_s)
 
     def _start_over(self) -> None:
         self._roster.release_all()
@@ -137,6 +139,7 @@ class Opening:
             case Lost(cause="crashed" | "hung") if message.unit >= 0 and self._crashes[node, message.unit]:
                 self.outcome = describe(node, message.unit, 0, message.cause, message.reference)
             case Lost() | Declined():
+                self._lost_on[node][copy.host] += 1
                 if isinstance(message, Lost) and message.cause in ("crashed", "hung"):
                     self._crashes[node, message.unit] += 1
                 self._start_over()
