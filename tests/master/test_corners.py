@@ -148,3 +148,16 @@ def test_a_host_whose_workers_all_die_does_not_attract_a_group_for_ever(under_wa
         log = world.submit(scenario, scouts=False)
     world.until(lambda: log.last(Kind.END), limit_s=15)
     assert log.rows() == toys.lockstep(scenario)
+
+
+def test_a_model_that_keeps_crashing_its_worker_between_calls_fails_its_run():
+    def spoil_the_heap(what, step):
+        if step == 30:
+            raise toys.Crash(-1, step, False)
+        return False
+
+    world = world_of()
+    world.flaw = spoil_the_heap
+    log = world.submit(toys.ring(["ash", "ash"], 100))
+    world.until(lambda: log.last(Kind.END), limit_s=60)
+    assert log.status().state == "failed" and "u0, u1 keeps crashing" in log.status().error

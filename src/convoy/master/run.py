@@ -203,6 +203,12 @@ class Run:
                     self.end("failed", failure.sentence)
                     return
                 self._fail_at(node, failure)  # the next copy is fed only the steps before it
+        elif lost.cause == "crashed" and lost.step > 0:  # between calls, as on spoilt memory
+            crashes[-1, node.real] += 1
+            if crashes[-1, node.real] >= _MOST_STRIKES:
+                units = ", ".join(unit.name for unit in node.group.spec.units)
+                self.end("failed", f"One of {units} keeps crashing its worker, near step {lost.step}.")
+                return
         crew.replace(copy)
 
     def _replay_failed(self, crew: Crew, copy: Copy, failure: Failure) -> None:
