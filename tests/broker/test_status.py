@@ -205,3 +205,15 @@ def test_a_run_is_not_denied_by_a_directory_master_whose_entry_for_it_is_damaged
     assert not cluster.ask(rq.GetStatus([run]), "b1").refused
     cluster["b1"].lets_out = None
     assert cluster.finish([run])[0].state == "finished"
+
+
+def test_a_master_that_has_not_yet_heard_of_its_fall_takes_nothing_for_saved():
+    cluster = Cluster()
+    [run] = cluster.submit([ring(1000)])
+    cluster.run(2)
+    master = cluster[cluster.status([run])[0].master]
+    master.logs.leads = lambda log: False  # the log has stepped down, and its events are yet to fire
+    master.broker.cluster.masters.cancel(run, cluster.now_s)  # so the END record is not even appended
+    master.broker.saved(run, master.logs.saved_index(run), cluster.now_s)
+    cluster.run(0.2)
+    assert all(host.agent.tenants for host in cluster.hosts.values())

@@ -99,7 +99,9 @@ class Held:
 
     def saved(self, run: str, index: int) -> None:
         if run in self.led:
-            self._masters.saved(run, index, self._tasks.now_s)
+            # Once the log has stepped down, the index says nothing of what this master has appended.
+            if self._logs.leads(run) or self._logs.ended(run):
+                self._masters.saved(run, index, self._tasks.now_s)
         elif run in self.epochs or run in self._arriving:
             self._look_at([run])
         if self._logs.ended(run):
