@@ -1,23 +1,30 @@
 """Times how long runs stop saving when a broker, a host or a supplier's link fails under load.
 
-python bench/recovery.py brokers      # the night's load; each broker is killed in turn
-python bench/recovery.py supplier     # the supplier that is in every run is cut off, then healed
-python bench/recovery.py host         # a host dies at step 150,000 of 180,000
-python bench/recovery.py host --replay --runs 75
-python bench/recovery.py heavy        # the same with four 50 MB packs on the host
+python bench/recovery.py night        # three brokers fail in turn; then the supplier of every run is cut off
+python bench/recovery.py host         # a host dies at step 150,000 of 180,000; try --replay too
+python bench/recovery.py crowded      # the same for a host that holds 300 units
+python bench/recovery.py heavy        # the same with four 50 MB packs a host, and the vault on S3
+python bench/recovery.py snapshots    # no fault: what those packs' snapshots cost the link and the runs
 
 A pause lasts from the fault until a status answer shows a step that was computed after it. Status is asked
-for without a break, so each figure is too long by up to one answer's time. Every result is checked.
+for every 50 ms, so each figure is too long by up to that and one answer's time. Every result is checked.
+The last two need seaweedfs: micromamba create -p .tools/seaweedfs -c conda-forge seaweedfs
 """
 
 import argparse
+import runpy
+import tempfile
 import time
+import tomllib
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
+from pathlib import Path
 from statistics import median
 
 import msgspec
+import tomli_w
 from support import Batch, Fleet, Memory, machine, running
 
 from convoy.client.api import Client
@@ -27,19 +34,35 @@ from convoy.fleet.fleet import Fleet as Nodes
 from convoy.wire.status import RunStatus
 
 SUPPLIER = "voltcell"
+HEAVY = ("heavy", "snapshots")
+RUNS = {"host": 16, "crowded": 150, "heavy": 24, "snapshots": 24}
+LINK_BYTES_S = 200e6 / 8
+SPAN_S = 30
+POLL_S = 0.05
+
+
+@contextmanager
+def s3_vault() -> Iterator[dict[str, object]]:
+    """The tests' S3 server, as the keys of a supplier in fleet.toml."""
+    helpers = runpy.run_path(str(Path(__file__).parents[1] / "tests" / "support" / "supplier.py"))
+    with tempfile.TemporaryDirectory() as folder, helpers["seaweedfs"](Path(folder)) as s3:
+        yield {"vault": f"s3://{helpers['BUCKET']}", "s3": msgspec.to_builtins(s3)}
 
 
 class Night:
-    def __init__(self, fleet: Fleet, client: Client) -> None:
+    def __init__(self, fleet: Fleet, client: Client, scouts: bool, crowded: bool) -> None:
         self.nodes, self._client = Nodes(fleet.directory), client
-        self.batch = client.submit(fleet.scenarios).batch
+        self.spare_hosts = [node.name for node in self.nodes.status(SUPPLIER)[1:]] if crowded else []
+        if self.spare_hosts:
+            self.nodes.kill(*self.spare_hosts)
+        self.batch = client.submit(fleet.scenarios, scouts=scouts).batch
 
     def runs(self) -> list[RunStatus]:
         return list(self._client.status(self.batch))
 
     def until(self, condition: Callable[[list[RunStatus]], bool]) -> list[RunStatus]:
         while not condition(runs := self.runs()):
-            time.sleep(0.05)
+            time.sleep(5 * POLL_S)
         return runs
 
     def times_s(self, began_s: float, ids: set[str], reached: Callable[[RunStatus], bool]) -> list[float]:
@@ -49,6 +72,7 @@ class Night:
             for run in self.runs():
                 if run.id in ids and run.id not in times and reached(run):
                     times[run.id] = time.monotonic() - began_s
+            time.sleep(POLL_S)
         return list(times.values())
 
 
@@ -80,13 +104,13 @@ def kill_brokers(night: Night) -> None:
         pauses += (seconds := night.times_s(began_s, led, saves))
         show(f"{fault} {broker}, until its runs save again", seconds)
         getattr(night.nodes, cure)(broker)
-        time.sleep(10)
+        time.sleep(8)
     show("all three", pauses)
 
 
 def cut_supplier(night: Night) -> None:
-    runs = night.until(lambda runs: all((run.saved_step or 0) > 50 for run in runs))
-    for outage_s in (6, 20):
+    runs = night.runs()
+    for outage_s in (6, 15):
         ids = {run.id for run in runs if run.state == "running"}
         began_s = time.monotonic()
         night.nodes.cut(SUPPLIER)
@@ -115,12 +139,13 @@ def kill_host(night: Night) -> None:
     units = Counter(u.host for run in runs for u in run.units.values() if u.model.startswith(SUPPLIER))
     host, count = units.most_common(1)[0]
     hit = [run for run in runs if any(unit.host == host for unit in run.units.values())]
-    print(
-        f"{host} holds {count} units, at steps {min(r.saved_step or 0 for r in hit)} to {max(r.saved_step or 0 for r in hit)}"
-    )
-    print(
-        f"status expects up to {max(u.expected_recovery_s or 0 for r in hit for u in r.units.values() if u.host == host):.1f} s each"
-    )
+    steps = [run.saved_step or 0 for run in hit]
+    expected_s = max(u.expected_recovery_s or 0 for run in hit for u in run.units.values() if u.host == host)
+    print(f"{host} holds {count} units, at steps {min(steps)} to {max(steps)}")
+    print(f"status expects up to {expected_s:.1f} s once the loss is noticed")
+    if night.spare_hosts:
+        night.nodes.start(*night.spare_hosts)
+        night.nodes.wait_ready(*night.spare_hosts)
     began_s = time.monotonic()
     night.nodes.kill(str(host))
 
@@ -133,15 +158,31 @@ def kill_host(night: Night) -> None:
     print(f"steps replayed: median {median(replayed):.0f}, most {max(replayed)}")
 
 
+def watch_link(night: Night) -> None:
+    """The supplier's uploads, steps and snapshots together, over each half minute."""
+    shares, then_s, then_bytes = [], time.monotonic(), night.nodes.traffic()[SUPPLIER].sent_bytes
+    while not all_ended(runs := night.runs()):
+        time.sleep(0.5)
+        if (now_s := time.monotonic()) - then_s >= SPAN_S:
+            now_bytes = night.nodes.traffic()[SUPPLIER].sent_bytes
+            shares.append((now_bytes - then_bytes) / (now_s - then_s) / LINK_BYTES_S)
+            then_s, then_bytes = now_s, now_bytes
+    print(f"uploads, as shares of the link over each {SPAN_S} s:", *(f"{share:.1%}" for share in shares))
+    print(f"{night.nodes.traffic()[SUPPLIER].sent_bytes / 1e6:.0f} MB in all")
+    show("from start to end", [(run.ended_at or 0) - (run.started_at or 0) for run in runs])
+
+
+def all_ended(runs: list[RunStatus]) -> bool:
+    return all(run.state in ("finished", "failed") for run in runs)
+
+
 def example_for(options: argparse.Namespace) -> Example:
-    if options.fault in ("brokers", "supplier"):
-        return make("night", options.runs, options.steps or 4000, options.seed)
-    # Declared delays get runs to step 150,000 in a minute, which changes nothing in what a recovery does.
-    example = make(
-        "delayed", options.runs or (24 if options.fault == "heavy" else 16), options.steps, options.seed
-    )
+    if options.fault == "night":
+        return make("night", options.runs, options.steps or 8000, options.seed)
+    heavy = options.fault in HEAVY
+    example = make(options.example, options.runs or RUNS[options.fault], options.steps, options.seed)
     example.suppliers[SUPPLIER] = replace(example.suppliers[SUPPLIER], hosts=options.hosts)
-    if options.fault == "heavy":
+    if heavy:
         example.suppliers[SUPPLIER] = make("heavy", options.runs, 1, options.seed).suppliers[SUPPLIER]
         for scenario in example.scenarios:
             scenario.units["pack"].model = "cells_heavy"
@@ -150,24 +191,32 @@ def example_for(options: argparse.Namespace) -> Example:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    faults = {"brokers": kill_brokers, "supplier": cut_supplier, "host": kill_host, "heavy": kill_host}
+    faults = {"night": [kill_brokers, cut_supplier], "snapshots": [watch_link]}
+    faults |= {name: [kill_host] for name in ("host", "crowded", "heavy")}
     parser.add_argument("fault", choices=faults)
+    parser.add_argument("--example", default="delayed", help="where a host dies; this one is the quickest")
     parser.add_argument("--runs", type=int)
     parser.add_argument("--steps", type=int)
     parser.add_argument("--hosts", type=int, default=5, help="of the supplier whose host dies")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--no-scouts", action="store_true")
     parser.add_argument("--replay", action="store_true", help="switch exact_state off")
     options = parser.parse_args()
     print(machine())
     example = example_for(options)
-    if options.replay:
-        text = example.fleet_text().replace("exact_state = true", "exact_state = false")
-        example.fleet_text = lambda: text
-    with running(example) as fleet, Client(fleet.directory / "profile.toml") as client:
-        night = Night(fleet, client)
-        faults[options.fault](night)
-        runs = night.until(lambda runs: all(run.state in ("finished", "failed") for run in runs))
-        fleet.check(Batch(fleet.scenarios, msgspec.to_builtins(runs), 0.0, Memory()))
+    description = tomllib.loads(example.fleet_text())
+    example.fleet_text = lambda: tomli_w.dumps(description)
+    for supplier in description["suppliers"].values():
+        supplier["exact_state"] = not options.replay
+    with ExitStack() as stack:
+        if options.fault in HEAVY:
+            description["suppliers"][SUPPLIER] |= stack.enter_context(s3_vault())
+        fleet = stack.enter_context(running(example))
+        client = stack.enter_context(Client(fleet.profile))
+        night = Night(fleet, client, not options.no_scouts, options.fault == "crowded")
+        for fault in faults[options.fault]:
+            fault(night)
+        fleet.check(Batch(fleet.scenarios, msgspec.to_builtins(night.until(all_ended)), 0.0, Memory()))
     print("every result equals the reference")
 
 

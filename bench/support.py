@@ -29,9 +29,11 @@ import numpy as np
 import psutil
 import pyarrow.parquet
 
+from convoy.client.api import Client
 from convoy.examples.layout import Example
 from convoy.examples.write import save
 
+CHECKED_STEPS = 200_000  # one `convoy reference` takes scenarios up to this many, to spread its start-up
 SAMPLE_GAP_S = 1.0
 SAMPLED_PROCESSES = 32  # of each role, each time: reading a process's PSS stalls it briefly
 
@@ -91,9 +93,13 @@ class Fleet:
         """The --dir of `convoy fleet`."""
         return self.folder / "fleet"
 
+    @property
+    def profile(self) -> Path:
+        return self.directory / "profile.toml"
+
     def client(self, *arguments: object) -> str:
         """Runs a customer's command against this fleet."""
-        return convoy(*arguments, "--profile", self.directory / "profile.toml")
+        return convoy(*arguments, "--profile", self.profile)
 
     def nodes(self) -> list[dict[str, Any]]:
         return json.loads(convoy("fleet", "status", "--dir", self.directory, "--json"))["nodes"]
@@ -108,29 +114,41 @@ class Fleet:
         return Batch(files, json.loads(answer)["runs"], seconds, memory)
 
     def result(self, run: dict[str, Any]) -> pyarrow.Table:
-        return self._table(lambda path: self.client("results", run["id"], "-o", path))
+        with Client(self.profile) as client:
+            return self._table(lambda path: client.export(run["id"], path))
 
     def reference(self, scenario: Path) -> pyarrow.Table:
-        models = self.folder / "models"
-        return self._table(lambda path: convoy("reference", scenario, "--models", models, "-o", path))
+        return self._table(lambda path: self._write_references([scenario], path))
 
-    def check(self, batch: Batch, jobs: int | None = None) -> None:
-        """Ends the benchmark unless every result equals that of `convoy reference`, bit for bit."""
-        runs = {run["name"]: run for run in batch.runs}
-
-        def difference(scenario: Path) -> str | None:
-            found = first_difference(self.result(runs[scenario.stem]), self.reference(scenario))
-            return found and f"{scenario.stem} differs from the reference: {found}"
-
-        with ThreadPoolExecutor(jobs or len(os.sched_getaffinity(0))) as pool:
-            if differences := [found for found in pool.map(difference, batch.files) if found]:
-                raise SystemExit("\n".join(differences))
+    def _write_references(self, scenarios: Sequence[Path], output: Path) -> None:
+        convoy("reference", *scenarios, "--models", self.folder / "models", "-o", output, "--jobs", 1)
 
     def _table(self, write: Callable[[Path], object]) -> pyarrow.Table:
         with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
             path = Path(scratch, "result.parquet")
             write(path)
             return pyarrow.parquet.read_table(path)
+
+    def check(self, batch: Batch, jobs: int | None = None) -> None:
+        """Ends the benchmark unless every result equals that of `convoy reference`, bit for bit."""
+        runs = {run["name"]: run for run in batch.runs}
+
+        def differences(scenarios: Sequence[Path]) -> list[str]:
+            found = []
+            with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+                self._write_references(scenarios, Path(scratch))
+                for name in (scenario.stem for scenario in scenarios):
+                    expected = pyarrow.parquet.read_table(Path(scratch, f"{name}.parquet"))
+                    if difference := first_difference(self.result(runs[name]), expected):
+                        found.append(f"{name} differs from the reference: {difference}")
+            return found
+
+        jobs = jobs or len(os.sched_getaffinity(0))
+        size = max(min(len(batch.files) // jobs, CHECKED_STEPS // batch.runs[0]["steps"]), 1)
+        shares = [batch.files[at : at + size] for at in range(0, len(batch.files), size)]
+        with ThreadPoolExecutor(jobs) as pool:
+            if found := [line for lines in pool.map(differences, shares) for line in lines]:
+                raise SystemExit("\n".join(found))
 
 
 def first_difference(result: pyarrow.Table, expected: pyarrow.Table) -> str | None:
