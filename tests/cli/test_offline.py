@@ -1,6 +1,7 @@
 """Commands that need no cluster."""
 
 import json
+import shutil
 import subprocess
 import sys
 
@@ -68,12 +69,24 @@ def test_a_refusal_is_a_message_a_status_and_with_json_a_document(capsys, monkey
 def test_reference_fails_only_the_scenarios_whose_models_fail(folder, tmp_path):
     done = convoy("reference", folder / "scenarios", "-o", tmp_path / "out", "--json", expect=1)
     results = {each["name"]: each for each in json.loads(done.stdout)["results"]}  # `prints` spoils nothing
-    assert "Segmentation fault" in results["crash"]["error"]
+    assert "lag ended its process (Segmentation fault) at step 5" in results["crash"]["error"]
     assert "lag failed at step 5" in results["error"]["error"]
     assert results["prints"]["digest"] == results["plain"]["digest"]
     assert sorted(path.name for path in (tmp_path / "out").iterdir()) == ["plain.parquet", "prints.parquet"]
     table = pyarrow.parquet.read_table(results["plain"]["file"])
     assert table["lag.count"].to_pylist() == list(range(11))
+
+
+def test_reference_stops_a_model_that_hangs(folder, tmp_path):
+    fmus.build("hang", tmp_path / "models" / "acme")
+    shutil.copy(folder / "models" / "acme" / "plain.fmu", tmp_path / "models" / "acme")
+    scenario = tmp_path / "car.toml"
+    scenario.write_text(
+        'step = 0.1\nstop = 1\nunits.pump.model = "acme/plain"\nunits.fan.model = "acme/hang"\n'
+    )
+    done = convoy("reference", scenario, "-o", tmp_path / "r.csv", "--hang-timeout", "3", "--json", expect=1)
+    assert "car: fan hung for 3 s at step 5" in done.stdout
+    assert not (tmp_path / "r.csv").exists()
 
 
 def test_reference_names_the_model_that_is_missing(capsys, folder, tmp_path):

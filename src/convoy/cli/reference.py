@@ -1,7 +1,7 @@
 """`convoy reference`. Each scenario's models run in a child process, which pipes its rows back.
 
-So a model's crash fails one scenario, what it prints goes to standard error, and nothing that it does to its
-process reaches the next scenario or the writers.
+So a model's crash or hang fails one scenario, what it prints goes to standard error, and nothing that it does
+to its process reaches the next scenario or the writers.
 """
 
 import os
@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -20,6 +21,7 @@ import typer
 
 from convoy.cli import options
 from convoy.errors import ConvoyError, Refused
+from convoy.fmi import progress
 from convoy.fmi.model import Model
 from convoy.scenario.definition import Scenario
 from convoy.scenario.interface import CELL_BYTES, Interface
@@ -31,7 +33,9 @@ if TYPE_CHECKING:
     from convoy.client.selection import Selection
 
 _READ_BYTES = 1 << 20
-_ORDER_FILE, _ERROR_FILE = "order", "error"
+_ORDER_FILE, _ERROR_FILE, _PROGRESS_FOLDER = "order", "error", "progress"
+_HANG_TIMEOUT_S = 60.0
+_LOOKS = 10  # at the units' progress, in one hang timeout
 
 
 def reference(
@@ -47,6 +51,12 @@ def reference(
     every: options.Every = 1,
     format: options.FolderFormat = None,
     jobs: Annotated[int | None, typer.Option(min=1, help="Scenarios at once [default: one a core].")] = None,
+    hang_timeout_s: Annotated[
+        float,
+        typer.Option(
+            "--hang-timeout", min=0.1, metavar="SECONDS", help="The longest that one step may take."
+        ),
+    ] = _HANG_TIMEOUT_S,
     as_json: options.Json = False,
 ) -> None:
     """Run scenarios in a plain loop on this machine, with no cluster. It needs all their FMUs.
@@ -70,7 +80,7 @@ def reference(
         except ConvoyError as error:
             return Written(result.plan.name, None, error=str(error))
 
-    with reference_results(scenarios, models or _models_near(files[0]), selection) as results:
+    with reference_results(scenarios, models or _models_near(files[0]), selection, hang_timeout_s) as results:
         written = in_parallel(write, results, paths, at_once=jobs or len(os.sched_getaffinity(0)))
     report_written(written, output, as_json)
 
@@ -85,7 +95,10 @@ def _models_near(path: Path) -> Path:
 
 @contextmanager
 def reference_results(
-    scenarios: Sequence[Scenario], folder: Path, selection: "Selection"
+    scenarios: Sequence[Scenario],
+    folder: Path,
+    selection: "Selection",
+    hang_timeout_s: float = _HANG_TIMEOUT_S,
 ) -> Iterator[list["Result"]]:
     """A result for each scenario, which is computed as it is read. `folder` holds SUPPLIER/MODEL.fmu."""
     from convoy.client.result import Result
@@ -97,7 +110,10 @@ def reference_results(
         models = {name: unpack(fmu, Path(scratch, str(n))) for n, (name, fmu) in enumerate(fmus.items())}
         plans = resolve_all(scenarios, [_interface(name, model) for name, model in models.items()])
         by_hash = {model.sha256: model for model in models.values()}
-        yield [Result(plan, partial(_blocks, plan, by_hash), plan.steps, selection) for plan in plans]
+        yield [
+            Result(plan, partial(_blocks, plan, by_hash, hang_timeout_s), plan.steps, selection)
+            for plan in plans
+        ]
 
 
 def _find_fmus(scenarios: Sequence[Scenario], folder: Path) -> dict[str, Path]:
@@ -122,10 +138,13 @@ def _interface(name: str, model: Model) -> Interface:
     )
 
 
-def _blocks(plan: Plan, models: Mapping[str, Model], _first_wanted: int) -> Iterator[tuple[int, int, bytes]]:
+def _blocks(
+    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, _first_wanted: int
+) -> Iterator[tuple[int, int, bytes]]:
     row_bytes = plan.row_cells * CELL_BYTES
     with tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch:
         Path(scratch, _ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models)))
+        Path(scratch, _PROGRESS_FOLDER).mkdir()
         child = subprocess.Popen(
             [sys.executable, "-P", "-m", __name__, scratch],
             stdin=subprocess.DEVNULL,
@@ -133,6 +152,7 @@ def _blocks(plan: Plan, models: Mapping[str, Model], _first_wanted: int) -> Iter
             cwd=scratch,  # models write where they stand
             env=os.environ | {"TMPDIR": scratch},
         )
+        watch = _Watch(child, Path(scratch, _PROGRESS_FOLDER), hang_timeout_s)
         with child:
             assert child.stdout
             try:
@@ -146,13 +166,48 @@ def _blocks(plan: Plan, models: Mapping[str, Model], _first_wanted: int) -> Iter
                     step += count
                 status = child.wait()
             finally:
+                watch.stop()
                 child.kill()
         if (error := Path(scratch, _ERROR_FILE)).exists():
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
         if status or row_bytes:
             how = signal.strsignal(-status) if status < 0 else f"exit status {status}"
-            raise ConvoyError(f"{plan.name}: a model ended its process ({how}) at step {step} or later")
+            deed = f"hung for {hang_timeout_s:g} s" if watch.hung else f"ended its process ({how})"
+            if call := watch.call():
+                raise ConvoyError(f"{plan.name}: {plan.units[call.unit_index]} {deed} at step {call.step}")
+            raise ConvoyError(f"{plan.name}: a model {deed} at step {step} or later")
         yield 0, plan.steps + 1, b""  # no unit has an output
+
+
+class _Watch:
+    """Kills a child that stays in one call of a model for too long."""
+
+    def __init__(self, child: subprocess.Popen[bytes], folder: Path, timeout_s: float) -> None:
+        self.hung = False
+        self._folder = folder
+        self._stopped = threading.Event()
+        self._thread = threading.Thread(target=self._look, args=(child, timeout_s), daemon=True)
+        self._thread.start()
+
+    def call(self) -> progress.Progress | None:
+        """The call that the child is in, or died in, with its unit's place in the plan."""
+        for file in self._folder.iterdir():
+            if (found := progress.read_file(file)).unit_index >= 0:
+                return found._replace(unit_index=int(file.name))
+        return None
+
+    def stop(self) -> None:
+        self._stopped.set()
+        self._thread.join()
+
+    def _look(self, child: subprocess.Popen[bytes], timeout_s: float) -> None:
+        before, looks = None, 0  # counted rather than timed, so that a suspended job is not taken for hung
+        while not self._stopped.wait(min(timeout_s / _LOOKS, threading.TIMEOUT_MAX)):
+            call = self.call()
+            before, looks = call, looks + 1 if call and call == before else 0
+            if looks == _LOOKS:
+                self.hung = True
+                child.kill()
 
 
 def _child(scratch: Path) -> None:
@@ -165,7 +220,7 @@ def _child(scratch: Path) -> None:
     )
     with pipe:
         try:
-            for rows in run(plan, models):
+            for rows in run(plan, models, scratch / _PROGRESS_FOLDER):
                 pipe.write(rows)
                 pipe.flush()
         except ConvoyError as error:

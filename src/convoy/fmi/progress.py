@@ -2,6 +2,7 @@
 
 import os
 import struct
+from pathlib import Path
 from typing import NamedTuple
 
 _LAYOUT = struct.Struct("<qqq")
@@ -13,12 +14,18 @@ class Progress(NamedTuple):
     calls: int  # grows whenever a unit's code is entered
 
 
-def create() -> int:
-    """A file descriptor to pass to a worker's Group. The caller closes it."""
-    fd = os.memfd_create("convoy-progress")
+def create(file: Path | None = None) -> int:
+    """A file descriptor to pass to a Group: of memory, or of a new file. The caller closes it."""
+    fd = os.open(file, os.O_RDWR | os.O_CREAT | os.O_EXCL) if file else os.memfd_create("convoy-progress")
     os.write(fd, _LAYOUT.pack(-1, 0, 0))
     return fd
 
 
 def read(fd: int) -> Progress:
     return Progress(*_LAYOUT.unpack(os.pread(fd, _LAYOUT.size, 0)))
+
+
+def read_file(file: Path) -> Progress:
+    """A file that is still being created reads as outside any call."""
+    data = file.read_bytes()
+    return Progress(*_LAYOUT.unpack(data)) if data else Progress(-1, 0, 0)

@@ -5,6 +5,7 @@ step at a time, and all delays, sampling and conversions are worked out here fro
 """
 
 import math
+import os
 import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -14,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from convoy.fmi import progress
 from convoy.fmi.group import Group
 from convoy.fmi.model import Model
 from convoy.scenario.interface import CELL_BYTES
@@ -40,19 +42,22 @@ class _Unit(NamedTuple):
     inputs: slice  # of the bytes of all wires
 
 
-def run(plan: Plan, models: Mapping[str, Model]) -> Iterator[bytes]:
+def run(plan: Plan, models: Mapping[str, Model], progress_folder: Path | None = None) -> Iterator[bytes]:
     """Blocks of saved rows, from row 0. `models` is keyed by SHA-256.
 
-    If a model fails, the rows before that step come first, and then its ModelError.
+    If a model fails, the rows before that step come first, and then its ModelError. Each unit keeps a
+    progress file in `progress_folder`, named after its place in `plan.units`.
     """
     with tempfile.TemporaryDirectory(prefix="convoy-reference-") as folder:
-        units, wires = _instantiate(plan, models, Path(folder))
+        units, wires = _instantiate(plan, models, Path(folder), progress_folder)
         yield from _loop(plan, units, _Wiring(plan, wires))
         for unit in units:
             unit.group.close()
 
 
-def _instantiate(plan: Plan, models: Mapping[str, Model], folder: Path) -> tuple[list[_Unit], list[_Wire]]:
+def _instantiate(
+    plan: Plan, models: Mapping[str, Model], folder: Path, progress_folder: Path | None
+) -> tuple[list[_Unit], list[_Wire]]:
     widths = [group.spec.output_cells for group in plan.groups] + [len(t.columns) for t in plan.tables]
     starts = [sum(widths[:index]) for index in range(len(widths))]
     units: list[_Unit] = []
@@ -75,9 +80,12 @@ def _instantiate(plan: Plan, models: Mapping[str, Model], folder: Path) -> tuple
             spec = GroupSpec(
                 plan.step_s, (replace(unit, feeds=tuple(feeds)),), len(wires) - first, output_cells
             )
-            units.append(
-                _Unit(Group(spec, [model], folder), slice(first * CELL_BYTES, len(wires) * CELL_BYTES))
-            )
+            fd = progress.create(progress_folder and progress_folder / str(plan.units.index(unit.name)))
+            try:
+                alone = Group(spec, [model], folder, fd)
+            finally:
+                os.close(fd)
+            units.append(_Unit(alone, slice(first * CELL_BYTES, len(wires) * CELL_BYTES)))
     return units, wires
 
 
