@@ -169,3 +169,12 @@ def test_a_hand_over_is_quick_and_keeps_every_record():
     assert cluster.leaders(log) == ["c"]
     assert cluster["c"].last(log, Kind.ROWS).index == index
     assert cluster["a"].master(log) == "c"
+
+
+def test_a_peer_that_is_left_out_of_the_list_for_a_moment_is_heard_again_at_once():
+    cluster = Cluster()
+    cluster.clock.run(60)
+    cluster["a"].set_peers("ab")
+    cluster["a"].set_peers("abc")
+    cluster.clock.run(3)
+    assert cluster["a"].alive() == cluster["c"].alive() == set("abc")

@@ -1,5 +1,6 @@
 """Which brokers are alive. It is judged for each peer, never for each log, so an idle log costs nothing."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -44,16 +45,18 @@ class Peers:
         self._ledger = ledger
         self._send = send
         self._peers: dict[str, _Peer] = {}
+        # One that is left out and comes back must go on from its serials, or its envelopes look late.
+        self._ever: defaultdict[str, _Peer] = defaultdict(_Peer)
 
     @property
     def names(self) -> list[str]:
         return [name for name in self._peers if name not in self._ledger.written_off]
 
     def set_names(self, names: Iterable[str]) -> None:
-        self._peers = {name: self._peers.get(name) or _Peer() for name in sorted(names) if name != self._name}
+        self._peers = {name: self._ever[name] for name in sorted(names) if name != self._name}
 
     def heard(self, name: str, envelope: Envelope, now_s: float) -> Arrival:
-        peer = self._peers.get(name) or self._peers.setdefault(name, _Peer())
+        peer = self._peers[name] = self._ever[name]
         if envelope.boot != peer.boot:
             arrival = Arrival.AFTER_RESTART
         elif envelope.serial <= peer.received:
