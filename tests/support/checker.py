@@ -28,5 +28,5 @@ def under_way(faults, from_step=1, unit="east"):
 def assert_promises_kept(folder) -> dict[str, int]:
     """Returns how much the checker saw, so that a test can show that its faults told."""
     verdict = judge(Record.read(folder / RECORD_FOLDER))
-    assert {rule: findings for rule, findings in verdict.broken.items() if findings} == {}
+    assert verdict.passed, {rule: findings[:5] for rule, findings in verdict.broken.items() if findings}
     return verdict.seen

@@ -61,5 +61,5 @@ def _difference(piece: pa.Table, first: int, expected: lockstep.Columns) -> str 
             )
         bits = f"u{got.itemsize}"
         for row in np.flatnonzero(got.view(bits) != wanted.view(bits))[:1]:
-            wrong.append((row, f"{name} at step {first + row} is {got[row]!r}, not {wanted[row]!r}"))
+            wrong.append((row, f"{name} at step {first + row} is {got[row]}, not {wanted[row]}"))
     return min(wrong)[1] if wrong else None

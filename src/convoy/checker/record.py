@@ -159,7 +159,7 @@ class Record:
         self.events = list(events)
         setups = self.all(Setup)
         if len(setups) != 1:
-            raise ValueError(f"{folder}: a record has one setup event, and this has {len(setups)}")
+            raise ValueError(f"{folder}: not a record: it has {len(setups)} setup events, not one")
         self.setup = setups[0]
 
     @classmethod

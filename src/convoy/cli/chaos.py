@@ -43,9 +43,7 @@ def chaos(
 
     for number in signal.SIGTERM, signal.SIGHUP:  # so that no fleet is left behind
         signal.signal(number, signal.default_int_handler)
-    say(
-        f"Faults for {seconds:g} s; then the runs finish, and are checked. All is kept in {folder}.", err=True
-    )
+    say(f"Faults for {seconds:g} s; then the runs finish, and are checked. All is kept in {folder}", err=True)
     chosen = chaos.Options(example, runs, steps, seed, brokers, replicas, witness, open_runs)
     verify(chaos.run(folder, chosen, seconds, gap), as_json)
 

@@ -14,9 +14,8 @@ import tomli_w
 
 from convoy.checker import machines
 from convoy.checker.outages import SETTLE_S
-from convoy.errors import Refused
 from convoy.examples.write import make, save
-from convoy.fleet.chaos_clients import Customers
+from convoy.fleet.chaos_clients import Customers, require_empty
 from convoy.fleet.chaos_faults import KINDS, Faults
 from convoy.fleet.fleet import Fleet
 
@@ -69,8 +68,7 @@ def run(folder: Path, options: Options, seconds: float, mean_gap_s: float) -> Pa
 @contextlib.contextmanager
 def stage(folder: Path, options: Options) -> Iterator[Faults]:
     """A fleet under load. After the block its runs are waited for, it is stopped, and its record is whole."""
-    if folder.exists() and any(folder.iterdir()):
-        raise Refused(f"{folder} is not empty; choose another folder")
+    require_empty(folder)
     files = _write_example(folder, options)
     secrets = machines.Secrets(folder / "models")
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet:

@@ -38,8 +38,7 @@ class Customers:
     def __init__(
         self, folder: Path, profile: Path, files: Sequence[Path], models: Path, seed: int, open_runs: int
     ) -> None:
-        if folder.exists() and any(folder.iterdir()):
-            raise Refused(f"{folder} is not empty; choose another folder for the record")
+        require_empty(folder)
         self._scenarios = {}
         for index, file in enumerate(files):
             self._scenarios[f"{index}-{file.name}"] = load_scenarios(file)[0]
@@ -215,6 +214,15 @@ class Customers:
         for run in self._call(Status, ask, targets=[], final=True).runs:
             if run.saved_step is not None:
                 self._fetch(client, run.id, final=True)
+
+
+def require_empty(folder: Path) -> None:
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        if any(folder.iterdir()):
+            raise Refused(f"{folder} is not empty; choose another folder")
+    except OSError as error:
+        raise Refused(f"{folder}: cannot be used as a folder: {error.strerror}") from None
 
 
 def _one_for_each_broker(profile: Path, folder: Path) -> dict[str, Path]:
