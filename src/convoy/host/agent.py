@@ -223,6 +223,7 @@ class Agent:
             started.memory_bytes,
         )
         load.busy_cores, load.slowdown, load.lag_s = meter.busy_cores, meter.slowdown, meter.lag_s
+        load.wanted_cores = meter.wanted_cores
         load.units, load.draining = self.units, self.draining
         load.step_cpu_s, load.scout_cpu_s = meter.step_cpu_s, meter.scout_cpu_s
         self.shell.send(broker, load)

@@ -9,6 +9,8 @@ class Meter:
         self.step_cpu_s = 0.0
         self.scout_cpu_s = 0.0
         self.busy_cores = 0.0
+        self.wanted_cores = 0.0  # more than `busy_cores` while groups that have work wait for a core
+        self.starved_s = 0.0  # since the last tick
         self.slowdown = 1.0  # how many times more CPU time the same work takes than it did at best
         self.lag_s = 0.0
         self.scout_share = 0.0 if scout_cores == 0 else 1.0  # of each window
@@ -32,6 +34,8 @@ class Meter:
         self._before = self.step_cpu_s, self.scout_cpu_s
         cores = step_cores + scout_cores + self._answers * ANSWER_CPU_S / elapsed_s
         self.busy_cores += (cores - self.busy_cores) / 6
+        self.wanted_cores += (cores + self.starved_s / elapsed_s - self.wanted_cores) / 6
+        self.starved_s = 0.0
         self.lag_s += (self._lags_s / max(self._answers, 1) - self.lag_s) / 6
         self._answers, self._lags_s = 0, 0.0
         if self._scout_cores:

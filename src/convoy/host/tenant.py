@@ -51,6 +51,7 @@ class Tenant:
         self._restoring: Path | None = None
         self._gone = False
         self._asked_s: float | None = None
+        self._answered_s, self._given_step, self._done_step, self._backlog = 0.0, 0, 0, False
         self._calls, self._stuck_s = 0, 0.0
         self._outlook_s, self._cpu_s = shell.now_s(), 0.0  # when its master last heard its cost, and since
         self._reference: str | None = None
@@ -85,6 +86,9 @@ class Tenant:
     def receive(self, message: Inputs | Guess | Exchange | Attach) -> None:
         if type(message) is Inputs:
             self.snapshotting.note_saved(message.saved_step)
+            self._given_step = message.first_step + message.count - 1
+        elif type(message) is Attach:
+            self._given_step, self._backlog = 0, False
         elif type(message) is Guess and message.count:
             message.share = share = self._agent.meter.scout_share
             if not self._may_scout or share * message.count < min(message.count / 2, _LEAST_WINDOW_STEPS):
@@ -105,6 +109,7 @@ class Tenant:
         meter, cpu_s = self._agent.meter, 0.0
         for message in messages:
             if type(message) is Outputs:
+                self._done_step = message.first_step + message.count - 1
                 meter.step_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
                 if message.cpu_s:
@@ -121,9 +126,15 @@ class Tenant:
                 self._tell(replace(message.failed, reference=self._reference))
                 continue
             self._tell(message)
-        if self._asked_s is not None and cpu_s:
-            meter.note_answer(self._shell.now_s() - self._asked_s, cpu_s)
-        self._asked_s = None
+        now_s = self._shell.now_s()
+        if cpu_s and self._backlog:  # it has had work ever since its last answer
+            starved_s = max(now_s - self._answered_s - cpu_s, 0.0)
+            meter.starved_s += starved_s
+            self._cpu_s += starved_s
+        elif cpu_s and self._asked_s is not None:
+            meter.note_answer(now_s - self._asked_s, cpu_s)
+        self._asked_s, self._answered_s = None, now_s
+        self._backlog = self._done_step < self._given_step
         self._cpu_s += cpu_s + ANSWER_CPU_S
         if self._restoring:
             self._discard_restored()

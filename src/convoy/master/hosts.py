@@ -127,13 +127,13 @@ class Hosts:
         """
         # Places are sized from a short probe. What they turn out to use, scouts included, says by how much.
         reserved_cores = sum(host.load.reserved_cores for host in candidates)
-        scale = max(sum(host.load.busy_cores for host in candidates) / (reserved_cores or 1.0), 1.0)
+        scale = max(sum(host.load.wanted_cores for host in candidates) / (reserved_cores or 1.0), 1.0)
 
         def cost(host: Host) -> tuple[bool, int, bool, float]:
             load, (cores, memory_bytes) = host.load, host.demand(group)
             full = load.reserved_bytes + memory_bytes > host.offer.memory_bytes
             expected_cores = scale * load.reserved_cores
-            used_cores = max(expected_cores, (expected_cores + load.busy_cores) / 2)
+            used_cores = max(expected_cores, (expected_cores + load.wanted_cores) / 2)
             crowding = (used_cores + scale * (host.promised_cores + cores)) / host.offer.cores
             return full, losses[host], host.slow_until_s > now_s, crowding * self.random.uniform(1.0, 1.05)
 

@@ -33,10 +33,10 @@ def review(hosts: list[Host], now_s: float) -> None:
     sound = [host for host in hosts if not host.slow_until_s > now_s]
     if len(hosts) < 2 or not sound:
         return
-    mean_share = sum(host.load.busy_cores for host in sound) / sum(host.offer.cores for host in sound)
+    mean_share = sum(host.load.wanted_cores for host in sound) / sum(host.offer.cores for host in sound)
     working = sorted((host for host in sound if host.load.units), key=lambda host: host.lag_s) or sound
     for host in hosts:
-        share = host.load.busy_cores / host.offer.cores
+        share = host.load.wanted_cores / host.offer.cores
         busier = share > max(mean_share * _BUSIER, mean_share + _BUSIER_SHARE)
         others = [other.lag_s for other in working if other is not host] or [0.0]
         margin_s = max(_SLOWER_S, _SLOWER_ROUND_TRIPS * host.round_trip_s)
@@ -74,11 +74,11 @@ def destinations(copy: Copy, candidates: list[Host], now_s: float, random: Rando
     if here.slow_until_s > now_s:
         return [host for host in others if host.slow_until_s <= now_s]
     # Moving a group that nearly fills the gap would only turn the imbalance around.
-    share = here.load.busy_cores / here.offer.cores
+    share = here.load.wanted_cores / here.offer.cores
     roomy = [
         host
         for host in others
-        if host.spare_cores and (host.load.busy_cores + 1.5 * copy.cores) / host.offer.cores < share
+        if host.spare_cores and (host.load.wanted_cores + 1.5 * copy.cores) / host.offer.cores < share
     ]
     return random.choices(roomy, [host.spare_cores for host in roomy]) if roomy else []
 

@@ -1,8 +1,16 @@
 """Messages between a host and a broker that concern the host as a whole."""
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from convoy.scenario.interface import Interface
+
+# Hosts are other companies' machines, and masters compute with their figures. The decoder enforces these
+# bounds, which also keep NaN out, and a figure beyond them closes the link.
+Amount = Annotated[float, Meta(ge=0, le=1e12)]
+Count = Annotated[int, Meta(ge=0, le=1 << 52)]
+Remark = Annotated[str, Meta(max_length=1000)]
 
 
 class Message(Struct, tag=True, array_like=True, gc=False):
@@ -13,33 +21,34 @@ class Offered(Struct):
     """A model version that a host can run, with its cost there."""
 
     interface: Interface
-    step_cost_s: float
-    memory_bytes: int
+    step_cost_s: Amount
+    memory_bytes: Count
     current: bool = True  # False: its owner has replaced it, and only runs that pin it may use it
-    seats: int | None = None  # the most instances that this host will run
+    seats: Count | None = None  # the most instances that this host will run
 
 
 class Offer(Message):
     """Host to broker: first on every connection, and again when its models change."""
 
     models: list[Offered]
-    cores: float
+    cores: Annotated[float, Meta(ge=1e-6, le=1e12)]
     memory_bytes: int
 
 
 class Load(Message):
     """Host to broker: its heartbeat."""
 
-    echo_s: float  # the last Pulse's `sent_s`, plus the time that the host has held it
-    reserved_cores: float = 0.0
-    reserved_bytes: int = 0
-    busy_cores: float = 0.0
-    slowdown: float = 1.0  # how many times more CPU time the same work takes than it did at best
-    lag_s: float = 0.0  # how much longer a worker takes to answer than it would on this host at its best
-    units: int = 0
+    echo_s: Amount  # the last Pulse's `sent_s`, plus the time that the host has held it
+    reserved_cores: Amount = 0.0
+    reserved_bytes: Count = 0
+    busy_cores: Amount = 0.0
+    wanted_cores: Amount = 0.0  # what it would use if it had cores enough
+    slowdown: Amount = 1.0  # how many times more CPU time the same work takes than it did at best
+    lag_s: Amount = 0.0  # how much longer a worker takes to answer than it would on this host at its best
+    units: Count = 0
     draining: bool = False
-    step_cpu_s: float = 0.0
-    scout_cpu_s: float = 0.0
+    step_cpu_s: Amount = 0.0
+    scout_cpu_s: Amount = 0.0
 
 
 class Pulse(Message):
