@@ -1,11 +1,14 @@
 """Where a worker is, in shared memory, so that its agent can name a crash and see a hang."""
 
+import ctypes
 import os
 import struct
 from pathlib import Path
 from typing import NamedTuple
 
 _LAYOUT = struct.Struct("<qqq")
+_LIBC = ctypes.CDLL(None, use_errno=True)
+_MFD_CLOEXEC = 1
 
 
 class Progress(NamedTuple):
@@ -16,8 +19,16 @@ class Progress(NamedTuple):
 
 def create(file: Path | None = None) -> int:
     """A file descriptor to pass to a Group: of memory, or of a new file. The caller closes it."""
-    fd = os.open(file, os.O_RDWR | os.O_CREAT | os.O_EXCL) if file else os.memfd_create("convoy-progress")
+    fd = os.open(file, os.O_RDWR | os.O_CREAT | os.O_EXCL) if file else _memory_file()
     os.write(fd, _LAYOUT.pack(-1, 0, 0))
+    return fd
+
+
+def _memory_file() -> int:
+    """Pythons built against an old glibc, as conda's are, have no `os.memfd_create`."""
+    fd: int = _LIBC.memfd_create(b"convoy-progress", _MFD_CLOEXEC)
+    if fd < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     return fd
 
 

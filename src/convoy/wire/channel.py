@@ -32,6 +32,7 @@ HANDSHAKE_LIMIT_S = 5.0
 TICK_S = 0.25
 
 _UNSENT_LIMIT_BYTES = 2 * PIECE_BYTES
+_TCP_NOTSENT_LOWAT = 25  # of linux/tcp.h: Pythons built against an old glibc, as conda's are, lack the name
 _TURN_LIMIT_BYTES = MIB  # then other links get their turn
 _LINGER_S = 2.0
 _PROMPT, _BULK, _MORE, _KEEPALIVE, _CERTIFICATE = 0, 1, 2, 4, 5  # kinds; _MORE is added to a lane
@@ -211,7 +212,7 @@ class Link(WSListener):
         stream = transport.underlying_transport
         # What waits in the kernel cannot be overtaken, so keep it short. Bytes in flight do not count.
         stream.get_extra_info("socket").setsockopt(
-            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_LIMIT_BYTES
+            socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_LIMIT_BYTES
         )
         stream.set_write_buffer_limits(high=PIECE_BYTES // 2, low=0)
         _watch(self, self._loop)
