@@ -161,3 +161,14 @@ def test_a_model_that_keeps_crashing_its_worker_between_calls_fails_its_run():
     log = world.submit(toys.ring(["ash", "ash"], 100))
     world.until(lambda: log.last(Kind.END), limit_s=60)
     assert log.status().state == "failed" and "u0, u1 keeps crashing" in log.status().error
+
+
+def test_scouts_that_lie_in_many_loops_of_a_run_cost_only_time():
+    units = {f"{s}{n}": Unit(f"{s}/toy", {"memory": 2000}) for n in range(5) for s in SUPPLIERS}
+    wires = [(f"{a}{n}", f"{b}{n}") for n in range(5) for a, b in (SUPPLIERS, SUPPLIERS[::-1])]
+    world, scenario = world_of(), scenario_of(units, wires, 200)
+    world.flaw = lambda what, step: what == "scout" and step == 100
+    log = world.submit(scenario)
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)
+    assert all("disagreed" in loop.scouts_off for loop in log.status().loops)

@@ -1,6 +1,6 @@
 """The master of one run: takes its hosts' messages, saves its rows, and ends it."""
 
-from collections import deque
+from collections import Counter, deque
 
 import msgspec
 
@@ -46,7 +46,8 @@ class Run:
         self._record_steps = min(_RECORD_BYTES // max(job.plan.row_cells * CELL_BYTES, 1) + 1, _RECORD_STEPS)
         self._paces: deque[tuple[float, int]] = deque(maxlen=20)  # time, saved step
         self._failures: dict[Node, Failure] = {}
-        self._rewinds = self._ticks = 0
+        self._rewinds: Counter[Stage] = Counter()
+        self._ticks = 0
         self._end_index: int | None = None
         self.over = False  # its end is saved
         self.phase: Opening | Crew = Opening(self.flow, self.roster, context, len(job.plan.units))
@@ -227,8 +228,8 @@ class Run:
 
     def _rewind(self, crew: Crew, stage: Stage) -> None:
         """Rebuild a stage whose unconfirmed rows contradict each other."""
-        self._rewinds += 1
-        if self._rewinds > _MOST_REWINDS:
+        self._rewinds[stage] += 1
+        if self._rewinds[stage] > _MOST_REWINDS:
             units = ", ".join(unit.name for node in stage.nodes for unit in node.group.spec.units)
             self.end("failed", f"One of {units} does not repeat itself after step {stage.released}.")
             return
