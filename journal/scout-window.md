@@ -18,7 +18,11 @@ and the runs that lost them were the stragglers. So were loops that only waited 
 
 Now nothing is compared across time. The loop's wiring gives the steps that a plain round would make. Scouts are charged the plain rounds that their exchanges and
 their computing would have bought, times 1.4, against a credit of 48 rounds. A pause makes no exchanges, so it costs nothing, and a starved loop is not judged.
-On a real fleet, a loop that cannot gain made 16.3 steps a second both with and without scouts. Scouts that hang in every round are tested only against the rule, on a fake clock.
+On a real fleet, a loop that cannot gain made 16.3 steps a second both with and without scouts.
+
+Scouts that keep hanging first cost more than the 5% allowed. A gainless loop of 1,500 steps took 91.9 s without scouts, 99.5 s with scouts that spin on most guesses, and
+95.7 s with ones that crash. A window that is cut short is now charged four times its CPU, and the three take 92.1, 94.3 and 93.3 s (one run each, with the tests' FMUs).
+We charge CPU rather than waiting time, so that a scout which is only starved of CPU is not blamed.
 
 ## When CPU is short
 

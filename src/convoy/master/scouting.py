@@ -20,6 +20,7 @@ from convoy.wire.stepping import Guess, Scouted
 _WINDOW_BYTES = 1 << 20  # the most that one group's guesses and answers may take in a round, unpacked
 _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
 _FEED_S = 1.0  # real steps go with a guess, or alone after this long
+_FAILED_PRICE = 4  # times the CPU of a window that was cut short, so that hanging scouts are stopped soon
 _PACE_S = 5.0  # the time over which the pace is averaged
 
 
@@ -32,7 +33,7 @@ class _Member:
     surveyed: bool = False  # in that round
     follows: bool = False  # its worker holds the last round's rows
     fed_s: float = 0.0  # when its real units were last sent steps
-    cpu_s: float = 0.0  # in this sample
+    cpu_s: float = 0.0  # what it is charged in this sample
     total_cpu_s: float = 0.0
     total_steps: int = 0
 
@@ -98,11 +99,11 @@ class Scouting:
         if count and self.active:
             consumed = member.guessed.rows[: count * node.group.spec.input_cells * CELL_BYTES]
             self._proof.take(node, Trial(first, count, consumed), rows)
+        member.cpu_s += scouted.cpu_s * (1 if count == member.asked else _FAILED_PRICE)
         member.asked, member.follows = 0, scouted.off is None
         self._turns.note_answer(node, self._context.now_s)
         if member.surveyed:
             self._turns.note_gains(node, scouted.gains)
-        member.cpu_s += scouted.cpu_s
         member.total_cpu_s += scouted.cpu_s
         member.total_steps += count
         self._answers += 1
