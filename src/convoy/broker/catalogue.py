@@ -1,5 +1,6 @@
 """Which models exist: what connected hosts offer, over what the directory remembers."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 
@@ -8,7 +9,7 @@ import msgspec
 from convoy.broker.directory import Directory, ModelKnown
 from convoy.errors import Refused
 from convoy.scenario import limits
-from convoy.scenario.interface import Interface
+from convoy.scenario.interface import Interface, Variable
 from convoy.scenario.wording import quoted
 from convoy.wire.hosting import Offer, Offered
 
@@ -18,6 +19,7 @@ Version = bytes
 MAX_MODELS = 5000  # that one host offers
 MAX_INTERFACE_BYTES = 4 << 20
 _REMEMBERED_VERSIONS = 8
+_MAX_DIMENSIONS = 64
 
 
 def check_offer(supplier: str, offer: Offer) -> None:
@@ -29,6 +31,22 @@ def check_offer(supplier: str, offer: Offer) -> None:
             raise Refused(f"a host of {supplier} offered a model of {quoted(interface.supplier)}")
         size_bytes = len(msgspec.msgpack.encode(interface))
         limits.require(size_bytes, MAX_INTERFACE_BYTES, f"bytes in the interface of {quoted(interface.name)}")
+        variables = (*interface.inputs, *interface.outputs, *interface.parameters)
+        if len({each.name for each in variables}) < len(variables) or not all(map(_is_sound, variables)):
+            raise Refused(f"the variables of {quoted(interface.name)} are malformed")
+
+
+def _is_sound(variable: Variable) -> bool:
+    """A false size would shift other suppliers' signals in a row, and an odd start would upset clients."""
+    elements = math.prod(variable.shape) if len(variable.shape) <= _MAX_DIMENSIONS else -1
+    if min((elements, variable.cells, *variable.shape)) < 0:
+        return False
+    if variable.type in ("String", "Binary") and elements:
+        fits = variable.cells >= elements and not variable.cells % elements
+    else:
+        fits = variable.cells == elements
+    starts = variable.start if isinstance(variable.start, list | tuple) else [variable.start]
+    return fits and all(isinstance(start, int | float | str | bytes | None) for start in starts)
 
 
 class Catalogue:

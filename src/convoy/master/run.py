@@ -169,7 +169,10 @@ class Run:
                 self._advance(node.stage)
             case Attached() if message.turn == copy.turn and not copy.attached:
                 copy.restored_step = message.restored_step
-                if not 0 <= message.kept_step <= min(node.real, message.step):
+                if (
+                    not 0 <= message.kept_step <= min(node.real, message.step)
+                    or message.step > self.flow.reach
+                ):
                     crew.replace(copy)  # it is ahead of a log that an operator's override has cut short
                     return
                 self.flow.begin_turn(copy, message)
@@ -223,6 +226,9 @@ class Run:
 
     def _fail_at(self, node: Node, failure: Failure) -> None:
         """The run fails once all earlier steps are saved, so that its rows do not depend on timing."""
+        if failure.step > self.job.plan.steps:  # no such step will ever be due
+            self.end("failed", failure.sentence)
+            return
         self._failures[node] = failure
         self.flow.end_step = min(self.flow.end_step, failure.step - 1)
 

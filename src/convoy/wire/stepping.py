@@ -5,13 +5,13 @@ pause cannot disturb its successor. A turn is one attachment of a master to a co
 is lost or reordered, and blocks of any other turn are ignored.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 from xxhash import xxh3_64_intdigest
 
 from convoy.scenario.plan import GroupSpec
-from convoy.wire.hosting import Brokers, Load, Message, Offer, Pulse
+from convoy.wire.hosting import Amount, Brokers, Count, Load, Message, Offer, Pulse, Remark
 
 SNAPSHOT_MARGIN_STEPS = 64
 """So many saved steps are replayed after a snapshot at least, so that a wrongly restored state shows."""
@@ -48,7 +48,7 @@ class Reserve(ForCopy):
     customer: str
     spec: GroupSpec
     rank: tuple[int, float, str]
-    cores: float
+    cores: Amount
     memory_bytes: int
     urgent: bool
 
@@ -77,7 +77,7 @@ class Attach(ForCopy):
 
 
 class Inputs(ForCopy):
-    """Exact input rows for the real units."""
+    """Exact input rows for the real units. With none, it only brings `saved_step`."""
 
     turn: int
     first_step: int
@@ -132,7 +132,7 @@ class Attached(ForCopy):
     turn: int
     kept_step: int
     step: int
-    restored_step: int
+    restored_step: Count
 
 
 class Outputs(ForCopy):
@@ -141,7 +141,7 @@ class Outputs(ForCopy):
     count: int
     rows: bytes
     digest: int
-    cpu_s: float
+    cpu_s: Amount
     bulk: bool
 
 
@@ -151,8 +151,8 @@ class Scouted(ForCopy):
     turn: int
     count: int
     changes: bytes
-    cpu_s: float
-    off: str | None = None  # why this copy has no scouts
+    cpu_s: Amount
+    off: Remark | None = None  # why this copy has no scouts
     gains: list[Gain] | None = None
 
 
@@ -178,14 +178,14 @@ class Lost(ForCopy):
 class Outlook(ForCopy):
     """How long rebuilding this copy would take now, and the CPU that it has used lately."""
 
-    recovery_s: float
-    cores: float
+    recovery_s: Amount
+    cores: Amount
 
 
 class Strays(Message):
     """Copies that have no master, by run. Their master answers with Attach or Release."""
 
-    runs: dict[str, str]  # copy: run
+    runs: Annotated[dict[str, str], Meta(max_length=20_000)]  # copy: run
 
 
 ToHost = Pulse | Brokers | Reserve | Start | Exchange | Attach | Inputs | Guess | Detach | Release
