@@ -86,6 +86,8 @@ class Tenant:
     def receive(self, message: Inputs | Guess | Exchange | Attach) -> None:
         if type(message) is Inputs:
             self.snapshotting.note_saved(message.saved_step)
+            if not message.count:
+                return
             self._given_step = message.first_step + message.count - 1
         elif type(message) is Attach:
             self._given_step, self._backlog = 0, False

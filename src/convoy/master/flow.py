@@ -56,6 +56,11 @@ class Flow:
         """No group is fed past this step."""
         return min(self.end_step, self.saved_step + self._credit_steps)
 
+    @property
+    def reach(self) -> int:
+        """No master of this run can have fed a group past this step."""
+        return min(self._plan.steps, self.saved_step + self._credit_steps)
+
     def released(self) -> int:
         """The last step that may be saved."""
         return min(self.end_step, *(stage.released for stage in self.stages))
@@ -63,6 +68,12 @@ class Flow:
     def note_saved(self, step: int) -> None:
         self.saved_step = step
         self.sheet.raise_floor(step)
+        for node in self.nodes:
+            copy = node.copy
+            # A copy that has all its inputs must still hear of this, or it could store no more snapshots.
+            if copy and node.group.exact_state and copy.attached and copy.done < self.end_step <= copy.sent:
+                news = Inputs(copy.name, copy.turn, copy.sent + 1, 0, b"", min(step, copy.done), False)
+                self.send(copy.host.name, news)
 
     def begin_turn(self, copy: Copy, attached: Attached) -> None:
         copy.attached, copy.past = True, None
