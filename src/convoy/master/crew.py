@@ -47,8 +47,8 @@ class Crew:
         self.changed = True  # since the record was last taken
         self.histories = {node: _History() for node in flow.nodes}
         for node, place in zip(flow.nodes, record.places, strict=False):
-            if place:
-                host = context.hosts.get(place.host, node.group.supplier)
+            host = context.hosts.get(place.host, node.group.supplier) if place else None
+            if place and host and host.supplier == node.group.supplier:  # a revoked host's name is free
                 node.copy = roster.adopt(place.copy, node, host)
                 node.copy.may_restore = node.group.exact_state
                 self.histories[node].lost_at = place.lost_at
