@@ -63,16 +63,23 @@ class Places:
         """The places whose grant has changed."""
         usage, granted = self.started, []
         first_run = self._queue[0].run if self._queue and not usage.groups else None
+        at_quota: set[str] = set()  # such a customer waits for its own runs, and holds up nobody else
         for place in self._queue:
+            if place.customer in at_quota:
+                continue
+            forbidden = self.forbids(place)
+            if forbidden and self._refusal(place, Counter(), usage.by_customer[place.customer]):
+                at_quota.add(place.customer)
+                continue
             roomy = usage.cores + place.cores <= self._cores and self.has_memory(place)
             # An empty host takes the first run even if that asks for more CPU than there is.
-            if not (roomy or place.run == first_run) or self.forbids(place):
+            if not (roomy or place.run == first_run) or forbidden:
                 break
             usage.add(place)
             granted.append(place)
         for place in granted:
             usage.add(place, -1)
         before, self._granted = self._granted, {place.copy for place in granted}
-        for place in self._queue[: len(granted)] if before <= self._granted else self._queue:
+        for place in granted if before <= self._granted else self._queue:
             if (place.copy in before) != (place.copy in self._granted):
                 yield place, place.copy in self._granted
