@@ -189,18 +189,24 @@ class Office:
             raise Refused("an operator cannot revoke its own credentials; have another operator do it")
         if name in self._directory.brokers:
             raise Refused(f"{name} is a broker; take it out with `convoy broker remove`")
-        await self._propose(entries.Revoked(company, name, self._cluster.unix_s()))
-        text = f"revoked {name or 'all hosts and customers'} of {company}"
+        await self._cluster.directory_log.catch_up()
+        doubt = None
         known = self._directory.parties() | {
             (host.supplier, host.name) for host in self._cluster.masters.hosts
         }
         names = sorted(each for owner, each in known if owner == company and each)
-        # Credentials that were issued directly are in no directory, so this is no reason to refuse.
         if company not in (companies := sorted({owner for owner, _ in known})):
-            text += f"\nBut the brokers know of no such company{suggestion(company, companies)}"
+            doubt = f"the brokers know of no such company{suggestion(company, companies)}"
         elif name is not None and name not in names:
-            text += f"\nBut the brokers know of nobody there by that name{suggestion(name, names)}"
-        return rq.Done(text)
+            doubt = f"the brokers know of nobody there by that name{suggestion(name, names)}"
+        if doubt and request.only_known:
+            raise Refused(
+                f"nothing was revoked, as {doubt}\n"
+                "They do not list the credentials that `convoy deploy` made; for those, add --force."
+            )
+        await self._propose(entries.Revoked(company, name, self._cluster.unix_s()))
+        text = f"revoked {name or 'all hosts and customers'} of {company}"
+        return rq.Done(f"{text}\nBut {doubt}" if doubt else text)
 
     async def redeem(self, token_sha256: str, name: str, key_sha256: str) -> Identity:
         """Spend an invitation on a newcomer's name and key. The same newcomer may ask again."""

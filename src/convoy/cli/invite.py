@@ -92,13 +92,14 @@ def revoke(
     company: Annotated[str, typer.Argument()],
     name: Annotated[str | None, typer.Argument(help="One host, customer or operator of the company.")] = None,
     everyone: Annotated[bool, typer.Option("--all", help="All the company's hosts and customers.")] = False,
+    force: Annotated[bool, typer.Option("--force", help="Even if the brokers know no such party.")] = False,
     profile: options.Profile = None,
 ) -> None:
     """Void credentials and close their connections. Only a new invitation lets the party back."""
     if everyone == (name is not None):
         raise Refused("give either a name or --all")
     with Client(profile) as client:
-        say(client.session.ask(requests.Revoke(company, name), requests.Done).text)
+        say(client.session.ask(requests.Revoke(company, name, only_known=not force), requests.Done).text)
 
 
 def _machine() -> str:

@@ -285,6 +285,7 @@ class Revoke(Request):
 
     company: str
     name: str | None = None
+    only_known: bool = False  # refuse a party that the brokers have not heard of
 
 
 class SetMetricsToken(Request):
