@@ -56,7 +56,9 @@ def test_what_the_broker_resolves_is_accepted():
         Scenario(name="run", origin="run.toml", step_s=0.01, stop_s=1, units=units, connections=wires),
         [CELLS],
     ).groups
-    assert check(group=structs.asdict(group.spec))
+    assert check(Policy(binaries=("bl*",)), structs.asdict(group.spec))
+    with pytest.raises(Refused, match="has not listed it in `binaries`"):
+        check(group=structs.asdict(group.spec))
 
 
 @pytest.mark.parametrize(

@@ -96,7 +96,8 @@ def _host_settings(folder: Path, supplier: str, description: Description, path: 
         vault = str((path.parent / Path(vault).expanduser()).resolve())
         Path(vault).mkdir(parents=True, exist_ok=True)
     # Whoever runs a fleet owns all its models, so there is nothing to hide from them.
-    return settings | {"vault": vault, "defaults": {"parameters": ["*"]} | settings.get("defaults", {})}
+    defaults = {"parameters": ["*"], "binaries": ["*"]} | settings.get("defaults", {})
+    return settings | {"vault": vault, "defaults": defaults}
 
 
 def _write_broker(folder: Path, layout: Layout, node: Node, replicas: int, witness: bool) -> None:

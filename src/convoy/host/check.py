@@ -159,11 +159,16 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     )
     if chosen(config.exact_state, name) and not interface.exact_state:
         yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
+    opened = config.policy_of(name).binaries or ()
+    settable = (*interface.inputs, *interface.parameters)
+    if closed := [v.name for v in settable if v.type == "Binary" and not policy.fits(v.name, opened)]:
+        yield Finding("note", name, f"customers cannot set {listed(closed)} until `binaries` lists them")
     own = config.policy.get(name)
     for key, variables in (
         ("parameters", model.parameters),
         ("outputs", model.outputs),
         ("paths", (*model.parameters, *model.inputs)),
+        ("binaries", (*model.parameters, *model.inputs)),
     ):
         known = [variable.name for variable in variables]
         for pattern in getattr(own, key, None) or ():

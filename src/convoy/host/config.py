@@ -15,7 +15,8 @@ from convoy.wire.identity import Credentials, Identity, check_name
 from convoy.wire.route import split_address
 
 Positive = Annotated[float, Meta(gt=0, le=1e12)]
-Count = Annotated[int, Meta(ge=0)]
+Cores = Annotated[float, Meta(ge=0.001, le=1e12)]
+Count = Annotated[int, Meta(ge=0, le=1 << 32)]
 Names = tuple[str, ...]
 Choice = bool | Names  # all models, none, or those named
 
@@ -29,6 +30,7 @@ class Policy(Struct, frozen=True):
     parameters: Names | None = None  # None: those with no dot in their names, binaries apart
     outputs: Names | None = None  # None: all
     paths: Names | None = None  # String parameters and inputs whose values may name any file
+    binaries: Names | None = None  # Binary parameters and inputs that may be set at all
     seats: Count | None = None  # instances at once on this host
     instances: Count | None = None  # of them, for any one customer
     hang_timeout_s: Positive | None = None
@@ -67,7 +69,7 @@ class HostConfig(Struct, kw_only=True):
     proxy: str | None = None
     ca_file: Path | None = None
 
-    cores: Positive = field(default_factory=lambda: float(len(os.sched_getaffinity(0))))
+    cores: Cores = field(default_factory=lambda: float(len(os.sched_getaffinity(0))))
     memory_bytes: Annotated[int, Meta(gt=0)] = field(
         default_factory=lambda: psutil.virtual_memory().total * 4 // 5
     )
@@ -86,6 +88,7 @@ class HostConfig(Struct, kw_only=True):
     keep_replaced_s: Annotated[float, Meta(ge=0)] = 48 * 3600.0
     models_in_vault: bool = True
     audit: Path | None = None  # by default a folder in `data`
+    core_dumps: bool = False
     defaults: Policy = Policy()
     policy: dict[str, Policy] = {}
 

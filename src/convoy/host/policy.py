@@ -34,6 +34,14 @@ def guarded(variable: Variable, policy: Policy) -> bool:
     return variable.type == "String" and not fits(variable.name, policy.paths or ())
 
 
+def _require_open(unit: UnitSpec, variable: Variable, policy: Policy) -> None:
+    """No test can tell whether a model will take some of a Binary's bytes for a path."""
+    if variable.type == "Binary" and not fits(variable.name, policy.binaries or ()):
+        raise Refused(
+            f"{unit.name}: {quoted(variable.name)} is a Binary, and its owner has not listed it in `binaries`"
+        )
+
+
 def names_a_path(text: str) -> bool:
     return "/" in text or "\\" in text or text == ".."
 
@@ -73,9 +81,11 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
     for unit, interface in zip(spec.units, interfaces, strict=True):
         inputs = _find(unit, "input", [feed.variable for feed in unit.feeds], interface.inputs)
         for feed, variable in zip(unit.feeds, inputs, strict=True):
+            _require_open(unit, variable, policies[unit.model])
             if not _sound(feed, variable, spec, outputs):
                 raise Refused(f"{unit.name}: the connection to {quoted(feed.variable)} is malformed")
         for variable in _find(unit, "parameter", list(unit.parameters), interface.parameters):
+            _require_open(unit, variable, policies[unit.model])
             try:
                 _check_parameter(unit.parameters[variable.name], variable, policies[unit.model])
             except Refused as error:

@@ -196,9 +196,18 @@ class Service:
         )
 
 
+def _forbid_core_dumps() -> None:
+    """For this process and all that it starts. A dump holds models and states, and crash reporters upload."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    with suppress(FileNotFoundError):  # a kernel without core dumps
+        Path("/proc/self/coredump_filter").write_text("0")  # the limit does not hold for a piped dump
+
+
 def serve(config: HostConfig) -> None:
     """Runs until SIGTERM or SIGINT."""
     config.data.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if not config.core_dumps:
+        _forbid_core_dumps()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # two for each worker
 
