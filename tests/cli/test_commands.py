@@ -56,6 +56,11 @@ def test_an_evening_and_a_morning(night, tmp_path):
     assert "2 identical" in night.convoy("compare", "--exit-code").stdout
     delayed = night.client.submit(variant(night, "late", 'to = "east.u"', 'to = "east.u"\ndelay_steps = 3'))
     night.client.wait(delayed.batch)
+    night.convoy("rerun", first["batch"], "--wait")
+    assert (
+        "2 identical" in night.convoy("compare", "--exit-code").stdout
+    )  # the trial in between is passed over
+    assert f"now stands for {delayed.runs[0].id}" in night.convoy("delete", "late", expect=2).stderr
     (found,) = night.json("compare", first["runs"][0]["id"], "late", "--exit-code", expect=1)["runs"]
     assert [change["what"] for change in found["changes"]] == ["connection to east.u"]
     assert (found["differences"][0]["signal"], found["differences"][0]["step"]) == ("east.x", 2)

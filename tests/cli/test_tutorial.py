@@ -32,4 +32,5 @@ def test_every_step_works(tmp_path):
     print(done.stdout)
     assert done.returncode == 0, done.stderr
     assert len(list((tmp_path / "results").glob("*.parquet"))) == 4
+    assert "start values: " in done.stdout and "pack.plate_temperature" in done.stdout
     assert "4 identical" in done.stdout

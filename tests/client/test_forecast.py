@@ -96,6 +96,17 @@ def test_a_live_run_is_forecast_from_its_own_pace(latest, left_s):
     assert (whole.remaining_s, whole.finish_at) == pytest.approx((left_s, 60 + left_s))
 
 
+@pytest.mark.parametrize(
+    ("window_steps", "age_s", "left_s"),
+    [(256, 1.0, 4.5), (256, 16.0, 9), (256, 99.0, 9), (0, 1.0, 9)],
+    ids=["young", "warm", "old", "no scouts"],
+)
+def test_only_a_young_run_with_scouts_is_expected_to_speed_up(window_steps, age_s, left_s):
+    loop = LoopStatus(["a", "b"], {"a-co": 0.016}, 2.0, window_steps, 20.0, 1.0, 1, None)
+    status = status_of(state="running", saved_step=100, started_at=50.0, steps_per_s=100.0, loops=[loop])
+    assert forecast([job()], [status], conditions(), now_s=50 + age_s).remaining_s == pytest.approx(left_s)
+
+
 def test_a_stalled_run_has_no_forecast():
     whole = forecast([job()], [status_of(state="stalled", waiting_for=["c-co"])], conditions())
     assert (whole.remaining_s, whole.reason) == (None, "stalled, waiting for c-co")

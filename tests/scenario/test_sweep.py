@@ -69,6 +69,14 @@ def test_a_sheet_of_cases_sets_values_by_their_models_types(folder):
     assert (built.name, built.steps, unit(built, "pack").parameters) == ("night-as-built", 10, {"soc0": 0.5})
 
 
+def test_a_sweep_file_can_replace_its_vehicles_times_and_signals(folder):
+    (folder / "van.toml").write_text(vehicle(""))
+    (plan,) = plans(
+        folder, 'base = "van.toml"\nstop = 3\nkeep = ["pack.voltage"]\nsweep.grid.pack.soc0 = [1]'
+    )
+    assert (plan.steps, [column.name for column in plan.columns]) == (30, ["pack.voltage"])
+
+
 def test_a_sweep_file_names_its_vehicle_and_each_path_is_beside_its_own_file(folder):
     (folder / "cars").mkdir()
     (folder / "cars/city.csv").write_text("time,v\n0,3\n9,3\n")

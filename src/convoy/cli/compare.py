@@ -10,7 +10,6 @@ from convoy.cli import options
 from convoy.cli.output import print_json, say, table
 from convoy.client.api import Client
 from convoy.client.wording import count
-from convoy.errors import Refused
 
 if TYPE_CHECKING:
     from convoy.client.comparison import Comparison
@@ -21,7 +20,8 @@ _VALUE_CHARACTERS = 40
 
 def compare(
     before: Annotated[
-        str | None, typer.Argument(help="A run or batch [default: the batch before last].")
+        str | None,
+        typer.Argument(help="A run or batch [default: the newest earlier batch with like-named runs]."),
     ] = None,
     after: Annotated[str, typer.Argument(help="A run or batch.")] = "last",
     signals: options.Signals = None,
@@ -37,9 +37,8 @@ def compare(
     """
     with Client(profile) as client:
         if before is None:
-            if len(batches := client.batches()) < 2:
-                raise Refused("there are not two batches to compare yet")
-            before, after = batches[-2].id, batches[-1].id
+            after = client.status(after)[0].batch
+            before = client.batch_before(after)
         comparisons = client.compare(before, after, signals=signals or ())
     if as_json:
         print_json({"before": before, "after": after, "runs": comparisons})

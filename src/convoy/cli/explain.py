@@ -60,7 +60,9 @@ def show_forecast(forecast: Forecast) -> None:
         day = "%a " if forecast.remaining_s > 12 * 3600 else ""
         at = time.strftime(f"{day}%H:%M", time.localtime(min(forecast.finish_at, 2**35)))
         when = f"left, until {at}" if slowest.run else f"if submitted now, until {at}"
-        say(f"{subject}: about {duration(forecast.remaining_s)} {when}", bold=True)
+        hoped_s = None if slowest.run or forecast.reason else _hoped_s(slowest)
+        about = f"from {duration(hoped_s)} to about" if hoped_s else "about"
+        say(f"{subject}: {about} {duration(forecast.remaining_s)} {when}", bold=True)
     if forecast.reason:
         say(f"  {forecast.reason}", colour="yellow")
     if len(forecast.runs) > 1:
@@ -72,10 +74,14 @@ def show_forecast(forecast: Forecast) -> None:
     _show_run(slowest)
 
 
+def _hoped_s(run: RunForecast) -> float | None:
+    return run.hoped_s if run.hoped_s and run.hoped_s < run.total_s / 1.2 else None
+
+
 def _show_run(run: RunForecast) -> None:
     say(f"  The whole run takes {duration(run.total_s)}: {_BASES[run.basis]}.")
-    if run.hoped_s and run.hoped_s < run.total_s / 1.2:
-        say(f"  If its loops are as gentle as thermal ones, it takes about {duration(run.hoped_s)}.")
+    if hoped_s := _hoped_s(run):
+        say(f"  If its loops are as gentle as thermal ones, it takes about {duration(hoped_s)}.")
     if run.lockstep_s > 1.2 * run.total_s:
         say(f"  Without scouts it would take {duration(run.lockstep_s)}.")
     say(f"  The limit is {run.reason}.")

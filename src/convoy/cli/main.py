@@ -1,5 +1,6 @@
 """The `convoy` command. It imports only the module of the command that was asked for."""
 
+import gc
 import io
 import os
 import signal
@@ -108,6 +109,11 @@ def build(asked: str | None) -> typer.Typer:
 def _prepare_process(asked: str | None) -> None:
     if asked != "host":  # whose models inherit the environment
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing numpy spins a thread on every core
+    if asked in COMMANDS:  # collecting among what imports make, also at exit, is a fifth of `status`
+        gc.disable()
+        import_module(f"convoy.cli.{COMMANDS[asked].module}")
+        gc.freeze()
+        gc.enable()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # a name may not fit the locale
     for number in (signal.SIGTERM, signal.SIGHUP) if asked in _TIDY_COMMANDS else ():

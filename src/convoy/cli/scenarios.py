@@ -11,7 +11,10 @@ from convoy.client.api import Client
 from convoy.client.files import atomic
 from convoy.client.wording import count, size
 from convoy.errors import Refused
-from convoy.scenario.wording import quoted
+from convoy.scenario.resolve import unconnected_inputs
+from convoy.scenario.wording import listed, quoted
+
+_SHOWN_INPUTS = 30
 
 
 def check(
@@ -23,13 +26,21 @@ def check(
     """Check all that submit would, against the models on offer. Nothing is stored or run."""
     with Client(profile) as client:
         checked = client.check(files, scouts=not no_scouts)
-    plans = [job.plan for job in checked.jobs]
+        plans = [job.plan for job in checked.jobs]
+        loose = unconnected_inputs(plans, client.models().models)
     if as_json:
         runs = [
             {"name": p.name, "steps": p.steps, "units": len(p.units), "signals": len(p.columns)}
             for p in plans
         ]
-        print_json({"runs": runs, "result_bytes": checked.result_bytes, "notes": checked.notes})
+        print_json(
+            {
+                "runs": runs,
+                "result_bytes": checked.result_bytes,
+                "unconnected_inputs": loose,
+                "notes": checked.notes,
+            }
+        )
         return
     units = sum(len(plan.units) for plan in plans)
     suppliers = {group.supplier for plan in plans for group in plan.groups}
@@ -37,6 +48,8 @@ def check(
         f"OK: {count(len(plans), 'scenario')} with {count(units, 'unit')} from "
         f"{count(len(suppliers), 'supplier')}, and {size(checked.result_bytes)} of results."
     )
+    if loose:
+        say(f"Not connected, so held at their start values: {listed(loose, _SHOWN_INPUTS)}.")
     show_notes(checked.notes)
 
 

@@ -15,6 +15,7 @@ from convoy.client.files import Format, Written, destinations
 from convoy.client.session import Session
 from convoy.errors import Refused, Unavailable
 from convoy.scenario.definition import Scenario
+from convoy.scenario.wording import quoted
 from convoy.wire import requests
 from convoy.wire.records import Job
 from convoy.wire.status import ENDED, HostStatus, RunStatus
@@ -33,8 +34,10 @@ PATIENCE_S = 120.0
 _POLL_S = 0.2
 _RUNS_AT_ONCE = 4
 _JOBS_AT_ONCE = 32
+_BATCHES_SEARCHED = 100
 
 T = TypeVar("T")
+R = TypeVar("R", bound=requests.Reply)
 
 
 def load_scenarios(sources: Source | Iterable[Source]) -> list[Scenario]:
@@ -146,9 +149,20 @@ class Client:
         )
 
     def _id_of(self, target: str) -> str:
-        if target == "last":
-            return next((batch.id for batch in reversed(self.batches())), target)
-        return next((run.id for run in reversed(self.statuses().runs) if run.name == target), target)
+        if target != "last":
+            return next((run.id for run in reversed(self.statuses().runs) if run.name == target), target)
+        if not (batches := self.batches()):
+            raise Refused('there is no batch yet for "last" to stand for')
+        return batches[-1].id
+
+    def _ask_by_id(self, request: requests.Cancel | requests.Delete, target: str, reply: type[R]) -> R:
+        """What cannot be undone takes no name, whose meaning a colleague's submission could change."""
+        try:
+            return self.session.ask(request, reply)
+        except Refused:
+            if (id := self._id_of(target)) == target:
+                raise
+        raise Refused(f"only an id can be cancelled or deleted; {quoted(target)} now stands for {id}")
 
     def run(self, target: str) -> RunStatus:
         """The one run of a target."""
@@ -189,11 +203,11 @@ class Client:
 
     def cancel(self, target: str) -> list[RunStatus]:
         """End the target's runs and keep their saved rows. One that lacks its brokers stays stalled."""
-        return self.session.ask(requests.Cancel(target), requests.Statuses).runs
+        return self._ask_by_id(requests.Cancel(target), target, requests.Statuses).runs
 
     def delete(self, target: str) -> str:
         """Delete an ended run, or a batch of ended runs, for good. Returns what happened."""
-        return self.session.ask(requests.Delete(target), requests.Done).text
+        return self._ask_by_id(requests.Delete(target), target, requests.Done).text
 
     def job(self, run_id: str) -> Job:
         """A run as it was accepted, with its plan."""
@@ -222,6 +236,18 @@ class Client:
         from convoy.client.pace import Conditions
 
         return Conditions.of(self.hosts(), self.models().step_costs_s, earlier)
+
+    def batch_before(self, batch: str = "last") -> str:
+        """The newest earlier batch with a run of the same name: last night's, whatever ran in between."""
+        runs = self.status(batch)
+        names = {run.name for run in runs}
+        earlier = list(itertools.takewhile(lambda each: each.id != runs[0].batch, self.batches()))
+        for each in reversed(earlier[-_BATCHES_SEARCHED:]):
+            if any(run.name in names for run in self.status(each.id)):
+                return each.id
+        raise Refused(
+            f"no recent batch before {runs[0].batch} has a run of the same name; name one to compare"
+        )
 
     def compare(self, before: str, after: str, *, signals: str | Iterable[str] = ()) -> list["Comparison"]:
         """What changed between two runs, or between the like-named runs of two batches."""

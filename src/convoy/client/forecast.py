@@ -19,9 +19,9 @@ Cause = Literal["delay", "cpu", "no scouts"]
 Basis = Literal["measured", "earlier runs", "model", "guess"]
 
 # What scouts are taken to do for a loop that has never run: the low end of what vehicles' loops gain.
-_GUESSED_STEPS_PER_TRIP = 8.0
-_GUESSED_SCOUT_STEPS = 30.0
-_HOPED_STEPS_PER_TRIP = 64.0  # what slow thermal loops gain
+_GUESSED_STEPS_PER_TRIP = 12.0
+_GUESSED_SCOUT_STEPS = 20.0
+_HOPED_STEPS_PER_TRIP = 100.0  # what slow thermal loops gain
 _DELAYS_STEPS = (10, 20, 50, 100, 200, 500, 1000)
 _WORTHWHILE = 0.5  # a delay is suggested if it leaves at most this share of the time
 

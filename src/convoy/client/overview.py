@@ -11,6 +11,8 @@ from msgspec import Struct
 from convoy.wire.status import ENDED, RunStatus, State
 
 _DEEPEST_DIP = 2.0  # a run that has slowed down more than this is taken to stay slow
+# Scouts speed up as their window grows. These two are fitted to recorded runs: see journal/forecast.md.
+_WARM_TRIPS, _WARM_POWER = 1000, 0.25
 
 
 class Overview(Struct):
@@ -33,7 +35,13 @@ def steps_per_s(run: RunStatus, now_s: float) -> float | None:
     mean = run.saved_step / elapsed_s
     if run.state in ENDED:
         return mean
-    return latest and min(max(latest, mean), latest * _DEEPEST_DIP)
+    return latest and min(max(latest, mean), latest * _DEEPEST_DIP) * _speeding_up(run, elapsed_s)
+
+
+def _speeding_up(run: RunStatus, elapsed_s: float) -> float:
+    """How much faster than now a young run with scouts will be, on average, for the rest of its steps."""
+    trips_s = [trip_s for loop in run.loops if loop.window_steps for trip_s in loop.round_trips_s.values()]
+    return math.pow(max(_WARM_TRIPS * max(trips_s, default=0.0) / elapsed_s, 1.0), _WARM_POWER)
 
 
 def remaining_s(run: RunStatus) -> float | None:

@@ -39,6 +39,9 @@ class _VehicleFile(Struct):
 class _SweepFile(Struct):
     base: Path
     sweep: SweepEntry
+    step: float | None = None  # these three stand in for the base's
+    stop: float | None = None
+    keep: tuple[str, ...] | None = None
 
 
 def load(path: Path) -> list[Scenario]:
@@ -69,7 +72,8 @@ def _load(path: Path, tables_read: _TablesRead) -> list[Scenario]:
             if file.sweep:
                 raise Refused(f"{outer.base} has a sweep of its own")
             vehicle = _Vehicle(file, outer.base, tables_read)
-        file.sweep = outer.sweep
+        for key in document.keys() - {"base"}:
+            setattr(file, key, getattr(outer, key))
     else:
         file = toml_file.convert(document, _VehicleFile, path)
         vehicle = _Vehicle(file, path, tables_read)

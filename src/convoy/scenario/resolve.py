@@ -108,3 +108,15 @@ def _kept(scenario: Scenario, members: list[Member]) -> set[str] | None:
             raise Refused("is empty, so the result would hold nothing; remove it to keep every output")
         names = [f"{each.name}.{variable.name}" for each in members for variable in each.interface.outputs]
         return patterns.select(scenario.keep, names)
+
+
+def unconnected_inputs(plans: Sequence[Plan], models: Sequence[Interface]) -> list[str]:
+    """The inputs, as UNIT.VARIABLE, that keep their start values in any plan: a forgotten wire shows here."""
+    inputs = {(model.supplier, model.name, model.sha256): model.inputs for model in models}
+    found: dict[str, None] = {}
+    for group in (group for plan in plans for group in plan.groups):
+        for unit in group.spec.units:
+            fed = {feed.variable for feed in unit.feeds}
+            offered = inputs.get((group.supplier, unit.model, unit.sha256), ())
+            found.update((f"{unit.name}.{each.name}", None) for each in offered if each.name not in fed)
+    return list(found)

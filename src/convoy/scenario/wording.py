@@ -30,11 +30,11 @@ def printable(text: str) -> str:
     return "".join(c if c.isprintable() else ascii(c)[1:-1] for c in text)
 
 
-def listed(names: Iterable[str]) -> str:
+def listed(names: Iterable[str], shown: int = _LISTED_NAMES) -> str:
     """The first few names, and how many more there are."""
     names = list(names)
-    more = f" and {len(names) - _LISTED_NAMES} more" if len(names) > _LISTED_NAMES else ""
-    return printable(", ".join(names[:_LISTED_NAMES])) + more
+    more = f" and {len(names) - shown} more" if len(names) > shown else ""
+    return printable(", ".join(names[:shown])) + more
 
 
 def suggestion(name: str, known: Iterable[str]) -> str:

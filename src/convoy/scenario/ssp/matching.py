@@ -57,7 +57,9 @@ def match(
                 f"{component.name} ({' or '.join(sorted(choices)) or f'no supplier offers {fmus[0]}'})"
             )
     if unmatched:
-        raise Refused(f"cannot tell the model of {listed(unmatched)}; map each with COMPONENT=SUPPLIER/MODEL")
+        raise Refused(
+            f"cannot tell the model of {listed(unmatched)}; give each --map COMPONENT=SUPPLIER/MODEL"
+        )
     return matches
 
 
