@@ -27,6 +27,7 @@ class SimBroker:
         self.logs: Logs
         self.writing = False
         self.sent_messages = 0
+        self.turn_s = 0.0  # how long other input is handled before the log's events fire
         self.lets_out: Callable[[str, Message], bool] | None = None  # a script's say over single messages
         self._boot = boot
         self._woken = False
@@ -60,7 +61,7 @@ class SimBroker:
     def _wake(self):
         if not self._woken:
             self._woken = True
-            self.process.after(0, self._flush)
+            self.process.after(self.turn_s, self._flush)
 
     def _flush(self):
         self._woken = False

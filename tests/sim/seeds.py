@@ -1,6 +1,7 @@
 """Runs a simulator's seeds on all cores, and prints a command that repeats each one that fails."""
 
 import argparse
+import gc
 import logging
 import os
 import time
@@ -10,11 +11,15 @@ from functools import partial
 
 
 def failure(story, seed):
+    gc.disable()  # a collection would finalise dead brokers' coroutines in the middle of other code
     try:
         story(seed).run()
     except Exception as error:
         package = story.__module__.rpartition(".")[0]
         return f"PYTHONPATH=tests python -m {package} --seed {seed}  # {type(error).__name__}: {error}"
+    finally:
+        gc.collect(0)
+        gc.enable()
     return None
 
 

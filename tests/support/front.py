@@ -60,9 +60,7 @@ class Machine(SimBroker):
     def kill(self, empty_disk=False):
         super().kill()
         for other in self.cluster.machines.values():
-            if self.name in other.linked:
-                other.linked.remove(self.name)
-                other.process.after(0.001, other.broker.peer_lost, self.name)
+            other.process.after(0.001, other._unlink, self.name)
         for host in self.cluster.hosts.values():
             host.hang_up([self.name])
         if empty_disk:
@@ -72,15 +70,19 @@ class Machine(SimBroker):
         """Those whose logs it holds."""
         return set(self.logs.names()) - {DIRECTORY}
 
+    def _unlink(self, name):
+        if name in self.linked:
+            self.linked.remove(name)
+            self.broker.peer_lost(name)
+
     def _tick_broker(self):
         for name, other in self.cluster.machines.items():
             welcome = self.broker.admits(Identity("broker", "convoy", name))
             if name not in self.linked and other.process.alive and welcome:
                 self.linked.add(name)
                 self.broker.peer_connected(name)
-            elif name in self.linked and not welcome:
-                self.linked.remove(name)
-                self.broker.peer_lost(name)
+            elif not welcome:
+                self._unlink(name)
         self.broker.tick(self.cluster.now_s, self.cluster.unix_s)
         self.process.after(TICK_S, self._tick_broker)
 

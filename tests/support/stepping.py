@@ -110,6 +110,7 @@ class Worker:
 class Host:
     """The agent's shell, and its library."""
 
+    worker_type = Worker
     slice_s = 0.002  # the time that a worker takes between two slices of a block
 
     def __init__(self, world, name, interface, round_trip_s, **settings):
@@ -174,7 +175,7 @@ class Host:
         return self.world.now_s
 
     def start_worker(self, events):
-        self.workers = [worker for worker in self.workers if worker.events] + [Worker(self, events)]
+        self.workers = [worker for worker in self.workers if worker.events] + [self.worker_type(self, events)]
         return self.workers[-1]
 
     def record(self, event, **fields):

@@ -13,7 +13,6 @@ from convoy.log.model import DIRECTORY
 from convoy.wire import blocks
 from convoy.wire.records import Job, Kind
 from convoy.wire.status import ENDED, RunStatus
-from convoy.wire.stepping import Attach, Attached
 from sim import checker
 from sim.checker import require
 from sim.system.models import FAILURES, loop_of
@@ -52,7 +51,7 @@ class Checker(checker.Checker):
         self.oracles = {}  # by the name of a scenario, or of any of its units
         self.runs = defaultdict(Run)
         self.started_runs = set()
-        self._turn_epochs, self._copy_epochs = {}, {}
+        self._copy_epochs = {}
         self._batch_names = {}  # by scenario: those submitted with it
         self._batch_ids = {}  # by those names
 
@@ -63,14 +62,9 @@ class Checker(checker.Checker):
 
     # Hosts
 
-    def overhear(self, message):
-        """Once a copy has answered one master, it answers no earlier one."""
-        if isinstance(message, Attach):
-            self._turn_epochs[message.copy, message.turn] = message.epoch
-        elif isinstance(message, Attached):
-            epoch = self._turn_epochs.get((message.copy, message.turn), 0)
-            newest = self._copy_epochs[message.copy] = max(self._copy_epochs.get(message.copy, 0), epoch)
-            require(epoch == newest, f"{message.copy} answered epoch {epoch} after {newest}")
+    def attached(self, copy, epoch):
+        newest = self._copy_epochs[copy] = max(self._copy_epochs.get(copy, 0), epoch)
+        require(epoch == newest, f"{copy} served epoch {epoch} after {newest}")
 
     def scout_lied(self, unit):
         oracle = self.oracles[unit]
@@ -78,12 +72,15 @@ class Checker(checker.Checker):
             oracle.misled |= loop_of(oracle.scenario, unit)
 
     def unit_steps(self, unit, step, inputs):
+        """Returns whether the inputs are lockstep's, as they must be unless a scout has lied."""
         oracle = self.oracles[unit]
         require(step < len(oracle.rows), f"{unit} took step {step}, after the last")
         for name, value in inputs.items():
             right = toys.carried(oracle.scenario, oracle.wires[unit, name], oracle.rows, step)
             if value != right:
                 require(unit in oracle.misled, f"{unit} took step {step} on {name} = {value}, not {right}")
+                return False
+        return True
 
     def snapshot_stored(self, run, step):
         require(

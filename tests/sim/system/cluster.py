@@ -1,12 +1,13 @@
 """The in-memory cluster, with hosts that can pause, links that fail slowly, and a checker that watches."""
 
 from msgspec import msgpack
-from support import front, stepping
+from support import front, stepping, toys
 
 from convoy.wire.hosting import Brokers
 from convoy.wire.identity import Identity
-from convoy.wire.stepping import FromHost, ToHost
+from convoy.wire.stepping import Attach, FromHost, Release, ToHost
 from sim.broker import SimBroker
+from sim.checker import require
 from sim.link import End
 from sim.system.checker import Checker
 from sim.system.models import WatchedGroup
@@ -25,14 +26,18 @@ class Machine(front.Machine):
     def start(self, peers):
         super().start(peers)
         self.links, self._epochs = {}, {}
-        append = self.logs.append
+        append, read = self.logs.append, self.logs.read
 
         def watched_append(log, kind, mark, data):
             if index := append(log, kind, mark, data):
                 self._checker.appended(log, self._epochs[log], index, data)
             return index
 
-        self.logs.append = watched_append
+        def watched_read(log, *where):
+            self._show_saved(log)  # a record can be read before the event that announces it
+            return read(log, *where)
+
+        self.logs.append, self.logs.read = watched_append, watched_read
         self.process.after(1.0, self._age_links)
 
     def _age_links(self):
@@ -62,6 +67,9 @@ class Machine(front.Machine):
         self.broker.host_connected(host.identity, self.cluster.now_s)
 
     def to_host(self, host, message):
+        if isinstance(message, Release) and message.run_over:
+            run = message.copy.partition(".")[0]
+            require(self.logs.ended(run), f"{host} was told that {run} is over before its end was saved")
         if link := self.links.get(host):
             self.cluster.hosts[host].carry(link, message)
 
@@ -71,13 +79,25 @@ class Machine(front.Machine):
         super().became_master(log, epoch)
 
     def saved(self, log, index):
-        self._read_to[log] = self._checker.saved(self, log, self._read_to.get(log, 1))
+        self._show_saved(log)
         super().saved(log, index)
+
+    def _show_saved(self, log):
+        self._read_to[log] = self._checker.saved(self, log, self._read_to.get(log, 1))
+
+
+class Worker(stepping.Worker):
+    def send(self, message):
+        if isinstance(message, Attach):
+            self.host.world.checker.attached(message.copy, message.epoch)
+        super().send(message)
 
 
 class Host(stepping.Host):
+    worker_type = Worker
     slice_steps = 200
     jitter_s = 0.0
+    sick = False  # its new workers die before they load a model, as when its disk is full
 
     def start(self):
         self.process, self.links = Process(self.world.clock), {}
@@ -127,7 +147,6 @@ class Host(stepping.Host):
 
     def carry(self, link, message):
         world = self.world
-        world.checker.overhear(message)
         world.traffic[type(message).__name__] += 1
         if world.tap:
             world.tap(self, link.other.name if link.name == self.name else link.name, message)
@@ -139,6 +158,8 @@ class Host(stepping.Host):
             self.carry(link, message)
 
     def make_group(self, spec):
+        if self.sick:
+            raise toys.Crash(-1, 0, False)
         return WatchedGroup(spec, self)
 
     def record(self, event, **fields):

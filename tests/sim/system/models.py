@@ -110,7 +110,8 @@ class WatchedGroup(toys.ToyGroup):
         if k and self._real:
             for toy, unit in zip(self.toys, self.spec.units, strict=True):
                 given = {feed.variable: toy.inputs[feed.variable] for feed in unit.feeds if not feed.inside}
-                self._cluster.checker.unit_steps(unit.name, k, given)
+                if not self._cluster.checker.unit_steps(unit.name, k, given) and self._chance("choke"):
+                    toy.parameters = {**toy.parameters, self._cluster.random.choice(FAILURES): k}
 
     def advance(self, inputs, count, budget_s, what="step"):
         self._real = what == "step"
@@ -118,6 +119,9 @@ class WatchedGroup(toys.ToyGroup):
             count = min(count, self._slice_steps)
         elif self._chance("scout fails"):
             count = self._cluster.random.randrange(count)
+        elif self._chance("overlook"):
+            for toy in self.toys:
+                toy.parameters = {key: value for key, value in toy.parameters.items() if key not in FAILURES}
         return super().advance(inputs, count, budget_s, what)
 
     def save(self, path):

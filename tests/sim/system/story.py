@@ -34,17 +34,18 @@ SMALL_LIMITS = {
     "convoy.master.window._LONG_REST": 32,
     "convoy.master.moves._SETTLE_S": 1.0,
     "convoy.master.crew._MOVE_S": 3.0,
-    "convoy.master.crew.SNAPSHOT_MARGIN_STEPS": 4,
-    "convoy.host.snapshotting.SNAPSHOT_MARGIN_STEPS": 4,
     "convoy.host.stepper._RESEND_BYTES": 300,
     "convoy.host.tenant._OUTLOOK_S": 1.0,
 }
+SNAPSHOT_MODULES = ["master.crew", "host.snapshotting"]
 # The moments at which a fault is most likely to fall between two halves of something.
 AMBUSHED = [
     "Reserve", "Reserved", "Declined", "Start", "Reading", "Attach", "Attach", "Attached", "Failed", "Failed",
     "Lost", "Release", "Detach", "Strays",
 ]  # fmt: skip
+# A model that is given a lie may choke on it, and a scout may overlook the step at which its model fails.
 MISHAPS = {
+    "choke": 1.0, "overlook": 0.9,
     "lie": 0.002, "scout fails": 0.2, "restore wrongly": 0.5, "damaged snapshot": 0.4, "full disk": 0.3,
     "error in restoring": 0.4, "crash in restoring": 0.4, "crash in saving": 0.05,
 }  # fmt: skip
@@ -62,7 +63,9 @@ class Story(Faults):
         self.leaving = None  # a broker that the operator is replacing
         self.batches = 0
         self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
-        self.cluster.chances = {name: chance for name, chance in MISHAPS.items() if random.random() < 0.25}
+        if random.random() < 0.7:
+            self.limits |= {f"convoy.{module}.SNAPSHOT_MARGIN_STEPS": 4 for module in SNAPSHOT_MODULES}
+        self.cluster.chances = {name: chance for name, chance in MISHAPS.items() if random.random() < 0.35}
         self.note(f"{brokers} brokers, {self.replicas} replicas, witness {witness}")
         self.note(f"small limits {self.limits}, mishaps {self.cluster.chances}")
         self.suppliers = SUPPLIERS[: random.choice([2, 3, 3])]
@@ -74,16 +77,19 @@ class Story(Faults):
             self.crash, self.cut_power, self.cut_all_power, self.swap_disk, self.damage_record,
             self.fill_disk, self.slow_disk, self.pause, self.partition, self.cut_one_way,
             self.degrade_network, self.stop_gently, self.add_broker, self.replace_broker,
+            self.overload,
         ]  # fmt: skip
         host_faults = [
             self.kill_host, self.kill_supplier, self.pause_host, self.cut_host, self.cut_supplier,
             self.cut_link, self.drop_link, self.kill_worker, self.drain, self.slow_host,
-            self.break_vault, self.kill_master_and_host, self.cut_all_power_and_hosts,
+            self.break_vault, self.kill_master_and_host, self.cut_all_power_and_hosts, self.sicken,
         ]  # fmt: skip
         self.broker_faults = random.sample(broker_faults, random.randint(1, 6))
         self.host_faults = random.sample(host_faults, random.randint(1, 6))
         self.broker_gap_s, self.host_gap_s = random.choice([1.0, 3.0, 6.0]), random.choice([0.5, 1.5, 4.0])
         self.ambushed = set(random.sample(AMBUSHED, random.randint(0, 4)))
+        traps = [self.kill_worker, self.kill_host, self.pause, self.crash, *[self.strand, self.drop_link] * 2]
+        self.traps, self.alertness, self.sprung_s = random.sample(traps, 2), random.choice([0.1, 0.5]), 0.0
         self.cluster.tap = self.ambush
 
     def found(self, supplier):
@@ -180,6 +186,10 @@ class Story(Faults):
             self.random.uniform(2, 4), self.network.cuts.difference_update, self.network.cuts - before
         )
 
+    def overload(self, name):
+        self.brokers[name].turn_s = self.random.choice([0.005, 0.03, 0.1])
+        self.much_later(setattr, self.brokers[name], "turn_s", 0.0)
+
     def stop_gently(self, name):
         machine = self.brokers[name]
         if machine.process.running:
@@ -217,18 +227,18 @@ class Story(Faults):
         fault(host)
 
     def ambush(self, host, broker, message):
-        if self.faulty and type(message).__name__ in self.ambushed and self.random.random() < 0.15:
-            self.clock.after(self.random.random() * host.round_trip_s, self.spring, host, broker)
+        """Strikes while the message is on its way, or just after."""
+        if self.faulty and type(message).__name__ in self.ambushed and self.random.random() < self.alertness:
+            self.clock.after(self.random.random() * 0.7 * host.round_trip_s, self.spring, host, broker)
 
     def spring(self, host, broker):
-        if self.faulty and broker != self.lost:
-            fault, *victims = self.random.choice(
-                [(fault, host) for fault in (self.kill_worker, self.kill_host)]
-                + [(fault, broker) for fault in (self.pause, self.crash, self.strand, self.strand)]
-                + [(self.drop_link, host, broker)] * 3
-            )
+        if self.faulty and broker != self.lost and self.clock.now_s > self.sprung_s + 0.5:
+            self.sprung_s, fault = self.clock.now_s, self.random.choice(self.traps)
             self.note(f"ambush: {fault.__name__} between {host.name} and {broker}")
-            fault(*victims)
+            if fault == self.drop_link:
+                fault(host, broker)
+            else:
+                fault(host if fault in (self.kill_worker, self.kill_host) else broker)
 
     def much_later(self, action, *arguments):
         """Long enough, often, for a host to be given up."""
@@ -239,10 +249,17 @@ class Story(Faults):
             self.note(f"start {host.name}")
             host.start()
 
+    def is_needed(self, host):
+        return host is self.colleagues(host)[0] or self.places == "tight"
+
+    def sicken(self, host):
+        host.sick = True
+        if self.is_needed(host) or self.random.random() < 0.5:
+            self.much_later(setattr, host, "sick", False)
+
     def kill_host(self, host):
         host.kill(closing=self.random.random() < 0.5)
-        needed = host is self.colleagues(host)[0] or self.places == "tight"
-        if needed or self.random.random() < 0.8:  # else it stays dead
+        if self.is_needed(host) or self.random.random() < 0.8:  # else it stays dead
             self.much_later(self.revive_host, host)
 
     def kill_supplier(self, host):
@@ -330,7 +347,8 @@ class Story(Faults):
         return answers[-1].runs
 
     def staying(self):
-        return [name for name in self.cluster.live() if name != self.leaving]
+        live = [name for name in self.cluster.live() if self.brokers[name].broker.state != "stopping"]
+        return [name for name in live if name != self.leaving]
 
     def check_progress(self):
         self.wait(lambda: not self.clients.unanswered, lambda: "an answer to every request")

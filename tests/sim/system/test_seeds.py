@@ -35,11 +35,12 @@ def test_a_seed_repeats_itself_in_another_process():
     assert trace("1") == trace("2")
 
 
-def violations(seeds=3000):
+def violations(seeds=3000, aim=lambda story: None):
     for seed in range(seeds):
         with suppress(TimeoutError):  # only broken promises count
             try:
-                Story(seed).run()
+                aim(story := Story(seed))
+                story.run()
             except Violation as violation:
                 yield str(violation)
 
@@ -48,9 +49,6 @@ def violations(seeds=3000):
     ("plant", "words"),
     [
         (plants.no_fsync, "synced copies"),
-        (plants.no_merge_at_start, ""),
-        (plants.no_fencing, ""),
-        (plants.no_fencing_at_hosts, "answered epoch"),
         (plants.an_input_one_step_late, "took step"),
         (plants.a_proof_of_one_step_too_many, "took step"),
     ],
@@ -60,9 +58,35 @@ def test_a_planted_bug_is_caught(plant, words, monkeypatch):
     assert words in next(violations())
 
 
+def swapping_disks(story):
+    story.broker_faults, story.broker_gap_s = [story.swap_disk, story.partition, story.crash], 1.0
+
+
+def stranding_masters(story):
+    story.ambushed, story.traps, story.alertness = {"Attach"}, [story.strand], 0.5
+
+
+def pausing_brokers(story):
+    story.broker_faults, story.broker_gap_s = [story.pause], 1.0
+
+
+@pytest.mark.parametrize(
+    ("plant", "aim"),
+    [
+        (plants.no_merge_at_start, swapping_disks),
+        (plants.no_fencing, pausing_brokers),
+        (plants.no_fencing_at_hosts, stranding_masters),
+    ],
+)
+def test_a_planted_bug_is_caught_under_the_faults_that_expose_it(plant, aim, monkeypatch):
+    """Any seeds would do, but it would take dozens or hundreds of them."""
+    plant(monkeypatch)
+    assert next(violations(aim=aim), None)
+
+
 @pytest.mark.parametrize("digests", [True, False])
 def test_only_the_digests_keep_the_rows_of_a_late_input_from_being_saved(digests, monkeypatch):
-    monkeypatch.setattr(Checker, "unit_steps", lambda *_: None)  # which would see it first
+    monkeypatch.setattr(Checker, "unit_steps", lambda *_: True)  # which would see it first
     plants.an_input_one_step_late(monkeypatch)
     if not digests:
         plants.no_digest_check(monkeypatch)
