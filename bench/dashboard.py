@@ -33,7 +33,7 @@ RUNNING = 4  # the others queue: status costs the same for them, and the machine
 
 
 def probed_broker(config):
-    """A broker with two more pages: the probe's reading, and the design that lost."""
+    """A broker with more pages: the probe's reading, doing nothing, and the design that lost."""
     from convoy.broker.config import load
     from convoy.broker.service import serve
     from convoy.web.messages import json_response
@@ -60,6 +60,8 @@ def probed_broker(config):
             if request.path == "/probe":
                 reading, longest_s = longest_s, 0.0
                 return json_response(reading)
+            if request.path == "/idle":
+                return json_response(await asyncio.sleep(1))
             if request.path == "/inside/night":
                 return json_response((await ask(who, GetStatus([request.query["id"]]))).runs)
             if request.path == "/inside/rows":
@@ -131,7 +133,7 @@ def time_run(visitor, page, link, run):
 def time_night(night, visitor, page, origin, files):
     batch, runs = night.client.submit(files, scouts=False).batch, len(files)
     time.sleep(10)
-    measure(visitor, f"({runs} open runs, health check only)", "/health", rest_s=0.5)
+    measure(visitor, f"({runs} open runs, a second of no request)", "/idle")
     measure(visitor, f"night of {runs} open runs", "/api/night", rest_s=1 + runs / 800, id=batch)
     measure(visitor, f"night of {runs} open runs, second viewer", "/api/night", 1, id=batch)
     measure(visitor, f"(the status of {runs} inside the broker)", "/inside/night", 3, id=batch)

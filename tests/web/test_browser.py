@@ -59,6 +59,14 @@ def test_signing_in_and_out(page):
     assert "login=" not in page.url
 
 
+def test_going_straight_to_a_broker(browser, morning):
+    link = morning.night.convoy("dashboard", "--direct", "--no-open").stdout.strip()
+    with browser.new_context(ignore_https_errors=True) as context:  # test_site.py checks the certificate
+        page = context.new_page()
+        page.goto(link)
+        expect(page.locator("#who")).to_contain_text("engineer · korvath")
+
+
 def test_a_company_with_no_runs_is_told_what_to_do(browser, morning, rival):
     with opened(browser, rival) as page:
         expect(page.locator("#view")).to_contain_text("No runs yet")
@@ -88,6 +96,23 @@ def test_the_batch_by_keyboard_with_names_as_text(page, morning):
     expect(page.locator("h1")).to_have_text("steady")
     page.keyboard.press("s")
     expect(page.locator(".host")).to_have_count(4)
+
+
+def test_ten_thousand_runs_make_a_short_page(page, morning):
+    night = page.evaluate(f"fetch('/api/night?id={morning.batch}').then((answer) => answer.json())")
+    runs = night["runs"]
+    night["runs"] = [runs[2 * (n % 97 == 5)] | {"id": f"b-{n}", "name": f"night-{n}"} for n in range(10_000)]
+    page.route("**/api/night?*", lambda route: route.fulfill(json=night))
+    page.reload()
+    rows = page.locator("a.run-row")
+    expect(rows.first).to_contain_text("night-5")
+    page.get_by_role("button", name="Run", exact=True).click()
+    rows.nth(1).hover()
+    page.mouse.wheel(0, 1e6)
+    expect(rows.last).to_contain_text("night-9999")
+    assert rows.count() < 60
+    page.locator(".map canvas").click(position={"x": 1, "y": 1})
+    expect(page).to_have_url(re.compile("#/run/b-0$"))
 
 
 def test_a_spike_of_one_row_is_drawn_and_can_be_zoomed_to(page, morning):

@@ -3,6 +3,8 @@
 import gzip
 import io
 import json
+import subprocess
+import sys
 import time
 from importlib.resources import files
 from pathlib import Path
@@ -12,6 +14,8 @@ import pyarrow.parquet
 import pytest
 from support.fleets import convoy
 from support.web import Visitor
+
+from convoy.wire.identity import Authority, Identity
 
 pytestmark = pytest.mark.xdist_group("web")
 
@@ -48,6 +52,14 @@ def test_the_direct_link_gives_a_guarded_cookie_that_every_broker_takes(morning)
         visitor.broker = broker
         assert visitor.get("session")["broker"] == visitor.broker
     assert "did you mean" in morning.night.convoy("dashboard", "--broker", "brokr-2", expect=2).stderr
+
+
+def test_no_link_is_given_for_a_broker_that_the_profile_cannot_trust(morning, tmp_path):
+    user = Authority.create(tmp_path / "ca").issue(Identity("customer", "korvath", "a"), tmp_path / "user")
+    address = morning.night.fleet.status("broker-1")[0].address
+    (tmp_path / "p.toml").write_text(f'credentials = "{user.folder}"\nbrokers.broker-1 = "{address}"\n')
+    done = convoy("dashboard", "--no-open", profile=tmp_path / "p.toml", expect=1)
+    assert done.stdout == "" and "certificate verify failed" in done.stderr
 
 
 def test_other_sites_and_other_methods_are_turned_away(visitor):
@@ -150,4 +162,11 @@ def test_the_broker_stays_lean_and_outlives_its_analyst(morning, visitor):
     assert visitor.get("series", **question) == before
     assert visitor.request("/api/download", **question).status == 200
     libraries = Path(f"/proc/{morning.night.fleet.status('broker-1')[0].pids[0]}/maps").read_text()
-    assert "numpy" not in libraries and "pyarrow" not in libraries
+    assert "pyarrow" not in libraries
+
+
+@pytest.mark.parametrize("module", ["convoy.web.site", "convoy.web.analyst"])
+def test_heavy_libraries_wait_for_a_plot_or_a_download(module):
+    script = f"import sys, {module}; print(*sys.modules)"
+    loaded = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout
+    assert module in loaded.split() and not {"numpy", "pyarrow"} & set(loaded.split())

@@ -15,7 +15,9 @@ from convoy.wire.requests import GetRunIds, RunIds
 from convoy.wire.status import ENDED, RunStatus, State
 
 PAGE_RUNS = 50  # the broker gathers one page in one turn
-_PAGES_AT_ONCE = 3
+# Pages set out at a steady pace, and do not wait for each other: without a majority, each takes seconds.
+_PAGE_GAP_S = 0.012
+_PAGES_AT_ONCE = 64
 _CACHE_BYTES = 48 << 20
 _RUN_BYTES = 1500
 _REBUILD_BYTES = 400
@@ -91,10 +93,11 @@ class Nights:
         due = [id for id in ids if id not in seen]
         pages = [due[first : first + PAGE_RUNS] for first in range(0, len(due), PAGE_RUNS)]
 
-        def fetch(page: list[str]) -> list[tuple[RunStatus, float | None]]:
+        def fetch(number: int, page: list[str]) -> list[tuple[RunStatus, float | None]]:
+            time.sleep(max(began_s + number * _PAGE_GAP_S - time.monotonic(), 0.0))
             return [_slim(run) for run in client.statuses(page).runs]
 
-        fresh = in_parallel(fetch, pages, at_once=_PAGES_AT_ONCE)
+        fresh = in_parallel(fetch, range(len(pages)), pages, at_once=_PAGES_AT_ONCE)
         now_s = time.monotonic()
         until_s = now_s + min(max(_SHARED_S, _REST * (now_s - began_s)), 10 * _SHARED_S)
         for run, gain in (each for page in fresh for each in page):
