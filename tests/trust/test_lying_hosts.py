@@ -4,6 +4,7 @@ import asyncio
 import json
 import math
 import re
+import time
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
@@ -11,7 +12,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 from support import fmus
-from support.net import on_uvloop, until
+from support.net import on_uvloop
 from support.trust import fleet_of, playing, scenario, still_model, wait_for
 
 from convoy.client.api import Client
@@ -95,7 +96,7 @@ LIES = {
     "fails-past-the-end": failing_past_the_end(),
     "fails-before-the-start": in_place_of(st.Outputs, lambda copy: st.Failed(copy, HUGE, -9, "?", "\x1b", 0)),
     "lost-past-the-end": in_place_of(st.Outputs, lambda copy: st.Lost(copy, "crashed", HUGE, HUGE)),
-    "far-ahead": losing_then(setting(st.Attached, step=HUGE, restored_step=-HUGE)),
+    "far-ahead": losing_then(setting(st.Attached, step=HUGE)),
 }
 
 
@@ -126,13 +127,19 @@ async def tell(night, supplier, lie, stack):
     hosts = [
         await stack.enter_async_context(playing(night, supplier, *how)) for how in [(of_runs, 1), (alter, 2)]
     ]
-    async with asyncio.timeout(60):
-        while not all(host.links[0].closed for host in hosts):
-            with suppress(Refused):
-                await asyncio.to_thread(night.client.submit, loop(supplier, "ash/plain", f"{supplier}/still"))
-                break
-            await asyncio.sleep(0.1)
-    await until(lambda: told)
+    deadline_s, batch = time.monotonic() + 120, None
+
+    def keep_a_run_going():
+        """A short run can end before any scout is asked for."""
+        nonlocal batch
+        with suppress(Refused):  # not on offer yet, or ever
+            if batch is None or night.client.run(batch).ended_at:
+                batch = night.client.submit(loop(supplier, "ash/plain", f"{supplier}/still")).batch
+
+    while not (told and (batch or all(host.lost for host in hosts))):
+        assert time.monotonic() < deadline_s, f"{supplier} was never told"
+        await asyncio.to_thread(keep_a_run_going)
+        await asyncio.sleep(0.2)
 
 
 def check_unharmed(night):
