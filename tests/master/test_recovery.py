@@ -94,6 +94,48 @@ def test_draining_moves_groups_without_a_recovery():
     assert ([move.unit for move in log.status().moves], log.status().recoveries) == (["u1"], [])
 
 
+def test_a_move_that_was_never_saved_leaves_the_old_copy_to_the_next_master(monkeypatch):
+    world, log, host, rows = running()
+    with monkeypatch.context() as patch:
+        patch.setattr(log, "_save", lambda epoch, index: None)
+        host.agent.draining = True
+        world.until(lambda: log.status().moves)
+        world.run(0.5)
+    del log.records[log.saved :]
+    world.fail_over()
+    world.finish()
+    assert log.rows() == rows
+    assert log.status().recoveries == []
+
+
+def test_a_master_that_never_met_a_lost_supplier_shows_the_stall_at_once():
+    world, log, _, _ = running()
+    for name in "birch-1", "birch-2":
+        world.hosts[name].cut = True
+    world.logs.remove(log)
+    world.fail_over()
+    world.run(5)
+    log.epoch += 1
+    world.masters.lead(log.job, log.epoch, log, world.now_s)
+    assert (log.status().state, log.status().waiting_for) == ("stalled", ["birch"])
+
+
+@pytest.mark.parametrize("kept_records", [1, 2])
+def test_a_start_that_is_half_saved_lists_no_recovery(monkeypatch, kept_records):
+    world, scenario = World(), toys.ring(SUPPLIERS, 50)
+    for name in SUPPLIERS:
+        world.supplier(name)
+    log = world.submit(scenario)
+    with monkeypatch.context() as patch:
+        patch.setattr(log, "_save", lambda epoch, index: None)
+        world.until(lambda: len(log.records) >= 2)
+    del log.records[kept_records:]
+    log.saved = kept_records
+    world.fail_over()
+    world.finish()
+    assert (log.rows(), log.status().recoveries) == (toys.lockstep(scenario), [])
+
+
 def strike(world):
     random = world.random
     host = random.choice(list(world.hosts.values()))

@@ -186,7 +186,7 @@ class Crew:
                 self._flow.feed_copy(copy, min(node.real, node.limit()))
                 return
             if node.copy:
-                self._roster.release(node.copy)
+                self._roster.retire(node.copy)
             node.copy, node.successor = copy, None
             self._list(self._record.moves, copy, self._context.now_s - copy.placed_s)
         elif history.lost_at is not None and copy.done >= node.real:

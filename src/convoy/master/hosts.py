@@ -77,6 +77,7 @@ class Host:
 class Hosts:
     def __init__(self, seed: int) -> None:
         self.random = Random(seed)
+        self._age_s = 0.0
         self._by_name: dict[str, Host] = {}
         self.by_supplier: defaultdict[str, list[Host]] = defaultdict(list)
 
@@ -87,9 +88,9 @@ class Hosts:
         return self._by_name[name]
 
     def get(self, name: str, supplier: str) -> Host:
-        """A host that has not been heard of is taken to have fallen silent just now."""
+        """A host that has not been heard of has been silent all this broker's life, but is not yet dead."""
         if name not in self._by_name:
-            self._by_name[name] = Host(name, supplier)
+            self._by_name[name] = Host(name, supplier, quiet_s=min(self._age_s, UNREACHABLE_S))
             self.by_supplier[supplier].append(self._by_name[name])
         return self._by_name[name]
 
@@ -108,6 +109,7 @@ class Hosts:
             host.late_s += (min(sample_s - host.round_trip_s, 0.25) - host.late_s) / 10
 
     def age(self, elapsed_s: float) -> None:
+        self._age_s += elapsed_s
         for host in self:
             host.quiet_s += elapsed_s
             host.steady_s = host.steady_s + elapsed_s if host.reachable else 0.0

@@ -23,6 +23,7 @@ class Roster:
         self._context = context
         self._numbers = count((epoch << 24) + 1)  # no two masters of a run use the same number
         self._copies: dict[str, Copy] = {}
+        self._retired: dict[Copy, int | None] = {}  # and the record that names its successor, once written
 
     def send(self, copy: Copy, message: Message) -> None:
         self._context.send(copy.host.name, message)
@@ -53,6 +54,19 @@ class Roster:
         self._drop(copy)
         self.send(copy, Release(copy.name, self._epoch, run_over))
 
+    def retire(self, copy: Copy) -> None:
+        """Release it once its successor's place is saved. Until then, another master would look for it."""
+        self._drop(copy)
+        self._retired[copy] = None
+
+    def note_places_written(self, index: int) -> None:
+        self._retired = {copy: written or index for copy, written in self._retired.items()}
+
+    def note_saved(self, index: int) -> None:
+        for copy in [copy for copy, written in self._retired.items() if written and written <= index]:
+            del self._retired[copy]
+            self.send(copy, Release(copy.name, self._epoch, False))
+
     def release_stray(self, name: str, host: Host) -> None:
         if name not in self._copies:
             self._context.send(host.name, Release(name, self._epoch, False))
@@ -60,8 +74,13 @@ class Roster:
     def release_all(self, run_over: bool = False) -> None:
         for copy in list(self._copies.values()):
             self.release(copy, run_over)
+        while self._retired:
+            copy, _ = self._retired.popitem()
+            self.send(copy, Release(copy.name, self._epoch, run_over))
 
     def detach_all(self) -> None:
+        for copy in self._retired:
+            self.send(copy, Detach(copy.name))
         for copy in list(self._copies.values()):
             self._drop(copy)
             self.send(copy, Detach(copy.name))

@@ -39,7 +39,9 @@ class Run:
         rows, exchange, places = (log.last(kind) for kind in (Kind.ROWS, Kind.EXCHANGE, Kind.PLACES))
         self.flow = Flow(job.plan, log, rows[0] if rows else -1, context.send)
         self.roster = Roster(self, epoch, context)
-        self.record = msgspec.msgpack.decode(places[1], type=PlacesRecord) if places else PlacesRecord()
+        self.record = PlacesRecord()
+        if places and exchange:
+            self.record = msgspec.msgpack.decode(places[1], type=PlacesRecord)
         self._written_step = self.flow.saved_step
         self._written_s = float("-inf")
         self._unsaved: deque[tuple[int, int]] = deque()  # record index, last step
@@ -117,12 +119,13 @@ class Run:
             self.phase = opening.outcome
             self.phase.relaunch()
         elif opening.outcome:
-            self._log.append(Kind.EXCHANGE, 0, msgspec.msgpack.encode(opening.outcome))
             self.record.started_at = self._context.unix_s
             for node in self.flow.nodes:
                 assert node.copy
                 node.copy.attached, node.copy.restored_step = True, 0
             self._begin(opening.outcome)
+            self._write_places()  # first, so that a master that finds the exchange also finds the copies
+            self._log.append(Kind.EXCHANGE, 0, msgspec.msgpack.encode(opening.outcome))
             self.tick()
 
     def receive(self, copy: Copy, message: FromCopy) -> None:
@@ -256,11 +259,15 @@ class Run:
             for copy in filter(None, (node.successor, node.copy)):
                 crew.replace(copy)
 
+    def _write_places(self) -> None:
+        if isinstance(self.phase, Crew) and self.phase.changed:
+            places = msgspec.msgpack.encode(self.phase.take_record())
+            self.roster.note_places_written(self._log.append(Kind.PLACES, 0, places))
+
     def _write(self, due: bool) -> None:
         """Append the released rows that fill a record, or all of them if that is due, and the end."""
         flow, released = self.flow, self.flow.released()
-        if isinstance(self.phase, Crew) and self.phase.changed:
-            self._log.append(Kind.PLACES, 0, msgspec.msgpack.encode(self.phase.take_record()))
+        self._write_places()
         least = 1 if due or released == flow.end_step else self._record_steps
         while (count := min(released - self._written_step, self._record_steps)) >= least:
             data = flow.sheet.pack(self._written_step + 1, count)
@@ -285,6 +292,7 @@ class Run:
             self._end_index = self._log.append(Kind.END, 0, msgspec.msgpack.encode(status))
 
     def note_saved(self, index: int) -> None:
+        self.roster.note_saved(index)
         while self._unsaved and self._unsaved[0][0] <= index:
             self.flow.note_saved(self._unsaved.popleft()[1])
             self._paces.append((self._context.now_s, self.flow.saved_step))
