@@ -172,3 +172,13 @@ def test_scouts_that_lie_in_many_loops_of_a_run_cost_only_time():
     world.finish()
     assert log.rows() == toys.lockstep(scenario)
     assert all("disagreed" in loop.scouts_off for loop in log.status().loops)
+
+
+def test_a_worker_that_stops_between_calls_is_replaced_and_an_idle_one_is_not():
+    world, scenario = world_of(), toys.ring(SUPPLIERS, 100)
+    log = world.submit(scenario, scouts=False)
+    world.run(2)
+    host_of(world, log, "u1").workers[0].stuck = toys.Crash(-1, 20, True)
+    world.until(lambda: log.last(Kind.END), limit_s=90)
+    assert log.rows() == toys.lockstep(scenario)
+    assert [recovery.unit for recovery in log.status().recoveries] == ["u1"]

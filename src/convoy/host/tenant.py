@@ -32,6 +32,7 @@ if TYPE_CHECKING:
 
 _LEAST_WINDOW_STEPS = 4
 _OUTLOOK_S = 5.0
+_SILENT_S = 60.0  # a worker that owes an answer and calls no model for so long is stopped or blocked
 _FROM_OUTSIDE = (-signal.SIGKILL, -signal.SIGTERM)
 
 
@@ -53,6 +54,7 @@ class Tenant:
         self._asked_s: float | None = None
         self._answered_s, self._given_step, self._done_step, self._backlog = 0.0, 0, 0, False
         self._calls, self._stuck_s = 0, 0.0
+        self._answered, self._silent_s = False, 0.0
         self._outlook_s, self._cpu_s = shell.now_s(), 0.0  # when its master last heard its cost, and since
         self._reference: str | None = None
         if self.has_snapshots and start.snapshot_step > 0:
@@ -137,6 +139,7 @@ class Tenant:
             meter.note_answer(now_s - self._asked_s, cpu_s)
         self._asked_s, self._answered_s = None, now_s
         self._backlog = self._done_step < self._given_step
+        self._answered, self._silent_s = True, 0.0
         self._cpu_s += cpu_s + ANSWER_CPU_S
         if self._restoring:
             self._discard_restored()
@@ -169,7 +172,14 @@ class Tenant:
     def tick(self, elapsed_s: float, replay_budget_s: float, transfer_s: float) -> None:
         unit, step, calls = self._worker.progress()
         self._stuck_s = self._stuck_s + elapsed_s if unit >= 0 and calls == self._calls else 0.0
+        owes = self._asked_s is not None or self._backlog or not self._answered
+        silent = owes and unit < 0 and calls == self._calls and self._held is None and not self._reference
+        self._silent_s = self._silent_s + elapsed_s if silent else 0.0
         self._calls = calls
+        if self._silent_s >= _SILENT_S:
+            cause: Literal["hung", "unknown"] = "hung" if self.snapshotting.writing else "unknown"
+            self._lose(cause, f"the worker did not answer within {_SILENT_S:.0f} s")
+            return
         units = self.place.spec.units
         if self._stuck_s and self._stuck_s >= self._agent.library.hang_timeout_s(
             units[unit % len(units)].model
