@@ -180,7 +180,7 @@ class Checker(checker.Checker):
         return check
 
 
-def leftovers(machines, hosts):
+def leftovers(machines, hosts, deleted_runs):
     """The tables that are not empty, of those that must be once every run has ended."""
     tables = {}
     for machine in machines:
@@ -188,6 +188,7 @@ def leftovers(machines, hosts):
         tables[machine.name] = {
             "runs": masters._runs, "unreadable runs": masters._unreadable, "copies": masters._context.copies,
             "led runs": held.led, "arriving jobs": held._arriving, "promised bytes": held.promised_bytes,
+            "deleted runs": machine.runs() & deleted_runs,
         }  # fmt: skip
     for host in hosts:
         agent, places = host.agent, host.agent.places

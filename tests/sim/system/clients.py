@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from msgspec import msgpack
-from support.front import CUSTOMER, OPERATOR
+from support.front import CUSTOMER, OPERATOR, batch_of
 
 from convoy.wire import requests as rq
 from sim.checker import require
@@ -16,6 +16,7 @@ class Clients:
     def __init__(self, cluster, random, note):
         self._cluster, self._checker, self._random, self._note = cluster, cluster.checker, random, note
         self.runs = []  # those that any answer has named
+        self.deleted = set()  # batches
         self.unanswered = 0  # of the requests that are repeated until they are answered
 
     def _ask(self, request, then, who=CUSTOMER):
@@ -57,7 +58,8 @@ class Clients:
         def answered(reply):
             if isinstance(reply, rq.Failure):
                 self._note(f"refused: {reply.text}")
-                require("could never start" in reply.text, f"a sound batch was refused: {reply.text}")
+                fair = "could never start" in reply.text or self._is_about_deleted(reply)
+                require(fair, f"a sound batch was refused: {reply.text}")
             else:
                 self._note(f"accepted {', '.join(f'{run.name} as {run.id}' for run in reply.runs)}")
                 self._learn(reply.batch, reply.runs)
@@ -68,7 +70,8 @@ class Clients:
     def _look(self, request, check):
         def answered(reply):
             if isinstance(reply, rq.Failure):
-                require(not reply.refused, f"{request} was refused: {reply.text}")
+                fair = not reply.refused or self._is_about_deleted(reply)
+                require(fair, f"{request} was refused: {reply.text}")
             else:
                 check(reply)
 
@@ -83,7 +86,8 @@ class Clients:
                 check_status(status)
                 batches[status.batch].append(status)
             for batch, runs in batches.items() if whole_batches else ():
-                self._learn(batch, runs)
+                if batch not in self.deleted:
+                    self._learn(batch, runs)
 
         return check
 
@@ -106,6 +110,22 @@ class Clients:
             self._note(f"cancel {run}")
             self._checker.runs[run].cancelled = True
             self._look(rq.Cancel(run), self.check_statuses(whole_batches=False))
+
+    def delete(self):
+        """A batch whose runs have all been seen to end."""
+        if self.runs:
+            batch = batch_of([self._random.choice(self.runs)])
+            runs = [run for run in self.runs if run.startswith(batch)]
+            if all(self._checker.runs[run].shown_ended for run in runs):
+                self._note(f"delete {batch}")
+                self.deleted.add(batch)
+                self._insist(rq.Delete(batch), lambda reply: require(isinstance(reply, rq.Done), reply))
+
+    def _is_about_deleted(self, failure):
+        return "deleted" in failure.text and any(batch in failure.text for batch in self.deleted)
+
+    def kept(self):
+        return [run for run in self.runs if batch_of([run]) not in self.deleted]
 
     def operate(self, request, then=lambda: None):
         def answered(reply):

@@ -69,7 +69,8 @@ class Machine(front.Machine):
     def to_host(self, host, message):
         if isinstance(message, Release) and message.run_over:
             run = message.copy.partition(".")[0]
-            require(self.logs.ended(run), f"{host} was told that {run} is over before its end was saved")
+            over = self.logs.ended(run) or self.broker.cluster.directory.fate(run) == "gone"
+            require(over, f"{host} was told that {run} is over before its end was saved")
         if link := self.links.get(host):
             self.cluster.hosts[host].carry(link, message)
 

@@ -63,6 +63,7 @@ class Story(Faults):
         self.leaving = None  # a broker that the operator is replacing
         self.batches = 0
         self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
+        self.limits["convoy.host.tenant._SILENT_S"] = 10.0
         if random.random() < 0.7:
             self.limits |= {f"convoy.{module}.SNAPSHOT_MARGIN_STEPS": 4 for module in SNAPSHOT_MODULES}
         self.cluster.chances = {name: chance for name, chance in MISHAPS.items() if random.random() < 0.35}
@@ -83,6 +84,7 @@ class Story(Faults):
             self.kill_host, self.kill_supplier, self.pause_host, self.cut_host, self.cut_supplier,
             self.cut_link, self.drop_link, self.kill_worker, self.drain, self.slow_host,
             self.break_vault, self.kill_master_and_host, self.cut_all_power_and_hosts, self.sicken,
+            self.stop_worker,
         ]  # fmt: skip
         self.broker_faults = random.sample(broker_faults, random.randint(1, 6))
         self.host_faults = random.sample(host_faults, random.randint(1, 6))
@@ -118,6 +120,7 @@ class Story(Faults):
             self.repeat(self.clients.poll, 0.5)
             self.repeat(self.clients.read, 1.0)
             self.repeat(self.clients.cancel, 30.0)
+            self.repeat(self.clients.delete, 5.0)
             self.repeat(self.strike_broker, self.broker_gap_s)
             self.repeat(self.strike_host, self.host_gap_s)
             self.tend()
@@ -300,9 +303,17 @@ class Story(Faults):
         if link := host.links.get(broker or self.pick_broker()):
             self.random.choice([link, link.other]).close(host.round_trip_s / 2)
 
+    def pick_worker(self, host):
+        workers = [worker for worker in host.workers if worker.events]
+        return self.random.choice(workers) if workers and host.process.running else None
+
     def kill_worker(self, host):
-        if host.process.running and (workers := [worker for worker in host.workers if worker.events]):
-            self.random.choice(workers).events.ended(self.random.choice([-9, None]))
+        if worker := self.pick_worker(host):
+            worker.events.ended(self.random.choice([-9, None]))
+
+    def stop_worker(self, host):
+        if (worker := self.pick_worker(host)) and not worker.stuck:
+            worker.stuck = toys.Crash(-1, worker.progress().step, hangs=True)
 
     def drain(self, host):
         host.agent.draining = True
@@ -367,10 +378,12 @@ class Story(Faults):
     def check_results(self):
         self.wait(lambda: all(s.saved_step is not None for s in self.statuses()), self.statuses)
         listed = {status.id for status in self.statuses()}
-        require(listed == set(self.clients.runs), "an accepted run is no longer listed")
-        require(self.checker.started_runs <= listed, "a run of a batch that was not accepted has started")
+        require(listed == set(self.clients.kept()), "the listed runs are not those accepted and not deleted")
+        require(
+            self.checker.started_runs <= set(self.clients.runs), "a run that was not accepted has started"
+        )
         self.check_progress()  # one try of a batch may have been refused, and a slower one accepted
-        for run in self.clients.runs:
+        for run in self.clients.kept():
             known, rows = self.checker.runs[run], self.cluster.rows(run, self.random.choice(self.staying()))
             require(
                 rows == known.oracle.rows[: known.saved_step + 1], f"the result of {run} is not lockstep's"
@@ -379,7 +392,8 @@ class Story(Faults):
     def check_tidy(self):
         def left():
             hosts = [host for host in self.hosts.values() if host.process.alive]
-            return leftovers([self.brokers[name] for name in self.staying()], hosts)
+            deleted = set(self.clients.runs) - set(self.clients.kept())
+            return leftovers([self.brokers[name] for name in self.staying()], hosts, deleted)
 
         def brokers():
             return [
