@@ -10,7 +10,7 @@ credentials, on a real port, is held to them. `tests/trust` plays the wrong part
 | Masters computed with whatever a host reported: NaN, negative or huge figures, steps past the run's end, variables with false sizes. | Reading, then one fleet for each of 26 lies and a control. 16 of the 25 that ended failed. The causes were not kept, and the check then also counted a liar's link that was closed with a traceback. | Bounds in the message types, and checks of interfaces and steps. |
 | A customer at its `instances` limit blocked the host's queue for all. | The quota test never got the second customer's run started. | The queue passes over that customer. |
 | A group that had all its inputs stored no more snapshots, as it learnt the saved step only with new inputs. | The firewall test waited for a snapshot that never came. | An empty block of inputs brings the step. |
-| A new master could attach a group to another supplier's host that had taken a revoked host's name. | Reading. It has no test. | It compares the suppliers. |
+| A new master could attach a group to another supplier's host that had taken a revoked host's name. | Reading. | It compares the suppliers. |
 
 ## Where to check a host's figures
 
