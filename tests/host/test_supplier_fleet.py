@@ -13,13 +13,14 @@ import tomli_w
 from support.fleets import Night, convoy
 
 from convoy.client.api import Client
+from convoy.examples.layout import Scenario, Unit
 from convoy.examples.write import make, save
 from convoy.fleet.fleet import Fleet
 
 
 @contextmanager
-def running(folder, steps, **eastwork):
-    scenarios = save(make("exact", 1, steps, 1), folder)
+def running(folder, example, **eastwork):
+    scenarios = save(example, folder)
     document = tomllib.loads((folder / "fleet.toml").read_text())
     document["suppliers"]["eastwork"] |= {"scouts": False, **eastwork}
     (folder / "fleet.toml").write_text(tomli_w.dumps(document))
@@ -38,11 +39,14 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
     def in_vault(kind):
         return list((tmp_path / "vault").glob(f"eastwork/{kind}/*/*.whole"))
 
-    with running(tmp_path, 1000, vault="vault", exact_state=True, recovery_target_s=1e-4) as night:
+    # A step costs 1 ms. A cheap model would take no snapshot, as its replay is quicker than a download.
+    example = make("exact", 1, 8000, 1)
+    example.scenarios = [Scenario("A costly unit", {"pack": Unit("eastwork", "cells_finest")}, [])]
+    with running(tmp_path, example, vault="vault", exact_state=True, recovery_target_s=1e-4) as night:
         batch = night.client.submit(night.scenarios).batch
         until(lambda: in_vault("snapshots") and in_vault("models"))
         night.fleet.kill("eastwork")
-        fmu = tmp_path / "models" / "eastwork" / "linear2.fmu"
+        fmu = tmp_path / "models" / "eastwork" / "cells_finest.fmu"
         original = fmu.read_bytes()
         with zipfile.ZipFile(fmu, "a") as archive:
             archive.writestr("documentation/changes.txt", "another build")
@@ -58,7 +62,7 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
 
 
 def test_a_host_joins_with_one_command_and_takes_over_from_one_that_is_drained(tmp_path):
-    with running(tmp_path, 1000, hosts=1) as night:
+    with running(tmp_path, make("exact", 1, 1000, 1), hosts=1) as night:
         batch = night.client.submit(night.scenarios).batch
         run = night.until(batch, lambda run: (run.saved_step or 0) > 0)
         invitation = convoy("invite", "host", "eastwork", profile=night.fleet.operator_profile).stdout
