@@ -157,6 +157,7 @@ def test_the_broker_stays_lean_and_outlives_its_analyst(morning, visitor):
     broker.kill()  # and it alone
     while analyst.is_running() and analyst.status() != psutil.STATUS_ZOMBIE:
         time.sleep(0.05)
+    morning.night.fleet.kill("broker-1")  # which waits for the last of its threads
     morning.night.fleet.start("broker-1")
     morning.night.fleet.wait_ready("broker-1")
     assert visitor.get("series", **question) == before
