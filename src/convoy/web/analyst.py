@@ -7,15 +7,12 @@ import gzip
 import itertools
 import os
 import queue
-import shutil
 import signal
 import socket
-import tempfile
 import threading
 import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
@@ -107,8 +104,7 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # a Ctrl-C is meant for the broker
     os.nice(_NICENESS)
     line, pool = Line(socket.socket(fileno=0)), ThreadPoolExecutor(_THREADS)
-    scratch = Path(tempfile.gettempdir(), f"convoy-downloads-{os.urandom(8).hex()}")
-    api = Api(scratch)
+    api = Api()
     try:
         line.listen(lambda errand: pool.submit(_run, api, line, errand))
     except (ConnectionError, msgspec.DecodeError):
@@ -116,7 +112,6 @@ def main() -> None:
     except Exception:
         traceback.print_exc()
     finally:
-        shutil.rmtree(scratch, ignore_errors=True)
         os._exit(0)  # its threads may be waiting for replies that will never come
 
 

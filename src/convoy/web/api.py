@@ -1,6 +1,7 @@
 """The dashboard's questions, by path. Each first asks the cluster, as its user, before it trusts a cache."""
 
 import os
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -73,8 +74,7 @@ def _read(query: dict[str, str], shape: type[Q]) -> Q:
 
 
 class Api:
-    def __init__(self, scratch: Path) -> None:
-        self._scratch = scratch
+    def __init__(self) -> None:
         self._nights = Nights()
         self._jobs: Cache[str, Job] = Cache(_JOBS_BYTES)
         self._plotter: Plotter | None = None
@@ -152,15 +152,16 @@ class Api:
                 f"a download holds up to {DOWNLOAD_BYTES >> 20} MiB of values; "
                 f"choose less, or use `convoy results {status.id}`"
             )
-        self._scratch.mkdir(mode=0o700, exist_ok=True)
-        stem = os.urandom(8).hex()
-        path = self._scratch / f"{stem}.{asked.format}"
-        with self._downloading, self._readers:
-            partial = result.write(path).partial
-        path.with_name(f"{path.name}.manifest.json").unlink(missing_ok=True)
-        name = destinations(self._scratch, [status.name + ".partial" * partial], asked.format)[0].name
+        with self._downloading, self._readers, tempfile.TemporaryDirectory(prefix="convoy-") as folder:
+            draft = Path(folder, f"result.{asked.format}")
+            partial = result.write(draft).partial
+            name = destinations(draft.parent, [status.name + ".partial" * partial], asked.format)[0].name
+            descriptor, path = tempfile.mkstemp(prefix="convoy-download-")  # the broker deletes it
+            os.close(descriptor)
+            draft.chmod(0o600)
+            draft.replace(path)
         headers = {"Content-Disposition": f"attachment; filename*=UTF-8''{quote(name, safe='')}"}
-        return Response(200, b"", "application/octet-stream", headers, file=str(path))
+        return Response(200, b"", "application/octet-stream", headers, file=path)
 
 
 def _status(client: Client, run: str) -> RunStatus:

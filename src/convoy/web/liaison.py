@@ -86,7 +86,7 @@ class Liaison:
                         self._deliver(message.errand, message.response)
         finally:
             self._line = None
-            writer.close()  # at which it tidies up and exits, as it does if the broker is killed
+            writer.close()  # at which it exits, as it does if the broker is killed
             for number in self._open:
                 self._deliver(number, failure(503, "the dashboard's process ended; it starts again"))
         while process.poll() is None:
