@@ -5,12 +5,15 @@ import signal
 import subprocess
 import sys
 
+import numpy
 import pyarrow.parquet
 import pytest
+from msgspec.structs import replace
 from support import fmus
 from support.fleets import convoy, running
 
-from convoy.errors import Unavailable
+from convoy.client.api import load_scenarios
+from convoy.errors import Refused, Unavailable
 from convoy.fleet.fleet import Fleet
 
 
@@ -67,6 +70,18 @@ def test_an_evening_and_a_morning(night, tmp_path):
 
     night.convoy("delete", first["batch"])
     night.convoy("status", first["batch"], expect=2)
+
+
+def test_python_takes_numpys_values_and_its_own_answers(night):
+    client, (scenario,) = night.client, load_scenarios(night.scenarios[0])
+    east = scenario.units["east"]
+    units = scenario.units | {"east": replace(east, parameters=east.parameters | {"x0": numpy.float32(0.5)})}
+    batch = client.submit(replace(scenario, units=units))
+    (run,) = client.wait(batch)
+    assert client.result(batch.runs[0]).table()["east.x"][0].as_py() == 0.5
+    with pytest.raises(Refused, match="not a list"):
+        client.status(batch.runs)
+    client.delete(run)
 
 
 def test_a_long_run_through_failovers_to_its_cancellation(night, tmp_path):

@@ -10,6 +10,7 @@ from convoy.cli import options
 from convoy.cli.output import print_json, say, table
 from convoy.client.api import Client
 from convoy.client.wording import count
+from convoy.errors import Refused
 
 if TYPE_CHECKING:
     from convoy.client.comparison import Comparison
@@ -39,6 +40,10 @@ def compare(
         if before is None:
             after = client.status(after)[0].batch
             before = client.batch_before(after)
+        elif before == after == "last":
+            raise Refused(
+                "that compares the last batch with itself; leave out `last` to compare it with an earlier one"
+            )
         comparisons = client.compare(before, after, signals=signals or ())
     if as_json:
         print_json({"before": before, "after": after, "runs": comparisons})

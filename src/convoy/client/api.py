@@ -29,6 +29,9 @@ if TYPE_CHECKING:
 Source = str | PathLike[str] | Scenario
 """A scenario file, a folder of them, or a scenario built in Python."""
 
+Target = str | requests.Submitted | requests.BatchStatus | requests.Accepted | RunStatus
+"""A batch or a run: its id or name, or what another call gave for it."""
+
 TIMEOUT_S = 20.0
 PATIENCE_S = 120.0
 _POLL_S = 0.2
@@ -118,7 +121,7 @@ class Client:
             ) from None
 
     def rerun(
-        self, target: str, *, current_models: bool = False, priority: int = 0, scouts: bool = True
+        self, target: Target, *, current_models: bool = False, priority: int = 0, scouts: bool = True
     ) -> requests.Submitted:
         """Submit the target's runs again, on the same model builds and platforms, which gives the same bits.
 
@@ -130,13 +133,14 @@ class Client:
         scenarios = [pinned(job.plan, current_models=current_models) for job in jobs]
         return self.submit(scenarios, priority=priority, scouts=scouts and all(job.scouts for job in jobs))
 
-    def status(self, *targets: str) -> list[RunStatus]:
+    def status(self, *targets: Target) -> list[RunStatus]:
         """The runs of the targets, or those of the newest batches."""
+        words = [_word(target) for target in targets]
         try:
-            return self.statuses(targets).runs
+            return self.statuses(words).runs
         except Refused:
-            ids = [self._id_of(target) for target in targets]
-            if ids == list(targets):
+            ids = [self._id_of(word) for word in words]
+            if ids == words:
                 raise
         return self.statuses(ids).runs
 
@@ -155,23 +159,23 @@ class Client:
             raise Refused('there is no batch yet for "last" to stand for')
         return batches[-1].id
 
-    def _ask_by_id(self, request: requests.Cancel | requests.Delete, target: str, reply: type[R]) -> R:
+    def _ask_by_id(self, request: requests.Cancel | requests.Delete, reply: type[R]) -> R:
         """What cannot be undone takes no name, whose meaning a colleague's submission could change."""
         try:
             return self.session.ask(request, reply)
         except Refused:
-            if (id := self._id_of(target)) == target:
+            if (id := self._id_of(request.target)) == request.target:
                 raise
-        raise Refused(f"only an id can be cancelled or deleted; {quoted(target)} now stands for {id}")
+        raise Refused(f"only an id can be cancelled or deleted; {quoted(request.target)} now stands for {id}")
 
-    def run(self, target: str) -> RunStatus:
+    def run(self, target: Target) -> RunStatus:
         """The one run of a target."""
         runs = self.status(target)
         if len(runs) != 1:
-            raise Refused(f"{target} is a batch of {len(runs)} runs; name one of them")
+            raise Refused(f"{_word(target)} is a batch of {len(runs)} runs; name one of them")
         return runs[0]
 
-    def watch(self, *targets: str, patience_s: float = PATIENCE_S) -> Iterator[list[RunStatus]]:
+    def watch(self, *targets: Target, patience_s: float = PATIENCE_S) -> Iterator[list[RunStatus]]:
         """The targets' runs, a few times a second, until all have ended.
 
         A stalled run is waited for. The cluster may be silent for `patience_s`, as when all brokers restart.
@@ -194,20 +198,20 @@ class Client:
                 return
             time.sleep(min(max(_POLL_S, 4 * (answered_s - asked_s)), 1.0 + len(fresh) / 1000))
 
-    def wait(self, *targets: str, patience_s: float = PATIENCE_S) -> list[RunStatus]:
+    def wait(self, *targets: Target, patience_s: float = PATIENCE_S) -> list[RunStatus]:
         """The targets' runs, once all have ended. Look at each `state`: a failed run raises nothing."""
         runs: list[RunStatus] = []
         for latest in self.watch(*targets, patience_s=patience_s):
             runs = latest
         return runs
 
-    def cancel(self, target: str) -> list[RunStatus]:
+    def cancel(self, target: Target) -> list[RunStatus]:
         """End the target's runs and keep their saved rows. One that lacks its brokers stays stalled."""
-        return self._ask_by_id(requests.Cancel(target), target, requests.Statuses).runs
+        return self._ask_by_id(requests.Cancel(_word(target)), requests.Statuses).runs
 
-    def delete(self, target: str) -> str:
+    def delete(self, target: Target) -> str:
         """Delete an ended run, or a batch of ended runs, for good. Returns what happened."""
-        return self._ask_by_id(requests.Delete(target), target, requests.Done).text
+        return self._ask_by_id(requests.Delete(_word(target)), requests.Done).text
 
     def job(self, run_id: str) -> Job:
         """A run as it was accepted, with its plan."""
@@ -216,7 +220,7 @@ class Client:
     def jobs(self, runs: Sequence[RunStatus]) -> list[Job]:
         return in_parallel(self.job, [run.id for run in runs], at_once=_JOBS_AT_ONCE)
 
-    def explain(self, target: str, *, delay_steps: int | None = None) -> "Forecast":
+    def explain(self, target: Target, *, delay_steps: int | None = None) -> "Forecast":
         """When the target's runs will finish, what limits them, and what a declared delay would save."""
         from convoy.client.forecast import forecast
 
@@ -237,7 +241,7 @@ class Client:
 
         return Conditions.of(self.hosts(), self.models().step_costs_s, earlier)
 
-    def batch_before(self, batch: str = "last") -> str:
+    def batch_before(self, batch: Target = "last") -> str:
         """The newest earlier batch with a run of the same name: last night's, whatever ran in between."""
         runs = self.status(batch)
         names = {run.name for run in runs}
@@ -249,7 +253,9 @@ class Client:
             f"no recent batch before {runs[0].batch} has a run of the same name; name one to compare"
         )
 
-    def compare(self, before: str, after: str, *, signals: str | Iterable[str] = ()) -> list["Comparison"]:
+    def compare(
+        self, before: Target, after: Target, *, signals: str | Iterable[str] = ()
+    ) -> list["Comparison"]:
         """What changed between two runs, or between the like-named runs of two batches."""
         from convoy.client.comparison import Comparison, compare, paired
 
@@ -262,7 +268,7 @@ class Client:
 
     def result(
         self,
-        run: str | RunStatus,
+        run: Target,
         *,
         signals: str | Iterable[str] = (),
         start_s: float | None = None,
@@ -278,7 +284,7 @@ class Client:
         from convoy.client.selection import Selection
 
         selection = Selection(_patterns(signals), start_s, stop_s, every)
-        status = self.run(run) if isinstance(run, str) else run
+        status = run if isinstance(run, RunStatus) else self.run(run)
         deadline_s = time.monotonic() + self.session.timeout_s
         while status.saved_step is None:
             if time.monotonic() > deadline_s:
@@ -296,7 +302,7 @@ class Client:
 
     def export(
         self,
-        target: str,
+        target: Target,
         output: str | PathLike[str],
         *,
         format: Format | None = None,
@@ -339,6 +345,14 @@ class Client:
                 step = page.next_step
 
         return blocks
+
+
+def _word(target: Target) -> str:
+    if not isinstance(target, Target):
+        raise Refused(f"a run or a batch is wanted, not a {type(target).__name__}")
+    if isinstance(target, str):
+        return target
+    return target.batch if isinstance(target, requests.Submitted) else target.id
 
 
 def _patterns(signals: str | Iterable[str]) -> tuple[str, ...]:

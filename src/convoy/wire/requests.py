@@ -47,10 +47,17 @@ class Done(Reply):
 
 def pack_scenarios(scenarios: Sequence[Struct]) -> bytes:
     """The `scenarios` of a Submit or Check. A sweep's cases are much alike, so they shrink a lot."""
-    data = msgspec.msgpack.encode(scenarios)
+    data = msgspec.msgpack.encode(scenarios, enc_hook=_plain)
     _check_size(len(scenarios), len(data))
     settings = zstandard.ZstdCompressionParameters.from_level(3, window_log=25, enable_ldm=True)
     return zstandard.ZstdCompressor(compression_params=settings).compress(data)
+
+
+def _plain(value: object) -> object:
+    """Scenarios that are built in Python often hold numpy's numbers and arrays."""
+    if not hasattr(value, "tolist"):
+        raise Refused(f"a scenario cannot hold a {type(value).__name__}; use numbers, text and lists")
+    return value.tolist()
 
 
 def unpack_scenarios(packed: bytes) -> list[Raw]:
