@@ -1,13 +1,10 @@
-"""What an operator's tools read: the health check, Prometheus metrics, and log lines as JSON."""
+"""What an operator's tools read: the health check and Prometheus metrics."""
 
-import datetime
 import hashlib
 import hmac
-import logging
 from collections import Counter
 from collections.abc import Iterator
 
-import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -28,7 +25,6 @@ _HOST_COUNTERS = {
     "scout_cpu_s": ("scout_cpu_seconds", "CPU spent on scouts"),
 }
 _RUNS_A_TURN = 50
-_STANDARD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
 
 
 class Monitor(Collector):
@@ -102,17 +98,3 @@ def _labelled(name: str, text: str, label: str, values: dict[str, int] | dict[st
     for key, value in sorted(values.items()):
         metric.add_metric([key], value)
     return metric
-
-
-class JsonLines(logging.Formatter):
-    """One JSON object a line, with whatever was passed as `extra`."""
-
-    def format(self, record: logging.LogRecord) -> str:
-        when = datetime.datetime.fromtimestamp(record.created, datetime.UTC).isoformat(
-            timespec="milliseconds"
-        )
-        line = {"time": when, "level": record.levelname.lower(), "event": record.getMessage()}
-        line |= {key: value for key, value in vars(record).items() if key not in _STANDARD_FIELDS}
-        if record.exc_info:
-            line["traceback"] = self.formatException(record.exc_info)
-        return msgspec.json.encode(line, enc_hook=str).decode()

@@ -1,7 +1,6 @@
 """`convoy broker`: run a broker, or administer the brokers as an operator."""
 
 import hashlib
-import logging
 import secrets
 import time
 from collections.abc import Callable
@@ -61,13 +60,11 @@ def run(
     if context.invoked_subcommand:
         raise Refused(f"--config runs a broker; `{context.invoked_subcommand}` takes an operator's --profile")
     from convoy.broker.config import load
-    from convoy.broker.monitoring import JsonLines
     from convoy.broker.service import serve
+    from convoy.cli.logs import start_logging
     from convoy.web.site import Site
 
-    handler = logging.StreamHandler()
-    handler.setFormatter(JsonLines())
-    logging.basicConfig(level=logging.INFO, handlers=[handler])
+    start_logging()
     serve(load(config), Site)
 
 

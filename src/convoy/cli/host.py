@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import sys
 import time
 from collections import deque
 from pathlib import Path
@@ -9,6 +10,7 @@ from typing import Annotated
 
 import typer
 
+from convoy.cli.logs import start_logging
 from convoy.cli.output import print_json, say
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.host import audit, config, masking, report
@@ -48,7 +50,7 @@ def host(
     path = context.obj = path or Path("host.toml")
     if context.invoked_subcommand:
         return
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    start_logging(plain=sys.stderr.isatty())
     if invitation is not None:
         from convoy.host.joining import Answers, join
 
