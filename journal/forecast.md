@@ -32,5 +32,20 @@ On another seed, not used in choosing, it gave a median of 16% (worst +34%) for 
 for three with a driver; the mean alone gave 76% and 22%. So one run of those six missed the aim. `bench/forecast.py`
 still prints both plainer ways.
 
+**Faster scouts broke it.** Once a thermal run took 105 s, its first tenth ended at 19 s, with the window at 3,300 steps
+of an eventual 5,500, and the error there was +43 to +46%. Of ten recorded runs of five examples (seed 5), seven were over 40%
+off at a tenth. Three ideas:
+
+| Idea | Outcome |
+| --- | --- |
+| The pace is proportional to the window, and the window is heading for its CPU cap. | True of the pace. But the cap was 9,800 steps, and the window settled at 5,500 (thermal) or 800 (driver), where the loop's dynamics set it. |
+| The pace grows in proportion to the time, for 450 round trips. | Fits `thermal` and `driver`, but `delayed` starts at a third of its final pace, and would be far too hopeful. |
+| Multiply by (W round trips / the run's age) to the power a. | In a grid search over samples from 10% to 50% of each run, the mean squared error fell from 0.10 to about 0.017, with little between W = 700 to 1,300 and a = 0.2 to 0.3. |
+
+The last is used, with W = 1,000 and a = 0.25. It is a fit, not a theory, and needs refitting if the window's growth changes.
+On seed 9, all 11 runs with scouts were within 23% at a tenth; for `thermal` the median was 10%, against 45% for the latest pace.
+The guess became 12 steps a trip, and the hopeful time 100. The pace of earlier runs was within 5% of those same runs, which
+shows only that the loops are matched up; it has not been tried on new ones.
+
 **Savings.** The first version tried delays only in the limiting loop. In the tutorial's car, two loops in series are
 nearly as slow as each other, and it found nothing worth suggesting. It now also tries every loop at once.
