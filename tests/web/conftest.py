@@ -25,7 +25,7 @@ echo = {{ model = "eastwork/echo" }}
 """
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def morning(tmp_path_factory):
     """A fleet with an ended batch: two finished runs, one with a spike of one row, and one that failed."""
     folder = tmp_path_factory.mktemp("morning")

@@ -7,7 +7,7 @@ import pytest
 from playwright.sync_api import expect
 from support.web import chromium, dashboard
 
-pytestmark = pytest.mark.xdist_group("web")
+pytestmark = pytest.mark.xdist_group("web-browser")
 expect.set_options(timeout=90_000)
 
 # The highest place in a lane where its trace is drawn, as a share of the height.

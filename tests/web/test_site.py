@@ -17,7 +17,7 @@ from support.web import Visitor
 
 from convoy.wire.identity import Authority, Identity
 
-pytestmark = pytest.mark.xdist_group("web")
+pytestmark = pytest.mark.xdist_group("web-site")
 
 SPIKE = "echo.Float64_out"
 QUESTIONS = ["session", "batches", "night", "load", "run", "outline", "series", "download", "unknown"]
