@@ -182,3 +182,16 @@ def test_a_worker_that_stops_between_calls_is_replaced_and_an_idle_one_is_not():
     world.until(lambda: log.last(Kind.END), limit_s=90)
     assert log.rows() == toys.lockstep(scenario)
     assert [recovery.unit for recovery in log.status().recoveries] == ["u1"]
+
+
+def test_a_worker_that_stops_after_its_model_failed_is_replaced_by_the_next_master():
+    world = world_of()
+    log = world.submit(toys.ring(SUPPLIERS, 100, error_at=30), scouts=False)
+    world.run(1)
+    (worker,) = host_of(world, log, "u1").workers
+    while not worker.stepper.group.failure:
+        world.run(0.001)
+    worker.stuck = toys.Crash(-1, 29, True)
+    world.fail_over()
+    world.until(lambda: log.last(Kind.END), limit_s=90)
+    assert (log.status().state, log.status().saved_step) == ("failed", 29)

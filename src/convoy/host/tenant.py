@@ -92,7 +92,7 @@ class Tenant:
                 return
             self._given_step = message.first_step + message.count - 1
         elif type(message) is Attach:
-            self._given_step, self._backlog = 0, False
+            self._given_step, self._backlog, self._answered = 0, False, False
         elif type(message) is Guess and message.count:
             message.share = share = self._agent.meter.scout_share
             if not self._may_scout or share * message.count < min(message.count / 2, _LEAST_WINDOW_STEPS):
@@ -172,8 +172,8 @@ class Tenant:
     def tick(self, elapsed_s: float, replay_budget_s: float, transfer_s: float) -> None:
         unit, step, calls = self._worker.progress()
         self._stuck_s = self._stuck_s + elapsed_s if unit >= 0 and calls == self._calls else 0.0
-        owes = self._asked_s is not None or self._backlog or not self._answered
-        silent = owes and unit < 0 and calls == self._calls and self._held is None and not self._reference
+        owes = not self._answered or (not self._reference and (self._asked_s is not None or self._backlog))
+        silent = owes and unit < 0 and calls == self._calls and self._held is None
         self._silent_s = self._silent_s + elapsed_s if silent else 0.0
         self._calls = calls
         if self._silent_s >= _SILENT_S:
