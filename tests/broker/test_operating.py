@@ -188,3 +188,14 @@ def test_a_broker_that_a_supplier_cannot_reach_leads_no_runs():
     later = cluster.submit([ring(100)] * 3)
     assert "b2" not in {status.master for status in cluster.status(later)}
     assert {status.state for status in cluster.finish(runs + later, limit_s=40)} == {"finished"}
+
+
+def test_a_broker_that_was_never_added_leaves_an_override_to_the_others():
+    cluster = Cluster()
+    for name in ("b1", "b2"):
+        cluster[name].kill()
+    cluster.start_machine("b4")
+    cluster.run(3)
+    reply = cluster.ask(rq.Override(["b1", "b2"], True), "b4", OPERATOR)
+    assert isinstance(reply, rq.Failure) and not reply.refused
+    assert "Done" in cluster.demand(rq.Override(["b1", "b2"], True), "b3", OPERATOR).text

@@ -101,6 +101,8 @@ class Office:
         cluster, lost = self._cluster, sorted(set(request.lost))
         if not lost:
             raise Refused("name the brokers that are gone for good")
+        if cluster.name not in self._directory.brokers and len(cluster.peers.beats) > 1:
+            raise Unavailable("it has not been added yet, so the others may not hear of an override")
         if cluster.logs.written_off().issuperset(lost):
             return rq.Done(f"{listed(lost)}: written off")
         for name in lost:
