@@ -219,7 +219,7 @@ def test_customers_versions_platforms_and_quotas_are_enforced(tmp_path, fmus):
     library = asyncio.run(opened(config))
     (offer,) = library.offers()
     lag, idle = offer.interface, Counter()
-    assert (offer.seats, lag.customers, library.hang_timeout_s("lag")) == (3, ("korvath",), 5)
+    assert (offer.seats, lag.customers, library.hang_timeout_s("lag")) == (2, ("korvath",), 5)
     assert library.refusal("korvath", spec_of(lag, 2), idle) is None
     assert "does not offer" in library.refusal("rival", spec_of(lag), idle)
     assert "does not offer" in library.refusal("korvath", spec_of(lag, sha256="../.."), idle)

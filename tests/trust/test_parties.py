@@ -157,8 +157,8 @@ def test_seats_and_a_customers_share_of_them_hold_until_a_run_ends(night):
         return wait_for(lambda: (client.run(run).saved_step or 0) > 0)
 
     with customer(night, "second") as second, customer(night, "third") as third:
-        with pytest.raises(Refused, match="2 seats"):
-            third.submit(scenario("three", 5, dict.fromkeys("abc", "ash/seated")))
+        with pytest.raises(Refused, match="2 instances of ash/seated, but may have only 1"):
+            third.submit(scenario("two", 5, dict.fromkeys("ab", "ash/seated")))
         started(second, first := endless(second, "ash/seated"))
         over_share = endless(second, "ash/seated")
         started(third, other := endless(third, "ash/seated"))  # it need not wait behind the other's quota

@@ -284,7 +284,8 @@ class Library:
             repeatable=prepared.repeatable,
             customers=rules.customers,
         )
-        return Offered(interface, prepared.step_cost_s, prepared.memory_bytes, current, rules.seats)
+        seats = min((most for most in (rules.seats, rules.instances) if most is not None), default=None)
+        return Offered(interface, prepared.step_cost_s, prepared.memory_bytes, current, seats)
 
     def _in_background(
         self, name: str, work: Callable[[], Coroutine[Any, Any, None]], every_s: float

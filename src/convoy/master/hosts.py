@@ -171,7 +171,7 @@ class Hosts:
                 if None not in seats and (offered := sum(filter(None, seats))) < versions.count(version):
                     needed = versions.count(version)
                     return (
-                        f"it needs {needed} instances of {supplier}/{version[0]}, which has {offered} seats"
+                        f"it needs {needed} instances of {supplier}/{version[0]}, but may have only {offered}"
                     )
         return None
 

@@ -15,6 +15,8 @@ from convoy.wire.stepping import Attach, Detach, Release, Reserve
 if TYPE_CHECKING:
     from convoy.master.run import Run
 
+_ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
+
 
 class Roster:
     def __init__(self, run: Run, epoch: int, context: Context) -> None:
@@ -40,7 +42,7 @@ class Roster:
         copy.session, copy.turn = host.session, number
         cores, memory_bytes = host.demand(node.group)
         host.promised_cores += cores
-        rank = -job.priority, job.submitted_at, job.id
+        rank = -job.priority, job.submitted_at, job.id.zfill(_ID_WIDTH)
         place = job.id, node.index, self._epoch, job.customer, node.group.spec
         self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, urgent))
         return copy

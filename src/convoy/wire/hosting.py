@@ -24,7 +24,7 @@ class Offered(Struct):
     step_cost_s: Amount
     memory_bytes: Count
     current: bool = True  # False: its owner has replaced it, and only runs that pin it may use it
-    seats: Count | None = None  # the most instances that this host will run
+    seats: Count | None = None  # the most instances that this host will run for one customer
 
 
 class Offer(Message):
