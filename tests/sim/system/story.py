@@ -60,6 +60,7 @@ class Story(Faults):
         self.checker, self.hosts = self.cluster.checker, self.cluster.hosts
         self.names = list(self.brokers)
         self.clients = Clients(self.cluster, random, self.note)
+        self.listed = set(self.names)  # the brokers that the operator knows to be in the directory
         self.leaving = None  # a broker that the operator is replacing
         self.batches = 0
         self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
@@ -201,14 +202,19 @@ class Story(Faults):
 
     def add_broker(self, _, then=lambda: None):
         name = f"b{len(self.brokers) + 1}"
+
+        def added():
+            self.listed.add(name)
+            then()
+
         if len(self.brokers) < 8:
             self.names.append(name)
             self.cluster.start_machine(name)
-            self.clients.operate(rq.AddBroker(name, f"{name}:443", name), then)
+            self.clients.operate(rq.AddBroker(name, f"{name}:443", name), added)
 
     def replace_broker(self, name):
         """One that works, or one that has just died for good."""
-        if self.leaving is None and len(self.brokers) < 8:
+        if self.leaving is None and name in self.listed and len(self.brokers) < 8:
             self.leaving = name
             self.lose_for_good(name)
             self.add_broker(name, lambda: self.clients.operate(rq.RemoveBroker(name)))
