@@ -47,5 +47,10 @@ On seed 9, all 11 runs with scouts were within 23% at a tenth; for `thermal` the
 The guess became 12 steps a trip, and the hopeful time 100. The pace of earlier runs was within 5% of those same runs, which
 shows only that the loops are matched up; it has not been tried on new ones.
 
+**Queues.** Dividing the steps left by the running runs' paces counts each new run's slow start as if it would last. With 60
+`demo` runs of 1,500 steps and seats for six (24 s, one run each way), `status` was 69 to 186% too long from a fifth of the batch
+on, and `explain` 29 to 81%. With the batch's throughput since its start, and its finished runs standing in for young ones, both
+were within 9%. Throughput remembers an outage, so after one it errs on the long side.
+
 **Savings.** The first version tried delays only in the limiting loop. In the tutorial's car, two loops in series are
 nearly as slow as each other, and it found nothing worth suggesting. It now also tries every loop at once.

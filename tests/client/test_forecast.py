@@ -107,6 +107,16 @@ def test_only_a_young_run_with_scouts_is_expected_to_speed_up(window_steps, age_
     assert forecast([job()], [status], conditions(), now_s=50 + age_s).remaining_s == pytest.approx(left_s)
 
 
+def test_a_queue_is_forecast_from_its_throughput_once_runs_have_finished():
+    runs = [
+        status_of(started_at=50.0, ended_at=60.0),
+        status_of(state="running", saved_step=500, started_at=60.0, steps_per_s=100.0),
+        *[status_of(state="queued", saved_step=-1)] * 4,
+    ]
+    whole = forecast([job()] * 6, runs, conditions(), now_s=65.0)
+    assert (whole.remaining_s, whole.reason) == (pytest.approx(45), "4 runs queued, with room for 1")
+
+
 def test_a_stalled_run_has_no_forecast():
     whole = forecast([job()], [status_of(state="stalled", waiting_for=["c-co"])], conditions())
     assert (whole.remaining_s, whole.reason) == (None, "stalled, waiting for c-co")

@@ -225,7 +225,7 @@ class Client:
         from convoy.client.forecast import forecast
 
         runs = self.status(target)
-        return forecast(self.jobs(runs), runs, self._conditions(()), delay_steps)
+        return forecast(self.jobs(runs), runs, self._conditions(runs), delay_steps)
 
     def forecast(
         self, scenarios: Source | Iterable[Source], *, scouts: bool = True, delay_steps: int | None = None

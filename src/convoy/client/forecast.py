@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from convoy.client.overview import steps_per_s
+from convoy.client.overview import is_young, queue_remaining_s, steps_per_s
 from convoy.client.pace import Conditions, Graph, Lockstep
 from convoy.client.wording import count, duration
 from convoy.scenario.plan import Connection
@@ -100,11 +100,11 @@ def forecast(
     if runs[0].remaining_s is None:
         lacking = {name for status in statuses or () for name in status.waiting_for}
         return Forecast(None, None, f"stalled, waiting for {listed(sorted(lacking)) or 'a host'}", forecasts)
-    remaining_s, reason = max([(runs[0].remaining_s, ""), *_shared_limits(runs, conditions)])
+    remaining_s, reason = max([(runs[0].remaining_s, ""), *_shared_limits(runs, conditions, now_s)])
     return Forecast(remaining_s, now_s + remaining_s, reason or None, forecasts)
 
 
-def _shared_limits(runs: Sequence["_Run"], conditions: Conditions) -> list[tuple[float, str]]:
+def _shared_limits(runs: Sequence["_Run"], conditions: Conditions, now_s: float) -> list[tuple[float, str]]:
     """The times that runs need because they share hosts, each with its reason."""
     demand_s: dict[str, float] = defaultdict(float)
     for run in runs:
@@ -115,9 +115,13 @@ def _shared_limits(runs: Sequence["_Run"], conditions: Conditions) -> list[tuple
         for supplier, cpu_s in demand_s.items()
         if cpu_s and (cores := conditions.cores.get(supplier))
     ]
-    states = Counter(run.status.state for run in runs if run.status)
+    statuses = [run.status for run in runs if run.status]
+    states = Counter(status.state for status in statuses)
     if states["queued"] and states["running"]:
-        waves_s = sum(run.remaining_s or 0 for run in runs) / states["running"]
+        waves_s = (
+            queue_remaining_s(statuses, now_s)
+            or sum(run.remaining_s or 0 for run in runs) / states["running"]
+        )
         limits.append(
             (waves_s, f"{count(states['queued'], 'run')} queued, with room for {states['running']}")
         )
@@ -133,6 +137,8 @@ class _Run:
         self.measured_s = 1 / pace if pace else None
         self.stages = [self._stage(groups, conditions) for groups in self.graph.stages.values()]
         self.limit = max(self.stages, key=lambda stage: stage.step_s)
+        if self.limit.basis == "earlier runs" and status and is_young(status):
+            self.measured_s = None
         self.step_s = self.measured_s or self.limit.step_s
         self.basis: Basis = "measured" if self.measured_s else self.limit.basis
         self.steps_left = job.plan.steps
@@ -157,7 +163,7 @@ class _Run:
         step_s = trip_s / _GUESSED_STEPS_PER_TRIP + cpu_s
         if earlier_s := conditions.scouted_step_s.get(self.graph.key(groups)):
             basis, step_s = "earlier runs", earlier_s
-        if live and live.steps_per_round_trip:
+        if live and live.steps_per_round_trip and not (earlier_s and self.status and is_young(self.status)):
             cpu_s = plain.cpu_step_s * (1 + live.scout_steps_per_step)
             ended_s = self.measured_s if self.status and self.status.state in ENDED else None
             basis, step_s = "measured", ended_s or trip_s / live.steps_per_round_trip

@@ -13,6 +13,7 @@ from convoy.wire.status import ENDED, RunStatus, State
 _DEEPEST_DIP = 2.0  # a run that has slowed down more than this is taken to stay slow
 # Scouts speed up as their window grows. These two are fitted to recorded runs: see journal/forecast.md.
 _WARM_TRIPS, _WARM_POWER = 1000, 0.25
+_YOUNG_SHARE = 0.1
 
 
 class Overview(Struct):
@@ -50,12 +51,35 @@ def remaining_s(run: RunStatus) -> float | None:
     return (run.steps - run.saved_step) / pace
 
 
+def is_young(run: RunStatus) -> bool:
+    """Whether like runs that have finished say more about it than its own pace does."""
+    return run.state not in ENDED and (run.saved_step or 0) < _YOUNG_SHARE * run.steps
+
+
+def queue_remaining_s(runs: Sequence[RunStatus], now_s: float) -> float | None:
+    """What batches with queued runs still need at their throughput so far, once some runs have finished."""
+    queueing = {run.batch for run in runs if run.state == "queued"}
+    own = [run for run in runs if run.batch in queueing]
+    elapsed_s = now_s - min((run.started_at for run in own if run.started_at), default=math.inf)
+    if elapsed_s <= 0 or not any(run.state == "finished" for run in own):
+        return None
+    return elapsed_s * _steps_left(own) / max(sum(max(run.saved_step or 0, 0) for run in own), 1)
+
+
+def _steps_left(runs: Sequence[RunStatus]) -> int:
+    return sum(run.steps - max(run.saved_step or 0, 0) for run in runs if run.state not in ENDED)
+
+
 def overview(runs: Sequence[RunStatus]) -> Overview:
     counts = Counter(run.state for run in runs)
     open_runs = [run for run in runs if run.state not in ENDED]
-    steps_left = sum(run.steps - max(run.saved_step or 0, 0) for run in open_runs)
-    left_s = [seconds for run in open_runs if (seconds := remaining_s(run)) is not None]
-    if left_s and counts["queued"]:
+    steps_left = _steps_left(runs)
+    queue_s = queue_remaining_s(runs, time.time())
+    telling = [run for run in open_runs if queue_s is None or not is_young(run)]
+    left_s = [seconds for run in telling if (seconds := remaining_s(run)) is not None]
+    if queue_s is not None:
+        left_s.append(queue_s)
+    elif left_s and counts["queued"]:
         left_s.append(steps_left / sum(run.steps_per_s or 0 for run in open_runs))
     return Overview(
         states={state: counts[state] for state in get_args(State) if counts[state]},
