@@ -24,7 +24,7 @@ def compare(
         str | None,
         typer.Argument(help="A run or batch [default: the newest earlier batch with like-named runs]."),
     ] = None,
-    after: Annotated[str, typer.Argument(help="A run or batch.")] = "last",
+    after: Annotated[str | None, typer.Argument(help="A run or batch [default: last].")] = None,
     signals: options.Signals = None,
     exit_code: Annotated[
         bool, typer.Option("--exit-code", help="Exit with 1 unless all are identical.")
@@ -38,12 +38,13 @@ def compare(
     """
     with Client(profile) as client:
         if before is None:
-            after = client.status(after)[0].batch
+            after = client.status("last")[0].batch
             before = client.batch_before(after)
-        elif before == after == "last":
+        elif before == "last" and after is None:
             raise Refused(
                 "that compares the last batch with itself; leave out `last` to compare it with an earlier one"
             )
+        after = after or "last"
         comparisons = client.compare(before, after, signals=signals or ())
     if as_json:
         print_json({"before": before, "after": after, "runs": comparisons})
