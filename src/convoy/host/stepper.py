@@ -29,6 +29,7 @@ from convoy.wire.stepping import (
 
 _SLICE_S = 0.02  # rows are sent, and new messages read, at least this often between steps
 _RESEND_BYTES = 256 << 10
+_RESEND_GROWTH = 3
 _SCOUT_GRACE_S = 0.5
 _SCOUT_PATIENCE = 10  # times what the real steps have cost
 
@@ -119,7 +120,9 @@ class Stepper:
         self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step))
         most = _RESEND_BYTES // max(self._spec.output_cells * CELL_BYTES, 1) + 1
         while first < end:
-            count = min(end - first, most, held_step + 1 - first if first <= held_step else most)
+            # A block is checked only whole, so small ones first let saving go on while other groups catch up.
+            graded = held_step + 1 - first if first <= held_step else _RESEND_GROWTH * (first - held_step) - 2
+            count = min(end - first, most, graded)
             consumed = digest(first, self._inputs.get(first, count))
             self._send(
                 Outputs(self._copy, turn, first, count, self._outputs.get(first, count), consumed, 0.0, False)

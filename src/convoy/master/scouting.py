@@ -40,7 +40,7 @@ class _Member:
     @property
     def step_cost_s(self) -> float:
         """Both measures include overheads: that of short blocks, or that of a fork."""
-        real_s = self.node.cpu_s / self.node.timed_steps
+        real_s = self.node.cpu_s / max(self.node.timed_steps, 1)
         return min(real_s, self.total_cpu_s / self.total_steps) if self.total_steps else real_s
 
 
@@ -201,7 +201,9 @@ class Scouting:
         now_s, front = self._context.now_s, self._front()
         (began_s, began_step, began_scouted), members = self._sample, self._members.values()
         elapsed_s, steps = now_s - began_s, max(front - began_step, 0)
-        if elapsed_s > 0 and all(member.node.copy and member.node.timed_steps for member in members):
+        # After a change of master, a group that is ahead takes no step until the others have caught up.
+        timed = all(node.timed_steps or node.real > front for node in self._stage.nodes)
+        if elapsed_s > 0 and len(copies) == len(members) and timed:
             span_s = min(now_s - self._first_s, _PACE_S)
             self._steps_per_s += (steps / elapsed_s - self._steps_per_s) * min(elapsed_s / span_s, 1.0)
             now = self._conditions(copies, front)
