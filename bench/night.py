@@ -85,16 +85,15 @@ def main() -> None:
         print("CPU:", ", ".join(f"{role} {seconds:.0f} s" for role, seconds in cpu.items()))
         traffic = Nodes(fleet.directory).traffic().values()
         link_bytes = sum(each.sent_bytes + each.received_bytes for each in traffic)
-        print(
-            f"{link_bytes / 1e9:.2f} GB on suppliers' links, {disk_bytes(fleet) / 1e9:.2f} GB on brokers' disks"
-        )
+        print(f"{link_bytes / 1e9:.2f} GB on suppliers' links, {disk_bytes(fleet) / 1e9:.2f} GB on brokers")
+        print(f"the batch: {batch.seconds:.1f} s, {example.steps / batch.seconds:.2f} steps a second")
         sys.stdout.flush()
         if options.alone:
             slowest = max(batch.runs, key=duration_s)["name"]
             alone = fleet.submit([f for f in batch.files if f.stem == slowest], not options.no_scouts)
-            print(
-                f"{slowest} alone: {alone.seconds:.1f} s; the batch took {batch.seconds / alone.seconds:.2f} times that"
-            )
+            ratio = batch.seconds / alone.seconds
+            print(f"{slowest} alone: {alone.seconds:.1f} s; the batch took {ratio:.2f} times that")
+            fleet.check(alone)
         fleet.check(batch)
     print(f"every result equals the reference; the batch took {batch.seconds:.1f} s")
 

@@ -1,6 +1,6 @@
 """Convoy beside HELICS, with 16 units at 60 ms, and Convoy alone on loops with declared delays.
 
-    python bench/peers.py [ring] [chain] [delayed] [--seed S]      needs `pip install -e .[bench]`
+    python bench/peers.py [ring] [chain] [delays] [delayed] [--seed S]    needs `pip install -e .[bench]`
 
 Convoy saves every row on three brokers, and every result is checked bit for bit against
 `convoy reference`. Its times run from starting `convoy submit` to seeing the last row saved.
@@ -66,7 +66,7 @@ def chain(seed: int) -> Verdicts:
     yield f"{batch.seconds:.2f} s from submit to saved; at most 10", batch.seconds <= 10
 
 
-def delayed(seed: int) -> Verdicts:
+def delays(seed: int) -> Verdicts:
     for delay_steps in DELAYS_STEPS:
         example = make("ring", steps=delay_steps * DELAYED_ROUND_TRIPS, seed=seed)
         for connection in example.scenarios[0].connections:
@@ -75,13 +75,18 @@ def delayed(seed: int) -> Verdicts:
             batch = timed(f"ring with delay_steps = {delay_steps}, --no-scouts", fleet, scouts=False)
         share = DELAYED_ROUND_TRIPS * ROUND_TRIP_S / batch.seconds
         yield f"{share:.3f} d steps a round trip at d = {delay_steps}; at least 0.9 d", share >= 0.9
+
+
+def delayed(seed: int) -> Verdicts:
+    """The example at full length, which has no target."""
     with running(make("delayed", seed=seed)) as fleet:
         timed("the delayed example, --no-scouts", fleet, scouts=False)
         timed("the delayed example, with scouts", fleet)
+    yield from ()
 
 
 def main() -> None:
-    benchmarks = {benchmark.__name__: benchmark for benchmark in (ring, chain, delayed)}
+    benchmarks = {benchmark.__name__: benchmark for benchmark in (ring, chain, delays, delayed)}
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("names", nargs="*", metavar="|".join(benchmarks), help="all, if none is named")
     parser.add_argument("--seed", type=int, default=1)

@@ -7,6 +7,7 @@ with running(make("chain")) as fleet:
 """
 
 import json
+import multiprocessing
 import os
 import platform
 import random
@@ -18,7 +19,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -132,23 +133,23 @@ class Fleet:
     def check(self, batch: Batch, jobs: int | None = None) -> None:
         """Ends the benchmark unless every result equals that of `convoy reference`, bit for bit."""
         runs = {run["name"]: run for run in batch.runs}
-
-        def differences(scenarios: Sequence[Path]) -> list[str]:
-            found = []
-            with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
-                self._write_references(scenarios, Path(scratch))
-                for name in (scenario.stem for scenario in scenarios):
-                    expected = pyarrow.parquet.read_table(Path(scratch, f"{name}.parquet"))
-                    if difference := first_difference(self.result(runs[name]), expected):
-                        found.append(f"{name} differs from the reference: {difference}")
-            return found
-
+        pairs = [(scenario, runs[scenario.stem]) for scenario in batch.files]
         jobs = jobs or len(os.sched_getaffinity(0))
-        size = max(min(len(batch.files) // jobs, CHECKED_STEPS // batch.runs[0]["steps"]), 1)
-        shares = [batch.files[at : at + size] for at in range(0, len(batch.files), size)]
-        with ThreadPoolExecutor(jobs) as pool:
-            if found := [line for lines in pool.map(differences, shares) for line in lines]:
+        size = max(min(len(pairs) // jobs, CHECKED_STEPS // batch.runs[0]["steps"]), 1)
+        shares = [pairs[at : at + size] for at in range(0, len(pairs), size)]
+        with ProcessPoolExecutor(min(jobs, len(shares)), multiprocessing.get_context("spawn")) as pool:
+            if found := [line for lines in pool.map(self._differences, shares) for line in lines]:
                 raise SystemExit("\n".join(found))
+
+    def _differences(self, pairs: Sequence[tuple[Path, dict[str, Any]]]) -> list[str]:
+        found = []
+        with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+            self._write_references([scenario for scenario, _ in pairs], Path(scratch))
+            for scenario, run in pairs:
+                expected = pyarrow.parquet.read_table(Path(scratch, f"{scenario.stem}.parquet"))
+                if difference := first_difference(self.result(run), expected):
+                    found.append(f"{scenario.stem} differs from the reference: {difference}")
+        return found
 
 
 def first_difference(result: pyarrow.Table, expected: pyarrow.Table) -> str | None:
