@@ -24,13 +24,15 @@ the faults and rules.
 | Version | Seeds | Failed | Causes |
 | --- | --- | --- | --- |
 | Faults at random times, ample seats | 160 | 0 | |
-| The same, more seeds | 1,200 | 3 | 1 and 8 below |
+| The same, more seeds | 1,200 | 4 | 1 and 8 below; one stall that was not traced |
 | Ambushes, slower workers, tight seats | 1,000 | 55 | 1, 2, 8, and stuck runs, which the fixes for 3 to 5 ended |
-| After those fixes | 3,000 | 6 | 12; the rest were the simulator's own, but for one not traced |
+| After those fixes | 3,000 | 6 | 12, and the simulator's own mistakes |
 | Sick hosts | 240 | 11 | Stuck runs, which the fix for 9 ended |
 | After that fix | 2,500 | 5 | The checker's own |
 | Models that choke on lies | 2,500 | 0 | |
-| Deletions, stopped workers | FINAL | 0 | |
+| Deletions, stopped workers | 2,000 | 0 | |
+| The same, other seeds | over 2,300 | 5 | 15, and a gap in the fix for 14 |
+| After those fixes | 2,000 | 0 | |
 
 The first version passing was no good news. Line coverage of 60 seeds showed that no replay had ever diverged, and
 only 3 of 853 recoveries had used a snapshot. Runs ended too soon, and faults fell between exchanges.
@@ -55,8 +57,9 @@ None saved a wrong row or lost a saved one. They failed or stalled sound runs. E
 | 12 | A broker dropped from the peer list and added again restarted its serials, and was ignored as late. | seeds |
 | 13 | Rewinds were counted for the run, so four loops with one lying scout each failed it. | reading |
 | 14 | A worker that stopped between calls was never noticed. | a chaos run |
+| 15 | A broker that had not been added accepted an override, which no other broker heard of. | seeds |
 
-Reading found more than seeds did, and told the simulator where to aim. The two that only seeds found lay between
+Reading found more than seeds did, and told the simulator where to aim. The three that only seeds found lay between
 two parts, each of which was right alone.
 
 For 4, a host could have evicted idle copies of later runs. That would not free a run whose own groups are badly
@@ -73,5 +76,9 @@ replay of all its units.
 
 ## Not done
 
-100,000 seeds have not been run. A run whose groups fit its suppliers' seats in total, but in no packing, is
+100,000 seeds have not been run, and the last bugs showed in about one seed in 2,000, so expect more. The stall that
+was not traced had a run waiting for two brokers after healing. The story changed before it was noticed, so its seed
+is lost; 469 seeds aimed at adding and replacing brokers did not bring it back.
+
+A run whose groups fit its suppliers' seats in total, but in no packing, is
 accepted and waits for ever, though it no longer holds up others.
