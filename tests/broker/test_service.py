@@ -8,12 +8,14 @@ import signal
 import ssl
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from support.fleets import convoy, running
 from support.net import Recorder
 
 from convoy.broker.disk import Damaged
+from convoy.broker.links import HostLinks
 from convoy.broker.service import Service
 from convoy.client.api import Client
 from convoy.errors import ConvoyError
@@ -120,3 +122,10 @@ def test_a_damaged_store_is_not_counted_as_a_bug():
     for error, errors in (Damaged("logs.sqlite is damaged"), 0), (KeyError("run"), 1):
         Service.crashed(service, error)
         assert service._monitor.errors == errors
+
+
+def test_a_damaged_store_met_in_a_replay_closes_the_hosts_link_without_a_traceback():
+    links, link = HostLinks(), Mock()
+    links.broker = Mock(from_host=Mock(side_effect=Damaged("logs.sqlite is damaged")))
+    links.received(link, None)
+    link.close.assert_called_once_with("the broker's store is damaged")

@@ -6,6 +6,7 @@ import time
 from collections import deque
 
 from convoy.broker.core import Broker
+from convoy.broker.disk import Damaged
 from convoy.errors import Refused
 from convoy.log.messages import Envelope
 from convoy.wire.hosting import Message
@@ -86,6 +87,8 @@ class HostLinks:
             self.broker.from_host(link.peer, message, time.monotonic())
         except Refused as error:
             link.close(str(error))
+        except Damaged:  # no bug: the disk's driver ends the broker, and says why
+            link.close("the broker's store is damaged")
 
     def disconnected(self, link: Link) -> None:
         if self._links.get(link.peer.name) is link:
