@@ -1,0 +1,74 @@
+# Checking the promises
+
+## The problem
+
+The simulators run the protocol code on fake disks and networks, and were written with it. They cannot see what lies
+between the parts: real processes, SQLite, unpacked FMUs, the client's retries. So the checker was written from the
+promises and the docs by a model that had written none of the product. It read the fleet's and the client's code in
+order to drive them, and the rest only to explain failures and to plant bugs.
+
+## Choices
+
+| Choice | In place of | Why |
+| --- | --- | --- |
+| Record first, judge afterwards | Assertions in the clients | A failure can be studied, a record can be doctored to test a rule, and a real cluster's record is judged the same way. |
+| An own loop of FMPy calls | `convoy reference` | That shares the scenario's resolver and the native loop with the product. It costs speed: 4,300 steps a second for 14 units. |
+| Order two answers only if they do not overlap | A general linearisability search | Each value only grows or is set once, so one sweep decides it. |
+| A profile for each broker | The ordinary client alone | That one asks a second broker when an answer is doubtful, and so hides a minority's answer. |
+| Keep rows in pieces named by hash | Digests | A wrong value can be shown, and repeated fetches take no room. |
+| Timing rules only from 10 s after the last change | The 5 s targets | The machine was often saturated. Benchmarks measure the targets. |
+
+## Does it catch anything?
+
+The tests doctor a true record in 20 ways. Six bugs were also planted in copies of the product:
+
+| Planted | Caught by | In |
+| --- | --- | --- |
+| Inputs one step late | rows are exact | one chaos of 45 s |
+| A key does not stop a second commit | batches are whole and single | the same |
+| Status shows unsaved steps | saved_step never falls | the same |
+| A new connection rebuilds its units | only lost units are rebuilt | the same |
+| Status does not confirm the master | minorities show null | a directed test; that chaos **missed** it |
+| An old disk passes for current | saved_step never falls | a directed test; not tried in a chaos |
+
+So `tests/promises` stages the rare orders of faults by hand, and does not leave them to a seed.
+
+## What it found
+
+Chaos runs on one shared 32-core Xeon, at load averages of up to 180: `demo`, `night`, `delayed`, `chain` and `exact`,
+3 and 5 brokers and replicas, with and without a witness, nearly all with 75 s of faults.
+
+| Code | Chaos runs | With a broken rule | Faults | Runs finished | Statuses | Rows compared | Recoveries (from snapshots) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Several commits, before the fixes to the master | 74 | 14 | 1,917 | 3,670 | 1.9 million | 70 million | 3,477 (143) |
+| With those fixes | 27 | 0 | 1,164 | 1,307 | 0.6 million | 19 million | 1,915 (77) |
+| 1d6efb5 | 30 | 1 | 1,357 | 1,435 | 0.7 million | 23 million | 1,524 (64) |
+
+No row was ever wrong, no saved step was lost, and no batch was split or doubled. These were found and fixed:
+
+| Failure | Chaos runs | Cause |
+| --- | --- | --- |
+| 144 runs failed as if their model had crashed | 2 | A host with a damaged disk trusted its unpacked libraries. They now have checksums. |
+| A stalled run showed `running` for 3 s | 4 | After a hand-over, a broker that had never met the host took it to have fallen silent just then. |
+| A unit on a sound host was rebuilt | 3 | A move released the old copy before the new place was saved, and then the master changed. |
+| Every unit was listed as recovered at step 0 | 1 | The initial exchange was saved, and the places after it were not. |
+| A damaged store was logged as a bug | 3 | Requests and hosts' messages that met the damage first. The second path is the one failure of 1d6efb5; its fix has a test, but no chaos has run on it. |
+| A stopped worker held its run up for as long as it was stopped | by hand | Hangs were counted only inside FMI calls. |
+
+Also tried, with no rule broken: all brokers dead for 150 s, a supplier cut off or paused for 150 s, and twice the
+replacement of two brokers amid random faults.
+
+## Wrong guesses
+
+- Four chaos runs "found" snapshots on the brokers. The matching bytes were the snapshot's header, which repeats the
+  names and parameters that the broker had sent. Windows that hold names are now left out for snapshots, so a model's
+  state that is all text would be missed.
+- A low `recovery_target_s` was expected to give snapshots. It gave none: no snapshot is taken while a replay is quicker
+  than a download. A costly pack gave none in `demo` either, as its group holds the BMS, which cannot save its state.
+  The motor is now the costly one.
+- Two runs were lost to the fault maker itself, which followed a dangling link when it copied a host's disk.
+
+## Not covered
+
+Lost unsynced writes, one-way cuts, full disks and overrides are left to the simulators. The chaos uses folder vaults,
+not S3, and does not change the set of brokers. None of the runs above was on separate machines.
