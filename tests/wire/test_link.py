@@ -222,7 +222,7 @@ async def test_a_dial_cancelled_at_any_moment_leaves_no_link(keys, caplog):
     near, far = Recorder(), Recorder()
     async with broker(keys, far) as server:
         credentials = keys.issue("host", "voltcell-1")
-        for turns in range(60):
+        for turns in [*range(60)] * 8:  # a socket closed under the loop aborts only now and then
             dialling = asyncio.create_task(dial("broker-1", server.address, credentials, near, Note))
             for _ in range(turns):
                 await asyncio.sleep(0)

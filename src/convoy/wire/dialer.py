@@ -5,8 +5,10 @@ import hashlib
 import logging
 import os
 import random
+import socket
 import ssl
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import Any
@@ -14,6 +16,7 @@ from typing import Any
 import picows
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
+from picows.url import WSParsedURL
 from python_socks import ProxyError
 
 from convoy.errors import ConvoyError, Unavailable
@@ -101,6 +104,27 @@ class Greeter:
         return peer
 
 
+async def _connected_socket(url: WSParsedURL) -> socket.socket:
+    """A socket that only its transport will close.
+
+    aiofastnet closes a socket of its own making as soon as a dial is cancelled, even if TLS has just come up
+    and the loop still polls it. libuv then aborts the process.
+    """
+    loop = asyncio.get_running_loop()
+    failure = OSError(f"{url.host} has no address")
+    for family, kind, _, _, address in await loop.getaddrinfo(url.host, url.port, type=socket.SOCK_STREAM):
+        try:
+            with ExitStack() as unless_connected:
+                connection = unless_connected.enter_context(socket.socket(family, kind))
+                connection.setblocking(False)
+                await loop.sock_connect(connection, address)
+                unless_connected.pop_all()
+                return connection
+        except OSError as error:
+            failure = error
+    raise failure
+
+
 async def _open(address: str, route: Route, greeter: Greeter, link: Link) -> None:
     """Opens the WebSocket under the cluster's certificate or a public one, whichever the broker serves."""
 
@@ -112,6 +136,7 @@ async def _open(address: str, route: Route, greeter: Greeter, link: Link) -> Non
             f"wss://{address}{handshake.PATH}{PROTOCOL}.{greeter.nonce.hex()}",
             ssl_context=public_tls(not greeter.is_broker) if public else own,
             proxy=route.proxy_for(address),
+            socket_factory=_connected_socket,
             websocket_handshake_timeout=None,
             enable_auto_pong=False,
             max_frame_size=FRAME_LIMIT_BYTES,
