@@ -1,7 +1,7 @@
 """Measures how evenly one supplier's 5 hosts share 1,500 units of very uneven cost, and then slows one.
 
-Each run is a one-step loop of five packs and another supplier's lag, without scouts. A pack's cost is set by a
-parameter, so placement cannot know it beforehand. The host is slowed fivefold by stopping all its processes
+Each run is a one-step loop of five packs and another supplier's lag, without scouts. A pack's cost is set by
+a parameter, so placement cannot know it beforehand. The host is slowed fivefold by stopping all its processes
 for four fifths of the time. The runs are then cancelled, and their saved rows checked.
 """
 
@@ -88,7 +88,8 @@ def slow_a_host(fleet: Fleet, client: Client, batch: str) -> None:
             shares = sorted(now[run] / usual[run] for run in hit)
             left = sum(run.units["pack0"].host == host for run in client.status(batch))
             print(
-                f"{time.monotonic() - began_s:.0f} s after slowing {host}: {left} of its {len(hit)} groups are left;"
+                f"{time.monotonic() - began_s:.0f} s after slowing {host}:"
+                f" {left} of its {len(hit)} groups are left;"
                 f" their runs' pace is {median(shares):.0%} (median), {shares[0]:.0%} (worst)",
                 flush=True,
             )
@@ -112,7 +113,8 @@ def main() -> None:
         for _ in range(5):
             ratio, moves = spread(client, 10), sum(len(run.moves) for run in client.status(batch)) // PACKS
             print(
-                f"{time.monotonic() - began_s:.0f} s: the busiest host has {ratio:.2f} times the mean; {moves} moves",
+                f"{time.monotonic() - began_s:.0f} s: the busiest host has {ratio:.2f} times the mean;"
+                f" {moves} moves",
                 flush=True,
             )
         slow_a_host(fleet, client, batch)
