@@ -139,9 +139,9 @@ def kill_host(night: Night) -> None:
     units = Counter(u.host for run in runs for u in run.units.values() if u.model.startswith(SUPPLIER))
     host, count = units.most_common(1)[0]
     hit = [run for run in runs if any(unit.host == host for unit in run.units.values())]
-    steps = [run.saved_step or 0 for run in hit]
+    before = {run.id: run.saved_step or 0 for run in hit}
     expected_s = max(u.expected_recovery_s or 0 for run in hit for u in run.units.values() if u.host == host)
-    print(f"{host} holds {count} units, at steps {min(steps)} to {max(steps)}")
+    print(f"{host} holds {count} units, at steps {min(before.values())} to {max(before.values())}")
     print(f"status expects up to {expected_s:.1f} s once the loss is noticed")
     if night.spare_hosts:
         night.nodes.start(*night.spare_hosts)
@@ -150,12 +150,16 @@ def kill_host(night: Night) -> None:
     night.nodes.kill(str(host))
 
     def saves(run: RunStatus) -> bool:
-        caught_up = run.recoveries and (run.saved_step or 0) > max(each.to_step for each in run.recoveries)
-        return bool(caught_up) or run.state == "finished"
+        # A group that was moving away as its host died is listed as a move.
+        rebuilt = [each.to_step for each in run.recoveries + run.moves if each.to_step >= before[run.id]]
+        left = all(unit.host != host for unit in run.units.values())
+        return (left and (run.saved_step or 0) > max(rebuilt, default=run.steps)) or run.state == "finished"
 
     show("until they save new steps", night.times_s(began_s, {run.id for run in hit}, saves))
     replayed = [each.to_step - each.from_step for run in night.runs() for each in run.recoveries]
-    print(f"steps replayed: median {median(replayed):.0f}, most {max(replayed)}")
+    print(
+        f"{len(replayed)} units rebuilt; steps replayed: median {median(replayed):.0f}, most {max(replayed)}"
+    )
 
 
 def watch_link(night: Night) -> None:
