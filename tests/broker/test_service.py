@@ -129,3 +129,20 @@ def test_a_damaged_store_met_in_a_replay_closes_the_hosts_link_without_a_traceba
     links.broker = Mock(from_host=Mock(side_effect=Damaged("logs.sqlite is damaged")))
     links.received(link, None)
     link.close.assert_called_once_with("the broker's store is damaged")
+
+
+def test_written_off_brokers_that_come_back_do_not_form_a_second_cluster(night):
+    batch = night.client.submit(night.scenarios, scouts=False).batch
+    night.until(batch, lambda run: run.saved_step > 0)
+    lost = ["broker-1", "broker-2"]
+    night.fleet.kill(*lost)
+    until(lambda: operate(night, "list").stdout.count("down") == 2)
+    operate(night, "override", *lost, "--accept-loss")
+    night.fleet.start(*lost)
+    for name in lost:
+        until(lambda name=name: "was removed from the cluster" in open_log(night.fleet.status(name)[0]))
+        until(lambda name=name: get(night, name, "/health") == (503, "removed\n"))
+    for _ in range(12):  # a client starts with a broker at random
+        with Client(night.fleet.profile) as client:
+            assert {run.master for run in client.statuses([batch]).runs} <= {"broker-3", None}
+    night.assert_matches_reference(night.client.wait(batch))

@@ -206,8 +206,10 @@ class Broker:
     def admits(self, peer: Identity) -> bool:
         if peer.role == "host":  # or it could take over the place of another supplier's host
             return self._masters.hosts.get(peer.name, peer.company).supplier == peer.company
-        gone = self._directory.removed | self._logs.written_off()
-        return peer.role != "broker" or (peer.name != self.name and peer.name not in gone)
+        return peer.role != "broker" or not (peer.name == self.name or self.has_dismissed(peer.name))
+
+    def has_dismissed(self, broker: str) -> bool:
+        return broker in self._directory.removed or broker in self._logs.written_off()
 
     def peer_connected(self, peer: str) -> None:
         self._linked_peers.add(peer)

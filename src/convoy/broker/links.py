@@ -75,6 +75,10 @@ class HostLinks:
             else:
                 link.send(message)
 
+    def close_all(self, reason: str) -> None:
+        for link in list(self._links.values()):
+            link.close(reason)
+
     def connected(self, link: Link) -> None:
         if earlier := self._links.get(link.peer.name):
             earlier.close("the host connected again; are two hosts using the same credentials?")
@@ -111,6 +115,10 @@ class ClientLinks:
 
     def __init__(self) -> None:
         self._clients: dict[Link, _Client] = {}
+
+    def close_all(self, reason: str) -> None:
+        for link in list(self._clients):
+            link.close(reason)
 
     def connected(self, link: Link) -> None:
         self._clients[link] = _Client()

@@ -19,8 +19,9 @@ from convoy.broker.disk_driver import DiskDriver
 from convoy.broker.garbage import Collector
 from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
 from convoy.broker.monitoring import Monitor
+from convoy.broker.standing import Standing, dismissal
 from convoy.broker.tasks import Future
-from convoy.errors import ConvoyError, Refused
+from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.http import Http, Request, Response
 from convoy.wire.identity import Authority, Certificate, Credentials, Identity
 from convoy.wire.link import Dialer, Handler, Route, Server, listen
@@ -65,6 +66,7 @@ class Service:
         self._loop = asyncio.get_running_loop()
         self._server: Server | None = None
         self._dialers: dict[str, Dialer] = {}
+        self._standing = Standing(config.name)
         self._peers, self._hosts, self._clients = PeerLinks(), HostLinks(), ClientLinks()
         self.to_peer, self.to_host = self._peers.send, self._hosts.send
         self._disk = DiskDriver(config.name, config.data, config.witness, self._peers.send, self)
@@ -130,18 +132,32 @@ class Service:
             except Exception as error:  # were one run able to end a broker, it would end its heirs too
                 self.crashed(error)
             self._clients.tick()
+            self._review_standing()
             await asyncio.sleep(max(due_s - time.monotonic(), 0.0))
 
     # Who gets in
 
+    def _review_standing(self) -> None:
+        dialers = self._dialers.values()
+        self._standing.review(dialer for dialer in dialers if not self.broker.has_dismissed(dialer.name))
+        if self._standing.dismissed:
+            self._hosts.close_all(self._standing.dismissal)
+            self._clients.close_all(self._standing.dismissal)
+
     def _accept(self, peer: Identity) -> tuple[Handler, Any] | None:
         if not self.broker.admits(peer):
+            if peer.role == "broker" and self.broker.has_dismissed(peer.name):
+                raise Refused(dismissal(peer.name))
             return None
+        if self._standing.dismissed and peer.role != "broker":
+            raise Unavailable(self._standing.dismissal)  # so that the caller tries another broker
         links: dict[str, PeerLinks | HostLinks] = {"broker": self._peers, "host": self._hosts}
         handler = links.get(peer.role, self._clients)
         return handler, handler.message_type
 
     async def _redeem(self, applicant: Applicant) -> Identity:
+        if self._standing.dismissed:
+            raise Unavailable(self._standing.dismissal)
         granted = await outcome(
             self.broker.redeem(applicant.token_sha256, applicant.name, applicant.key_sha256)
         )
@@ -150,6 +166,8 @@ class Service:
         return granted
 
     async def _http(self, request: Request) -> Response:
+        if self._standing.dismissed:
+            return Response(503, b"removed\n")
         if request.path == "/health":
             return self._monitor.health()
         if request.path != "/metrics":
