@@ -89,6 +89,16 @@ class Checker(checker.Checker):
 
     # Logs
 
+    def saved_unread(self, log, indexes, appended):
+        """Judges saved records that their master cannot read back by what it appended."""
+        records = self.truth[log].records
+        for index in indexes:
+            if index not in records:
+                if index not in appended:
+                    return
+                self._newly_saved(log, appended[index])
+                records[index] = appended[index]
+
     def _newly_saved(self, log, record):
         super()._newly_saved(log, record)
         if log == DIRECTORY:

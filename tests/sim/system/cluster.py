@@ -3,6 +3,7 @@
 from msgspec import msgpack
 from support import front, stepping, toys
 
+from convoy.log.model import Record
 from convoy.wire.hosting import Brokers
 from convoy.wire.identity import Identity
 from convoy.wire.stepping import Attach, FromHost, Release, ToHost
@@ -25,12 +26,13 @@ class Machine(front.Machine):
 
     def start(self, peers):
         super().start(peers)
-        self.links, self._epochs = {}, {}
+        self.links, self._epochs, self._appended = {}, {}, {}
         append, read = self.logs.append, self.logs.read
 
         def watched_append(log, kind, mark, data):
             if index := append(log, kind, mark, data):
                 self._checker.appended(log, self._epochs[log], index, data)
+                self._appended[log][index] = Record(index, self._epochs[log], kind, mark, data)
             return index
 
         def watched_read(log, *where):
@@ -75,7 +77,7 @@ class Machine(front.Machine):
             self.cluster.hosts[host].carry(link, message)
 
     def became_master(self, log, epoch):
-        self._epochs[log] = epoch
+        self._epochs[log], self._appended[log] = epoch, {}
         self._checker.became_master(self, log, epoch)
         super().became_master(log, epoch)
 
@@ -85,6 +87,9 @@ class Machine(front.Machine):
 
     def _show_saved(self, log):
         self._read_to[log] = self._checker.saved(self, log, self._read_to.get(log, 1))
+        if self.logs.leads(log):  # a master knows what it saved, even if its own copy is damaged by then
+            unread = range(self._read_to[log], self.logs.saved_index(log) + 1)
+            self._checker.saved_unread(log, unread, self._appended.get(log, {}))
 
 
 class Worker(stepping.Worker):
