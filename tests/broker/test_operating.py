@@ -5,6 +5,7 @@ from support import toys
 from support.front import OPERATOR, Cluster, ring
 
 from convoy.log.model import DIRECTORY
+from convoy.log.replication import Replication
 from convoy.wire import requests as rq
 
 
@@ -65,6 +66,24 @@ def test_a_replaced_brokers_logs_move_while_runs_go_on(dead):
     assert {status.state for status in cluster.finish(runs)} == {"finished"}
     assert cluster.rows(runs[42], "b4") == toys.lockstep(ring(300))
     assert "never used again" in cluster.refusal(rq.AddBroker("b1", "new:443", "new"), who=OPERATOR)
+
+
+def test_a_leaving_broker_is_not_forgotten_while_a_change_of_members_may_need_its_vote(monkeypatch):
+    cluster, next_step = Cluster(), Replication._next_step
+    runs = cluster.submit([ring(300)])
+
+    def stop_halfway(self, replica, lead, members, held):
+        if replica.log == DIRECTORY or not members.before:
+            next_step(self, replica, lead, members, held)
+
+    monkeypatch.setattr(Replication, "_next_step", stop_halfway)
+    add(cluster, "b4")
+    cluster.demand(rq.RemoveBroker("b1"), "b2", OPERATOR)
+    cluster.run(8)
+    assert "b1" in listed(cluster, "b2")
+    monkeypatch.undo()
+    cluster.until(lambda: "b1" not in cluster["b2"].broker.cluster.directory.brokers, 20)
+    assert {status.state for status in cluster.finish(runs)} == {"finished"}
 
 
 def test_a_single_broker_grows_into_three_replicas():

@@ -159,14 +159,14 @@ class Balancer:
             self.settled_version = version
 
     def _wanted(self, name: str) -> list[str] | None:
-        """The members that a log should have, if they are not the ones that it has."""
+        """The members that a log should have, unless it has them and no change is under way."""
         cluster = self._cluster
         members, machines = cluster.logs.members(name), cluster.machines()
         if not members or name in self._moves:
             return None
         count = min(cluster.replicas, len(machines))
         if len(members) == count and all(member in machines for member in members):
-            return None
+            return list(members) if cluster.logs.changing(name) else None
         if set(members) - cluster.directory.brokers.keys() - cluster.directory.removed:
             return None  # this broker's directory is behind
         order = ranked(name, machines)

@@ -107,6 +107,11 @@ class Logs(Engine):
         replica = self._held(log)
         return replica.members.now if replica and replica.members else ()
 
+    def changing(self, log: str) -> bool:
+        """Whether `members` are not yet saved as the only ones, so that their predecessors may be needed."""
+        replica = self._held(log)
+        return bool(replica and replica.members and replica.settled_members is None)
+
     def waiting_for(self, log: str) -> list[str]:
         """The brokers that a log without a working master lacks."""
         node, replica = self._node, self._node.active.get(log)
