@@ -5,6 +5,7 @@ from pathlib import Path
 
 from convoy.host.pipe import Save, Saved
 from convoy.host.shell import Shell
+from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS, Reserve
 
 _BROKER_S = 1e-6  # what a replayed step costs the master
@@ -19,7 +20,7 @@ class Snapshotting:
         self._place = place
         self._shell = shell
         self._send = send
-        row_bytes = 8 * (place.spec.input_cells + place.spec.output_cells)
+        row_bytes = CELL_BYTES * (place.spec.input_cells + place.spec.output_cells)
         self._overhead_s = _BROKER_S + row_bytes / link_bytes_s
         self._replay_s = 0.0  # from the copy's start
         self._covered_s = 0.0  # the part of it that the newest stored snapshot saves

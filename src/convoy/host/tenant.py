@@ -59,18 +59,19 @@ class Tenant:
         self._reference: str | None = None
         if self.has_snapshots and start.snapshot_step > 0:
             file = self._restoring = shell.new_file()
-            found = lambda found: self._create(start, models, file if found else None)  # noqa: E731
-            shell.fetch(place.run, place.group, start.snapshot_step, file, found)
+
+            def fetched(found: bool) -> None:
+                self._create(start, models, file if found else None)
+
+            shell.fetch(place.run, place.group, start.snapshot_step, file, fetched)
         else:
             self._create(start, models, None)
 
     def _create(self, start: Start, models: list[Model], snapshot: Path | None) -> None:
         held, self._held = self._held or [], None
         if not self._gone:
-            for message in [
-                Create(start, self.place.spec, models, str(snapshot) if snapshot else None),
-                *held,
-            ]:
+            self._worker.send(Create(start, self.place.spec, models, str(snapshot) if snapshot else None))
+            for message in held:
                 self._worker.send(message)
         elif snapshot:
             self._shell.discard(snapshot)
@@ -171,30 +172,29 @@ class Tenant:
 
     def tick(self, elapsed_s: float, replay_budget_s: float, transfer_s: float) -> None:
         unit, step, calls = self._worker.progress()
-        self._stuck_s = self._stuck_s + elapsed_s if unit >= 0 and calls == self._calls else 0.0
+        if self._gives_up(elapsed_s, unit, calls) or step <= 0:
+            return
+        if self.has_snapshots:
+            self.snapshotting.take_if_due(replay_budget_s)
+        if (span_s := self._shell.now_s() - self._outlook_s) >= _OUTLOOK_S:
+            recovery_s = round(self.snapshotting.recovery_s(transfer_s), 2)
+            self._tell(Outlook(self.place.copy, recovery_s, self._cpu_s / span_s))
+            self._outlook_s, self._cpu_s = self._outlook_s + span_s, 0.0
+
+    def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:
+        """Loses a worker that has been too long in one call of a model, or silent between calls."""
+        still, self._calls = calls == self._calls, calls
         owes = not self._answered or (not self._reference and (self._asked_s is not None or self._backlog))
-        silent = owes and unit < 0 and calls == self._calls and self._held is None
+        silent = still and unit < 0 and owes and self._held is None
+        self._stuck_s = self._stuck_s + elapsed_s if still and unit >= 0 else 0.0
         self._silent_s = self._silent_s + elapsed_s if silent else 0.0
-        self._calls = calls
+        units, library = self.place.spec.units, self._agent.library
         if self._silent_s >= _SILENT_S:
             cause: Literal["hung", "unknown"] = "hung" if self.snapshotting.writing else "unknown"
             self._lose(cause, f"the worker did not answer within {_SILENT_S:.0f} s")
-            return
-        units = self.place.spec.units
-        if self._stuck_s and self._stuck_s >= self._agent.library.hang_timeout_s(
-            units[unit % len(units)].model
-        ):
+        elif self._stuck_s and self._stuck_s >= library.hang_timeout_s(units[unit % len(units)].model):
             self._lose("hung", f"a call did not return within {self._stuck_s:.0f} s")
-            return
-        if self.has_snapshots and step > 0:
-            self.snapshotting.take_if_due(replay_budget_s)
-        if step > 0 and (span_s := self._shell.now_s() - self._outlook_s) >= _OUTLOOK_S:
-            self._tell(
-                Outlook(
-                    self.place.copy, round(self.snapshotting.recovery_s(transfer_s), 2), self._cpu_s / span_s
-                )
-            )
-            self._outlook_s, self._cpu_s = self._outlook_s + span_s, 0.0
+        return self._gone
 
     def close(self) -> None:
         self._gone = True

@@ -107,11 +107,15 @@ class Crew:
         if copy.session != copy.host.session or not copy.host.reachable:
             self._roster.release(copy)
         elif self._context.now_s - copy.placed_s < _MOVE_S:
-            self._flow.feed_copy(copy, min(node.real, node.limit()))
+            self._feed_successor(copy)
         elif node.copy and node.copy.host.load.draining:
             self.replace(node.copy)
         else:
             self._roster.release(copy)
+
+    def _feed_successor(self, copy: Copy) -> None:
+        """It only repeats steps, until it takes over."""
+        self._flow.feed_copy(copy, min(copy.node.real, copy.node.limit()))
 
     def _start(self, node: Node, candidates: list[Host]) -> Copy | None:
         if not candidates:
@@ -183,7 +187,7 @@ class Crew:
         history.refused_since_s = None
         if copy is node.successor:
             if copy.bulk or node.real - copy.done > moves.takeover_steps(copy, steps_per_s):
-                self._flow.feed_copy(copy, min(node.real, node.limit()))
+                self._feed_successor(copy)
                 return
             if node.copy:
                 self._roster.retire(node.copy)
@@ -194,8 +198,8 @@ class Crew:
             history.lost_at, history.losses = None, 0
 
     def _list(self, entries: list[Recovery], copy: Copy, seconds: float) -> None:
-        for unit in copy.node.group.spec.units:
-            entries.append(Recovery(unit.name, copy.restored_step or 0, copy.done, round(max(seconds, 0), 3)))
+        for unit in copy.node.units:
+            entries.append(Recovery(unit, copy.restored_step or 0, copy.done, round(max(seconds, 0), 3)))
         del entries[:-_LISTED]
         self.histories[copy.node].lost_on.clear()
         self.changed = True

@@ -40,6 +40,6 @@ def describe(node: Node, unit: int, step: int, kind: str, reference: str = "") -
 def unit_of_cell(plan: Plan, node: Node, cell: int) -> int:
     """The place in its group of the unit that fills this cell, as far as the plan shows."""
     cell += sum(group.spec.output_cells for group in plan.groups[: node.index])
-    names = [unit.name for unit in node.group.spec.units]
+    names = node.units
     owners = [(c.cell, names.index(c.unit)) for c in plan.columns if c.unit in names and c.cell <= cell]
     return max(owners, default=(0, 0))[1]

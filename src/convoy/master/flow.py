@@ -156,8 +156,8 @@ class Flow:
 
     def _offer(self, node: Node) -> None:
         """Feed a group whose upstream has moved on, unless a larger block is worth waiting for."""
-        if node.stage.scouting and node.stage.scouting.active:
-            node.stage.scouting.advance()
+        if scouting := node.stage.active_scouting:
+            scouting.advance()
         elif node.inner or (
             node.copy and node.outer_limit >= min(node.copy.sent + _BATCH_STEPS, self.ceiling)
         ):

@@ -31,6 +31,14 @@ class Stage:
     readers: list[Node] = field(default_factory=list)  # in later stages
     scouting: Scouting | None = None
 
+    @property
+    def active_scouting(self) -> Scouting | None:
+        return self.scouting if self.scouting and self.scouting.active else None
+
+    @property
+    def units(self) -> list[str]:
+        return [name for node in self.nodes for name in node.units]
+
 
 @dataclass(slots=True, eq=False)
 class Node:
@@ -52,6 +60,10 @@ class Node:
     successor: Copy | None = None  # a copy that catches up, to take over from `copy`
     cpu_s: float = 0.0
     timed_steps: int = 0
+
+    @property
+    def units(self) -> list[str]:
+        return [unit.name for unit in self.group.spec.units]
 
     def limit(self) -> int:
         """The last step whose inputs are all exact."""

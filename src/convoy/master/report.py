@@ -6,17 +6,13 @@ from typing import TYPE_CHECKING
 
 from convoy.master.context import Context
 from convoy.master.crew import Crew
-from convoy.master.graph import Node, Stage
+from convoy.master.graph import Stage
 from convoy.master.hosts import DEAD_S
 from convoy.wire.records import Job
 from convoy.wire.status import LoopStatus, RunStatus, State, UnitStatus
 
 if TYPE_CHECKING:
     from convoy.master.run import Run
-
-
-def _names(node: Node) -> str:
-    return ", ".join(unit.name for unit in node.group.spec.units)
 
 
 def outline(job: Job, master: str) -> RunStatus:
@@ -37,12 +33,12 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
     result.saved_step, result.error = flow.saved_step, error
     result.waiting_for = sorted({node.group.supplier for node in lacking})
     result.recoveries, result.moves, result.started_at = record.recoveries, record.moves, record.started_at
-    result.steps_per_s = round(run.steps_per_s, 2)
+    result.steps_per_s = round(run.saver.steps_per_s, 2)
     result.loops = [_loop(stage, end is not None) for stage in flow.stages if stage.scouting]
     for node in flow.nodes:
         copy = None if queued else node.copy
-        for spec in node.group.spec.units:
-            unit = result.units[spec.name]
+        for name in node.units:
+            unit = result.units[name]
             if copy:
                 unit.host = copy.host.name
                 unit.expected_recovery_s = None if copy.recovery_s is None else DEAD_S + copy.recovery_s
@@ -52,13 +48,12 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
     for node in lacking:
         if context.hosts.reachable(node.group.supplier):
             result.notes.append(
-                f"No host of {node.group.supplier} will take {_names(node)}: each is draining, has no seat"
-                " free, or lacks the model version or platform that this run pinned."
+                f"No host of {node.group.supplier} will take {', '.join(node.units)}: each is draining,"
+                " has no seat free, or lacks the model version or platform that this run pinned."
             )
     for index in record.unfaithful_groups:
-        result.notes.append(
-            f"{_names(flow.nodes[index])}: a snapshot proved unfaithful, so it recovers by replay."
-        )
+        units = ", ".join(flow.nodes[index].units)
+        result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")
     if isinstance(phase, Crew) and not phase.exchange.settled:
         result.notes.append("The initial values did not settle; the run went on from the last reading.")
     return result
@@ -68,7 +63,7 @@ def _loop(stage: Stage, ended: bool) -> LoopStatus:
     scouting = stage.scouting
     assert scouting
     return LoopStatus(
-        [unit.name for node in stage.nodes for unit in node.group.spec.units],
+        stage.units,
         {n.group.supplier: round(n.copy.host.round_trip_s, 4) for n in stage.nodes if n.copy},
         round(scouting.steps_per_round_trip(lately=not ended), 2),
         scouting.window.steps,

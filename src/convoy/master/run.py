@@ -1,6 +1,6 @@
-"""The master of one run: takes its hosts' messages, saves its rows, and ends it."""
+"""The master of one run: takes its hosts' messages, answers their failures, and ends it."""
 
-from collections import Counter, deque
+from collections import Counter
 
 import msgspec
 
@@ -14,15 +14,12 @@ from convoy.master.graph import Node, Stage
 from convoy.master.opening import Opening
 from convoy.master.roster import Roster
 from convoy.master.runlog import ExchangeRecord, PlacesRecord, RunLog, Unreadable
+from convoy.master.saver import Saver
 from convoy.master.scouting import Scouting
-from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.records import Job, Kind
 from convoy.wire.status import RunStatus, State
 from convoy.wire.stepping import Attached, Declined, Failed, FromCopy, Lost, Outlook, Outputs, Scouted, digest
 
-_SAVE_S = 0.5  # rows are saved this often, or as soon as they fill a record
-_RECORD_BYTES = 1 << 20
-_RECORD_STEPS = 8192
 _THRIFTY_TICKS = 5  # where CPU is short, a group in no loop is fed this rarely
 _MOST_REWINDS = 3
 _STRIKES = {"crashed": 3, "hung": 3, "killed": 1, "unknown": 0}  # anyone can kill a process
@@ -42,11 +39,7 @@ class Run:
         self.record = PlacesRecord()
         if places and exchange:
             self.record = msgspec.msgpack.decode(places[1], type=PlacesRecord)
-        self._written_step = self.flow.saved_step
-        self._written_s = float("-inf")
-        self._unsaved: deque[tuple[int, int]] = deque()  # record index, last step
-        self._record_steps = min(_RECORD_BYTES // max(job.plan.row_cells * CELL_BYTES, 1) + 1, _RECORD_STEPS)
-        self._paces: deque[tuple[float, int]] = deque(maxlen=20)  # time, saved step
+        self.saver = Saver(self.flow, log, context, job.plan.row_cells)
         self._failures: dict[Node, Failure] = {}
         self._rewinds: Counter[Stage] = Counter()
         self._ticks = 0
@@ -55,13 +48,6 @@ class Run:
         self.phase: Opening | Crew = Opening(self.flow, self.roster, context, len(job.plan.units))
         if exchange:
             self._begin(msgspec.msgpack.decode(exchange[1], type=ExchangeRecord))
-
-    @property
-    def steps_per_s(self) -> float:
-        if len(self._paces) < 2:
-            return 0.0
-        (then_s, then_step), now_s = self._paces[0], self._context.now_s
-        return (self.flow.saved_step - then_step) / max(now_s - then_s, _SAVE_S)
 
     def status(self, state: State | None = None, error: str | None = None) -> RunStatus:
         return report.status(self, self._context, state, error)
@@ -101,13 +87,13 @@ class Run:
                 elif self._ticks % _THRIFTY_TICKS and self.flow.can_wait(stage.nodes[0]):
                     continue
                 self._advance(stage)
-            self._write(self._context.now_s - self._written_s >= _SAVE_S)
+            self._write(self.saver.due)
         except Inconsistent as error:
             self._rewind(self.phase, error.stage)
 
     def _advance(self, stage: Stage) -> None:
-        if stage.scouting and stage.scouting.active:
-            stage.scouting.advance()
+        if scouting := stage.active_scouting:
+            scouting.advance()
         else:
             for node in stage.nodes:
                 self.flow.feed(node)
@@ -155,13 +141,13 @@ class Run:
         stage, replayed = node.stage, outputs.first_step <= node.real
         flow.take(copy, outputs)
         if replayed:
-            crew.note_progress(copy, self.steps_per_s)
-        if not (stage.scouting and stage.scouting.active):
-            flow.advance(node)
-        else:
+            crew.note_progress(copy, self.saver.steps_per_s)
+        if scouting := stage.active_scouting:
             flow.check(node, node.limit())
-            stage.scouting.note_real(node)
-        if stage.released >= min(self._written_step + self._record_steps, flow.end_step):
+            scouting.note_real(node)
+        else:
+            flow.advance(node)
+        if stage.released >= min(self.saver.written_step + self.saver.record_steps, flow.end_step):
             self._write(due=False)
 
     def _take_other(self, crew: Crew, copy: Copy, message: FromCopy) -> None:
@@ -179,7 +165,7 @@ class Run:
                     crew.replace(copy)  # it is ahead of a log that an operator's override has cut short
                     return
                 self.flow.begin_turn(copy, message)
-                crew.note_progress(copy, self.steps_per_s)
+                crew.note_progress(copy, self.saver.steps_per_s)
                 self._advance(node.stage)
             case Failed() if message.step <= node.real or copy.from_snapshot:
                 self._replay_failed(crew, copy, describe(node, message.unit, message.step, "differs"))
@@ -213,7 +199,7 @@ class Run:
         elif lost.cause == "crashed" and lost.step > 0:  # between calls, as on spoilt memory
             crashes[-1, node.real] += 1
             if crashes[-1, node.real] >= _MOST_STRIKES:
-                units = ", ".join(unit.name for unit in node.group.spec.units)
+                units = ", ".join(node.units)
                 self.end("failed", f"One of {units} keeps crashing its worker, near step {lost.step}.")
                 return
         crew.replace(copy)
@@ -239,7 +225,7 @@ class Run:
         """Rebuild a stage whose unconfirmed rows contradict each other."""
         self._rewinds[stage] += 1
         if self._rewinds[stage] > _MOST_REWINDS:
-            units = ", ".join(unit.name for node in stage.nodes for unit in node.group.spec.units)
+            units = ", ".join(stage.units)
             self.end("failed", f"One of {units} does not repeat itself after step {stage.released}.")
             return
         if stage.scouting and self._scouts_off(stage) is None:
@@ -265,16 +251,11 @@ class Run:
             self.roster.note_places_written(self._log.append(Kind.PLACES, 0, places))
 
     def _write(self, due: bool) -> None:
-        """Append the released rows that fill a record, or all of them if that is due, and the end."""
-        flow, released = self.flow, self.flow.released()
+        """Append new places, then rows, and the end once it has been reached."""
+        flow = self.flow
         self._write_places()
-        least = 1 if due or released == flow.end_step else self._record_steps
-        while (count := min(released - self._written_step, self._record_steps)) >= least:
-            data = flow.sheet.pack(self._written_step + 1, count)
-            self._written_step += count
-            self._written_s = self._context.now_s
-            self._unsaved.append((self._log.append(Kind.ROWS, self._written_step, data), self._written_step))
-        if self._written_step < flow.end_step:
+        self.saver.write(due)
+        if self.saver.written_step < flow.end_step:
             return
         if not self._failures:
             self.end("finished")
@@ -288,14 +269,12 @@ class Run:
     def end(self, state: State, error: str | None = None) -> None:
         if self._end_index is None:
             status = self.status(state, error)
-            status.saved_step, status.ended_at = self._written_step, self._context.unix_s
+            status.saved_step, status.ended_at = self.saver.written_step, self._context.unix_s
             self._end_index = self._log.append(Kind.END, 0, msgspec.msgpack.encode(status))
 
     def note_saved(self, index: int) -> None:
         self.roster.note_saved(index)
-        while self._unsaved and self._unsaved[0][0] <= index:
-            self.flow.note_saved(self._unsaved.popleft()[1])
-            self._paces.append((self._context.now_s, self.flow.saved_step))
+        self.saver.note_saved(index)
         if self._end_index is not None and index >= self._end_index:
             self.roster.release_all(run_over=True)
             self.over = True

@@ -27,7 +27,7 @@ SMALL_LIMITS = {
     "convoy.master.flow._BULK_FLIGHT_BYTES": 1000,
     "convoy.master.flow._BULK_STEPS": 20,
     "convoy.master.flow._BATCH_STEPS": 8,
-    "convoy.master.run._RECORD_STEPS": 16,
+    "convoy.master.saver._RECORD_STEPS": 16,
     "convoy.master.sheet._TABLE_STEPS": 4,
     "convoy.master.sheet._READ_BYTES": 1,
     "convoy.master.window._FIRST_STEPS": 16,
