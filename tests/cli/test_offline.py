@@ -54,6 +54,13 @@ def test_help_and_status_import_nothing_heavy(asked, more):
     assert not imported & (HEAVY | more)
 
 
+@pytest.mark.parametrize("words", [["submit"], ["status", "--jsno"], ["submit", "a.toml", "--priority", "x"]])
+def test_a_mistake_in_the_arguments_is_a_document_too(capsys, words):
+    status, out, err = run(capsys, *words, "--json")
+    assert status == 2
+    assert json.loads(out)["error"] in err
+
+
 def test_a_refusal_is_a_message_a_status_and_with_json_a_document(capsys, monkeypatch, tmp_path):
     monkeypatch.delenv("CONVOY_PROFILE", raising=False)
     status, out, err = run(capsys, "status", "--json")

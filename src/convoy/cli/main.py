@@ -121,6 +121,12 @@ def _prepare_process(asked: str | None) -> None:
             signal.signal(number, lambda number, _: sys.exit(128 + number))
 
 
+def _print_error(text: str) -> None:
+    from convoy.cli.output import print_json
+
+    print_json({"error": text.encode(errors="backslashreplace").decode()})
+
+
 def main(arguments: Sequence[str] | None = None) -> None:
     """Run a command and exit. This is the one place where an error becomes a message and a status."""
     words = list(sys.argv[1:] if arguments is None else arguments)
@@ -129,9 +135,14 @@ def main(arguments: Sequence[str] | None = None) -> None:
     try:
         build(asked)(words, prog_name="convoy")
     except ConvoyError as error:
-        from convoy.cli.output import complain, print_json
+        from convoy.cli.output import complain
 
         complain(str(error))
         if "--json" in words:
-            print_json({"error": str(error).encode(errors="backslashreplace").decode()})
+            _print_error(str(error))
         sys.exit(error.exit_status)
+    except SystemExit as ending:
+        # Typer has shown a mistake in the arguments, and exits from within its handler.
+        if "--json" in words and isinstance(ending.__context__, typer.TyperException):
+            _print_error(ending.__context__.format_message())
+        raise
