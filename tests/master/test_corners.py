@@ -68,6 +68,15 @@ def test_a_run_is_packed_on_hosts_that_have_just_enough_seats():
     assert world.finish() < 3
 
 
+def test_a_run_that_fits_the_seats_in_no_packing_says_so():
+    world = world_of(seats=3)
+    units = {name: Unit("ash/toy") for name in "pqrstu"}
+    log = world.submit(scenario_of(units, ["pq", "qp", "rs", "sr", "tu", "ut"], 10))
+    world.run(5)
+    assert log.status().state == "queued"
+    assert "No way has been found to fit" in log.status().notes[0]
+
+
 def test_two_runs_that_each_hold_a_seat_that_the_other_lacks_both_finish():
     world, scenario = world_of(seats=1), toys.ring(SUPPLIERS, 200)
     logs = [world.submit(scenario, scouts=False) for _ in range(2)]

@@ -58,6 +58,10 @@ class Opening:
         """The groups that no host would take now. A run that is under way lacks any that it waits for."""
         return self._homeless() or [node for node in self._flow.nodes if self._crew and node in self._pending]
 
+    @property
+    def finds_no_packing(self) -> bool:
+        return self._cramped and self.phase == "waiting"
+
     def _homeless(self) -> list[Node]:
         return [node for node in self._flow.nodes if not self._context.hosts.candidates(node.group)]
 

@@ -51,6 +51,11 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
                 f"No host of {node.group.supplier} will take {', '.join(node.units)}: each is draining,"
                 " has no seat free, or lacks the model version or platform that this run pinned."
             )
+    if not isinstance(phase, Crew) and phase.finds_no_packing:
+        result.notes.append(
+            "No way has been found to fit its groups into the hosts' seats and memory, even with no other run"
+            " there. A feedback loop's units of one supplier must share a host."
+        )
     for index in record.unfaithful_groups:
         units = ", ".join(flow.nodes[index].units)
         result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")
