@@ -267,6 +267,19 @@ def test_a_deleted_log_does_not_come_back():
         assert broker.disk.cache.records[LOG] == {}
 
 
+def test_a_deleted_log_does_not_come_back_with_an_old_disk_after_the_others_were_emptied_in_turn():
+    cluster = founded()
+    old_disk = cluster.copy_disk("a")
+    for name in "abc":
+        cluster[name].delete(LOG)
+    cluster.founders.clear()
+    for name, disk in ("b", Image()), ("c", Image()), ("a", old_disk):
+        cluster.clock.run(2)
+        cluster.restart(name, disk)
+    cluster.clock.run(5)
+    assert [cluster[name].names() for name in "abc"] == [[], [], []]
+
+
 def test_reading_by_kind_mark_and_size():
     cluster = founded()
     logs = cluster["a"]

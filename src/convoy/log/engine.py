@@ -51,7 +51,6 @@ class Engine:
         self._replication = Replication(node, self._repairs)
         self._elections = Elections(node, self._merge, self._replication)
         self._confirmations = Confirmations(node)
-        self._deleted: set[str] = set()
         self._ticked_at_s: float | None = None
         self._writing_since_s = 0.0
         if not stored.current or name not in ledger.lives:
@@ -65,7 +64,7 @@ class Engine:
             head.involved = shared.setdefault(head.involved, head.involved)
             head.members = shared.setdefault(head.members, head.members)
             if head.deleted:
-                self._deleted.add(log)
+                node.deleted[log] = head.involved
             else:
                 node.replicas[log] = Replica(log, head, reader, node.outbox, readable=head.saved)
                 self._elections.review(node.replicas[log])
@@ -156,14 +155,14 @@ class Engine:
 
     def delete(self, log: str) -> None:
         """Removes a log from this broker for good. Peers that still speak of it are told to do the same."""
-        if log not in self._deleted:
+        if log not in self._node.deleted:
             replica = self._node.replica(log)
             self._replication.step_down(replica)
-            replica.head = Head(deleted=True)
+            replica.head = Head(involved=replica.head.involved, deleted=True)
             replica.cut(1)
             self._elections.review(replica)
             del self._node.replicas[log]
-            self._deleted.add(log)
+            self._node.deleted[log] = replica.head.involved
 
     def _handle(self, peer: str, message: m.Message) -> None:
         match message:
@@ -178,7 +177,7 @@ class Engine:
                 self._confirmations.on_confirmed(peer, message)
             case m.Gone():
                 self.delete(message.log)
-            case _ if message.log in self._deleted:
+            case _ if message.log in self._node.deleted:
                 self._node.outbox.send(peer, m.Gone(message.log))
             case _:
                 if isinstance(message, m.Append | m.Canvass):
@@ -212,8 +211,10 @@ class Engine:
                 self._repairs.on_mend(replica, message)
 
     def _adopt(self, summary: m.Summary) -> None:
-        if summary.log not in self._deleted:
+        if summary.log not in self._node.deleted:
             follow.adopt(self._elections, self._node.replica(summary.log), summary)
+            if summary.deleted:
+                self.delete(summary.log)
 
     def _void(self, name: str) -> None:
         """Nothing that a broker said in an earlier life counts any longer."""

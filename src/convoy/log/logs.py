@@ -31,7 +31,7 @@ class Logs(Engine):
         Any broker may repeat this at any time, but always with the same members.
         """
         founders = _checked(members)
-        if log not in self._deleted and (self._node.name in founders or log == DIRECTORY):
+        if log not in self._node.deleted and (self._node.name in founders or log == DIRECTORY):
             replica = self._node.replica(log)
             replica.found(Members(founders))
             self._elections.review(replica)

@@ -8,7 +8,7 @@ The merge copies no records. It raises the promise, and sets a floor below which
 from collections.abc import Callable
 
 from convoy.log.messages import Answer, Ask, Summary
-from convoy.log.model import Members
+from convoy.log.model import START, Members
 from convoy.log.node import Node
 
 ASK_AGAIN_S = 1.0
@@ -83,6 +83,12 @@ class Merge:
             Summary(log, r.head.promised, max(r.position, r.head.floor), r.known, r.head.involved, r.members)
             for log, r in self._node.replicas.items()
             if peer in r.head.involved
+        ]
+        # Deletions too, or a broker that had forgotten one would help an old disk to revive the log.
+        summaries += [
+            Summary(log, 0, START, START, involved, None, deleted=True)
+            for log, involved in self._node.deleted.items()
+            if peer in involved
         ]
         self._node.outbox.send(peer, Answer(self._ledger.lives, recovered_for, summaries))
 

@@ -116,6 +116,7 @@ class Summary(Struct, frozen=True, array_like=True):
     known: Position
     involved: tuple[str, ...]
     members: Members | None
+    deleted: bool = False
 
 
 class Answer(_Message, frozen=True):

@@ -41,6 +41,7 @@ class Node:
     now_s: float = 0.0  # stands still while the process is paused or too busy to listen
     replicas: dict[str, Replica] = field(default_factory=dict)
     active: dict[str, Replica] = field(default_factory=dict)  # those that do not rest
+    deleted: dict[str, tuple[str, ...]] = field(default_factory=dict)  # with whom each one involved
     notices: deque[Callable[[], None]] = field(default_factory=deque)
 
     def replica(self, log: str) -> Replica:
