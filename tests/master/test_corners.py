@@ -118,6 +118,28 @@ def test_a_group_that_has_taken_its_last_step_does_not_hold_up_a_drain():
     assert log.rows() == toys.lockstep(scenario)
 
 
+def test_the_rows_of_a_drained_group_are_checked_while_the_rest_of_its_loop_scouts(monkeypatch):
+    world = world_of()
+    world.supplier("cedar")
+    units = {"p": Unit("ash/toy"), "q": Unit("birch/toy"), "r": Unit("cedar/toy")}
+    wires = Wire("p.x", "q.a"), Wire("q.x", "p.a"), Wire("q.x", "r.a"), Wire("r.x", "q.b")
+    scenario = Scenario("toy", "toy.toml", 1.0, 40.0, units, wires)
+    log = world.submit(scenario)
+    world.until(lambda: log.status().saved_step >= 0)
+    ahead, *lost = (host_of(world, log, unit) for unit in units)
+    monkeypatch.setattr(log, "_save", lambda epoch, index: None)
+    world.until(lambda: log.records[-1][0] == Kind.END)
+    monkeypatch.undo()
+    del log.records[log.saved :]
+    for host in lost:
+        host.kill()
+    world.fail_over()
+    world.until(lambda: log.status().loops[0].window_steps > 0)
+    ahead.agent.draining = True
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)
+
+
 def test_a_bug_in_one_runs_tick_does_not_starve_the_others(monkeypatch):
     world = world_of()
     for _ in range(8):

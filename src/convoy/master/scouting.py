@@ -221,11 +221,10 @@ class Scouting:
             for member in members:
                 member.cpu_s = 0.0
         if self.active:
-            for copy in copies:
-                node = copy.node
-                member, limit = self._members[node], node.limit()
+            for node in self._stage.nodes:  # one that has taken its last step may have rows but no copy
+                copy, member, limit = node.copy, self._members[node], node.limit()
                 waited = node.proven >= limit and now_s > member.fed_s + _FEED_S + self.window.gap_s
-                if not member.asked and (waited or copy.sent < node.real):
+                if copy and not member.asked and (waited or copy.sent < node.real):
                     self._feed(copy, min(limit, self._flow.ceiling))
                 if node.unchecked:
                     self._flow.check(node, limit)
