@@ -48,3 +48,10 @@ and 3.2 s.
 
 Brokers grew from 44 to 50 MB in a run of 30 s, which looked like a leak. Over 11.8 million steps, replicas were level
 at 49 MB from the first sample, and the master at 63 to 65 MB from the third minute on.
+
+## A straggler that was probably none
+
+With 300 units on the dying host, the benchmark first gave a median of 4.6 s and a worst time of 23 s. It starts the
+heirs just before the kill, and it counted a run as recovered only once that listed a recovery or had finished. A group
+that had moved to an heir in between lists none. Counting moves too, the worst time was 4.7 s, though on another
+machine and seed.
