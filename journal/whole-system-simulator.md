@@ -33,13 +33,18 @@ the faults and rules.
 | Deletions, stopped workers | 2,000 | 0 | |
 | The same, other seeds | over 2,300 | 5 | 15, and a gap in the fix for 14 |
 | After those fixes | 2,000 | 0 | |
+| a0ffb33, from seed 500,000 | 12,000 | 4 | 16 twice; the checker's own twice |
+| dafe077, from seed 600,000 | 9,000 | 2 | 17 |
+| 5a1da4e, from seed 700,000 | 9,000 | 1 | 18 |
+| 53978bb, from seed 800,000 | 5,000 | 0 | |
 
 The first version passing was no good news. Line coverage of 60 seeds showed that no replay had ever diverged, and
 only 3 of 853 recoveries had used a snapshot. Runs ended too soon, and faults fell between exchanges.
 
 ## The bugs
 
-None saved a wrong row or lost a saved one. They failed or stalled sound runs. Each has a scripted test.
+None saved a wrong row or lost a saved one. They failed or stalled sound runs, and one revived a deleted run's log.
+Each has a scripted test.
 
 | | Bug | First seen by |
 | --- | --- | --- |
@@ -58,8 +63,11 @@ None saved a wrong row or lost a saved one. They failed or stalled sound runs. E
 | 13 | Rewinds were counted for the run, so four loops with one lying scout each failed it. | reading |
 | 14 | A worker that stopped between calls was never noticed. | a chaos run |
 | 15 | A broker that had not been added accepted an override, which no other broker heard of. | seeds |
+| 16 | A leaving broker was forgotten while it alone held the last record of a change of members. After a power cut, that log waited for it for ever. | seeds |
+| 17 | A merge passed on no deletions, so brokers with new disks elected another's old copy of a deleted log. | seeds |
+| 18 | A scouting loop checked no rows of a group that had taken its last step and lost its copy, so the run never ended. | seeds |
 
-Reading found more than seeds did, and told the simulator where to aim. The three that only seeds found lay between
+Reading found more than seeds did, and told the simulator where to aim. The six that only seeds found lay between
 two parts, each of which was right alone.
 
 For 4, a host could have evicted idle copies of later runs. That would not free a run whose own groups are badly
@@ -72,13 +80,14 @@ replay of all its units.
   inputs already see to that. The first rule for it watched the answers to `Attach`, and never fired, because a
   deposed master's `Detach` follows at once and the answer is dropped. It now watches what reaches the worker.
 - That a checker may learn of saved records from the log's events. A busy broker serves a record before the event
-  fires, so the checker also looks whenever the product reads.
+  fires, so the checker also looks whenever the product reads. A master's copy may also be damaged before it is saved,
+  so the checker falls back on what that master appended.
 
 ## Not done
 
-100,000 seeds have not been run, and the last bugs showed in about one seed in 2,000, so expect more. The stall that
-was not traced had a run waiting for two brokers after healing. The story changed before it was noticed, so its seed
-is lost; 469 seeds aimed at adding and replacing brokers did not bring it back.
+100,000 seeds have not been run on one commit. The last three bugs showed in 5 of 35,000 seeds, and the last 5,000 seeds
+are too few to rule out another as rare. The stall that was not traced had a run waiting for two brokers after
+healing. Its seed is lost; it may have been 16.
 
-A run whose groups fit its suppliers' seats in total, but in no packing, is
-accepted and waits for ever, though it no longer holds up others.
+A run whose groups fit its suppliers' seats in total, but in no packing, is accepted and waits for ever. Its status
+says why, and it holds up no others.
