@@ -68,7 +68,37 @@ replacement of two brokers amid random faults.
   The motor is now the costly one.
 - Two runs were lost to the fault maker itself, which followed a dangling link when it copied a host's disk.
 
+## A second check, on 28af95a
+
+Another model, which had written none of the product, checked the four promises and the tables of docs/guarantees.md,
+through the 15 rules of docs/chaos.md. It used seeds 9101 to 9126 with 75 s of faults: `demo`, `night` (1,500 steps),
+`delayed` and `chain`, each with 3 and 5 replicas, with and without a witness.
+
+| Chaos runs | With a broken rule | Faults | Runs finished | Statuses | Rows compared | Recoveries (from snapshots) | Moves |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 26 | 5 | 498 | 2,400 | 828,471 | 10.2 million | 797 (13) | 209 |
+
+Fourteen rules held in every run. **"Only lost units are rebuilt" was broken** for 12 units, in seeds 9101, 9105, 9107,
+9110 and 9121. In each case a draining host had let go of a group that had taken its last step, before those rows were
+saved. The master then changed, rebuilt the group, and listed that as a recovery. The rows were exact. This is not
+fixed in 28af95a, and the rule was not loosened. Holding the copy until its rows are saved would let a stalled run hold
+up a drain, so the better fix is to list the rebuild as a move.
+
+Before that, scripts that use only the commands tried what the chaos does not, on real fleets:
+
+| Tried | Outcome |
+| --- | --- |
+| Initial values that never settle, delays, sampling, factor and offset, an FMU that counts its calls | The same bits as plain FMPy. Int64 extremes came through whole. |
+| NaN, discard, error, an early end, a crash, a hang | Each failed its run alone, naming the unit and the step. |
+| 21 faulty scenarios, each beside a sound one | Refused with status 2, and nothing stored. |
+| A mistake in the arguments, with `--json` | It printed no document. Fixed. |
+| Every fleet verb; `data` emptied, old, or swapped between hosts; `up` after `down` | As promised. A broker refuses to start on another broker's `data`. |
+| One broker's disk full; then all of theirs and a host's | Runs went on, or stalled until there was room. Nothing was lost. |
+| A batch too large for the disks or the seats | Refused. One that fits in total but in no packing waited in silence; it now says why. |
+| Adding and removing brokers under load; an override | Runs went on, to the same bits. |
+| Starting two written-off brokers again | They formed a second cluster, and `saved_step` fell. They now turn callers away once they reach a survivor. |
+
 ## Not covered
 
-Lost unsynced writes, one-way cuts, full disks and overrides are left to the simulators. The chaos uses folder vaults,
+Lost unsynced writes and one-way cuts are left to the simulators. The chaos uses folder vaults,
 not S3, and does not change the set of brokers. None of the runs above was on separate machines.
