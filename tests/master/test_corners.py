@@ -140,6 +140,22 @@ def test_the_rows_of_a_drained_group_are_checked_while_the_rest_of_its_loop_scou
     assert log.rows() == toys.lockstep(scenario)
 
 
+def test_a_group_drained_after_its_last_step_counts_as_moved_by_the_next_master():
+    world = world_of()
+    units = {"source": Unit("ash/toy"), "p": Unit("ash/toy"), "q": Unit("birch/toy")}
+    scenario = scenario_of(units, ["pq", "qp"], 400)
+    log = world.submit(scenario, scouts=False)
+    world.run(3)
+    host_of(world, log, "source").agent.draining = True
+    world.until(lambda: log.status().units["source"].host is None)
+    world.run(2)
+    world.fail_over()
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)
+    assert log.status().recoveries == []
+    assert "source" in {move.unit for move in log.status().moves}
+
+
 def test_a_bug_in_one_runs_tick_does_not_starve_the_others(monkeypatch):
     world = world_of()
     for _ in range(8):

@@ -83,7 +83,8 @@ class Crew:
             if node.real < self._flow.end_step:
                 self._tend(node)
             elif node.copy and node.copy.host.load.draining:
-                self._roster.release(node.copy)  # its rows are here, and the next master can rebuild it
+                self._roster.retire(node.copy)  # its rows are here, and the next master can rebuild it
+                self._record.drained_groups.append(node.index)
                 self.changed = True
 
     def _tend(self, node: Node) -> None:
@@ -194,7 +195,11 @@ class Crew:
             node.copy, node.successor = copy, None
             self._list(self._record.moves, copy, self._context.now_s - copy.placed_s)
         elif history.lost_at is not None and copy.done >= node.real:
-            self._list(self._record.recoveries, copy, self._context.unix_s - history.lost_at)
+            record = self._record
+            drained = node.index in record.drained_groups  # then this only completes its move
+            record.drained_groups = [index for index in record.drained_groups if index != node.index]
+            entries = record.moves if drained else record.recoveries
+            self._list(entries, copy, self._context.unix_s - history.lost_at)
             history.lost_at, history.losses = None, 0
 
     def _list(self, entries: list[Recovery], copy: Copy, seconds: float) -> None:

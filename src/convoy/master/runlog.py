@@ -39,5 +39,6 @@ class PlacesRecord(Struct):
     recoveries: list[Recovery] = []
     moves: list[Recovery] = []
     started_at: float | None = None
+    drained_groups: list[int] = []  # that left a draining host after their last step
     unfaithful_groups: list[int] = []  # whose snapshots did not repeat the saved rows
     unfaithful_stages: list[int] = []  # whose scouts did not agree with the real units
