@@ -84,7 +84,11 @@ saved. The master then changed, rebuilt the group, and listed that as a recovery
 fixed in 28af95a, and the rule was not loosened. Holding the copy until its rows are saved would let a stalled run hold
 up a drain, so the better fix is to list the rebuild as a move.
 
-Before that, scripts that use only the commands tried what the chaos does not, on real fleets:
+`ef0a984` does that, with a regression test. On it, those five configurations, each with its own seed and a new one, kept
+all 15 rules: 211 faults, 630 finished runs and 3.5 million rows. The author of the master ran these. A seed does not
+replay a failure exactly, so the regression test is the stronger evidence.
+
+Before the second check, scripts that use only the commands tried what the chaos does not, on real fleets:
 
 | Tried | Outcome |
 | --- | --- |
@@ -102,3 +106,16 @@ Before that, scripts that use only the commands tried what the chaos does not, o
 
 Lost unsynced writes and one-way cuts are left to the simulators. The chaos uses folder vaults,
 not S3, and does not change the set of brokers. None of the runs above was on separate machines.
+
+## On separate machines, at 155e038
+
+`convoy fleet record` loaded 3 brokers and the night's hosts, each on its own virtual machine, for 185 s with vehicles of
+1,500 steps. Meanwhile, from outside: one broker lost power; all three did, twice; one came back with an empty disk while
+a host did too; a supplier's hosts all lost power; a broker and a host were paused; and the network cut off a broker, a
+supplier, one direction between brokers, and all three brokers from each other. Power loss dropped unsynced writes.
+
+The seven rules that need no list of faults were kept, over 562 submissions, 370 finished runs, 237,334 statuses and 1.15
+million rows. The other eight were not checked there. No broker logged an error.
+
+`verify` was first run by mistake while `record` was still writing, and reported all 414 runs as gone. It takes a record
+with no final status for one in which nothing survived, and should say that it is unfinished instead.
