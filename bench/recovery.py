@@ -3,7 +3,7 @@
 python bench/recovery.py night        # three brokers fail in turn; then the supplier of every run is cut off
 python bench/recovery.py host         # a host dies at step 150,000 of 180,000; try --replay too
 python bench/recovery.py crowded      # the same for a host that holds 300 units
-python bench/recovery.py heavy        # the same with four 50 MB packs a host, and the vault on S3
+python bench/recovery.py heavy        # the same for one that holds four 50 MB packs, with the vault on S3
 python bench/recovery.py snapshots    # no fault: what those packs' snapshots cost the link and the runs
 
 A pause lasts from the fault until a status answer shows a step that was computed after it. Status is asked
@@ -13,17 +13,21 @@ The last two need seaweedfs: micromamba create -p .tools/seaweedfs -c conda-forg
 
 import argparse
 import runpy
+import socket
 import tempfile
+import threading
 import time
 import tomllib
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from statistics import median
 
 import msgspec
+import numpy as np
 import tomli_w
 from support import Batch, Fleet, Memory, machine, running
 
@@ -31,13 +35,14 @@ from convoy.client.api import Client
 from convoy.examples.layout import Example
 from convoy.examples.write import make
 from convoy.fleet.fleet import Fleet as Nodes
+from convoy.wire.route import split_address
 from convoy.wire.status import RunStatus
 
 SUPPLIER = "voltcell"
 HEAVY = ("heavy", "snapshots")
 RUNS = {"host": 16, "crowded": 150, "heavy": 24, "snapshots": 24}
 LINK_BYTES_S = 200e6 / 8
-SPAN_S = 30
+SPANS_S = (30, 10)
 POLL_S = 0.05
 
 
@@ -47,6 +52,32 @@ def s3_vault() -> Iterator[dict[str, object]]:
     helpers = runpy.run_path(str(Path(__file__).parents[1] / "tests" / "support" / "supplier.py"))
     with tempfile.TemporaryDirectory() as folder, helpers["seaweedfs"](Path(folder)) as s3:
         yield {"vault": f"s3://{helpers['BUCKET']}", "s3": msgspec.to_builtins(s3)}
+
+
+class Tap:
+    """Stands in front of the S3 server, and counts the bytes that are sent to it."""
+
+    def __init__(self, endpoint: str) -> None:
+        self._server = split_address(endpoint.removeprefix("http://"))
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.endpoint = f"http://127.0.0.1:{self._listener.getsockname()[1]}"
+        self.sizes_bytes: list[int] = []
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def _accept(self) -> None:
+        while True:
+            host, server = self._listener.accept()[0], socket.create_connection(self._server)
+            for ends in (host, server, self.sizes_bytes), (server, host, []):
+                threading.Thread(target=self._carry, args=ends, daemon=True).start()
+
+    @staticmethod
+    def _carry(source: socket.socket, sink: socket.socket, sizes_bytes: list[int]) -> None:
+        with suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 18):
+                sizes_bytes.append(len(data))
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
 
 
 class Night:
@@ -140,9 +171,10 @@ def kill_host(night: Night) -> None:
     host, count = units.most_common(1)[0]
     hit = [run for run in runs if any(unit.host == host for unit in run.units.values())]
     before = {run.id: run.saved_step or 0 for run in hit}
-    expected_s = max(u.expected_recovery_s or 0 for run in hit for u in run.units.values() if u.host == host)
     print(f"{host} holds {count} units, at steps {min(before.values())} to {max(before.values())}")
-    print(f"status expects up to {expected_s:.1f} s once the loss is noticed")
+    lost = [[unit for unit in run.units.values() if unit.host == host] for run in hit]
+    show("status expects", [max(unit.expected_recovery_s or 0 for unit in units) for units in lost])
+    print(f"a step costs up to {max(u.step_cost_s or 0 for units in lost for u in units) * 1e6:.0f} us")
     if night.spare_hosts:
         night.nodes.start(*night.spare_hosts)
         night.nodes.wait_ready(*night.spare_hosts)
@@ -162,17 +194,20 @@ def kill_host(night: Night) -> None:
     )
 
 
-def watch_link(night: Night) -> None:
-    """The supplier's uploads, steps and snapshots together, over each half minute."""
-    shares, then_s, then_bytes = [], time.monotonic(), night.nodes.traffic()[SUPPLIER].sent_bytes
+def watch_link(tap: Tap, night: Night) -> None:
+    """The supplier's uploads, to the vault and to the brokers, over each span."""
+    samples = []
     while not all_ended(runs := night.runs()):
+        samples.append((time.monotonic(), sum(tap.sizes_bytes), night.nodes.traffic()[SUPPLIER].sent_bytes))
         time.sleep(0.5)
-        if (now_s := time.monotonic()) - then_s >= SPAN_S:
-            now_bytes = night.nodes.traffic()[SUPPLIER].sent_bytes
-            shares.append((now_bytes - then_bytes) / (now_s - then_s) / LINK_BYTES_S)
-            then_s, then_bytes = now_s, now_bytes
-    print(f"uploads, as shares of the link over each {SPAN_S} s:", *(f"{share:.1%}" for share in shares))
-    print(f"{night.nodes.traffic()[SUPPLIER].sent_bytes / 1e6:.0f} MB in all")
+    times_s, vault_bytes, all_bytes = np.array(samples).T
+    for what, sent_bytes in ("the vault", vault_bytes), ("the brokers", all_bytes - vault_bytes):
+        print(f"{sent_bytes[-1] / 1e6:.0f} MB to {what}; as shares of the link")
+        for span_s in SPANS_S:
+            shares = np.interp(times_s + span_s, times_s, sent_bytes) - sent_bytes
+            shares /= span_s * LINK_BYTES_S
+            print(f"  over {span_s} s: median {np.median(shares):.2%}, most {shares.max():.2%}")
+    print(f"{sum(len(run.moves) for run in runs)} units moved")
     show("from start to end", [(run.ended_at or 0) - (run.started_at or 0) for run in runs])
 
 
@@ -186,6 +221,9 @@ def example_for(options: argparse.Namespace) -> Example:
     heavy = options.fault in HEAVY
     example = make(options.example, options.runs or RUNS[options.fault], options.steps, options.seed)
     example.suppliers[SUPPLIER] = replace(example.suppliers[SUPPLIER], hosts=options.hosts)
+    if options.round_trip_ms:
+        for name in example.suppliers.keys() - {SUPPLIER}:
+            example.suppliers[name] = replace(example.suppliers[name], round_trip_ms=options.round_trip_ms)
     if heavy:
         example.suppliers[SUPPLIER] = make("heavy", options.runs, 1, options.seed).suppliers[SUPPLIER]
         for scenario in example.scenarios:
@@ -195,13 +233,15 @@ def example_for(options: argparse.Namespace) -> Example:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    faults = {"night": [kill_brokers, cut_supplier], "snapshots": [watch_link]}
+    faults = {"night": [kill_brokers, cut_supplier], "snapshots": []}
     faults |= {name: [kill_host] for name in ("host", "crowded", "heavy")}
     parser.add_argument("fault", choices=faults)
     parser.add_argument("--example", default="delayed", help="where a host dies; this one is the quickest")
     parser.add_argument("--runs", type=int)
     parser.add_argument("--steps", type=int)
     parser.add_argument("--hosts", type=int, default=5, help="of the supplier whose host dies")
+    parser.add_argument("--round-trip-ms", type=float, help="of the other suppliers, to set the runs' pace")
+    parser.add_argument("--together", action="store_true", help="start all on one host, as `crowded` does")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-scouts", action="store_true")
     parser.add_argument("--replay", action="store_true", help="switch exact_state off")
@@ -215,9 +255,13 @@ def main() -> None:
     with ExitStack() as stack:
         if options.fault in HEAVY:
             description["suppliers"][SUPPLIER] |= stack.enter_context(s3_vault())
+        if options.fault == "snapshots":
+            s3 = description["suppliers"][SUPPLIER]["s3"]
+            tap = Tap(s3["endpoint"])
+            s3["endpoint"], faults["snapshots"] = tap.endpoint, [partial(watch_link, tap)]
         fleet = stack.enter_context(running(example))
         client = stack.enter_context(Client(fleet.profile))
-        night = Night(fleet, client, not options.no_scouts, options.fault == "crowded")
+        night = Night(fleet, client, not options.no_scouts, options.together or options.fault == "crowded")
         for fault in faults[options.fault]:
             fault(night)
         fleet.check(Batch(fleet.scenarios, msgspec.to_builtins(night.until(all_ended)), 0.0, Memory()))
