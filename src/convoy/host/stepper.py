@@ -47,7 +47,7 @@ class Stepper:
         self._cpu_s = cpu_s
         self._queue: deque[Inputs | Guess] = deque()
         self._guessed, self._scouted = Changes(create.spec.input_cells), Changes(create.spec.output_cells)
-        self._restored_step = 0
+        self._restored_step = self._window_steps = 0
         self._broke: Broke | None = None
         self._step_cost_s = 0.0
         self.close: Callable[[], None] = lambda: None
@@ -117,7 +117,7 @@ class Stepper:
         self._turn = turn
         self._queue.clear()
         first, end = self._outputs.first, self._outputs.end
-        self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step))
+        self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step, self._window_steps))
         most = _RESEND_BYTES // max(self._spec.output_cells * CELL_BYTES, 1) + 1
         while first < end:
             # A block is checked only whole, so small ones first let saving go on while other groups catch up.
@@ -178,6 +178,7 @@ class Stepper:
             self._queue.popleft()
 
     def _scout(self, guess: Guess) -> None:
+        self._window_steps = guess.count
         if not guess.count:
             self.group.end_scout()
             return
@@ -192,6 +193,7 @@ class Stepper:
 
         def scout(inputs: bytes, count: int = SURVEY_STEPS) -> bytes:
             timeout_s = _SCOUT_GRACE_S + _SCOUT_PATIENCE * count * self._step_cost_s
+            timeout_s = min(timeout_s, guess.patience_s or timeout_s)
             answer.count, rows, cpu_s = self.group.scout(inputs, count, timeout_s)
             answer.cpu_s += cpu_s
             return rows

@@ -53,6 +53,7 @@ class Tenant:
         self._gone = False
         self._asked_s: float | None = None
         self._answered_s, self._given_step, self._done_step, self._backlog = 0.0, 0, 0, False
+        self._guessed_s = 0.0  # when the last Guess came
         self._calls, self._stuck_s = 0, 0.0
         self._answered, self._silent_s = False, 0.0
         self._outlook_s, self._cpu_s = shell.now_s(), 0.0  # when its master last heard its cost, and since
@@ -95,6 +96,7 @@ class Tenant:
         elif type(message) is Attach:
             self._given_step, self._backlog, self._answered = 0, False, False
         elif type(message) is Guess and message.count:
+            self._guessed_s = self._shell.now_s()
             message.share = share = self._agent.meter.scout_share
             if not self._may_scout or share * message.count < min(message.count / 2, _LEAST_WINDOW_STEPS):
                 off = "the CPU that it allows scouts is used up" if self._may_scout else "not switched on"
@@ -120,6 +122,7 @@ class Tenant:
                 if message.cpu_s:
                     self.snapshotting.note_steps(message.count, message.cpu_s)
             elif type(message) is Scouted:
+                message.held_s = self._shell.now_s() - self._guessed_s
                 meter.scout_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
             elif type(message) is Saved:

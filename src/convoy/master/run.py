@@ -165,6 +165,8 @@ class Run:
                     crew.replace(copy)  # it is ahead of a log that an operator's override has cut short
                     return
                 self.flow.begin_turn(copy, message)
+                if node.stage.scouting:
+                    node.stage.scouting.window.resume(message.window_steps)
                 crew.note_progress(copy, self.saver.steps_per_s)
                 self._advance(node.stage)
             case Failed() if message.step <= node.real or copy.from_snapshot:

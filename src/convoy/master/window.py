@@ -53,6 +53,7 @@ class Window:
         self._plain_steps = plain_steps
         self._least_steps = _LEAST_STEPS * plain_steps
         self._size = 0.0
+        self._resumed_steps = 0
         self.gap_s = 0.0  # the least time between a group's rounds
         self.off = off
         self._rest = 0.0 if off is None else float("inf")  # this and the credits are in plain rounds
@@ -66,6 +67,11 @@ class Window:
     @property
     def paying(self) -> bool:
         return self._size > 0 and min(self._gained, self._credit) > _ALLOWANCE
+
+    def resume(self, steps: int) -> None:
+        """A group's scout ran this far under the run's last master. It counts for the first window only."""
+        if self.off is None and not self._size:
+            self._resumed_steps = max(self._resumed_steps, steps)
 
     def forbid(self, reason: str) -> None:
         self._size, self.off, self._rest = 0.0, reason, float("inf")
@@ -86,8 +92,8 @@ class Window:
             self._rest -= sample.steps / self._plain_steps
             if self._rest <= 0 and not (self.off == _SHORT_OF_CPU and now.lag_s > _SPARE_LAG_S):
                 self._cpu_credit = _MOST_CREDIT
-                self._resize(first_size)
-                self._rounds = 0.0
+                self._resize(max(first_size, min(self._resumed_steps, _MOST_COMPUTE * steps_per_trip)))
+                self._rounds, self._resumed_steps = 0.0, 0
                 self.off, self.gap_s, self._credit, self._gained = None, 0.0, _ALLOWANCE, 0.0
             return
         spare = now.urgency < _SPARE

@@ -97,6 +97,7 @@ class Guess(ForCopy):
     follows: bool = False  # these changes, and the answer's, are from the round before
     survey: list[int] | None = None  # input cells whose gains are wanted, over the first SURVEY_STEPS
     share: float = 1.0  # of the steps, which the host can afford; its agent sets this
+    patience_s: float | None = None  # the longest that the scout may take, if less than its host allows
 
 
 class Detach(ForCopy):
@@ -133,6 +134,7 @@ class Attached(ForCopy):
     kept_step: int
     step: int
     restored_step: Count
+    window_steps: Count = 0  # of its last Guess, from which a new master goes on
 
 
 class Outputs(ForCopy):
@@ -154,6 +156,7 @@ class Scouted(ForCopy):
     cpu_s: Amount
     off: Remark | None = None  # why this copy has no scouts
     gains: list[Gain] | None = None
+    held_s: Amount = 0.0  # from the Guess's arrival to this answer; its agent sets this
 
 
 class Failed(ForCopy):
