@@ -1,0 +1,175 @@
+"""What a release stored opens whole in this code, which carries on with it.
+
+record.py made each archive here with that release's own code. If a test fails, fix the code: an archive
+is never made again.
+"""
+
+import asyncio
+import json
+import os
+import shutil
+import ssl
+import tarfile
+from http.client import HTTPSConnection
+from pathlib import Path
+
+import msgspec
+import pyarrow.parquet
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+from support import fmus
+from support.fleets import Night
+
+from convoy.broker import config as broker_config
+from convoy.client import profile
+from convoy.client.api import Client
+from convoy.client.manifest import MANIFEST_KEY, Manifest
+from convoy.errors import Refused
+from convoy.fleet import description, provision
+from convoy.fleet.fleet import Fleet
+from convoy.fleet.layout import read_layout
+from convoy.fmi.platform import platform_id
+from convoy.host import audit
+from convoy.host import config as host_config
+from convoy.wire import joining, requests
+from convoy.wire.identity import Authority, Certificate, Identity
+from convoy.wire.route import Route
+
+pytestmark = pytest.mark.xdist_group("releases")
+
+
+@pytest.fixture(scope="module", params=sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda p: p.name)
+def stored(request, tmp_path_factory) -> Path:
+    folder = tmp_path_factory.mktemp("stored")
+    with tarfile.open(request.param) as tar:
+        for entry in tar:  # dated today, or the vault would sweep them away as abandoned
+            (folder / entry.name).parent.mkdir(parents=True, exist_ok=True)
+            (folder / entry.name).write_bytes(tar.extractfile(entry).read())
+    return folder
+
+
+@pytest.fixture(scope="module")
+def facts(stored):
+    return json.loads((stored / "facts.json").read_text())
+
+
+@pytest.fixture(scope="module")
+def night(stored, facts):
+    """The stored fleet, with new keys and addresses, once its runs have ended.
+
+    The owners have replaced their models since. The version that the runs pin is left only in ash's vault
+    and in the data of birch's host.
+    """
+    folder, path = stored / "upgraded", stored / "fleet.toml"
+    for kept in [*stored.glob("fleet/nodes/b*/data"), stored / "fleet/vaults"]:
+        shutil.copytree(kept, folder / kept.relative_to(stored / "fleet"))
+    for fmu in stored.glob("models/*/lag.fmu"):
+        fmus.pack(fmu, fmus.content_of(fmu) | {"resources/quirk": "nan"})
+    provision.plan(description.read(path), path, None).save(folder)
+    # The runs pin the recording machine's platform. The model's plain arithmetic is the same on any.
+    (stored / "sitecustomize.py").write_text(
+        f"from convoy.fmi import platform\nplatform.platform_id = lambda: {facts['platform']!r}\n"
+    )
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", os.pathsep.join(filter(None, [str(stored), os.getenv("PYTHONPATH")])))
+        with Fleet.up(path, folder) as fleet, Client(fleet.profile) as client:
+            night = Night(stored, [], fleet, client)
+            for run in facts["runs"]:
+                night.until(run["id"], lambda run: run.ended_at is not None)
+            yield night
+
+
+def manifest(stored, name):
+    return json.loads((stored / f"{name}.csv.manifest.json").read_text())
+
+
+def kept(now, before):
+    """`now` without the fields that have been added since `before`."""
+    if isinstance(now, dict) and isinstance(before, dict):
+        return {key: kept(value, before[key]) for key, value in now.items() if key in before}
+    if isinstance(now, list) and isinstance(before, list) and len(now) == len(before):
+        return list(map(kept, now, before))
+    return now
+
+
+def test_ended_runs_are_as_they_were_and_the_deleted_one_stays_gone(night, facts):
+    runs = night.json("status", *dict.fromkeys(run["batch"] for run in facts["runs"]))["runs"]
+    assert [run["id"] for run in runs] == [run["id"] for run in facts["runs"]]
+    for now, before in zip(runs, facts["runs"], strict=True):
+        if before["ended_at"]:
+            assert kept(now, before) | {"master": None} == before | {"master": None}
+        assert len(night.client.result(now["id"], partial=True).table()) == now["saved_step"] + 1
+
+
+def test_a_finished_run_exports_the_same_files(night, stored, facts, tmp_path):
+    night.client.export(facts["runs"][0]["id"], tmp_path / "finished.csv")
+    assert (tmp_path / "finished.csv").read_bytes() == (stored / "finished.csv").read_bytes()
+    before = manifest(stored, "finished")
+    assert kept(manifest(tmp_path, "finished"), before) == before
+    inside = pyarrow.parquet.read_metadata(stored / "finished.parquet").metadata[MANIFEST_KEY.encode()]
+    assert msgspec.json.decode(inside, type=Manifest) == msgspec.convert(before, Manifest)
+
+
+@pytest.mark.parametrize("name", ["unfinished", "queued"])
+def test_an_open_run_finishes_with_the_bits_of_that_releases_reference(night, stored, name):
+    assert night.client.result(name).manifest().digest == manifest(stored, name)["digest"]
+
+
+def test_a_unit_goes_on_from_its_stored_snapshot_and_the_others_by_replay(night, stored):
+    snapshot_steps = [int(path.name.partition("-")[0]) for path in stored.glob("fleet/**/snapshots/*/*")]
+    from_steps = {each.unit: each.from_step for each in reversed(night.client.run("unfinished").recoveries)}
+    assert from_steps == {"first": max(snapshot_steps), "second": 0, "third": 0}
+
+
+def test_a_rerun_gives_the_same_bits(night, stored, facts):
+    (run,) = night.client.wait(night.client.rerun(facts["runs"][0]["id"]))
+    assert night.client.result(run).manifest().digest == manifest(stored, "finished")["digest"]
+
+
+def test_invitations_are_still_open_used_or_revoked(night, facts, tmp_path):
+    ca_der = Authority.load(night.fleet.folder / "authority").ca.public_bytes(Encoding.DER)
+
+    def join(state):
+        invitation = joining.Invitation.parse(facts["invitations"][state])
+        invitation = msgspec.structs.replace(invitation, brokers=night.fleet.layout.brokers, ca_der=ca_der)
+        return asyncio.run(joining.join(invitation, "cy", tmp_path / state, Route("")))
+
+    assert join("open").identity == Identity("customer", "open", "cy")
+    for state in "used", "revoked":
+        with pytest.raises(Refused, match=state):
+            join(state)
+
+
+def test_the_removed_broker_and_the_metrics_token_are_remembered(night, facts):
+    address = night.fleet.layout.brokers["broker-1"]
+    with Client(night.fleet.operator_profile) as operator, pytest.raises(Refused, match="was removed"):
+        operator.request(requests.AddBroker("broker-4", address, "broker-4"))
+    tls = ssl.create_default_context(cafile=night.fleet.folder / "authority/ca.pem")
+    connection = HTTPSConnection(address, context=tls)
+    connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {facts['metrics_token']}"})
+    assert connection.getresponse().status == 200
+    connection.close()
+
+
+def test_configuration_files_certificates_and_audit_logs_are_read(stored):
+    fleet = stored / "fleet"
+    founders = broker_config.load(fleet / "nodes/broker-1/broker.toml").brokers
+    addresses = {name: site.address for name, site in founders.items()}
+    host = host_config.load(fleet / "nodes/birch-1/host.toml")
+    assert addresses == host.brokers
+    assert addresses.items() < profile.load(fleet / "profile.toml").brokers.items()
+    assert addresses.items() < read_layout(fleet).brokers.items()
+    assert host.policy_of("lag").seats == 2
+    events = {entry["event"] for entry in audit.entries(host)}
+    assert events and "unreadable" not in events
+    der = ssl.PEM_cert_to_DER_cert((host.credentials / "certificate.pem").read_text())
+    ca = x509.load_pem_x509_certificate((host.credentials / "ca.pem").read_bytes())
+    assert Certificate(der, ca).identity == Identity("host", "birch", "birch-1")
+
+
+def test_a_machine_like_the_recording_one_has_the_same_platform(facts):
+    """Or every run that pins it would stall after an upgrade."""
+    machine, library, digest = platform_id().split("/")
+    then_machine, then_library, then_digest = facts["platform"].split("/")
+    assert (machine, library) != (then_machine, then_library) or digest == then_digest
