@@ -209,6 +209,43 @@ def test_a_rerun_keeps_its_builds_unless_asked_for_the_current_ones(tmp_path):
         resolve(pinned(plan), [MODELS[0], MODELS[-1]])
 
 
+def with_unit(variables, name, **unit):
+    return tuple(msgspec.structs.replace(v, **unit) if v.name == name else v for v in variables)
+
+
+def test_a_rerun_on_models_with_other_units_converts_as_the_file_would(tmp_path):
+    (tmp_path / "c.csv").write_text("time,speed [km/h]\n0,36\n10,72\n")
+    wires = wire("c.speed", "inverter.speed", "convert = true") + wire(
+        "pack.T", "inverter.coolant", "convert = true"
+    )
+    [plan] = plans(
+        tmp_path, vehicle('[tables.c]\nfile = "c.csv"\n' + wires, pack='parameters.T0 = "20 degC"')
+    )
+    pack, inverter = (next(m for m in MODELS if m.name == name) for name in ("cells", "inverter"))
+    celsius = {"unit": "degC", "base_unit": None}
+    newer = [
+        msgspec.structs.replace(
+            pack,
+            outputs=with_unit(pack.outputs, "T", **celsius),
+            parameters=with_unit(pack.parameters, "T0", **celsius),
+        ),
+        msgspec.structs.replace(
+            inverter, inputs=with_unit(inverter.inputs, "speed", unit="mph", base_unit=None)
+        ),
+    ]
+    rerun = resolve(pinned(plan, current_models=True), newer)
+    assert rerun == resolve(load(tmp_path / "night.toml")[0], newer)
+    assert unit(rerun, "pack").parameters == {"T0": 20.0}
+    assert feed(rerun, "inverter.coolant").conversion is None
+    assert feed(rerun, "inverter.speed").conversion == (pytest.approx(0.621371), 0.0)
+
+
+def test_a_tilde_that_names_no_user_is_part_of_a_files_name(tmp_path):
+    (tmp_path / "~$c.csv").write_text("time,speed\n0,36\n10,72\n")
+    [plan] = plans(tmp_path, vehicle('[tables.c]\nfile = "~$c.csv"\n' + wire("c.speed", "inverter.speed")))
+    assert plan.tables[0].columns == ("speed",)
+
+
 def test_keep_chooses_the_columns_and_connected_outputs_stay_in_the_row(tmp_path):
     [plan] = plans(tmp_path, vehicle(LOOP, top='step = 1\nstop = 1\nkeep = ["*.cell[?].soc", "pack.T"]'))
     assert [column.name for column in plan.columns] == ["pack.T", "pack.cell[1].soc", "pack.cell[2].soc"]

@@ -93,7 +93,7 @@ def _host_settings(folder: Path, supplier: str, description: Description, path: 
     settings = configs.host_settings(description.suppliers[supplier])
     vault = settings.get("vault") or str(folder / "vaults" / supplier)
     if not vault.startswith("s3://"):
-        vault = str((path.parent / Path(vault).expanduser()).resolve())
+        vault = str(toml_file.beside(path, vault).resolve())
         Path(vault).mkdir(parents=True, exist_ok=True)
     # Whoever runs a fleet owns all its models, so there is nothing to hide from them.
     defaults = {"parameters": ["*"], "binaries": ["*"]} | settings.get("defaults", {})

@@ -5,7 +5,7 @@ Plans are stored in run logs, so a field may be added, with a default, but never
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from convoy.scenario.interface import Value, Variable, VariableType
 
@@ -101,6 +101,14 @@ class Connection(Struct, frozen=True, array_like=True):
     conversion: tuple[float, float] | None = None  # factor, offset
 
 
+class Stated(Struct, frozen=True, omit_defaults=True):
+    """Units of measure as the engineer wrote them, so that a rerun on other models converts afresh."""
+
+    converted: tuple[str, ...] = ()  # each UNIT.INPUT whose connection says `convert = true`
+    column_units: dict[str, str] = {}  # by TABLE.COLUMN
+    quantities: dict[str, dict[str, Value]] = {}  # parameters such as "20 degC", by unit
+
+
 class Plan(Struct, frozen=True):
     name: str
     step_s: float
@@ -110,6 +118,7 @@ class Plan(Struct, frozen=True):
     tables: tuple[Table, ...]
     columns: tuple[Column, ...]  # the kept outputs, in the result's order
     connections: tuple[Connection, ...]
+    stated: Stated = field(default_factory=Stated)
 
     @property
     def row_cells(self) -> int:

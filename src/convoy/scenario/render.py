@@ -1,7 +1,7 @@
 """From a plan back to a scenario, to run it again."""
 
 from convoy.scenario.definition import Scenario, Series, Unit, Wire
-from convoy.scenario.plan import Connection, Plan
+from convoy.scenario.plan import Connection, Plan, Table
 
 
 def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
@@ -9,10 +9,11 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
 
     With `current_models`, nothing is pinned: it is the same experiment on what suppliers offer today.
     """
+    stated, converted = plan.stated, set(plan.stated.converted)
     units = {
         unit.name: Unit(
             f"{group.supplier}/{unit.model}",
-            unit.parameters,
+            unit.parameters | stated.quantities.get(unit.name, {}),
             version=None if current_models else unit.sha256,
             platform=None if current_models else unit.platform,
         )
@@ -25,24 +26,25 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         step_s=plan.step_s,
         stop_s=plan.steps * plan.step_s,
         units={name: units[name] for name in plan.units},
-        connections=tuple(map(_wire, plan.connections)),
-        tables={
-            t.name: Series(
-                t.columns, (None,) * len(t.columns), t.times_s, t.values, t.interpolation, extend=True
-            )
-            for t in plan.tables
-        },
+        connections=tuple(_wire(each, each.target in converted) for each in plan.connections),
+        tables={table.name: _series(table, stated.column_units) for table in plan.tables},
         keep=tuple(column.name for column in plan.columns) or None,
     )
 
 
-def _wire(connection: Connection) -> Wire:
-    factor, offset = connection.conversion or (None, None)
+def _series(table: Table, column_units: dict[str, str]) -> Series:
+    units = tuple(column_units.get(f"{table.name}.{column}") for column in table.columns)
+    return Series(table.columns, units, table.times_s, table.values, table.interpolation, extend=True)
+
+
+def _wire(connection: Connection, convert: bool) -> Wire:
+    factor, offset = (None, None) if convert else connection.conversion or (None, None)
     return Wire(
         connection.source,
         connection.target,
         connection.delay_steps,
         connection.sample_steps,
+        convert=convert,
         factor=factor,
         offset=offset,
     )

@@ -8,7 +8,7 @@ from convoy.scenario.catalogue import Catalogue, Entry
 from convoy.scenario.definition import Scenario, Unit, at, placed
 from convoy.scenario.interface import Interface, Value, Variable
 from convoy.scenario.layout import Layout, Member
-from convoy.scenario.plan import Connection, Group, Plan, Table
+from convoy.scenario.plan import Connection, Group, Plan, Stated, Table
 from convoy.scenario.wording import listed
 
 
@@ -50,13 +50,16 @@ def notes(plan: Plan) -> list[str]:
 def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
     steps = form.check(scenario)
     entries: dict[str, Entry] = {}
-    members = []
+    members, quantities = [], {}
     for name, unit in scenario.units.items():
         try:
             entry = entries[name] = catalogue.find(unit)
-            members.append(Member(name, entry.interface, _parameters(name, unit, entry)))
+            values, measured = _parameters(name, unit, entry)
         except Refused as error:
             raise placed(f"units.{name}", error) from None
+        members.append(Member(name, entry.interface, values))
+        if measured:
+            quantities[name] = measured
     variables = sum(len(each.interface.inputs) + len(each.interface.outputs) for each in members)
     limits.require(variables, limits.VARIABLES, "inputs and outputs")
     size_bytes = sum(parameters.size_bytes(value) for each in members for value in each.parameters.values())
@@ -68,20 +71,37 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
         Connection(wire.source, wire.target, wire.delay_steps, wire.sample_steps, coupling.conversion)
         for wire, coupling in zip(scenario.connections, couplings.values(), strict=True)
     )
-    return Plan(
-        scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns, connections
+    stated = Stated(
+        tuple(wire.target for wire in scenario.connections if wire.convert),
+        {
+            c.wire.source: c.output.unit
+            for c in couplings.values()
+            if c.output.unit and c.producer not in entries
+        },
+        quantities,
     )
+    return Plan(
+        scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns,
+        connections, stated,
+    )  # fmt: skip
 
 
-def _parameters(name: str, unit: Unit, entry: Entry) -> dict[str, Value]:
-    values = {}
+def _parameters(name: str, unit: Unit, entry: Entry) -> tuple[dict[str, Value], dict[str, Value]]:
+    """All as the model takes them, and those that have a unit of measure as they were written."""
+    values, measured = {}, {}
     for key, value in unit.parameters.items():
         variable = entry.variable(name, "parameter", entry.as_spelled(key) if key in unit.spelled else key)
         try:
             values[variable.name] = parameters.typed(value, variable, unit.spelled.get(key))
         except Refused as error:
             raise placed(f"parameter {key}", error) from None
-    return values
+        if variable.type in ("Float64", "Float32") and _holds_text(value):
+            measured[variable.name] = value
+    return values, measured
+
+
+def _holds_text(value: Value) -> bool:
+    return any(map(_holds_text, value)) if isinstance(value, list) else isinstance(value, str)
 
 
 def _tables(scenario: Scenario, couplings: dict[str, wiring.Coupling], steps: int) -> tuple[Table, ...]:

@@ -1,6 +1,7 @@
 """Reading a TOML file that a person wrote into a msgspec Struct, with messages that name the place."""
 
 import functools
+import os
 import re
 import tomllib
 import types
@@ -62,13 +63,18 @@ def parse(path: Path) -> dict[str, Any]:
         raise Refused(f"{path}: is nested too deeply") from None
 
 
+def beside(path: Path, name: str) -> Path:
+    """What a name in the file at `path` stands for. A `~` that names no user's home is plain text."""
+    return path.parent / os.path.expanduser(name)
+
+
 def convert(document: dict[str, Any], schema: type[T], path: Path) -> T:
     """What `parse` gave for `path`, as a `schema`."""
 
     def beside_file(wanted: type, value: object) -> Path:
         if wanted is not Path or not isinstance(value, str):
             raise TypeError("Expected `Path`, got something else")
-        return path.parent / Path(value).expanduser()
+        return beside(path, value)
 
     def check_value(value: object, wanted: Any, place: str) -> None:
         try:
