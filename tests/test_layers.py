@@ -22,6 +22,7 @@ MAY_IMPORT = {
     "host": BASE | {"fmi", "vault"},
     "client": BASE,
     "examples": BASE,
+    "reference": BASE | {"client", "fmi"},
     "checker": set(),
     "fleet": BASE | {"checker", "client", "examples", "host", "broker"},
     "web": BASE | {"client"},

@@ -16,12 +16,12 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from convoy.cli.reference import reference_results
 from convoy.client.api import Client, load_scenarios
 from convoy.client.selection import Selection
 from convoy.examples.layout import Example
 from convoy.examples.write import make, save
 from convoy.fleet.fleet import Fleet
+from convoy.reference.results import reference_results
 
 
 def convoy(*arguments, profile=None, expect=0, cwd=None) -> subprocess.CompletedProcess:

@@ -11,7 +11,6 @@ import typer
 
 from convoy.cli.output import say, table
 from convoy.cli.progress import follow
-from convoy.cli.reference import reference_results
 from convoy.cli.status_view import show_runs
 from convoy.client.api import Client, in_parallel, load_scenarios
 from convoy.client.overview import overview
@@ -21,6 +20,7 @@ from convoy.client.wording import count, duration
 from convoy.errors import ConvoyError
 from convoy.examples.write import write
 from convoy.fleet.fleet import Fleet
+from convoy.reference.results import reference_results
 from convoy.wire.status import RunStatus
 
 _KILL_HOST_AT = 0.2  # of the night's steps

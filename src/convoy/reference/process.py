@@ -1,0 +1,122 @@
+"""One scenario's models in a child process, which pipes its rows back.
+
+So a model's crash or hang fails one scenario, what it prints goes to standard error, and nothing that it does
+to its process reaches the next scenario or the writers.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+import msgspec
+
+from convoy.errors import ConvoyError
+from convoy.fmi import progress
+from convoy.fmi.model import Model
+from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.plan import Plan
+
+_READ_BYTES = 1 << 20
+_ORDER_FILE, _ERROR_FILE, _PROGRESS_FOLDER = "order", "error", "progress"
+HANG_TIMEOUT_S = 60.0
+_LOOKS = 10  # at the units' progress, in one hang timeout
+
+
+def blocks(
+    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, _first_wanted: int
+) -> Iterator[tuple[int, int, bytes]]:
+    """All the plan's rows, as `client.result.Blocks`. `models` is keyed by SHA-256."""
+    row_bytes = plan.row_cells * CELL_BYTES
+    with tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch:
+        Path(scratch, _ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models)))
+        Path(scratch, _PROGRESS_FOLDER).mkdir()
+        child = subprocess.Popen(
+            [sys.executable, "-P", "-m", __name__, scratch],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            cwd=scratch,  # models write where they stand
+            env=os.environ | {"TMPDIR": scratch},
+        )
+        watch = _Watch(child, Path(scratch, _PROGRESS_FOLDER), hang_timeout_s)
+        with child:
+            assert child.stdout
+            try:
+                step = 0
+                while row_bytes and step <= plan.steps:
+                    wanted = min(max(_READ_BYTES // row_bytes, 1), plan.steps + 1 - step)
+                    rows = child.stdout.read(wanted * row_bytes)
+                    if not (count := len(rows) // row_bytes):
+                        break
+                    yield step, count, rows[: count * row_bytes]
+                    step += count
+                status = child.wait()
+            finally:
+                watch.stop()
+                child.kill()
+        if (error := Path(scratch, _ERROR_FILE)).exists():
+            raise ConvoyError(f"{plan.name}: {error.read_text()}")
+        if status or row_bytes:
+            how = signal.strsignal(-status) if status < 0 else f"exit status {status}"
+            deed = f"hung for {hang_timeout_s:g} s" if watch.hung else f"ended its process ({how})"
+            if call := watch.call():
+                raise ConvoyError(f"{plan.name}: {plan.units[call.unit_index]} {deed} at step {call.step}")
+            raise ConvoyError(f"{plan.name}: a model {deed} at step {step} or later")
+        yield 0, plan.steps + 1, b""  # no unit has an output
+
+
+class _Watch:
+    """Kills a child that stays in one call of a model for too long."""
+
+    def __init__(self, child: subprocess.Popen[bytes], folder: Path, timeout_s: float) -> None:
+        self.hung = False
+        self._folder = folder
+        self._stopped = threading.Event()
+        self._thread = threading.Thread(target=self._look, args=(child, timeout_s), daemon=True)
+        self._thread.start()
+
+    def call(self) -> progress.Progress | None:
+        """The call that the child is in, or died in, with its unit's place in the plan."""
+        for file in self._folder.iterdir():
+            if (found := progress.read_file(file)).unit_index >= 0:
+                return found._replace(unit_index=int(file.name))
+        return None
+
+    def stop(self) -> None:
+        self._stopped.set()
+        self._thread.join()
+
+    def _look(self, child: subprocess.Popen[bytes], timeout_s: float) -> None:
+        before, looks = None, 0  # counted rather than timed, so that a suspended job is not taken for hung
+        while not self._stopped.wait(min(timeout_s / _LOOKS, threading.TIMEOUT_MAX)):
+            call = self.call()
+            before, looks = call, looks + 1 if call and call == before else 0
+            if looks == _LOOKS:
+                self.hung = True
+                child.kill()
+
+
+def _child(scratch: Path) -> None:
+    from convoy.fmi.reference import run
+
+    pipe = os.fdopen(os.dup(1), "wb")
+    os.dup2(2, 1)
+    plan, models = msgspec.msgpack.decode(
+        (scratch / _ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model]]
+    )
+    with pipe:
+        try:
+            for rows in run(plan, models, scratch / _PROGRESS_FOLDER):
+                pipe.write(rows)
+                pipe.flush()
+        except ConvoyError as error:
+            (scratch / _ERROR_FILE).write_text(str(error), errors="backslashreplace")
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    _child(Path(sys.argv[1]))
