@@ -201,6 +201,7 @@ def test_a_run_is_not_denied_by_a_directory_master_whose_entry_for_it_is_damaged
     cluster["b1"].boot()
     cluster["b2"].boot()
     cluster["b1"].lets_out = lambda peer, message: type(message).__name__ != "Fetch"
+    cluster["b2"].lets_out = lambda peer, message: type(message).__name__ != "Canvass"  # so that b1 wins
     cluster.until(lambda: cluster["b1"].logs.leads("directory"))
     assert not cluster.ask(rq.GetStatus([run]), "b1").refused
     cluster["b1"].lets_out = None

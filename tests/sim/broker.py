@@ -55,6 +55,7 @@ class SimBroker:
         self.network.send(self.name, target, msgpack.encode(envelope))
 
     def _tick(self):
+        self.logs.set_full(self.disk.nearly_full)
         self.logs.tick(self.network.clock.now_s)
         self.process.after(TICK_S, self._tick)
 

@@ -36,6 +36,7 @@ class FakeDisk:
         self.random = random
         self.sync_s = 0.004
         self.full = False
+        self.nearly_full = False  # it still takes writes
         self.syncs = 0
         self.ever_synced: set[tuple[str, int, int]] = set()  # log, epoch, index
         self._has_witness = witness

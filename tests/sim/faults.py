@@ -83,6 +83,10 @@ class Faults:
         self.brokers[name].disk.full = True
         self.later(setattr, self.brokers[name].disk, "full", False)
 
+    def nearly_fill_disk(self, name):
+        self.brokers[name].disk.nearly_full = True
+        self.later(setattr, self.brokers[name].disk, "nearly_full", False)
+
     def slow_disk(self, name):
         self.brokers[name].disk.sync_s = self.random.choice([0.05, 0.5, 3.0])
         self.later(setattr, self.brokers[name].disk, "sync_s", 0.004)
@@ -117,6 +121,6 @@ class Faults:
         self.network.heal()
         self.network.loss, self.network.stray, self.network.delay_s = 0.0, 0.0, 0.002
         for name, broker in self.brokers.items():
-            broker.disk.full, broker.disk.sync_s = False, 0.004
+            broker.disk.full, broker.disk.nearly_full, broker.disk.sync_s = False, False, 0.004
             broker.process.resume()
             self.revive(name)

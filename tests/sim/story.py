@@ -24,6 +24,7 @@ class Story(Faults):
             self.crash, self.cut_power, self.cut_all_power, self.swap_disk, self.damage_record,
             self.fill_disk, self.slow_disk, self.pause, self.partition, self.cut_one_way,
             self.degrade_network, self.hand_over, self.change_members, self.lose_for_good,
+            self.nearly_fill_disk,
         ]  # fmt: skip
         self.faults = random.sample(faults, random.randint(2, len(faults)))
         self.fault_gap_s = random.choice([0.3, 1.0, 2.0])

@@ -1,7 +1,7 @@
 """The other brokers: which of them are up, and how to put a question to one."""
 
 import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from typing import Any
 
 import msgspec
@@ -9,8 +9,9 @@ import msgspec
 from convoy.broker.tasks import Future, Signal, Tasks
 from convoy.wire.peers import Answer, Ask, Beat, PeerMessage, Question, ReadJob, ReadRows, Store
 
-# Silence is counted in this broker's own ticks, so that a pause here is not held against others.
-_SILENT_TICKS = 30
+# The log judges who is alive. A broker whose disk has failed passes for dead there, but still beats.
+# These count this broker's own ticks, so that a pause here is not held against others.
+_SILENT_TICKS, _FAILED_SILENT_TICKS = 10, 30
 _BULKY = (Store, ReadJob, ReadRows)
 
 
@@ -87,10 +88,14 @@ class Peers:
             if asked == peer:
                 answered.set(None)
 
-    def tick(self) -> None:
+    def tick(self, alive: Container[str] = ()) -> None:
+        """A peer that is `alive` to the log stays up, however late its beats are."""
         for peer in list(self._silent_ticks):
             self._silent_ticks[peer] += 1
-            if self._silent_ticks[peer] > _SILENT_TICKS:
+            failed = self.name not in alive or self.beats[peer].state == "disk failed"
+            if peer not in alive and self._silent_ticks[peer] > (
+                _FAILED_SILENT_TICKS if failed else _SILENT_TICKS
+            ):
                 self.lose(peer)
 
     async def _serve(self, peer: str, ask: Ask) -> None:

@@ -37,7 +37,7 @@ class Confirmations:
             if replica and replica.lead and replica.lead.announced and replica.members:
                 round_.unproven[log] = (replica.lead, set())
                 for peer in replica.members.everyone:
-                    if peer != node.name and peer in node.peers.alive:
+                    if peer != node.name and peer in node.present(replica):
                         questions.setdefault(peer, {})[log] = replica.lead.epoch
         for peer, epochs in questions.items():
             node.outbox.send_now(peer, Confirm(self._serial, epochs))

@@ -59,6 +59,12 @@ class Elections:
         replica.master = None
         self._due_s[replica] = self._turn_at_s(replica) + TURN_S
 
+    def mourn(self, replica: Replica) -> None:
+        """Gives up a dead master. A member that noticed sooner was refused, and should ask again."""
+        replica.master = None
+        if self._turn(replica):
+            self._node.tell_involved(replica, Seek(replica.log))
+
     def poll(self) -> None:
         """Begins the elections that are due. Those that only refill a replica must not swamp the rest."""
         now_s, urgent, chores = self._node.now_s, list[Replica](), list[Replica]()
@@ -78,6 +84,12 @@ class Elections:
             replica.store()
 
     def on_seek(self, peer: str, replica: Replica) -> None:
+        ballot, members = replica.ballot, replica.members
+        if ballot and ballot.trial and members and peer in members.everyone and peer not in ballot.votes:
+            self._node.outbox.send(peer, Canvass(replica.log, ballot.epoch, True, replica.position, members))
+        self._guide(peer, replica)
+
+    def _guide(self, peer: str, replica: Replica) -> None:
         retire = replica.retirement()
         if retire and peer not in retire.members.now:
             self._node.outbox.send(peer, retire)
@@ -97,7 +109,7 @@ class Elections:
                 trust = Trust.REFUSED
             elif canvass.position < replica.position and replica.ballot is None:
                 self._due_s[replica] = self._node.now_s
-            self.on_seek(peer, replica)
+            self._guide(peer, replica)
         else:
             self.promise(replica, canvass.epoch)
             if trust:
@@ -147,14 +159,14 @@ class Elections:
             (node.name in members.everyone or being_removed)
             and self._merge.recovered(members)
             and (replica.position >= head.known or node.overridden(members))
-            and node.majority(members, node.peers.alive)
+            and node.majority(members, node.present(replica))
         )
 
     def _canvass(self, replica: Replica, members: Members, epoch: int, trial: bool) -> None:
         node = self._node
         replica.ballot = Ballot(epoch, trial, {node.name: replica.trust(replica.position)})
         for peer in replica.head.involved if node.overridden(members) else members.everyone:
-            if peer != node.name and peer in node.peers.alive:
+            if peer != node.name and peer in node.present(replica):
                 node.outbox.send(peer, Canvass(replica.log, epoch, trial, replica.position, members))
         self._count(replica, replica.ballot)
 
@@ -203,4 +215,4 @@ class Elections:
             return name != members.now[0], blake2b(f"{replica.log} {name}".encode(), digest_size=8).digest()
 
         own = order(node.name)
-        return sum(name in node.peers.alive and order(name) < own for name in members.now)
+        return sum(name in node.present(replica) and order(name) < own for name in members.now)

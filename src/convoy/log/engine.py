@@ -11,7 +11,7 @@ from convoy.log import messages as m
 from convoy.log.confirm import Confirmations
 from convoy.log.election import Elections
 from convoy.log.merge import Merge
-from convoy.log.model import Batch, Head, Ledger, Put, Reader, Stored
+from convoy.log.model import DIRECTORY, Batch, Head, Ledger, Put, Reader, Stored
 from convoy.log.node import Events, Node
 from convoy.log.outbox import Outbox
 from convoy.log.peers import Arrival, Peers
@@ -78,6 +78,16 @@ class Engine:
         """A hint that the peer has died, which shortens the wait for its next heartbeat."""
         self._node.peers.closed(peer, self._node.now_s)
 
+    def peer_arriving(self, peer: str) -> None:
+        """Part of a large envelope has come, and the peer's heartbeats wait behind the rest."""
+        self._node.peers.arriving(peer, self._node.now_s)
+
+    def set_full(self, full: bool) -> None:
+        """A broker whose disk is nearly full serves the directory only, so that runs can still be deleted."""
+        if full != self._node.peers.full:
+            self._node.peers.full = full
+            self._review_all()
+
     def receive(self, peer: str, envelope: m.Envelope) -> None:
         node, ledger = self._node, self._node.ledger
         if node.peers.mute or peer in ledger.written_off or peer == node.name:
@@ -94,7 +104,8 @@ class Engine:
             return
         if arrival is not Arrival.NEXT:
             self._doubt(peer, restarted=arrival is Arrival.AFTER_RESTART)
-        if envelope.hears != (peer in node.peers.alive):
+        roomy = envelope.hears and not (envelope.full or node.peers.full)
+        if (envelope.hears, roomy) != (peer in node.peers.alive, peer in node.peers.roomy):
             self._review_all()
         for message in envelope.messages:
             self._handle(peer, message)
@@ -103,6 +114,7 @@ class Engine:
         node = self._node
         if self._ticked_at_s is not None:
             node.now_s += min(now_s - self._ticked_at_s, LONGEST_TICK_S)
+            node.peers.own_gaps.note(now_s - self._ticked_at_s, node.now_s)
         self._ticked_at_s = now_s
         if node.outbox.writing and node.now_s > self._writing_since_s + HUNG_DISK_S:
             node.peers.mute = True
@@ -179,6 +191,8 @@ class Engine:
                 self.delete(message.log)
             case _ if message.log in self._node.deleted:
                 self._node.outbox.send(peer, m.Gone(message.log))
+            case _ if self._node.peers.full and message.log != DIRECTORY:
+                pass
             case _:
                 if isinstance(message, m.Append | m.Canvass):
                     if not self._merge.recovered(message.members):
@@ -257,8 +271,8 @@ class Engine:
         for replica in list(node.active.values()):
             if replica.lead:
                 self._replication.review(replica)
-            elif replica.master not in node.peers.alive:
-                replica.master = None
+            elif replica.master is not None and replica.master not in node.present(replica):
+                self._elections.mourn(replica)
             self._elections.review(replica)
             self._elections.hurry(replica)
         node.outbox.wake()

@@ -117,17 +117,18 @@ class Logs(Engine):
         node, replica = self._node, self._node.active.get(log)
         if replica is None:
             return []
-        if node.peers.mute:
+        present = node.present(replica)
+        if node.name not in present:
             return [node.name]
         if replica.lead and replica.members:
             counted = {node.name} | {peer for peer, p in replica.lead.progress.items() if p.counts}
-            if node.majority(replica.members, counted & node.peers.alive):
+            if node.majority(replica.members, counted & present):
                 return []
         elif replica.master is not None:
             return []
         members = replica.members
         names = members.everyone if members and not node.overridden(members) else replica.head.involved
-        return sorted(name for name in node.survivors(names) if name not in node.peers.alive)
+        return sorted(name for name in node.survivors(names) if name not in present)
 
     def alive(self) -> set[str]:
         """The brokers that can serve, with this one unless its disk fails."""
@@ -146,7 +147,7 @@ class Logs(Engine):
     def hand_over(self, log: str, to: str) -> bool:
         """Resigns in favour of another member, once that has every record. False if it cannot take over."""
         replica = self._held(log)
-        if not (replica and replica.lead and to in self.members(log) and to in self._node.peers.alive):
+        if not (replica and replica.lead and to in self.members(log) and to in self._node.present(replica)):
             return False
         progress = replica.lead.progress.get(to)
         if progress is None or not progress.counts:

@@ -156,6 +156,7 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     lives: dict[str, int]
     written_off: tuple[str, ...]
     messages: list[Message]
+    full: bool = False  # the sender serves the directory only
 
 
 def payload_bytes(message: Message) -> int:

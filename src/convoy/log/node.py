@@ -49,6 +49,10 @@ class Node:
             self.replicas[log] = Replica(log, Head(), self.reader, self.outbox)
         return self.replicas[log]
 
+    def present(self, replica: Replica) -> set[str]:
+        """The brokers that can serve this log just now."""
+        return self.peers.alive if replica.log == DIRECTORY else self.peers.roomy
+
     def notify(self, notice: Callable[[], None]) -> None:
         self.notices.append(notice)
         self.outbox.wake()
@@ -57,7 +61,7 @@ class Node:
         """A question goes only to the living. News goes to all: one that seems dead may still rely on us."""
         question = isinstance(message, Seek | Fetch)
         for peer in self.peers.names if replica.log == DIRECTORY else replica.head.involved:
-            if peer != self.name and peer not in but and (peer in self.peers.alive or not question):
+            if peer != self.name and peer not in but and (peer in self.present(replica) or not question):
                 self.outbox.send(peer, message)
 
     def survivors(self, names: tuple[str, ...]) -> tuple[str, ...]:

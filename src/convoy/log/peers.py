@@ -1,17 +1,21 @@
 """Which brokers are alive. It is judged for each peer, never for each log, so an idle log costs nothing."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from convoy.log.messages import Envelope, Message, payload_bytes
 from convoy.log.model import Ledger
 
-HEARTBEAT_S = 0.25
-SILENCE_S = 1.5
+HEARTBEAT_S = 0.15
+LEAST_SILENCE_S, MOST_SILENCE_S = 0.8, 3.0
 CLOSED_SILENCE_S = 0.3
 ENVELOPE_BYTES = 4 << 20
+_PATIENCE = 2.0  # times the longest recent gap
+_HALF_LIFE_S = 30.0  # of the memory of a gap
+_FIRST_GAP_S = 0.75  # assumed at our start
 
 
 class Arrival(Enum):
@@ -24,22 +28,46 @@ class Arrival(Enum):
 
 
 @dataclass(slots=True)
+class _Gaps:
+    """The longest that a broker has lately gone without a sign of life, and still been there."""
+
+    _gap_s: float = _FIRST_GAP_S
+    _at_s: float = 0.0
+
+    def longest_s(self, now_s: float) -> float:
+        return self._gap_s * math.exp2((self._at_s - now_s) / _HALF_LIFE_S)
+
+    def note(self, gap_s: float, now_s: float) -> None:
+        if self.longest_s(now_s) < gap_s < MOST_SILENCE_S:  # a longer one was an outage, and not load
+            self._gap_s, self._at_s = gap_s, now_s
+
+
+@dataclass(slots=True)
 class _Peer:
     boot: int = 0
     received: int = 0
     sent: int = 0
+    heard_at_s: float = 0.0
     heard_until_s: float = 0.0
+    gaps: _Gaps = field(default_factory=_Gaps)
     hears_us: bool = False
-    told_hears: bool = False
+    full: bool = False
+    told: tuple[bool, bool] = (False, False)  # that we hear it, and that we are full
     heartbeat_at_s: float = 0.0
 
 
 class Peers:
-    """Heartbeats and envelopes. A peer is alive while each of us hears the other."""
+    """Heartbeats and envelopes. A peer is alive while each of us hears the other.
+
+    How long it may be silent follows the load: brokers that have lately been slow are given longer.
+    """
 
     def __init__(self, name: str, boot: int, ledger: Ledger, send: Callable[[str, Envelope], None]) -> None:
         self.alive = {name}
+        self.roomy = {name}  # of those, the ones that serve runs' logs as well as the directory
         self.mute = False  # our disk does not work, so we pass for dead
+        self.full = False  # it has room for the directory only, so for all other logs we pass for dead
+        self.own_gaps = _Gaps()  # between our ticks: what holds us up is likely to hold up the others
         self._name = name
         self._boot = boot
         self._ledger = ledger
@@ -63,22 +91,36 @@ class Peers:
             return Arrival.LATE
         else:
             arrival = Arrival.NEXT if envelope.serial == peer.received + 1 else Arrival.AFTER_LOSS
-        peer.boot, peer.received, peer.hears_us = envelope.boot, envelope.serial, envelope.hears
-        peer.heard_until_s = now_s + SILENCE_S
+        if arrival is not Arrival.AFTER_RESTART:
+            peer.gaps.note(now_s - peer.heard_at_s, now_s)
+        peer.boot, peer.received = envelope.boot, envelope.serial
+        peer.hears_us, peer.full = envelope.hears, envelope.full
+        self._prolong(peer, now_s)
         return arrival
+
+    def arriving(self, name: str, now_s: float) -> None:
+        if (peer := self._peers.get(name)) and now_s < peer.heard_until_s:
+            self._prolong(peer, now_s)
+
+    def _prolong(self, peer: _Peer, now_s: float) -> None:
+        silence_s = _PATIENCE * max(peer.gaps.longest_s(now_s), self.own_gaps.longest_s(now_s))
+        peer.heard_at_s = now_s
+        peer.heard_until_s = now_s + min(max(silence_s, LEAST_SILENCE_S), MOST_SILENCE_S)
 
     def closed(self, name: str, now_s: float) -> None:
         if peer := self._peers.get(name):
             peer.heard_until_s = min(peer.heard_until_s, now_s + CLOSED_SILENCE_S)
 
     def judge(self, now_s: float) -> bool:
-        """Brings `alive` up to date, and says whether it changed."""
+        """Brings `alive` and `roomy` up to date, and says whether they changed."""
         alive = set()
         if not self.mute:
             alive = {name for name, p in self._peers.items() if p.hears_us and now_s < p.heard_until_s}
             alive.difference_update(self._ledger.written_off)
             alive.add(self._name)
-        changed, self.alive = alive != self.alive, alive
+        roomy = set() if self.full else alive.difference(name for name, p in self._peers.items() if p.full)
+        changed = (alive, roomy) != (self.alive, self.roomy)
+        self.alive, self.roomy = alive, roomy
         return changed
 
     def post(self, messages: list[tuple[str, Message]], now_s: float) -> None:
@@ -88,14 +130,14 @@ class Peers:
             by_peer.setdefault(name, []).append(message)
         for name, peer in self._peers.items():
             hears = not self.mute and now_s < peer.heard_until_s
-            due = name in by_peer or now_s >= peer.heartbeat_at_s or hears != peer.told_hears
+            due = name in by_peer or now_s >= peer.heartbeat_at_s or (hears, self.full) != peer.told
             if not due or name in self._ledger.written_off:
                 continue
-            peer.heartbeat_at_s, peer.told_hears = now_s + HEARTBEAT_S, hears
+            peer.heartbeat_at_s, peer.told = now_s + HEARTBEAT_S, (hears, self.full)
             for part in _split(by_peer.get(name, [])):
                 peer.sent += 1
                 lives, written_off = self._ledger.lives, self._ledger.written_off
-                self._send(name, Envelope(self._boot, peer.sent, hears, lives, written_off, part))
+                self._send(name, Envelope(self._boot, peer.sent, hears, lives, written_off, part, self.full))
 
 
 def _split(messages: list[Message]) -> list[list[Message]]:

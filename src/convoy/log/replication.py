@@ -62,10 +62,10 @@ class Replication:
     def review(self, replica: Replica) -> None:
         """Acts on a change among the peers."""
         assert replica.lead and replica.members
-        if not self._node.majority(replica.members, self._node.peers.alive):
+        if not self._node.majority(replica.members, self._node.present(replica)):
             self.step_down(replica)
             return
-        if replica.lead.successor not in self._node.peers.alive:
+        if replica.lead.successor not in self._node.present(replica):
             replica.lead.successor = None
         self._choose_targets(replica, replica.lead)
         self.advance(replica)
@@ -115,7 +115,7 @@ class Replication:
         """Asks again where an Ack is overdue. Only the question is repeated, so that nothing piles up."""
         node = self._node
         for (replica, peer), at_s in list(self._probe_at_s.items()):
-            if node.now_s >= at_s and peer in node.peers.alive:
+            if node.now_s >= at_s and peer in node.present(replica):
                 self._post(replica, peer, [])
 
     def drain(self) -> Iterator[Replica]:
@@ -142,7 +142,7 @@ class Replication:
             self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(members.now)))
         elif node.name not in members.now:
             self.step_down(replica, max(members.now, key=lambda name: held.get(name, 0)))
-        elif wished and wished != members.now and node.majority(Members(wished), node.peers.alive):
+        elif wished and wished != members.now and node.majority(Members(wished), node.present(replica)):
             self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(wished, members.now)))
         elif lead.successor and held.get(lead.successor) == head.length:
             self.step_down(replica, lead.successor)
@@ -169,7 +169,7 @@ class Replication:
 
     def _send(self, replica: Replica, peer: str, in_turn: bool = False) -> None:
         progress, head = replica.lead and replica.lead.progress.get(peer), replica.head
-        if not progress or progress.awaited or peer not in self._node.peers.alive:
+        if not progress or progress.awaited or peer not in self._node.present(replica):
             return
         if progress.next > head.length:
             if not progress.counts or progress.match < head.length or progress.saved < head.saved:
@@ -222,7 +222,11 @@ class Replication:
         return progress
 
     def _has_room(self, peer: str) -> bool:
+        peers = self._node.peers
+        if peer not in peers.roomy:
+            return True  # only the directory goes to it, and what runs' logs sent before will not be answered
         if self._flight_bytes[peer] >= PEER_WINDOW_BYTES:
             return False
-        alive = self._node.peers.alive
-        return sum(size for name, size in self._flight_bytes.items() if name in alive) < TOTAL_WINDOW_BYTES
+        return (
+            sum(size for name, size in self._flight_bytes.items() if name in peers.roomy) < TOTAL_WINDOW_BYTES
+        )
