@@ -43,7 +43,7 @@ class Flow:
         self._plan = plan
         self._log = log
         self.send = send
-        self.saved_step = saved_step
+        self.saved_step = self._adopted_step = saved_step
         self.end_step = plan.steps  # lowered to the step before a failure
         self.sheet = Sheet(plan, max(saved_step, 0))
         self.sheet.load(log, saved_step)
@@ -158,17 +158,19 @@ class Flow:
         """Feed a group whose upstream has moved on, unless a larger block is worth waiting for."""
         if scouting := node.stage.active_scouting:
             scouting.advance()
-        elif node.inner or (
-            node.copy and node.outer_limit >= min(node.copy.sent + _BATCH_STEPS, self.ceiling)
-        ):
+        elif node.inner or (node.copy and node.outer_limit >= min(self._block_end(node.copy), self.ceiling)):
             self.feed(node)
+
+    def _block_end(self, copy: Copy) -> int:
+        """The step worth waiting for. After a change of master, the run's first save must wait for none."""
+        return copy.sent + (_BATCH_STEPS if copy.sent > self._adopted_step else 1)
 
     def can_wait(self, node: Node) -> bool:
         """Whether only a few rows wait for a group in no loop, on a host that has better things to do."""
         copy, limit = node.copy, min(node.outer_limit, self.ceiling)
         if copy is None or copy.host.load.lag_s < _BUSY_LAG_S or node.unchecked:
             return False
-        return limit < min(copy.sent + _BATCH_STEPS, self.end_step)
+        return limit < min(self._block_end(copy), self.end_step)
 
     def feed_copy(self, copy: Copy, limit: int) -> None:
         if not copy.attached:
