@@ -3,6 +3,8 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from convoy.scenario.plan import last_fed_step
+
 _MARGIN = 1e-9
 _LAPS = 64
 
@@ -17,7 +19,7 @@ class Edge(NamedTuple):
 
     def reach(self, row: int) -> int:
         """The last step that the consumer can take once the producer has given `row`."""
-        return (row // self.sample_steps + 1) * self.sample_steps - 1 + self.delay_steps
+        return last_fed_step(row, self.delay_steps, self.sample_steps)
 
 
 def steps_per_lap(cycle: Sequence[Edge]) -> float:

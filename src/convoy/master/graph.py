@@ -7,18 +7,13 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.plan import Group, Plan
+from convoy.scenario.plan import Group, Plan, last_fed_step
 
 if TYPE_CHECKING:
     from convoy.master.copy import Copy
     from convoy.master.scouting import Scouting
 
 UNLIMITED = 1 << 60
-
-
-def last_fed_step(row: int, delay_steps: int, sample_steps: int) -> int:
-    """The last step that reads nothing after this row of a producer."""
-    return row - row % sample_steps + sample_steps - 1 + delay_steps
 
 
 @dataclass(slots=True, eq=False)

@@ -7,8 +7,9 @@ earlier rows, so by induction over steps a proven row is the row that lockstep g
 
 from typing import NamedTuple
 
-from convoy.master.graph import Node, last_fed_step
+from convoy.master.graph import Node
 from convoy.master.sheet import Sheet
+from convoy.scenario.plan import last_fed_step
 
 
 class Trial(NamedTuple):

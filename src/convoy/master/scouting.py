@@ -8,11 +8,12 @@ from dataclasses import dataclass
 from convoy.master.context import Context
 from convoy.master.copy import Copy
 from convoy.master.flow import Flow
-from convoy.master.graph import Node, Stage, last_fed_step
+from convoy.master.graph import Node, Stage
 from convoy.master.proof import Proof, Trial
 from convoy.master.turns import Turns
 from convoy.master.window import Conditions, Sample, Window
 from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.plan import last_fed_step
 from convoy.wire.changes import Changes
 from convoy.wire.records import Job
 from convoy.wire.stepping import Guess, Scouted

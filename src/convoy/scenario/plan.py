@@ -56,6 +56,11 @@ class Source(Struct, frozen=True, array_like=True):
     sample_steps: int
 
 
+def last_fed_step(row: int, delay_steps: int, sample_steps: int) -> int:
+    """The last step that reads nothing after this row of a producer."""
+    return row - row % sample_steps + sample_steps - 1 + delay_steps
+
+
 class Group(Struct, frozen=True):
     """One supplier's units that lie in the same feedback loop, or a unit that lies in none."""
 
