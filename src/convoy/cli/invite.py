@@ -4,7 +4,6 @@ import asyncio
 import getpass
 import re
 import shlex
-import socket
 import sys
 import time
 from pathlib import Path
@@ -81,7 +80,7 @@ def join(
         if earlier.credentials != folder:
             raise Refused(f"{path}: is another profile; choose a new file with --output")
         route = Route(earlier.proxy if proxy is None else proxy, route.ca_file or earlier.ca_file)
-    name = name or re.sub(r"[^A-Za-z0-9]", "_", getpass.getuser())[:30] + "-" + _machine()
+    name = name or re.sub(r"[^A-Za-z0-9]", "_", getpass.getuser())[:30] + "-" + joining.machine_name()[:30]
     credentials = asyncio.run(joining.join(invitation, name, folder, route))
     configs.write_profile(path, invitation.brokers, {"proxy": route.proxy, "ca_file": route.ca_file})
     say(f"Joined as {credentials.identity}. To use it:")
@@ -100,7 +99,3 @@ def revoke(
         raise Refused("give either a name or --all")
     with Client(profile) as client:
         say(client.session.ask(requests.Revoke(company, name, only_known=not force), requests.Done).text)
-
-
-def _machine() -> str:
-    return re.sub(r"[^A-Za-z0-9-]", "-", socket.gethostname().partition(".")[0])[:30]

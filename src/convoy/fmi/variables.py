@@ -5,11 +5,11 @@ from typing import Any
 
 from convoy.fmi.layout import TEXT_TYPES, text_cells
 from convoy.scenario.interface import BaseUnit, Value, Variable
+from convoy.scenario.measures import DIMENSIONS
 
 MOST_CELLS = 1 << 22
 
 _FMI2_TYPES = {"Real": "Float64", "Integer": "Int32"}
-_BASE_UNITS = ("kg", "m", "s", "A", "K", "mol", "cd", "rad")
 _TRUE = ("true", "1")
 
 
@@ -38,7 +38,7 @@ def convert(source: Any, element: Any, units: dict[str, Any], text_bytes: int) -
         cells=cells,
         unit=attribute("unit") or None,
         base_unit=base
-        and BaseUnit(tuple(getattr(base, name) for name in _BASE_UNITS), base.factor, base.offset),
+        and BaseUnit(tuple(getattr(base, name) for name in DIMENSIONS), base.factor, base.offset),
         relative=attribute("relativeQuantity") in (True, *_TRUE),
         start=_start(kind, shape, element),
         minimum=limit("min"),

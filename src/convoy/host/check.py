@@ -11,10 +11,11 @@ from typing import Any, Literal, NamedTuple
 from msgspec import structs
 
 from convoy.errors import ConvoyError, Unavailable
-from convoy.host import policy, report
+from convoy.host import report
 from convoy.host.config import HostConfig, chosen
 from convoy.host.library import Library
 from convoy.host.storage import Storage
+from convoy.scenario.patterns import fits
 from convoy.scenario.wording import listed, quoted, suggestion
 from convoy.vault.store import VaultDown
 from convoy.wire.channel import Link
@@ -161,7 +162,7 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
         yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
     opened = config.policy_of(name).binaries or ()
     settable = (*interface.inputs, *interface.parameters)
-    if closed := [v.name for v in settable if v.type == "Binary" and not policy.fits(v.name, opened)]:
+    if closed := [v.name for v in settable if v.type == "Binary" and not fits(v.name, opened)]:
         yield Finding("note", name, f"customers cannot set {listed(closed)} until `binaries` lists them")
     own = config.policy.get(name)
     for key, variables in (
@@ -172,7 +173,7 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     ):
         known = [variable.name for variable in variables]
         for pattern in getattr(own, key, None) or ():
-            if not any(policy.fits(each, [pattern]) for each in known):
+            if not any(fits(each, [pattern]) for each in known):
                 yield Finding(
                     "problem", name, f"{key}: nothing fits {quoted(pattern)}{suggestion(pattern, known)}"
                 )

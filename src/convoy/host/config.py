@@ -148,5 +148,5 @@ def load(path: Path) -> HostConfig:
     path = path.absolute()
     config = toml_file.read(path, HostConfig)
     if not config.vault_is_s3:
-        config.vault = str(path.parent / Path(config.vault).expanduser())
+        config.vault = str(toml_file.beside(path, config.vault))
     return config

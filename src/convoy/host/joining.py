@@ -1,8 +1,6 @@
 """From an invitation and a folder of FMUs to a host.toml with credentials beside it."""
 
 import logging
-import re
-import socket
 from pathlib import Path
 
 import tomli_w
@@ -75,9 +73,8 @@ async def join(text: str, answers: Answers, path: Path) -> None:
 def _document(invitation: joining.Invitation, answers: Answers) -> dict[str, object]:
     if answers.models is None:
         raise Refused("give the folder that holds the FMUs with --models")
-    machine = re.sub(r"[^A-Za-z0-9-]", "-", socket.gethostname().partition(".")[0])
     return {
-        "name": f"{invitation.company}-{machine}"[:63],
+        "name": f"{invitation.company}-{joining.machine_name()}"[:63],
         "supplier": invitation.company,
         "data": "data",
         "credentials": "credentials",

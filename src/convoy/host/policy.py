@@ -1,21 +1,16 @@
 """The owner's policy: what is published about a model, and what a message from the network may ask of it."""
 
-import fnmatch
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from convoy.errors import Refused
 from convoy.host.config import Policy
 from convoy.scenario import form, limits, parameters
 from convoy.scenario.interface import Interface, Value, Variable
+from convoy.scenario.patterns import fits
 from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
 from convoy.scenario.wording import quoted
-
-
-def fits(name: str, patterns: Iterable[str]) -> bool:
-    """`*` stands for any text and `?` for one character. Brackets are plain text, as in `x[1]`."""
-    return any(fnmatch.fnmatchcase(name, pattern.replace("[", "[[]")) for pattern in patterns)
 
 
 def published_parameters(variables: Sequence[Variable], policy: Policy) -> tuple[Variable, ...]:

@@ -14,7 +14,7 @@ STALE_S = 30.0
 
 
 class Report(Struct, kw_only=True):
-    """DATA/status.json. The agent writes it again about every second."""
+    """DATA/status.json. The agent writes it again every few seconds."""
 
     pid: int
     units: int

@@ -1,14 +1,24 @@
 """Choosing signals by name. `*` stands for any text and `?` for one character; brackets are plain text."""
 
 import fnmatch
+import functools
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from convoy.errors import Refused
 from convoy.scenario import limits
 from convoy.scenario.wording import quoted, suggestion
 
 _LONGEST_PATTERN = 1000
+
+
+def fits(name: str, patterns: Iterable[str]) -> bool:
+    return any(_compiled(pattern).match(name) for pattern in patterns)
+
+
+@functools.lru_cache(maxsize=1024)
+def _compiled(pattern: str) -> re.Pattern[str]:
+    return re.compile(fnmatch.translate(pattern.replace("[", "[[]")))
 
 
 def select(patterns: Sequence[str], names: Collection[str]) -> set[str]:
@@ -21,7 +31,7 @@ def select(patterns: Sequence[str], names: Collection[str]) -> set[str]:
     limits.require(wildcards * len(known), limits.PATTERN_TRIES, "pairs of a wildcard pattern and an output")
     for pattern in others:
         limits.require(len(pattern), _LONGEST_PATTERN, "characters in a pattern")
-        fitting = list(filter(re.compile(fnmatch.translate(pattern.replace("[", "[[]"))).match, names))
+        fitting = list(filter(_compiled(pattern).match, names))
         if not fitting:
             raise Refused(f"no output fits {quoted(pattern)}{suggestion(pattern, names)}")
         chosen.update(fitting)

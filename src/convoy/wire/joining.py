@@ -1,7 +1,9 @@
 """Invitations, and how a newcomer turns one into credentials."""
 
 import base64
+import re
 import secrets
+import socket
 import time
 import zlib
 from pathlib import Path
@@ -36,6 +38,11 @@ _TEXT_LIMIT = 100_000
 def new_token() -> str:
     """A secret for one invitation. Brokers store only its `token_sha256`."""
     return secrets.token_urlsafe(18)
+
+
+def machine_name() -> str:
+    """This machine's host name, fit to be part of a newcomer's name."""
+    return re.sub(r"[^A-Za-z0-9-]", "-", socket.gethostname().partition(".")[0])
 
 
 class Invitation(msgspec.Struct, frozen=True, array_like=True):
