@@ -71,9 +71,15 @@ def main() -> None:
             for pid in [pid for pid, known in numbers.items() if known == number]:
                 os.kill(pid, signal.SIGKILL)
             continue
-        if not (pid := os.fork()):
-            _become_worker(Path(folder), fds[0], fds[1], me)
-        numbers[pid] = number
+        try:
+            pid = os.fork()
+        except OSError as error:  # a limit on processes or memory must not cost the host its other workers
+            print(f"cannot start a worker: {error}", file=sys.stderr)
+            agent.send(msgspec.msgpack.encode((number, None)))
+        else:
+            if not pid:
+                _become_worker(Path(folder), fds[0], fds[1], me)
+            numbers[pid] = number
         for fd in fds:
             os.close(fd)
 

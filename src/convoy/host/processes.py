@@ -145,7 +145,7 @@ class Nursery:
         except ConnectionError:
             data = b""
         if data:
-            number, exit_code = msgspec.msgpack.decode(data, type=tuple[int, int])
+            number, exit_code = msgspec.msgpack.decode(data, type=tuple[int, int | None])
             self.processes.pop(number).ended(exit_code)
             return
         self.close()

@@ -158,7 +158,7 @@ class Tenant:
 
     def ended(self, exit_code: int | None) -> None:
         if exit_code is None:
-            self._lose("unknown", "the workers' parent process died")
+            self._lose("unknown", "the workers' parent process died, or could not start another")
         elif exit_code < 0:
             cause: Literal["killed", "crashed"] = "killed" if exit_code in _FROM_OUTSIDE else "crashed"
             self._lose(cause, f"the worker ended on signal {-exit_code} ({signal.strsignal(-exit_code)})")

@@ -1,0 +1,42 @@
+"""The process that forks an agent's workers."""
+
+import asyncio
+import os
+
+from convoy.host.processes import Nursery
+
+SECOND_FORK_FAILS = """
+import errno, itertools, os
+
+def fork(real=os.fork, calls=itertools.count(1)):
+    if next(calls) == 2:
+        raise OSError(errno.EAGAIN, os.strerror(errno.EAGAIN))
+    return real()
+
+os.fork = fork
+"""
+
+
+class Events:
+    def __init__(self):
+        self.exit_code = asyncio.get_running_loop().create_future()
+        self.ended = self.exit_code.set_result
+
+
+def test_a_fork_that_fails_costs_only_its_own_worker(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(SECOND_FORK_FAILS)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+
+    async def exit_codes():
+        nursery, workers = Nursery(tmp_path / "work"), [Events(), Events(), Events()]
+        try:
+            for events in workers:
+                nursery.start(events)
+            await workers[1].exit_code
+            nursery.kill(1)
+            nursery.kill(3)
+            return [await events.exit_code for events in workers]
+        finally:
+            nursery.close()
+
+    assert asyncio.run(exit_codes()) == [-9, None, -9]
