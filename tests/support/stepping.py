@@ -187,16 +187,16 @@ class Host:
     def discard(self, file):
         self.files.pop(file, None)
 
-    def fetch(self, run, group, at_most_step, to, done):
+    def fetch(self, run, group, at_most_step, to, origin, done):
         stored = self.world.vault.get((run, group), {})
         if steps := [step for step in stored if step <= at_most_step]:
             self.files[to] = stored[max(steps)]
-        agent = self.agent
-        self.world.after(0.3, lambda: agent is self.agent and done(bool(steps)))
+        agent, size_bytes = self.agent, len(self.files[to]) if steps else None
+        self.world.after(0.3, lambda: agent is self.agent and done(size_bytes))
 
-    def store(self, run, group, step, file, done):
-        self.world.vault.setdefault((run, group), {})[step] = self.files.pop(file)
-        self.world.after(0.3, done, True)
+    def store(self, run, group, step, file, origin, done):
+        self.world.vault.setdefault((run, group), {})[step] = state = self.files.pop(file)
+        self.world.after(0.3, done, len(state))
 
     def transfer_s(self, size_bytes):
         return 0.3

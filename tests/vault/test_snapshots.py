@@ -52,9 +52,9 @@ def store(config, step, data, run="b1-7", group=0):
 
 def fetch(config, at_most_step=10**9, run="b1-7", group=0):
     file = config.models / "in"
-    step = asyncio.run(Snapshots(config).fetch(run, group, at_most_step, file))
-    assert file.exists() == (step is not None)
-    found = None if step is None else (step, file.read_bytes())
+    fetched = asyncio.run(Snapshots(config).fetch(run, group, at_most_step, file))
+    assert file.exists() == (fetched is not None)
+    found = None if fetched is None else (fetched.step, file.read_bytes())
     file.unlink(missing_ok=True)
     return found
 
@@ -96,6 +96,20 @@ def test_only_what_changed_is_uploaded_even_if_the_rest_has_moved(config):
     store(config, 2, noise(MB + 13, 2) + fixed)
     assert sum(size for key, size in objects(config).items() if key not in before) < 1.6 * MB
     assert fetch(config) == (2, noise(MB + 13, 2) + fixed)
+
+
+@pytest.mark.parametrize("origin_is", ["alike", "another", "missing"])
+def test_only_what_the_origin_lacks_is_fetched(config, origin_is):
+    constant, origin, file = noise(6 * MB), config.models / "origin", config.models / "state"
+    state = noise(MB + 13, seed=1) + constant
+    if origin_is != "missing":
+        origin.write_bytes(noise(MB, seed=2) + constant if origin_is == "alike" else noise(7 * MB, seed=3))
+    file.write_bytes(state)
+    expected_bytes = asyncio.run(Snapshots(config).store("run", 0, 5, file, origin))
+    fetched = asyncio.run(Snapshots(config).fetch("run", 0, 5, file, origin))
+    assert file.read_bytes() == state
+    assert fetched.size_bytes == pytest.approx(expected_bytes, rel=0.01)
+    assert fetched.size_bytes < 2 * MB if origin_is == "alike" else fetched.size_bytes > 7 * MB
 
 
 def test_a_chunk_that_occurs_many_times_is_stored_once(config):

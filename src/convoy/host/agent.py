@@ -8,6 +8,7 @@ from convoy.host.library import Library
 from convoy.host.meter import Meter
 from convoy.host.places import Places
 from convoy.host.shell import Shell
+from convoy.host.snapshotting import take_due
 from convoy.host.tenant import Tenant
 from convoy.wire.hosting import Brokers, Load, Offer, Pulse
 from convoy.wire.stepping import (
@@ -28,8 +29,6 @@ from convoy.wire.stepping import (
 
 TICK_S = 0.5
 _STRAY_TICKS = 4
-_REPLAY_SHARE = 0.1  # of the recovery target; most of it goes on noticing the loss, starting and restoring
-_HEIRS = 4  # about how many hosts share the replays when this one dies
 
 
 class Agent:
@@ -195,13 +194,10 @@ class Agent:
         elapsed_s, self._tick_s = max(now_s - self._tick_s, 1e-3), now_s
         self._ticks += 1
         self.meter.tick(elapsed_s)
-        crowd = max(len(self.tenants) / self.config.cores / _HEIRS, 1.0)
-        replay_budget_s = _REPLAY_SHARE * self.config.recovery_target_s / crowd
-        tenants = list(self.tenants.values())
-        transfer_s = self.shell.transfer_s(sum(tenant.snapshotting.stored_bytes for tenant in tenants))
-        for tenant in tenants:
+        for tenant in list(self.tenants.values()):
             # Time that this host spent paused does not count against a model.
-            tenant.tick(min(elapsed_s, 2 * TICK_S), replay_budget_s, transfer_s)
+            tenant.tick(min(elapsed_s, 2 * TICK_S))
+        take_due([tenant.snapshotting for tenant in self.tenants.values()], self.config, now_s)
         if self.draining:
             for place, broker in list(self._reservations.values()):
                 self._cancel(place)

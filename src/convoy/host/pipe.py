@@ -34,7 +34,15 @@ class Create(Message):
     start: Start
     spec: GroupSpec
     models: list[Model]
-    snapshot: str | None  # the file to restore
+    restores: bool  # its turn begins only after a Restore
+
+
+class Restore(Message):
+    path: str | None  # None: there is no snapshot, so it stays at step 0
+
+
+class Initialised(Message):
+    cpu_s: float  # that loading and initialising took
 
 
 class Save(Message):
@@ -54,8 +62,8 @@ class Broke(Message):
     detail: str
 
 
-ToWorker = Create | Exchange | Attach | Inputs | Guess | Save
-FromWorker = Reading | Attached | Outputs | Scouted | Saved | Broke
+ToWorker = Create | Restore | Exchange | Attach | Inputs | Guess | Save
+FromWorker = Reading | Initialised | Attached | Outputs | Scouted | Saved | Broke
 
 
 def frame(message: Message) -> bytes:

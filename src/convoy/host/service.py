@@ -8,7 +8,7 @@ import os
 import resource
 import signal
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -23,7 +23,7 @@ from convoy.host.audit import Audit
 from convoy.host.config import HostConfig
 from convoy.host.library import Library
 from convoy.host.processes import Nursery, Process
-from convoy.host.shell import WorkerEvents
+from convoy.host.shell import Transferred, WorkerEvents
 from convoy.host.snapshots import Snapshots
 from convoy.wire.hosting import Brokers, Message
 from convoy.wire.identity import Credentials
@@ -52,6 +52,7 @@ class Service:
         self._brokers_version = -1
         self._files = count()
         self._tasks: set[asyncio.Task[None]] = set()
+        self._fetches: dict[Path, asyncio.Task[None]] = {}
         self._ready = False
 
     # What the agent asks of the machine.
@@ -76,17 +77,25 @@ class Service:
         return self._work / f"snapshot-{next(self._files)}"
 
     def discard(self, file: Path) -> None:
+        if fetch := self._fetches.pop(file, None):
+            fetch.cancel()
         file.unlink(missing_ok=True)
 
-    def fetch(self, run: str, group: int, at_most_step: int, to: Path, done: Callable[[bool], None]) -> None:
+    def fetch(
+        self, run: str, group: int, at_most_step: int, to: Path, origin: Path | None, done: Transferred
+    ) -> None:
         async def fetch() -> None:
-            done(await self._snapshots.fetch(run, group, at_most_step, to) is not None)
+            found = await self._snapshots.fetch(run, group, at_most_step, to, origin)
+            del self._fetches[to]
+            done(found.size_bytes if found else None)
 
-        self._spawn(fetch())
+        self._fetches[to] = self._loop.create_task(fetch())
 
-    def store(self, run: str, group: int, step: int, file: Path, done: Callable[[bool], None]) -> None:
+    def store(
+        self, run: str, group: int, step: int, file: Path, origin: Path | None, done: Transferred
+    ) -> None:
         async def store() -> None:
-            done(await self._snapshots.store(run, group, step, file))
+            done(await self._snapshots.store(run, group, step, file, origin))
 
         self._spawn(store())
 

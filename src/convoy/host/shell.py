@@ -8,6 +8,9 @@ from convoy.fmi.progress import Progress
 from convoy.host.pipe import FromWorker, ToWorker
 from convoy.wire.hosting import Message
 
+Transferred = Callable[[int | None], None]
+"""Takes how much of a snapshot a copy with the same origin must fetch, or None if the vault lacks it."""
+
 
 class WorkerEvents(Protocol):
     def answered(self, messages: list[FromWorker]) -> None: ...
@@ -41,13 +44,16 @@ class Shell(Protocol):
     def new_file(self) -> Path:
         """A name for a snapshot on its way to or from the vault."""
 
-    def discard(self, file: Path) -> None: ...
+    def discard(self, file: Path) -> None:
+        """Deletes it, and stops a fetch to it."""
 
     def fetch(
-        self, run: str, group: int, at_most_step: int, to: Path, done: Callable[[bool], None]
+        self, run: str, group: int, at_most_step: int, to: Path, origin: Path | None, done: Transferred
     ) -> None: ...
 
-    def store(self, run: str, group: int, step: int, file: Path, done: Callable[[bool], None]) -> None: ...
+    def store(
+        self, run: str, group: int, step: int, file: Path, origin: Path | None, done: Transferred
+    ) -> None: ...
 
     def transfer_s(self, size_bytes: int) -> float:
         """How long fetching this much from the vault would take."""

@@ -6,10 +6,12 @@ import random
 import time
 from collections.abc import Coroutine
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from convoy.host.config import HostConfig
 from convoy.host.storage import Storage
+from convoy.vault import chunks
+from convoy.vault.access import in_thread
 from convoy.vault.series import WHOLE_BYTES, Series, series_name, sweep
 from convoy.vault.store import VaultDown
 
@@ -21,6 +23,11 @@ _SWEEP_EVERY_S = 3600
 _LINK_EFFICIENCY = 0.9
 _ROUND_TRIPS_S = 0.25  # the listing, the manifest and the first chunk
 _COMPLAIN_EVERY_S = 60
+
+
+class Fetched(NamedTuple):
+    step: int
+    size_bytes: int  # that came over the link
 
 
 class Snapshots:
@@ -37,38 +44,48 @@ class Snapshots:
         self._next_sweep_s = time.monotonic() + random.uniform(0, _SWEEP_EVERY_S)
         self._next_complaint_s = 0.0
 
-    async def fetch(self, run: str, group: int, at_most_step: int, to: Path) -> int | None:
-        """Writes the newest intact snapshot that is not past `at_most_step` to `to`, and gives its step."""
+    async def fetch(
+        self, run: str, group: int, at_most_step: int, to: Path, origin: Path | None = None
+    ) -> Fetched | None:
+        """Writes the newest intact snapshot that is not past `at_most_step` to `to`.
+
+        Chunks that the file `origin` has too are taken from there.
+        """
         series = self._series(run, group)
         try:
             async with self._storage.downloads:
                 versions = await series.versions()
             for version in versions:
                 if version.step <= at_most_step:
-                    if await self._storage.read(series, version, to):
-                        return version.step
+                    if await self._storage.read(series, version, to, origin):
+                        return Fetched(version.step, series.read_bytes)
                     logger.warning("run %r: the snapshot of step %d is damaged", run, version.step)
         except (VaultDown, OSError) as error:
             self._complain(error)
         to.unlink(missing_ok=True)
         return None
 
-    async def store(self, run: str, group: int, step: int, file: Path) -> bool:
-        """Uploads a snapshot within the link share, deletes `file`, and says whether it is in the vault.
+    async def store(
+        self, run: str, group: int, step: int, file: Path, origin: Path | None = None
+    ) -> int | None:
+        """Uploads a snapshot within the link share, and deletes `file`.
 
+        It gives how many bytes a fetch with this origin will take, or None if the snapshot was not stored.
         Call it only once `step` is saved, as all but the newest two snapshots are deleted. It stores
         nothing while the group is `busy`.
         """
         try:
             if self.busy(run, group):
-                return False
+                return None
             upload = self._uploads[run, group] = self._start(self._upload(run, group, step, file))
             try:
                 await asyncio.wait([upload])
             finally:
                 upload.cancel()
                 del self._uploads[run, group]
-            return not upload.cancelled() and upload.result()
+            if upload.cancelled() or not upload.result():
+                return None
+            return await in_thread(lambda: chunks.sealed_bytes(file, without=origin))
         finally:
             file.unlink(missing_ok=True)
 
@@ -77,7 +94,7 @@ class Snapshots:
         return (run, group) in self._uploads
 
     def transfer_s(self, size_bytes: int) -> float:
-        """How long fetching this much should take, if it does not compress and has the link to itself."""
+        """How long fetching this much should take, if it has the link to itself."""
         return _ROUND_TRIPS_S + size_bytes / (self._storage.link_bytes_s * _LINK_EFFICIENCY)
 
     def forget(self, run: str, group: int) -> None:

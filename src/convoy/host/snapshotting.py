@@ -1,62 +1,147 @@
-"""When one copy takes a snapshot: once replaying since the last would take too long."""
+"""When a host's copies take snapshots, how a new copy gets one, and how long rebuilding each would take.
 
-from collections.abc import Callable
+A large copy also keeps its *origin*: its state at step 0. Every copy of a group starts from the same one,
+so whatever a snapshot has in common with it need not be fetched.
+"""
+
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from convoy.host.config import HostConfig
 from convoy.host.pipe import Save, Saved
 from convoy.host.shell import Shell
 from convoy.scenario.interface import CELL_BYTES
+from convoy.vault.series import WHOLE_BYTES
 from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS, Reserve
 
 _BROKER_S = 1e-6  # what a replayed step costs the master
 _CPU_SHARE = 0.02  # of the time, at most, goes into writing snapshots
 _RETRY_S = 10.0  # after the vault has failed
+_REPLAY_SHARE = 0.1  # of the recovery target; most of it goes on noticing the loss, starting and restoring
+_HEIRS = 4  # about how many hosts share the replays when this one dies
+_ORIGIN_FROM_BYTES = 16 << 20  # of a copy's memory
+_TURN_S = 10.0  # a large snapshot holds up the host's others for so long while its step is not saved
+_WRITES_A_RESTORE = 4  # in time: writing the origin, hashing it, copying from it, and loading the snapshot
 
 
 class Snapshotting:
+    """Of one copy."""
+
     def __init__(
-        self, place: Reserve, shell: Shell, link_bytes_s: float, send: Callable[[Save], None]
+        self, place: Reserve, shell: Shell, link_bytes_s: float, allowed: bool, send: Callable[[Save], None]
     ) -> None:
         self._place = place
         self._shell = shell
+        self._allowed = allowed
         self._send = send
         row_bytes = CELL_BYTES * (place.spec.input_cells + place.spec.output_cells)
         self._overhead_s = _BROKER_S + row_bytes / link_bytes_s
         self._replay_s = 0.0  # from the copy's start
         self._covered_s = 0.0  # the part of it that the newest stored snapshot saves
-        self._transfer_s = 0.0  # of the last state written
-        self._size_bytes = 0
-        self.stored_bytes = 0
+        self._size_bytes, self._write_s = 0, 0.0  # of the last state written
+        self.fetch_bytes = 0  # of the newest stored snapshot, less what the origin has
+        self.rival_bytes = 0  # the same for the host's snapshots, which would be wanted at the same time
         self._not_before_s = 0.0
-        self._file: Path | None = None
+        self._wants_origin = allowed and place.memory_bytes >= _ORIGIN_FROM_BYTES
+        self._origin: Path | None = None
+        self._file: Path | None = None  # on its way to or from the vault
+        self._on_written: Callable[[Saved], None] | None = None
         self._written: tuple[int, float] | None = None  # step and replay time, until that step is saved
-        self.writing = False
+        self._written_s = 0.0
         self._storing = False
 
-    def recovery_s(self, transfer_s: float) -> float:
-        """Given how long fetching all the host's snapshots takes, as they would all be wanted at once."""
-        return (transfer_s if self.stored_bytes else 0.0) + self._replay_s - self._covered_s
+    @property
+    def writing(self) -> bool:
+        return self._on_written is not None
+
+    @property
+    def is_large(self) -> bool:
+        return self._size_bytes > WHOLE_BYTES
+
+    @property
+    def uncovered_s(self) -> float:
+        return self._replay_s - self._covered_s
+
+    @property
+    def recovery_s(self) -> float:
+        """For a copy that has been initialised."""
+        if not self.fetch_bytes:
+            return self._replay_s
+        restore_s = self._shell.transfer_s(self.rival_bytes) + _WRITES_A_RESTORE * self._write_s
+        return restore_s + self.uncovered_s
+
+    @property
+    def _is_worthwhile(self) -> bool:
+        """No snapshot is worth having while a replay from step 0 is quicker than fetching it."""
+        if self.fetch_bytes or not self._size_bytes:
+            return True
+        return self._replay_s > self._shell.transfer_s(self.rival_bytes + self._size_bytes)
+
+    def is_due(self, budget_s: float, now_s: float) -> bool:
+        free = not (self._file or self._storing or self.writing) and now_s >= self._not_before_s
+        return self._allowed and self.uncovered_s > budget_s and free and self._is_worthwhile
+
+    def is_under_way(self, now_s: float) -> bool:
+        waits = self._written is not None and now_s < self._written_s + _TURN_S
+        return self._storing or waits or (self.writing and self._file is not None)
 
     def note_steps(self, count: int, cpu_s: float) -> None:
         self._replay_s += cpu_s + count * self._overhead_s
 
-    def take_if_due(self, budget_s: float) -> None:
-        # No snapshot is worth having while a replay from step 0 is quicker than fetching it.
-        due = self._replay_s - self._covered_s > budget_s and self._replay_s > self._transfer_s
-        if due and not self._file and not self._storing and self._shell.now_s() >= self._not_before_s:
-            self._file, self.writing = self._shell.new_file(), True
-            self._send(Save(str(self._file)))
+    def keep_origin(self, then: Callable[[], None] = lambda: None) -> None:
+        """Call it before the copy's first step. Later calls do nothing but `then`."""
+        if not self._wants_origin:
+            then()
+            return
+
+        def written(saved: Saved) -> None:
+            then()  # an origin that could not be written whole only spares fewer bytes
+
+        self._wants_origin, self._origin = False, self._shell.new_file()
+        self._write(self._origin, written)
+
+    def fetch(self, at_most_step: int, done: Callable[[Path | None], None]) -> None:
+        """Gives the newest snapshot, if there is one. Call `note_restored` once the worker has read it."""
+        place = self._place
+
+        def begin() -> None:
+            file = self._file = self._shell.new_file()
+
+            def fetched(size_bytes: int | None) -> None:
+                if self._file:
+                    self.fetch_bytes = size_bytes or 0
+                    done(None if size_bytes is None else file)
+
+            self._shell.fetch(place.run, place.group, at_most_step, file, self._origin, fetched)
+
+        self.keep_origin(begin)
+
+    def note_restored(self) -> None:
+        self._discard()
+
+    def take(self) -> None:
+        def written(saved: Saved) -> None:
+            self._written_s = self._shell.now_s()
+            self._not_before_s = self._written_s + saved.took_s / _CPU_SHARE
+            if saved.step is None:
+                self._not_before_s += _RETRY_S
+            if saved.step is not None and self._is_worthwhile:
+                self._written = saved.step, self._replay_s
+            else:
+                self._discard()
+
+        self._file = self._shell.new_file()
+        self._write(self._file, written)
+
+    def _write(self, file: Path, then: Callable[[Saved], None]) -> None:
+        self._on_written = then
+        self._send(Save(str(file)))
 
     def note_written(self, saved: Saved) -> None:
-        self.writing = False
-        self._not_before_s = self._shell.now_s() + saved.took_s / _CPU_SHARE
-        if saved.step is None:
-            self._not_before_s += _RETRY_S
-        self._size_bytes, self._transfer_s = saved.size_bytes, self._shell.transfer_s(saved.size_bytes)
-        if saved.step is not None and self._replay_s > self._transfer_s:
-            self._written = saved.step, self._replay_s
-        else:
-            self.close()
+        then, self._on_written = self._on_written, None
+        assert then
+        self._size_bytes, self._write_s = saved.size_bytes, saved.took_s
+        then(saved)
 
     def note_saved(self, saved_step: int) -> None:
         """Only a saved step's state goes to the vault: an unsaved one may rest on a scout's mistake."""
@@ -65,16 +150,42 @@ class Snapshotting:
         (step, replay_s), file = self._written, self._file
         self._written, self._file, self._storing = None, None, True
 
-        def stored(in_vault: bool) -> None:
+        def stored(fetch_bytes: int | None) -> None:
             self._storing = False
-            if in_vault:
-                self._covered_s, self.stored_bytes = replay_s, self._size_bytes
-            else:
+            if fetch_bytes is None:
                 self._not_before_s = self._shell.now_s() + _RETRY_S
+            else:
+                self._covered_s, self.fetch_bytes = replay_s, fetch_bytes
 
-        self._shell.store(self._place.run, self._place.group, step, file, stored)
+        self._shell.store(self._place.run, self._place.group, step, file, self._origin, stored)
 
-    def close(self) -> None:
+    def _discard(self) -> None:
         if self._file:
             self._shell.discard(self._file)
         self._file = self._written = None
+
+    def close(self) -> None:
+        self._discard()
+        if self._origin:
+            self._shell.discard(self._origin)
+
+
+def take_due(copies: Sequence[Snapshotting], config: HostConfig, now_s: float) -> None:
+    """Has a snapshot taken of each of a host's copies for which replaying since the last would take too long.
+
+    Large ones are uploaded one at a time. Each is written only when its turn comes, or it would age waiting.
+    """
+    crowd = max(len(copies) / config.cores / _HEIRS, 1.0)
+    budget_s = _REPLAY_SHARE * config.recovery_target_s / crowd
+    all_bytes = sum(copy.fetch_bytes for copy in copies)
+    small_bytes = sum(copy.fetch_bytes for copy in copies if not copy.is_large)
+    large = []
+    for copy in copies:
+        copy.rival_bytes = all_bytes if copy.is_large else small_bytes
+        if copy.is_large:
+            large.append(copy)
+        elif copy.is_due(budget_s, now_s):
+            copy.take()
+    due = [copy for copy in large if copy.is_due(budget_s, now_s)]
+    if due and not any(copy.is_under_way(now_s) for copy in large):
+        max(due, key=lambda copy: copy.uncovered_s).take()

@@ -2,13 +2,13 @@
 
 import math
 from collections import deque
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from convoy.errors import Refused
 from convoy.fmi.group import Group, ModelError
-from convoy.host.pipe import Broke, Create, FromWorker, Save, Saved, ToWorker
+from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Save, Saved, ToWorker
 from convoy.host.survey import survey
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire._native import Rows
@@ -48,14 +48,20 @@ class Stepper:
         self._queue: deque[Inputs | Guess] = deque()
         self._guessed, self._scouted = Changes(create.spec.input_cells), Changes(create.spec.output_cells)
         self._restored_step = self._window_steps = 0
+        self._snapshot_step, self._created_s = create.start.snapshot_step, cpu_s()
         self._broke: Broke | None = None
         self._step_cost_s = 0.0
         self.close: Callable[[], None] = lambda: None
         self._keep_from(1)
-        try:
+        with self._loading():
             self.group = make()
             self.close = self.group.close
             self._initialise(create)
+
+    @contextmanager
+    def _loading(self) -> Iterator[None]:
+        try:
+            yield
         except ModelError as error:
             self._fail(error, b"")
         except Refused as error:
@@ -74,14 +80,27 @@ class Stepper:
         for inputs in beginning.inputs:
             group.set(inputs)
             group.read()
-        if group.start() != beginning.row:
+        if self._start() != beginning.row:
             raise ModelError(self._spec.units[0].name, 0, "differs", "row 0 differs from the saved one")
-        if create.snapshot:
-            self._restored_step = create.start.snapshot_step  # so that any turn blames it, should it fail
-            group.restore(Path(create.snapshot))
-            self._restored_step = group.step
-            self._keep_from(group.step + 1)
-        self._begin_turn(self._turn, group.step)
+        if not create.restores:
+            self._begin_turn(self._turn, 0)
+
+    def _start(self) -> bytes:
+        row = self.group.start()
+        self._send(Initialised(self._cpu_s() - self._created_s))
+        return row
+
+    def _restore(self, path: str | None) -> None:
+        if self._broke:
+            self._send(self._broke)
+            return
+        with self._loading():
+            if path:
+                self._restored_step = self._snapshot_step  # so that any turn blames it, should it fail
+                self.group.restore(Path(path))
+                self._restored_step = self.group.step
+                self._keep_from(self.group.step + 1)
+            self._begin_turn(self._turn, self.group.step)
 
     def _fail(self, error: ModelError, inputs: bytes) -> None:
         unit = [unit.name for unit in self._spec.units].index(error.unit)
@@ -99,13 +118,15 @@ class Stepper:
                     self._queue.append(message)
             case Exchange() if not self._broke:
                 self._exchange(message.inputs)
+            case Restore():
+                self._restore(message.path)
             case Save():
                 self._save(Path(message.path))
 
     def _exchange(self, inputs: bytes | None) -> None:
         try:
             if inputs is None:
-                self._send(Reading(self._copy, self.group.start(), False))
+                self._send(Reading(self._copy, self._start(), False))
             else:
                 self.group.set(inputs)
                 self._send(Reading(self._copy, *self.group.read()))

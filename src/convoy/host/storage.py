@@ -47,5 +47,5 @@ class Storage:
     def share(self, weight: int) -> Share:
         return Share(self.vault, self._upload_bytes_s, weight)
 
-    async def read(self, series: Series, version: Version, to: Path) -> bool:
-        return await series.read(version, to, self.downloads, self._at_once)
+    async def read(self, series: Series, version: Version, to: Path, origin: Path | None = None) -> bool:
+        return await series.read(version, to, self.downloads, self._at_once, origin)

@@ -10,12 +10,14 @@ from msgspec.structs import replace
 
 from convoy.fmi.model import Model
 from convoy.host.config import chosen
+from convoy.host.dues import Dues
 from convoy.host.meter import ANSWER_CPU_S
-from convoy.host.pipe import Broke, Create, FromWorker, Saved, ToWorker
+from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Saved, ToWorker
 from convoy.host.snapshotting import Snapshotting
 from convoy.wire.hosting import Message
 from convoy.wire.stepping import (
     Attach,
+    Attached,
     Exchange,
     Guess,
     Inputs,
@@ -47,35 +49,32 @@ class Tenant:
         self._may_scout = all(chosen(config.scouts, name) for name in names)
         self.has_snapshots = start.snapshots and all(chosen(config.exact_state, name) for name in names)
         self._worker = shell.start_worker(self)
-        self.snapshotting = Snapshotting(place, shell, config.link_mbit_s * 125_000, self._worker.send)
-        self._held: list[ToWorker] | None = []  # until the worker has been created
-        self._restoring: Path | None = None
-        self._gone = False
-        self._asked_s: float | None = None
-        self._answered_s, self._given_step, self._done_step, self._backlog = 0.0, 0, 0, False
-        self._guessed_s = 0.0  # when the last Guess came
+        self._dues = Dues(agent.meter)
+        link_bytes_s = config.link_mbit_s * 125_000
+        self.snapshotting = Snapshotting(place, shell, link_bytes_s, self.has_snapshots, self._ask)
+        self._held: list[ToWorker] | None = None  # while its snapshot is fetched
+        self._restoring = self.has_snapshots and start.snapshot_step > 0
         self._calls, self._stuck_s = 0, 0.0
-        self._answered, self._silent_s = False, 0.0
+        self._guessed_s = 0.0  # when the latest guess came
+        self._initialising_s = 0.0
         self._outlook_s, self._cpu_s = shell.now_s(), 0.0  # when its master last heard its cost, and since
         self._reference: str | None = None
-        if self.has_snapshots and start.snapshot_step > 0:
-            file = self._restoring = shell.new_file()
-
-            def fetched(found: bool) -> None:
-                self._create(start, models, file if found else None)
-
-            shell.fetch(place.run, place.group, start.snapshot_step, file, fetched)
+        create = Create(start, place.spec, models, self._restoring)
+        if self._restoring:
+            self._held = []
+            self._worker.send(create)
+            self.snapshotting.fetch(start.snapshot_step, self._restore)
         else:
-            self._create(start, models, None)
+            self._ask(create)
 
-    def _create(self, start: Start, models: list[Model], snapshot: Path | None) -> None:
+    def _ask(self, message: ToWorker) -> None:
+        self._dues.note_sent(message, self._shell.now_s())
+        self._worker.send(message)
+
+    def _restore(self, snapshot: Path | None) -> None:
         held, self._held = self._held or [], None
-        if not self._gone:
-            self._worker.send(Create(start, self.place.spec, models, str(snapshot) if snapshot else None))
-            for message in held:
-                self._worker.send(message)
-        elif snapshot:
-            self._shell.discard(snapshot)
+        for message in Restore(str(snapshot) if snapshot else None), *held:
+            self._ask(message)
 
     def _tell(self, message: Message) -> None:
         if self.master:
@@ -92,9 +91,8 @@ class Tenant:
             self.snapshotting.note_saved(message.saved_step)
             if not message.count:
                 return
-            self._given_step = message.first_step + message.count - 1
-        elif type(message) is Attach:
-            self._given_step, self._backlog, self._answered = 0, False, False
+            if message.first_step == 1:
+                self.snapshotting.keep_origin()
         elif type(message) is Guess and message.count:
             self._guessed_s = self._shell.now_s()
             message.share = share = self._agent.meter.scout_share
@@ -102,56 +100,42 @@ class Tenant:
                 off = "the CPU that it allows scouts is used up" if self._may_scout else "not switched on"
                 self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off))
                 return
-        elif type(message) is Guess and self._held is None:
-            self._worker.send(message)  # it has no answer to time
+        elif type(message) is Guess:
+            self._worker.send(message)  # it has no answer
             return
-        if self._held is not None:
+        if self._held is None:
+            self._ask(message)
+        else:
             self._held.append(message)
-            return
-        if self._asked_s is None:
-            self._asked_s = self._shell.now_s()
-        self._worker.send(message)
 
     def answered(self, messages: list[FromWorker]) -> None:
-        meter, cpu_s = self._agent.meter, 0.0
+        meter, cpu_s, now_s = self._agent.meter, 0.0, self._shell.now_s()
         for message in messages:
             if type(message) is Outputs:
-                self._done_step = message.first_step + message.count - 1
                 meter.step_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
                 if message.cpu_s:
                     self.snapshotting.note_steps(message.count, message.cpu_s)
             elif type(message) is Scouted:
-                message.held_s = self._shell.now_s() - self._guessed_s
+                message.held_s = now_s - self._guessed_s
                 meter.scout_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
             elif type(message) is Saved:
                 self.snapshotting.note_written(message)
                 continue
+            elif type(message) is Initialised:
+                self._initialising_s = message.cpu_s
+                continue
+            elif type(message) is Attached and self._restoring:
+                self._restoring = False
+                self.snapshotting.note_restored()
             elif type(message) is Broke:
                 step, detail = message.failed.step, message.detail
                 self._reference = self._reference or self._record_failure(step, detail)
                 self._tell(replace(message.failed, reference=self._reference))
                 continue
             self._tell(message)
-        now_s = self._shell.now_s()
-        if cpu_s and self._backlog:  # it has had work ever since its last answer
-            starved_s = max(now_s - self._answered_s - cpu_s, 0.0)
-            meter.starved_s += starved_s
-            self._cpu_s += starved_s
-        elif cpu_s and self._asked_s is not None:
-            meter.note_answer(now_s - self._asked_s, cpu_s)
-        self._asked_s, self._answered_s = None, now_s
-        self._backlog = self._done_step < self._given_step
-        self._answered, self._silent_s = True, 0.0
-        self._cpu_s += cpu_s + ANSWER_CPU_S
-        if self._restoring:
-            self._discard_restored()
-
-    def _discard_restored(self) -> None:
-        if self._restoring and self._held is None:
-            self._shell.discard(self._restoring)
-            self._restoring = None
+        self._cpu_s += self._dues.note_answers(messages, cpu_s, now_s) + cpu_s + ANSWER_CPU_S
 
     def _record_failure(self, step: int, detail: str) -> str:
         return self.record("failed", step=step, detail=detail, log=self._worker.output())
@@ -173,34 +157,29 @@ class Tenant:
         self._tell(lost)
         self._agent.evict(self)
 
-    def tick(self, elapsed_s: float, replay_budget_s: float, transfer_s: float) -> None:
+    def tick(self, elapsed_s: float) -> None:
         unit, step, calls = self._worker.progress()
         if self._gives_up(elapsed_s, unit, calls) or step <= 0:
             return
-        if self.has_snapshots:
-            self.snapshotting.take_if_due(replay_budget_s)
         if (span_s := self._shell.now_s() - self._outlook_s) >= _OUTLOOK_S:
-            recovery_s = round(self.snapshotting.recovery_s(transfer_s), 2)
+            recovery_s = round(self._initialising_s + self.snapshotting.recovery_s, 2)
             self._tell(Outlook(self.place.copy, recovery_s, self._cpu_s / span_s))
             self._outlook_s, self._cpu_s = self._outlook_s + span_s, 0.0
 
     def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:
         """Loses a worker that has been too long in one call of a model, or silent between calls."""
         still, self._calls = calls == self._calls, calls
-        owes = not self._answered or (not self._reference and (self._asked_s is not None or self._backlog))
-        silent = still and unit < 0 and owes and self._held is None
         self._stuck_s = self._stuck_s + elapsed_s if still and unit >= 0 else 0.0
-        self._silent_s = self._silent_s + elapsed_s if silent else 0.0
         units, library = self.place.spec.units, self._agent.library
-        if self._silent_s >= _SILENT_S:
+        if self._dues.silent_s(elapsed_s, idle=still and unit < 0) >= _SILENT_S:
             cause: Literal["hung", "unknown"] = "hung" if self.snapshotting.writing else "unknown"
             self._lose(cause, f"the worker did not answer within {_SILENT_S:.0f} s")
         elif self._stuck_s and self._stuck_s >= library.hang_timeout_s(units[unit % len(units)].model):
             self._lose("hung", f"a call did not return within {self._stuck_s:.0f} s")
-        return self._gone
+        else:
+            return False
+        return True
 
     def close(self) -> None:
-        self._gone = True
         self._worker.stop()
         self.snapshotting.close()
-        self._discard_restored()

@@ -24,6 +24,7 @@ class Copy:
     past: Sheet | None = None  # saved rows, while it replays
     restored_step: int | None = None  # None until it has been created
     may_restore: bool = False
+    standby: bool = False  # a successor that takes over only if the silent host proves dead
     cores: float = 0.0  # that it uses, or would if its host had them
     recovery_s: float | None = None  # how long its host expects that rebuilding it would take
 

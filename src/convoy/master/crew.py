@@ -1,4 +1,8 @@
-"""Keeps every group of a started run supplied with a working copy: rebuilt when lost, moved when slow."""
+"""Keeps every group of a started run supplied with a working copy: rebuilt when lost, moved when slow.
+
+A group that takes long to rebuild gets a standby as soon as its host alone falls silent. The standby catches
+up while the host has its time to come back, and is dropped if it does.
+"""
 
 from collections import Counter
 from dataclasses import dataclass, field
@@ -15,6 +19,10 @@ from convoy.wire.status import Recovery
 from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS, Start
 
 TEND_S = 0.2  # between ticks
+_SUSPECT_S = 1.2  # of silence: two heartbeats are missing
+_HEARD_S = 0.7  # a host that has spoken so long after another fell silent does not share its outage
+_STANDBY_FROM_S = 2.0  # a group that is rebuilt sooner than this gets no standby
+_RESUME_S = 0.6  # from a group's catching up until new rows are saved, with the ticks that it waits for
 _STEADY_S = 2.5  # a supplier's hosts come back one by one, so the first must not inherit the others' groups
 _SHUN_S = 5.0  # how long a host that declined a group is not asked again
 _REFUSED_S = 20.0  # a group that is declined for so long may wait for a run that waits for this one
@@ -28,11 +36,29 @@ class _History:
 
     lost_at: float | None = None
     retry_s: float = 0.0
+    next_standby_s: float = 0.0
     refused_since_s: float | None = None  # until a copy begins a turn
     losses: int = 0  # since a copy last caught up
     lost_on: Counter[Host] = field(default_factory=Counter)  # likewise, successors included
     shunned: dict[str, float] = field(default_factory=dict)  # host: until when
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
+
+
+def _merits_standby(copy: Copy) -> bool:
+    return (copy.recovery_s or 0.0) >= _STANDBY_FROM_S
+
+
+def _is_back(copy: Copy) -> bool:
+    """A host that has started again is heard from too, but has lost its copies."""
+    return copy.attached and copy.session == copy.host.session and copy.host.quiet_s < _SUSPECT_S
+
+
+def expected_recovery_s(copy: Copy) -> float | None:
+    """From the death of its host until its run saves again."""
+    if copy.recovery_s is None:
+        return None
+    ready_s = max((_SUSPECT_S if _merits_standby(copy) else DEAD_S) + copy.recovery_s, DEAD_S)
+    return round(ready_s + _RESUME_S, 2)
 
 
 class Crew:
@@ -95,6 +121,8 @@ class Crew:
         elif copy.host.quiet_s >= DEAD_S:
             if any(host.steady_s >= _STEADY_S for host in self._candidates(node)):
                 self.replace(copy, copy.host.quiet_s)
+        elif copy.host.quiet_s >= _SUSPECT_S and node.successor is None and _merits_standby(copy):
+            self._start_standby(copy)
         elif copy.session != copy.host.session:
             if copy.host.connected:
                 self._roster.attach(copy)
@@ -103,9 +131,20 @@ class Crew:
                 node, moves.destinations(copy, self._candidates(node), now_s, random)
             )
 
+    def _start_standby(self, copy: Copy) -> None:
+        node, quiet_s = copy.node, copy.host.quiet_s - _HEARD_S
+        if self._context.now_s < self.histories[node].next_standby_s:
+            return
+        heard = [h for h in self._candidates(node) if h.quiet_s <= quiet_s and h.steady_s >= _STEADY_S]
+        node.successor = self._start(node, heard)
+        if node.successor:
+            node.successor.standby = True
+            self.histories[node].next_standby_s = self._context.now_s + DEAD_S
+
     def _tend_successor(self, copy: Copy) -> None:
         node = copy.node
-        if copy.session != copy.host.session or not copy.host.reachable:
+        needless = copy.standby and node.copy and _is_back(node.copy)
+        if needless or copy.session != copy.host.session or not copy.host.reachable:
             self._roster.release(copy)
         elif self._context.now_s - copy.placed_s < _MOVE_S:
             self._feed_successor(copy)
@@ -138,6 +177,9 @@ class Crew:
         history.lost_at = history.lost_at or self._context.unix_s
         if node.successor:
             node.copy, node.successor = node.successor, None
+            node.copy.standby = False
+            if node.copy.attached:
+                self._list_if_rebuilt(node.copy)
         else:
             node.copy = self._start(node, self._candidates(node))
         self.changed |= node.copy is not None
@@ -184,17 +226,22 @@ class Crew:
 
     def note_progress(self, copy: Copy, steps_per_s: float) -> None:
         """List a copy that has caught up, and let a successor take over once it nearly has."""
-        node, history = copy.node, self.histories[copy.node]
-        history.refused_since_s = None
+        node = copy.node
+        self.histories[node].refused_since_s = None
         if copy is node.successor:
-            if copy.bulk or node.real - copy.done > moves.takeover_steps(copy, steps_per_s):
+            if copy.standby or copy.bulk or node.real - copy.done > moves.takeover_steps(copy, steps_per_s):
                 self._feed_successor(copy)
                 return
             if node.copy:
                 self._roster.retire(node.copy)
             node.copy, node.successor = copy, None
             self._list(self._record.moves, copy, self._context.now_s - copy.placed_s)
-        elif history.lost_at is not None and copy.done >= node.real:
+        else:
+            self._list_if_rebuilt(copy)
+
+    def _list_if_rebuilt(self, copy: Copy) -> None:
+        node, history = copy.node, self.histories[copy.node]
+        if history.lost_at is not None and copy.done >= node.real:
             record = self._record
             drained = node.index in record.drained_groups  # then this only completes its move
             record.drained_groups = [index for index in record.drained_groups if index != node.index]

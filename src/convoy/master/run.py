@@ -169,6 +169,8 @@ class Run:
                     node.stage.scouting.window.resume(message.window_steps)
                 crew.note_progress(copy, self.saver.steps_per_s)
                 self._advance(node.stage)
+            case Failed() | Lost() | Declined() if copy.standby:
+                crew.replace(copy)  # nothing is lost yet, so nothing is blamed
             case Failed() if message.step <= node.real or copy.from_snapshot:
                 self._replay_failed(crew, copy, describe(node, message.unit, message.step, "differs"))
             case Failed():
@@ -207,7 +209,9 @@ class Run:
         crew.replace(copy)
 
     def _replay_failed(self, crew: Crew, copy: Copy, failure: Failure) -> None:
-        if copy.from_snapshot:
+        if copy.standby:
+            crew.replace(copy)
+        elif copy.from_snapshot:
             crew.distrust_snapshots(copy.node)
             crew.replace(copy)
         elif failure.step > copy.node.stage.released:

@@ -1,5 +1,6 @@
 """Cutting a file into chunks, and the compressed, checksummed form of an object."""
 
+import contextlib
 import hashlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -41,6 +42,22 @@ def cut(file: Path) -> list[Cut]:
         cuts.append(Cut(offset, len(chunk), digest(chunk)))
         offset += len(chunk)
     return cuts
+
+
+def split_if_readable(file: Path | None) -> Iterator[bytes]:
+    with contextlib.suppress(OSError):
+        yield from split(file) if file else ()
+
+
+def sealed_bytes(file: Path, without: Path | None) -> int:
+    """The size in the vault of a file's chunks, apart from those that another file has."""
+    known = set(map(digest, split_if_readable(without)))
+    size_bytes = _CHECKSUM_BYTES
+    for chunk in split_if_readable(file):
+        if (name := digest(chunk)) not in known:
+            known.add(name)
+            size_bytes += len(seal(chunk))
+    return size_bytes
 
 
 def seal(data: bytes) -> bytes:

@@ -93,22 +93,42 @@ def _read_sealed(file: Path, cut: chunks.Cut) -> bytes:
         return chunks.seal(os.pread(stream.fileno(), cut.size_bytes, cut.offset))
 
 
+def _write_at(file: Path, offsets: Iterable[int], data: bytes) -> None:
+    with file.open("r+b") as stream:
+        for offset in offsets:
+            stream.seek(offset)
+            stream.write(data)
+
+
 def _write_checked(file: Path, places: Sequence[Part], sealed: bytes | None) -> bool:
     data = chunks.unseal(sealed)
     if data is None or chunks.digest(data) != places[0].digest:
         return False
-    with file.open("r+b") as stream:
-        for part in places:
-            stream.seek(part.offset)
-            stream.write(data)
+    _write_at(file, [part.offset for part in places], data)
     return True
+
+
+def _write_known(file: Path, parts: Sequence[Part], origin: Path | None) -> list[list[Part]]:
+    """Writes the parts that `origin` has too, and gives the places of each other chunk."""
+    places: dict[bytes, list[Part]] = {}
+    for part in parts:
+        places.setdefault(part.digest, []).append(part)
+    for chunk in chunks.split_if_readable(origin):
+        if known := places.pop(chunks.digest(chunk), None):
+            _write_at(file, [part.offset for part in known], chunk)
+    return list(places.values())
 
 
 def _write_whole(file: Path, sealed: bytes | None) -> bool:
     data = chunks.unseal(sealed)
     if data is not None:
-        file.write_bytes(data)
+        _write_at(file, [0], data)
     return data is not None
+
+
+def _decode_parts(sealed: bytes | None) -> list[Part] | None:
+    manifest = chunks.unseal(sealed)
+    return None if manifest is None else msgspec.msgpack.decode(manifest, type=list[Part])
 
 
 class Series:
@@ -118,6 +138,7 @@ class Series:
         self._vault = vault
         self._folder = f"{kind}/{name}"
         self._chunks = f"{kind}-chunks/{name}"
+        self.read_bytes = 0  # of all that `read` has fetched
 
     async def versions(self) -> list[Version]:
         """The complete ones, newest first."""
@@ -165,34 +186,38 @@ class Series:
         return new
 
     async def _parts(self, key: str) -> list[Part] | None:
-        manifest = chunks.unseal(await self._vault.get(key))
-        return None if manifest is None else msgspec.msgpack.decode(manifest, type=list[Part])
+        return _decode_parts(await self._vault.get(key))
 
-    async def read(self, version: Version, to: Path, downloads: asyncio.Semaphore, at_once: int) -> bool:
+    async def read(
+        self,
+        version: Version,
+        to: Path,
+        downloads: asyncio.Semaphore,
+        at_once: int,
+        origin: Path | None = None,
+    ) -> bool:
         """False if any of it is missing or damaged. `downloads` is shared by all of the host's reads."""
-        if version.key.endswith(".whole"):
-            async with downloads:
-                sealed = await self._vault.get(version.key)
-            return await in_thread(partial(_write_whole, to, sealed))
-        async with downloads:
-            parts = await self._parts(version.key)
-        if parts is None:
-            return False
-        places: dict[str, list[Part]] = {}
-        for part in parts:
-            places.setdefault(part.name, []).append(part)
 
-        async def receive(name: str) -> bool:
-            key = f"{self._chunks}/{name}"
+        async def get(key: str) -> bytes | None:
             async with downloads:
                 sealed = await self._vault.get(key)
-            if await in_thread(partial(_write_checked, to, places[name], sealed)):
+            self.read_bytes += len(sealed or b"")
+            return sealed
+
+        async def receive(places: list[Part]) -> bool:
+            key = f"{self._chunks}/{places[0].name}"
+            if await in_thread(partial(_write_checked, to, places, await get(key))):
                 return True
             await self._vault.delete([key])  # or the next version would borrow the damage
             return False
 
-        await in_thread(partial(to.write_bytes, b""))
-        return await _all(receive, list(places), at_once)
+        sealed = await get(version.key)
+        to.write_bytes(b"")  # not in a thread, which could bring the file back after a cancelled read
+        if version.key.endswith(".whole"):
+            return await in_thread(partial(_write_whole, to, sealed))
+        if (parts := _decode_parts(sealed)) is None:
+            return False
+        return await _all(receive, await in_thread(partial(_write_known, to, parts, origin)), at_once)
 
     async def clean(self) -> None:
         """Keeps the newest complete versions, and uploads that would be among them when they finish."""

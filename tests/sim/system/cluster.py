@@ -173,19 +173,19 @@ class Host(stepping.Host):
             self.world.checker.started_runs.add(fields["run"])
         return super().record(event, **fields)
 
-    def fetch(self, run, group, at_most_step, to, done):
+    def fetch(self, run, group, at_most_step, to, origin, done):
         if self.world.vault_is_down:
-            self.after(3 * self.world.random.random(), done, False)
+            self.after(3 * self.world.random.random(), done, None)
         else:
-            super().fetch(run, group, at_most_step, to, self._in_process(done))
+            super().fetch(run, group, at_most_step, to, origin, self._in_process(done))
 
-    def store(self, run, group, step, file, done):
+    def store(self, run, group, step, file, origin, done):
         self.world.checker.snapshot_stored(run, step)
         if self.world.vault_is_down:
             self.discard(file)
-            self.after(3 * self.world.random.random(), done, False)
+            self.after(3 * self.world.random.random(), done, None)
         else:
-            super().store(run, group, step, file, self._in_process(done))
+            super().store(run, group, step, file, origin, self._in_process(done))
 
     def transfer_s(self, size_bytes):
         return 0.01  # so that snapshots are worth taking

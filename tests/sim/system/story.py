@@ -34,6 +34,9 @@ SMALL_LIMITS = {
     "convoy.master.window._LONG_REST": 32,
     "convoy.master.moves._SETTLE_S": 1.0,
     "convoy.master.crew._MOVE_S": 3.0,
+    "convoy.master.crew._STANDBY_FROM_S": 0.0,
+    "convoy.host.snapshotting._ORIGIN_FROM_BYTES": 0,
+    "convoy.host.snapshotting.WHOLE_BYTES": 0,
     "convoy.host.stepper._RESEND_BYTES": 300,
     "convoy.host.tenant._OUTLOOK_S": 1.0,
 }

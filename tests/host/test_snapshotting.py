@@ -1,0 +1,124 @@
+"""When a host's copies write snapshots, and what they expect a recovery to take."""
+
+from itertools import count
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from convoy.host.pipe import Saved
+from convoy.host.snapshotting import Snapshotting, take_due
+
+MB = 1_000_000
+LINK_BYTES_S = 25 * MB
+CONFIG = SimpleNamespace(cores=4, recovery_target_s=5)
+
+
+class Machine:
+    """A shell whose transfers end when a test says so."""
+
+    def __init__(self):
+        self.time_s, self.numbers = 0.0, count()
+        self.files, self.uploads, self.fetches = set(), [], []
+
+    def now_s(self):
+        return self.time_s
+
+    def new_file(self):
+        self.files.add(file := Path(str(next(self.numbers))))
+        return file
+
+    def discard(self, file):
+        self.files.remove(file)
+
+    def store(self, run, group, step, file, origin, done):
+        self.discard(file)
+        self.uploads.append((step, done))
+
+    def fetch(self, run, group, at_most_step, to, origin, done):
+        self.fetches.append((origin, done))
+
+    def transfer_s(self, size_bytes):
+        return size_bytes / LINK_BYTES_S
+
+
+class Copy:
+    def __init__(self, machine, size_bytes):
+        spec = SimpleNamespace(input_cells=0, output_cells=0)
+        place = SimpleNamespace(run="run", group=0, spec=spec, memory_bytes=size_bytes)
+        self.size_bytes, self.step, self.asked = size_bytes, 0, []
+        self.own = Snapshotting(place, machine, LINK_BYTES_S, True, self.asked.append)
+
+    def answer(self):
+        if self.asked:
+            self.asked.clear()
+            self.own.note_written(Saved(self.step, self.size_bytes, 0.0))
+
+
+def started(machine, *sizes_bytes):
+    copies = [Copy(machine, size_bytes) for size_bytes in sizes_bytes]
+    for copy in copies:
+        copy.own.keep_origin()
+        copy.answer()
+    return copies
+
+
+def tick(machine, copies, cpu_s, saved=True):
+    """A second, in which each copy takes 1,000 steps."""
+    machine.time_s += 1
+    for copy in copies:
+        copy.step += 1000
+        copy.own.note_steps(0, cpu_s)
+        copy.own.note_saved(copy.step if saved else 0)
+    take_due([copy.own for copy in copies], CONFIG, machine.time_s)
+    for copy in copies:
+        copy.answer()
+
+
+def test_large_snapshots_are_written_when_their_turn_comes_and_small_ones_do_not_wait():
+    machine = Machine()
+    copies = started(machine, 50 * MB, 50 * MB)
+    for _ in range(50):
+        tick(machine, copies, 1)
+    ((step, done),) = machine.uploads
+    assert step == 3000  # the first at which a replay takes longer than the fetch
+    done(17 * MB)
+    tick(machine, copies, 1)
+    copies += started(machine, 100)
+    for _ in range(5):
+        tick(machine, copies, 1)
+    assert [step for step, _ in machine.uploads] == [3000, 51_000, 1000]
+
+
+def test_a_stalled_run_does_not_stop_the_hosts_other_large_snapshots():
+    machine = Machine()
+    copies = started(machine, 50 * MB, 50 * MB)
+    for _ in range(20):
+        tick(machine, copies, 1, saved=False)
+    tick(machine, copies, 1)
+    assert len(machine.uploads) == 2
+
+
+def test_the_expected_recovery_counts_all_that_the_link_must_carry_and_the_steps_since():
+    machine = Machine()
+    copies = started(machine, 50 * MB, 50 * MB)
+    for number in range(2):
+        while len(machine.uploads) == number:
+            tick(machine, copies, 1)
+        assert copies[number].own.recovery_s == machine.time_s
+        machine.uploads[number][1](25 * MB)
+    tick(machine, copies, 1)
+    assert copies[1].own.recovery_s == pytest.approx(2 + machine.time_s - machine.uploads[1][0] / 1000)
+
+
+def test_a_large_copy_writes_its_origin_before_it_fetches_and_leaves_no_file():
+    machine, given = Machine(), []
+    copy = Copy(machine, 50 * MB)
+    copy.own.fetch(1000, given.append)
+    origin = Path(copy.asked[0].path)
+    assert not machine.fetches
+    copy.answer()
+    assert machine.fetches[0][0] == origin
+    copy.own.close()
+    machine.fetches[0][1](17 * MB)
+    assert (given, machine.files) == ([], set())

@@ -1,0 +1,92 @@
+"""A costly group's rebuild begins while its silent host still has time to come back."""
+
+import pytest
+from support import toys
+from support.stepping import World
+
+from convoy.master.hosts import DEAD_S
+
+SUPPLIERS = ["ash", "birch"]
+STEPS = 1200
+
+
+@pytest.fixture
+def running():
+    world = World()
+    for name in SUPPLIERS:
+        world.supplier(name, exact_state=False)
+    scenario = toys.ring(SUPPLIERS, STEPS)
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().saved_step >= STEPS // 2)
+    home = world.hosts[log.status().units["u1"].host]
+    (heir,) = (host for host in world.hosts.values() if host.config.supplier == "birch" and host is not home)
+    yield world, log, home, heir
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+    assert log.status().moves == []
+
+
+def cut(host):
+    host.cut = True
+    host.hang_up()
+
+
+def test_the_standby_has_caught_up_when_the_host_is_given_up(running):
+    world, log, home, heir = running
+    home.kill()
+    assert world.until(lambda: heir.agent.tenants) < DEAD_S / 2
+    (standby,) = heir.agent.tenants
+    world.run(1)
+    assert (log.status().units["u1"].host, log.status().recoveries) == (home.name, [])
+    world.until(lambda: log.status().recoveries, limit_s=DEAD_S)
+    assert ([each.unit for each in log.status().recoveries], list(heir.agent.tenants)) == (["u1"], [standby])
+
+
+def test_a_host_that_comes_back_keeps_its_copy(running):
+    world, log, home, heir = running
+    copies = list(home.agent.tenants)
+    cut(home)
+    world.until(lambda: heir.agent.tenants)
+    world.run(1)
+    home.cut = False
+    world.until(lambda: not heir.agent.tenants, limit_s=2)
+    assert (list(home.agent.tenants), log.status().recoveries) == (copies, [])
+
+
+def test_a_host_that_comes_back_empty_leaves_its_group_to_the_standby(running):
+    world, log, home, heir = running
+    home.kill()
+    world.until(lambda: heir.agent.tenants)
+    copies = list(heir.agent.tenants)
+    home.start()
+    world.until(lambda: log.status().recoveries)
+    assert list(heir.agent.tenants) == copies
+
+
+def test_a_supplier_that_is_cut_off_as_a_whole_gets_no_standby(running):
+    world, _, home, heir = running
+    reservations = world.traffic["Reserve"]
+    for host in home, heir:
+        cut(host)
+    world.run(2 * DEAD_S)
+    home.cut = heir.cut = False
+    world.run(2 * DEAD_S)
+    assert world.traffic["Reserve"] == reservations
+
+
+def test_a_standby_that_does_not_repeat_the_rows_fails_nothing(running):
+    world, _, home, heir = running
+    world.flaw = lambda what, step: step == 70
+    cut(home)
+    world.until(lambda: heir.agent.tenants)
+    world.until(lambda: not heir.agent.tenants, limit_s=1)
+    home.cut = False
+
+
+def test_a_host_that_declines_the_standby_is_asked_again_at_the_death(running):
+    world, log, home, heir = running
+    heir.seats = 0
+    home.kill()
+    world.until(lambda: world.traffic["Declined"])
+    heir.seats = None
+    world.until(lambda: log.status().recoveries, limit_s=DEAD_S)
