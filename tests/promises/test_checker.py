@@ -2,6 +2,7 @@
 
 import copy
 import json
+import shutil
 
 import numpy as np
 import pyarrow as pa
@@ -10,18 +11,23 @@ from msgspec.structs import replace
 from support.fleets import convoy, running
 
 from convoy.checker import bits
-from convoy.checker.record import (
+from convoy.checker.events import (
     Call,
     Cancel,
+    Delete,
+    End,
+    Exit,
     Fault,
+    Hosts,
     Inspection,
+    Loop,
     Rebuild,
-    Record,
     Rows,
+    Start,
     Status,
     Submit,
-    Writer,
 )
+from convoy.checker.record import Record, Writer
 from convoy.checker.verdict import judge
 
 pytestmark = pytest.mark.xdist_group("checker")
@@ -46,6 +52,77 @@ def test_the_true_record_passes(truth):
 def test_a_damaged_record_is_refused(tmp_path):
     (tmp_path / "faults.jsonl").write_text('\n{"event": "fault"}\n')
     assert "faults.jsonl: line 2" in convoy("fleet", "verify", tmp_path, expect=2).stderr
+
+
+@pytest.mark.parametrize("kept", [0.5, 0.999])
+def test_a_record_that_is_still_being_written_is_refused(truth, tmp_path, kept):
+    lines = (truth[0].folder / "events.jsonl").read_bytes().splitlines(keepends=True)
+    count = int(len(lines) * kept)
+    (tmp_path / "events.jsonl").write_bytes(b"".join(lines[:count]) + lines[count][:20])
+    assert "the record is unfinished" in convoy("fleet", "verify", tmp_path, expect=2).stderr
+
+
+def test_a_record_of_the_first_release_ends_with_its_final_status(tmp_path):
+    setup = '{"event":"setup","tag":"t","brokers":[],"hosts":{},"replicas":3,"all_faults_recorded":false}\n'
+    (tmp_path / "events.jsonl").write_text(setup)
+    with pytest.raises(ValueError, match="unfinished"):
+        Record.read(tmp_path)
+    final = '{"event":"status","asked_s":1,"answered_s":2,"targets":[],"final":true}\n'
+    (tmp_path / "events.jsonl").write_text(setup + final)
+    assert Record.read(tmp_path).all(Status)
+
+
+def with_fault_list(truth, tmp_path, *lines):
+    shutil.copytree(truth[0].folder, tmp_path, dirs_exist_ok=True)
+    header = "effect,nodes,began_s,held_s,lifted_s,ended_s,what"
+    (tmp_path / "faults.csv").write_text("\n".join([header, *lines]))
+    return Record.read(tmp_path)
+
+
+def test_a_list_of_faults_switches_the_rules_on(truth, tmp_path):
+    record = with_fault_list(
+        truth, tmp_path, "outage,eastwork,1,2,3,4,", "", "outage,broker-1 broker-2,5,6,1e12,1e12,cut"
+    )
+    verdict = judge(record)
+    assert record.all(Fault)[0].nodes == ["eastwork-1", "eastwork-2"]
+    assert verdict.broken["minorities show null"] and "others go on" in verdict.broken
+
+
+@pytest.mark.parametrize(
+    ("line", "complaint"),
+    [
+        ("outage,broker-9,1,2,3,4,", "no broker, host or supplier called broker-9"),
+        ("outage,,1,2,3,4,", "names no node"),
+        ("outage,broker-1,1,3,2,4,", "must not go down"),
+        ("outage,broker-1,1,nan,3,4,", "must not go down"),
+        ("outage,broker-1,noon,2,3,4,", "began_s"),
+        ("crash,broker-1,1,2,3,4,", "effect"),
+        ("outage,broker-1,1,2", "4 fields"),
+    ],
+)
+def test_a_mistake_in_the_list_of_faults_is_refused(truth, tmp_path, line, complaint):
+    with pytest.raises(ValueError, match=f"faults.csv: line 2: .*{complaint}"):
+        with_fault_list(truth, tmp_path, line)
+
+
+def watched(record):
+    record.setup.all_faults_recorded = True
+    record.events += [Start(node=node, at_s=0) for node in (*record.setup.brokers, *record.setup.hosts)]
+    return record.all(End)[0].at_s - 0.001
+
+
+def test_nodes_count_as_staying_up_only_if_all_were_watched(truth):
+    record = copy.deepcopy(truth[0])
+    at_s = watched(record)
+    times = {"began_s": at_s, "held_s": at_s, "lifted_s": at_s, "ended_s": at_s}
+    record.events.append(Fault(effect="outage", what="kill", nodes=["broker-1"], **times))
+    record.events += [
+        Exit(node="broker-1", at_s=at_s, status=-9),
+        Exit(node="broker-2", at_s=at_s + 1, status=0),
+    ]
+    assert judge(record, truth[1]).broken["nodes stay up"] == []
+    record.events.remove(record.all(Start)[-1])
+    assert "nodes stay up" in judge(record, truth[1]).unchecked
 
 
 def finished(record):
@@ -181,6 +258,81 @@ def a_unit_on_a_sound_host_is_rebuilt(record, _):
     finished(record).recoveries.append(Rebuild("east", 0, 10))
 
 
+def an_isolated_broker_shows_a_step(record, _):
+    all_the_time(record, ["broker-1"])
+
+
+def a_sound_broker_is_silent(record, _):
+    all_the_time(record, ["stranger-1"])
+    for status in record.all(Status):
+        if status.broker == "broker-2":
+            status.error, status.runs = "no answer", []
+
+
+def a_run_stalls_for_nobody(record, _):
+    running_statuses(record)[0][1].state = "stalled"
+
+
+def a_unit_is_on_a_strangers_host(record, _):
+    finished(record).units["east"].host = "westwork-1"
+
+
+def a_unit_is_left_out(record, _):
+    del finished(record).units["east"]
+
+
+def nobody_asked_for_a_cancellation(record, _):
+    record.events = [event for event in record.events if not isinstance(event, Cancel)]
+    running_statuses(record)[0][1].state = "cancelled"
+
+
+def a_partial_result_passes_for_whole(record, _):
+    final_rows(record).count -= 1
+    final_rows(record).manifest = None
+
+
+def a_manifest_names_another_build(record, _):
+    final_rows(record).manifest.builds["east"] = "0" * 64
+
+
+def scouts_run_against_the_customers_will(record, _):
+    for submit in record.all(Submit):
+        submit.scouts = False
+    finished(record).loops = [Loop(window_steps=8)]
+
+
+def a_scout_disagrees(record, _):
+    finished(record).loops = [Loop(scouts_off="a scout once disagreed with its real unit")]
+
+
+def a_deleted_batch_comes_back(record, _):
+    afterwards(record, Delete, target=finished(record).batch)
+
+
+def a_batch_goes_although_its_deletion_was_refused(record, _):
+    record.events.append(
+        Delete(asked_s=0, answered_s=0, target=finished(record).batch, error="no", refused=True)
+    )
+    an_accepted_batch_is_gone(record, _)
+
+
+def one_broker_lacks_a_run(record, _):
+    next(status for status in record.all(Status) if status.alone).runs.pop()
+
+
+def a_host_keeps_a_unit(record, _):
+    record.all(Hosts)[0].units["eastwork-1"] = 1
+
+
+def a_host_stays_away(record, _):
+    del record.all(Hosts)[0].units["eastwork-1"]
+
+
+def a_node_exits(record, _):
+    at_s = watched(record)
+    record.events.append(Exit(node="broker-1", at_s=at_s, status=1))
+
+
 def a_host_listens(record, _):
     record.events.append(Inspection(of="sockets", amount=1, findings=["process 7 listens"]))
 
@@ -207,6 +359,22 @@ def a_host_listens(record, _):
         (a_run_stalls_for_another_supplier, "others go on"),
         (a_run_stands_still, "others go on"),
         (a_unit_on_a_sound_host_is_rebuilt, "only lost units are rebuilt"),
+        (an_isolated_broker_shows_a_step, "minorities show null"),
+        (a_sound_broker_is_silent, "sound brokers answer"),
+        (a_run_stalls_for_nobody, "statuses make sense"),
+        (a_unit_is_on_a_strangers_host, "statuses make sense"),
+        (a_unit_is_left_out, "statuses make sense"),
+        (nobody_asked_for_a_cancellation, "runs finish"),
+        (a_partial_result_passes_for_whole, "results say what they are"),
+        (a_manifest_names_another_build, "results say what they are"),
+        (scouts_run_against_the_customers_will, "scouts keep in bounds"),
+        (a_scout_disagrees, "scouts keep in bounds"),
+        (a_deleted_batch_comes_back, "deletions hold"),
+        (a_batch_goes_although_its_deletion_was_refused, "acknowledgements hold"),
+        (one_broker_lacks_a_run, "brokers agree in the end"),
+        (a_host_keeps_a_unit, "hosts end empty"),
+        (a_host_stays_away, "hosts end empty"),
+        (a_node_exits, "nodes stay up"),
         (a_host_listens, "hosts do not listen"),
     ],
 )

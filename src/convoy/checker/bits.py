@@ -1,5 +1,6 @@
 """Promise 2: every row that any client ever got has the bits of the plain loop."""
 
+import hashlib
 import multiprocessing
 import os
 from collections.abc import Iterator
@@ -10,7 +11,8 @@ import numpy as np
 import pyarrow as pa
 
 from convoy.checker import lockstep
-from convoy.checker.record import Record, Rows, told
+from convoy.checker.events import Manifest, Rows, told
+from convoy.checker.record import Record
 
 _MOST_PROCESSES = 4
 
@@ -40,6 +42,27 @@ def rows_are_exact(record: Record, expected: dict[Path, lockstep.Columns]) -> It
             first += lengths[key]
         if first != fetch.count:
             yield f"{fetch.run}: {first} rows in place of {fetch.count}, from {told(fetch)}"
+
+
+def results_say_what_they_are(record: Record) -> Iterator[str]:
+    """Only a finished run gives a whole result, and the manifest is true."""
+    models = record.folder / "models"
+    hashes = {
+        str(path.relative_to(models).with_suffix("")): hashlib.sha256(path.read_bytes()).hexdigest()
+        for path in models.glob("*/*.fmu")
+    }
+    sightings, scenarios = record.sightings(), record.scenarios()
+    digests: dict[tuple[Path, int], str] = {}
+    for fetch, file in _fetches(record):
+        run = sightings[fetch.run][0][1]
+        builds = {name: hashes[unit["model"]] for name, unit in scenarios[run.name]["units"].items()}
+        partial = fetch.count <= run.steps
+        if fetch.whole and partial:
+            yield f"{fetch.run}: {fetch.count} rows passed for its whole result, from {told(fetch)}"
+        if fetch.manifest:
+            digest = digests.setdefault((file, fetch.count), fetch.manifest.digest)
+            if fetch.manifest != (true := Manifest(fetch.count, partial, digest, builds)):
+                yield f"{fetch.run}: {fetch.manifest} in place of {true}, from {told(fetch)}"
 
 
 def _fetches(record: Record) -> Iterator[tuple[Rows, Path]]:

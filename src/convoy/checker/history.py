@@ -3,12 +3,13 @@
 Two answers are ordered only if one had arrived before the other was asked for.
 """
 
+import math
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
-from convoy.checker import lockstep
-from convoy.checker.record import ENDED, Call, Cancel, Record, Rows, Status, Submit, told
+from convoy.checker.events import ENDED, Call, Cancel, Rows, Status, Submit, told
+from convoy.checker.record import Record
 
 T = TypeVar("T")
 
@@ -38,23 +39,6 @@ def saved_step_never_falls(record: Record) -> Iterator[str]:
             best = sorted(best + earlier, key=lambda answer: answer[1])[-1:]
             if best and step < best[0][1]:
                 yield f"{id}: step {step} from {told(call)}, after {best[0][1]} from {told(best[0][0])}"
-                break
-
-
-def statuses_make_sense(record: Record) -> Iterator[str]:
-    files = record.files()
-    scenarios = {file: lockstep.read(file) for file in set(files.values())}
-    for id, seen in record.sightings().items():
-        for call, run in seen:
-            scenario = scenarios[files[run.name]]
-            steps = round(scenario["stop"] / scenario["step"])
-            if (
-                run.steps != steps
-                or (run.saved_step is None and run.state != "stalled")
-                or (run.saved_step is not None and not -1 <= run.saved_step <= steps)
-                or (run.state == "finished" and run.saved_step != steps)
-            ):
-                yield f"{id}: {run.state} at step {run.saved_step} of {run.steps}, from {told(call)}"
                 break
 
 
@@ -98,23 +82,44 @@ def batches_are_whole_and_single(record: Record) -> Iterator[str]:
 
 def acknowledgements_hold(record: Record) -> Iterator[str]:
     """Clients name only batches and runs that they were told of, so no broker may refuse them."""
-    final = {run.id: run for run in record.final_runs()}
-    for submit in record.all(Submit):
-        if submit.refused and submit.valid:
-            yield f"{submit.key}: refused by {told(submit)}: {submit.error}"
-    known = {id for submit in record.all(Submit) for id in submit.ids.values()} | set(record.sightings())
-    for id in sorted(known - set(final)):
-        yield f"{id} was accepted or shown, and is gone at the end"
+    doomed_s = record.doomed_s()
+
+    def existing(ids: Iterable[str], call: Call) -> set[str]:
+        return {id for id in ids if call.answered_s < doomed_s.get(id, math.inf)}
+
+    for final in (status for status in record.all(Status) if status.final):
+        known = {id for submit in record.all(Submit) for id in submit.ids.values()} | set(record.sightings())
+        if final.error:
+            yield f"no list of runs at the end: {final.error}"
+            continue
+        for id in sorted(existing(known, final) - {run.id for run in final.runs}):
+            yield f"{id} was accepted or shown, and is gone at the end"
     for call in record.all(Call):
-        if call.refused and not isinstance(call, Submit):
-            yield f"{type(call).__name__} was refused by {told(call)}: {call.error}"
+        named = _must_be_granted(call) if call.refused else None
+        if named is not None and existing(named, call) == set(named):
+            yield f"{type(call).__name__} of {named} was refused by {told(call)}: {call.error}"
     for status in record.all(Status):
-        if not status.error and (missing := set(status.targets) - {run.batch for run in status.runs}):
+        shown = {run.batch for run in status.runs}
+        if not status.error and (missing := existing(status.targets, status) - shown):
             yield f"{sorted(missing)} left out by {told(status)}"
     for cancel in record.all(Cancel):
         for run in cancel.runs:
-            if run.state not in ENDED and run.saved_step is not None:
+            if run.is_under_way:
                 yield f"{run.id} is {run.state} in the answer to its cancellation, from {told(cancel)}"
+
+
+def _must_be_granted(call: Call) -> list[str] | None:
+    """While these exist. None for a call that may be refused for other reasons."""
+    match call:
+        case Submit(valid=True):
+            return [call.key]
+        case Status():
+            return call.targets
+        case Cancel():
+            return [call.target]
+        case Rows(whole=False):
+            return [call.run]
+    return None
 
 
 def runs_finish(record: Record) -> Iterator[str]:
@@ -122,8 +127,13 @@ def runs_finish(record: Record) -> Iterator[str]:
     kept = {fetch.run: fetch.count for fetch in record.all(Rows) if fetch.final and not fetch.error}
     if not any(run.state == "finished" for run in record.final_runs()):
         yield "no run finished"
+    for id, seen in record.sightings().items():  # also of those that were deleted
+        for call, run in seen:
+            if run.state == "failed" or (run.state == "cancelled" and not cancelled & {id, run.batch}):
+                yield f"{id} is {run.state} at step {run.saved_step}, from {told(call)}: {run.error}"
+                break
     for run in record.final_runs():
-        if run.state != "finished" and not (run.state == "cancelled" and cancelled & {run.id, run.batch}):
-            yield f"{run.id} is {run.state} at step {run.saved_step}: {run.error or run.waiting_for}"
+        if run.state not in ENDED:
+            yield f"{run.id} is {run.state} at step {run.saved_step}: {run.waiting_for}"
         elif run.saved_step is not None and kept.get(run.id) != run.saved_step + 1:
             yield f"{run.id} saved step {run.saved_step}, and has {kept.get(run.id)} rows at the end"

@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 import zstandard
 
-from convoy.checker.record import Inspection
+from convoy.checker.events import Inspection
 
 _WINDOW_BYTES = 48  # any copy of twice this length is found, wherever it lies
 _FEWEST_BYTE_VALUES = 24  # duller windows, such as padding, say nothing about where they came from
@@ -47,6 +47,11 @@ class Secrets:
                     data = path.read_bytes()
                     for form in (data, *_decompressed(data)):
                         self._add(form, str(path))
+
+    def snapshots(self) -> Inspection:
+        """How many of the vaults' objects are looked for."""
+        sources = {source for data, source in self._sources.items() if data not in self._of_models}
+        return Inspection(of="vaults", amount=len(sources))
 
     def _add(self, data: bytes, source: str) -> None:
         self._sources.setdefault(data[:_SECRET_BYTES], source)

@@ -5,8 +5,8 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from convoy.checker import lockstep
-from convoy.checker.record import ENDED, Call, Fault, Record, Run, Submit, told
+from convoy.checker.events import ENDED, Call, End, Exit, Fault, Run, Status, Submit, told
+from convoy.checker.record import Record
 
 SETTLE_S = 10.0  # twice the target for noticing a fault and for going on after it
 _PROGRESS_S = 5.0
@@ -50,9 +50,10 @@ def _open_runs(record: Record, after_s: float) -> Iterator[tuple[Spell, list[tup
 
 def _suppliers(record: Record) -> dict[str, set[str]]:
     """By the run's name."""
-    files = record.files()
-    units = {file: lockstep.read(file)["units"].values() for file in set(files.values())}
-    return {name: {unit["model"].split("/")[0] for unit in units[file]} for name, file in files.items()}
+    return {
+        name: {unit["model"].split("/")[0] for unit in scenario["units"].values()}
+        for name, scenario in record.scenarios().items()
+    }
 
 
 def _unreachable(record: Record, nodes: set[str]) -> set[str]:
@@ -60,14 +61,18 @@ def _unreachable(record: Record, nodes: set[str]) -> set[str]:
     return set(hosts.values()) - {supplier for host, supplier in hosts.items() if host not in nodes}
 
 
-def minorities_show_null(record: Record) -> Iterator[str]:
+def minorities_show_null(record: Record, tally: Counter[str]) -> Iterator[str]:
     brokers = set(record.setup.brokers)
     for after_s in 0.0, SETTLE_S:
         for spell, seen in _open_runs(record, after_s):
-            if len(brokers - spell.out) > record.setup.replicas // 2:
-                continue
+            too_few = len(brokers - spell.out) <= record.setup.replicas // 2
             for call, run in seen:
-                if run.saved_step is not None or (after_s and not spell.out & set(run.waiting_for)):
+                isolated = call.broker in spell.out and record.setup.replicas > 1
+                if not too_few and not isolated:
+                    continue
+                tally["statuses that had to be null"] += not after_s
+                missing = brokers - {call.broker} if isolated else spell.out
+                if run.saved_step is not None or (after_s and not missing & set(run.waiting_for)):
                     yield (
                         f"{run.id}: {run.state} at step {run.saved_step}, waiting for {run.waiting_for}, "
                         f"from {told(call)}, with {sorted(brokers & spell.out)} out since {spell.from_s:.2f}"
@@ -75,12 +80,13 @@ def minorities_show_null(record: Record) -> Iterator[str]:
                     break
 
 
-def lost_suppliers_stall(record: Record) -> Iterator[str]:
+def lost_suppliers_stall(record: Record, tally: Counter[str]) -> Iterator[str]:
     suppliers = _suppliers(record)
     for spell, seen in _open_runs(record, SETTLE_S):
         lost = _unreachable(record, spell.out) & suppliers[seen[0][1].name]
         known = [(call, run) for call, run in seen if run.saved_step is not None]
         for call, run in known if lost else ():
+            tally["statuses that had to name a supplier"] += 1
             first = known[0][1].saved_step
             if run.state != "stalled" or not lost <= set(run.waiting_for) or run.saved_step != first:
                 yield (
@@ -90,15 +96,17 @@ def lost_suppliers_stall(record: Record) -> Iterator[str]:
                 break
 
 
-def others_go_on(record: Record) -> Iterator[str]:
+def others_go_on(record: Record, tally: Counter[str]) -> Iterator[str]:
     """With a majority and a host of each of its suppliers, a run is not stalled, and saves steps."""
     suppliers = _suppliers(record)
     for spell, seen in _open_runs(record, SETTLE_S):
-        if any(fault.effect == "worker" for fault in spell.faults):
+        if any(fault.effect in ("worker", "partial") for fault in spell.faults):
             continue  # a paused worker looks like a slow step, and is given a minute
         unusable = {node for fault in spell.faults for node in fault.nodes}  # draining hosts too
         if _unreachable(record, unusable) & suppliers[seen[0][1].name] or _may_lack_majority(record, spell):
             continue
+        seen = [(call, run) for call, run in seen if call.broker not in spell.out]
+        tally["statuses that had to go on"] += len(seen)
         since = f"with only {sorted(unusable)} out since {spell.from_s:.2f}"
         running = [(call, run) for call, run in seen if run.state == "running"]
         if stalled := [(call, run) for call, run in seen if run.state == "stalled"]:
@@ -108,6 +116,32 @@ def others_go_on(record: Record) -> Iterator[str]:
             (first, before), (last, after) = running[0], running[-1]
             if last.asked_s - first.answered_s > _PROGRESS_S and before.saved_step == after.saved_step:
                 yield f"{after.id}: no step saved from {told(first)} to {told(last)}, {since}"
+
+
+def sound_brokers_answer(record: Record) -> Iterator[str]:
+    """While there is a majority, each broker without a fault answers some request for status."""
+    polls = sorted(record.all(Status), key=lambda call: call.asked_s)
+    for spell in spells(record):
+        if any(fault.effect == "partial" for fault in spell.faults) or _may_lack_majority(record, spell):
+            continue
+        settled = [call for call in polls if spell.holds(call, SETTLE_S)]
+        for broker in sorted(set(record.setup.brokers) - spell.out):
+            calls = [call for call in settled if call.broker == broker]
+            for silent, group in itertools.groupby(calls, lambda c: bool(c.error) and not c.refused):
+                first, *_, last = [*group] * 2
+                if silent and last.asked_s - first.asked_s > _PROGRESS_S:
+                    yield f"no answer from {told(first)} to {told(last)}: {last.error}"
+
+
+def exits_have_causes(record: Record) -> Iterator[str]:
+    """Of watched nodes, while the record was made."""
+    from_s = min(call.asked_s for call in record.all(Call))
+    to_s = max((end.at_s for end in record.all(End)), default=float("inf"))
+    outages = [fault for fault in record.all(Fault) if fault.effect == "outage"]
+    for exit in record.all(Exit):
+        caused = any(exit.node in f.nodes and f.began_s <= exit.at_s <= f.ended_s for f in outages)
+        if from_s < exit.at_s < to_s and not caused:
+            yield f"{exit.node} exited by itself at {exit.at_s:.2f}, with status {exit.status}"
 
 
 def _may_lack_majority(record: Record, spell: Spell) -> bool:
@@ -121,7 +155,7 @@ def _may_lack_majority(record: Record, spell: Spell) -> bool:
 
 def only_lost_units_are_rebuilt(record: Record) -> Iterator[str]:
     """A unit has at most one recovery for each fault of a host on which it may then have been."""
-    faults = [fault for fault in record.all(Fault) if fault.effect in ("outage", "worker")]
+    faults = [fault for fault in record.all(Fault) if fault.effect in ("outage", "partial", "worker")]
     sightings = record.sightings()
     submitted_s = {name: s.asked_s for s in reversed(record.all(Submit)) for name in s.scenarios}
     for run in record.final_runs():

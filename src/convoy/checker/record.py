@@ -1,11 +1,10 @@
 """A record: a folder that holds all that a verdict needs.
 
-    *.jsonl      events, one a line, in any order
-    rows/        the rows that clients got, in Arrow pieces that are named after their hash
-    scenarios/   the files that were submitted
-    models/      SUPPLIER/MODEL.fmu
-
-Times are Unix times.
+*.jsonl      events, one a line, in any order
+faults.csv   every fault, if they were made from outside
+rows/        the rows that clients got, in Arrow pieces that are named after their hash
+scenarios/   the files that were submitted
+models/      SUPPLIER/MODEL.fmu
 """
 
 import hashlib
@@ -13,113 +12,29 @@ import threading
 import time
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import pyarrow as pa
-from msgspec import Struct
 
-ENDED = ("finished", "failed", "cancelled")
+from convoy.checker import faults, lockstep
+from convoy.checker.events import (
+    Call,
+    Cancel,
+    Delete,
+    End,
+    Event,
+    Run,
+    Setup,
+    Status,
+    Submit,
+    append,
+    decoder,
+)
+
 _PIECE_ROWS = 2048
 
-E = TypeVar("E", bound="Event")
-
-
-class Event(Struct, tag=str.lower, tag_field="event", kw_only=True, omit_defaults=True):
-    pass
-
-
-class Setup(Event, kw_only=True):
-    tag: str  # begins the name of every run of this record
-    brokers: list[str]
-    hosts: dict[str, str]  # each host's supplier
-    replicas: int
-    all_faults_recorded: bool  # false where they come from outside
-
-
-class Place(Struct):
-    model: str
-    host: str | None
-
-
-class Rebuild(Struct):
-    unit: str
-    from_step: int
-    to_step: int
-
-
-class Run(Struct, omit_defaults=True):
-    """A run, as `convoy status --json` shows it."""
-
-    id: str
-    name: str
-    batch: str
-    state: str
-    saved_step: int | None
-    steps: int
-    master: str | None = None
-    units: dict[str, Place] = {}
-    waiting_for: list[str] = []
-    error: str | None = None
-    recoveries: list[Rebuild] = []
-    moves: list[Rebuild] = []
-
-
-class Call(Event, kw_only=True):
-    asked_s: float
-    answered_s: float
-    broker: str | None = None  # None: the client could use any
-    error: str | None = None
-    refused: bool = False  # otherwise an error leaves the outcome open
-
-
-class Submit(Call, kw_only=True):
-    key: str
-    scenarios: dict[str, str]  # each run's name, and its file
-    valid: bool = True
-    batch: str | None = None
-    ids: dict[str, str] = {}  # by name
-
-
-class Status(Call, kw_only=True):
-    targets: list[str]
-    runs: list[Run] = []
-    final: bool = False  # of every batch that the cluster lists, after healing
-
-
-class Cancel(Call, kw_only=True):
-    target: str
-    runs: list[Run] = []
-
-
-class Rows(Call, kw_only=True):
-    run: str
-    count: int = 0
-    pieces: list[str] = []
-    final: bool = False
-
-
-class Fault(Event, kw_only=True):
-    """It may have held from `began_s` to `ended_s`, and surely did from `held_s` to `lifted_s`."""
-
-    effect: Literal["outage", "worker", "drain", "harmless"]  # an outage: the nodes answer nobody
-    what: str
-    nodes: list[str]
-    began_s: float
-    held_s: float
-    lifted_s: float
-    ended_s: float
-
-
-class Inspection(Event, kw_only=True):
-    """A look at nodes from their own machine."""
-
-    of: Literal["disks", "sockets", "logs", "processes"]
-    amount: int  # bytes, processes or lines that were looked at
-    findings: list[str] = []
-
-
-_decoder = msgspec.json.Decoder(Setup | Submit | Status | Cancel | Rows | Fault | Inspection)
+E = TypeVar("E", bound=Event)
 
 
 class Writer:
@@ -135,8 +50,11 @@ class Writer:
         return self._epoch_s + time.monotonic()
 
     def add(self, event: Event) -> None:
-        with self._lock, (self.folder / "events.jsonl").open("ab") as file:
-            file.write(msgspec.json.encode(event) + b"\n")
+        with self._lock:
+            append(self.folder / "events.jsonl", event)
+
+    def finish(self) -> None:
+        self.add(End(at_s=self.now_s()))
 
     def keep(self, table: pa.Table) -> list[str]:
         """Stores the rows, and returns their pieces' names. Rows that come again take no more room."""
@@ -164,14 +82,16 @@ class Record:
 
     @classmethod
     def read(cls, folder: Path) -> "Record":
-        events = []
-        for path in sorted(folder.glob("*.jsonl")):
-            for number, line in enumerate(path.read_bytes().splitlines(), 1):
-                try:
-                    events += [_decoder.decode(line)] if line.strip() else []
-                except msgspec.MsgspecError as error:
-                    raise ValueError(f"{path}: line {number}: {error}") from None
-        return cls(folder, events)
+        record = cls(folder, (event for path in sorted(folder.glob("*.jsonl")) for event in _events(path)))
+        if not (record.all(End) if record.setup.marks_its_end else any(s.final for s in record.all(Status))):
+            raise ValueError(
+                f"{folder}: the record is unfinished. Wait until its recorder has exited; "
+                "if that was interrupted, record again"
+            )
+        if (listed := folder / "faults.csv").exists():
+            record.events += faults.read(listed, record.setup)
+            record.setup.all_faults_recorded = True
+        return record
 
     def all(self, kind: type[E]) -> list[E]:
         return [event for event in self.events if isinstance(event, kind)]
@@ -199,7 +119,25 @@ class Record:
             for name, file in submit.scenarios.items()
         }
 
+    def scenarios(self) -> dict[str, dict[str, Any]]:
+        """What is in those files, by the run's name."""
+        files = self.files()
+        contents = {file: lockstep.read(file) for file in set(files.values())}
+        return {name: contents[file] for name, file in files.items()}
 
-def told(call: Call) -> str:
-    """Who said it and when, so that it can be found in the record and in the nodes' logs."""
-    return f"{call.broker or 'a broker'} at {call.asked_s:.2f} (+{call.answered_s - call.asked_s:.2f} s)"
+    def doomed_s(self) -> dict[str, float]:
+        """From when a batch or a run may be gone, by its id."""
+        deletions = sorted(self.all(Delete), key=lambda call: -call.asked_s)
+        batches = {call.target: call.asked_s for call in deletions if not call.refused}
+        batch_of = {id: submit.batch for submit in self.all(Submit) for id in submit.ids.values()}
+        return batches | {id: batches[batch] for id, batch in batch_of.items() if batch in batches}
+
+
+def _events(path: Path) -> Iterable[Event]:
+    for number, line in enumerate(path.read_bytes().splitlines(keepends=True), 1):
+        try:
+            yield from [decoder.decode(line)] if line.strip() else []
+        except msgspec.MsgspecError as error:
+            if path.name == "events.jsonl" and not line.endswith(b"\n"):
+                return  # it is being written, and so has no end
+            raise ValueError(f"{path}: line {number}: {error}") from None

@@ -6,8 +6,16 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from convoy.checker import bits, history, lockstep, outages
-from convoy.checker.record import Cancel, Fault, Inspection, Record, Rows, Submit
+from convoy.checker import aftermath, bits, history, lockstep, outages, statuses
+from convoy.checker.events import Cancel, Delete, Fault, Hosts, Inspection, Rows, Start, Status, Submit
+from convoy.checker.record import Record
+
+_AMOUNTS = {
+    "disks": "bytes of brokers searched",
+    "vaults": "objects of vaults searched for",
+    "sockets": "looks at a host's process",
+    "logs": "lines of logs",
+}
 
 
 class Verdict(Struct):
@@ -24,26 +32,40 @@ def judge(record: Record, expected: dict[Path, lockstep.Columns] | None = None) 
     """`expected` saves computing `bits.references` again."""
     rules: dict[str, Iterable[str] | None] = {
         "saved_step never falls": history.saved_step_never_falls(record),
-        "statuses make sense": history.statuses_make_sense(record),
+        "statuses make sense": statuses.statuses_make_sense(record),
         "rows are exact": bits.rows_are_exact(record, expected or bits.references(record)),
         "ends are final": history.ends_are_final(record),
         "batches are whole and single": history.batches_are_whole_and_single(record),
         "acknowledgements hold": history.acknowledgements_hold(record),
         "runs finish": history.runs_finish(record),
+        "results say what they are": bits.results_say_what_they_are(record),
+        "scouts keep in bounds": statuses.scouts_keep_in_bounds(record),
     }
+    alone = any(status.alone for status in record.all(Status))
     some, every = bool(record.all(Fault)), record.setup.all_faults_recorded
+    tally: Counter[str] = Counter()
     rules |= {
-        "minorities show null": outages.minorities_show_null(record) if some else None,
-        "lost suppliers stall": outages.lost_suppliers_stall(record) if some else None,
-        "others go on": outages.others_go_on(record) if every else None,
+        "deletions hold": aftermath.deletions_hold(record) if alone else None,
+        "brokers agree in the end": aftermath.brokers_agree(record) if alone else None,
+        "hosts end empty": aftermath.hosts_end_empty(record) if record.all(Hosts) else None,
+        "minorities show null": outages.minorities_show_null(record, tally) if some else None,
+        "lost suppliers stall": outages.lost_suppliers_stall(record, tally) if some else None,
+        "others go on": outages.others_go_on(record, tally) if every else None,
+        "sound brokers answer": outages.sound_brokers_answer(record) if every else None,
         "only lost units are rebuilt": outages.only_lost_units_are_rebuilt(record) if every else None,
         "brokers hold no secrets": _findings(record, "disks"),
         "hosts do not listen": _findings(record, "sockets"),
         "nodes log no bugs": _findings(record, "logs"),
-        "nodes stay up": _findings(record, "processes"),
+        "nodes stay up": _exits(record) if record.all(Start) and every else _findings(record, "processes"),
     }
     broken = {rule: list(dict.fromkeys(found)) for rule, found in rules.items() if found is not None}
-    return Verdict(broken, [rule for rule in rules if rule not in broken], _seen(record))
+    return Verdict(broken, [rule for rule in rules if rule not in broken], _seen(record) | tally)
+
+
+def _exits(record: Record) -> list[str] | None:
+    """To find none counts only if every node was watched."""
+    unwatched = {*record.setup.brokers, *record.setup.hosts} - {start.node for start in record.all(Start)}
+    return list(outages.exits_have_causes(record)) or (None if unwatched else [])
 
 
 def _findings(record: Record, of: str) -> list[str] | None:
@@ -53,20 +75,26 @@ def _findings(record: Record, of: str) -> list[str] | None:
 
 def _seen(record: Record) -> dict[str, int]:
     runs = record.final_runs()
-    statuses = [run for seen in record.sightings().values() for _, run in seen]
+    shown = [run for seen in record.sightings().values() for _, run in seen]
     recoveries = [recovery for run in runs for recovery in run.recoveries]
     return {
         "faults": len(record.all(Fault)),
         "submissions": len(record.all(Submit)),
         "cancellations": len(record.all(Cancel)),
+        "deletions": sum(not call.error for call in record.all(Delete)),
         **{f"runs {state}": count for state, count in sorted(Counter(run.state for run in runs).items())},
-        "statuses": len(statuses),
-        "statuses without a majority": sum(run.saved_step is None for run in statuses),
+        "statuses": len(shown),
+        "statuses without a majority": sum(run.saved_step is None for run in shown),
         "statuses stalled by a supplier": sum(
-            not set(run.waiting_for).isdisjoint(record.setup.hosts.values()) for run in statuses
+            not set(run.waiting_for).isdisjoint(record.setup.hosts.values()) for run in shown
         ),
+        "statuses with scouts at work": sum(any(loop.window_steps for loop in run.loops) for run in shown),
         "rows": sum(fetch.count for fetch in record.all(Rows)),
         "recoveries": len(recoveries),
         "recoveries from snapshots": sum(recovery.from_step > 0 for recovery in recoveries),
         "moves": sum(len(run.moves) for run in runs),
+        **{
+            label: sum(look.amount for look in record.all(Inspection) if look.of == of)
+            for of, label in _AMOUNTS.items()
+        },
     }

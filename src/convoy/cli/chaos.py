@@ -1,4 +1,4 @@
-"""`convoy fleet chaos`, and its parts for a cluster on separate machines: record, inspect and verify."""
+"""`convoy fleet chaos`, and its parts for separate machines: record, watch, inspect and verify."""
 
 import signal
 import time
@@ -67,7 +67,19 @@ def record(
     with customers.at_work():
         say(f"Recording. Heal every fault within {seconds:g} s.", err=True)
         time.sleep(seconds)
+    customers.writer.finish()
     say(f"Next: convoy fleet verify {folder}", err=True)
+
+
+@app.command()
+def watch(
+    config: Annotated[Path, typer.Argument(help="A broker.toml or a host.toml.")],
+    output: Annotated[Path, typer.Option("--output", "-o", help="Lines for a record are added to it.")],
+) -> None:
+    """Run a broker or a host, and note its exit and a host's sockets for `verify`."""
+    from convoy.fleet import chaos_watch
+
+    raise typer.Exit(chaos_watch.watch(config, output))
 
 
 @app.command()
@@ -84,16 +96,19 @@ def inspect(
     import psutil
 
     from convoy.checker import machines
+    from convoy.fleet.chaos_watch import family
 
     secrets = machines.Secrets(models)
     for folder in vault or ():
         secrets.add_snapshots(folder)
     try:
-        children = [
-            child.pid for pid in host_pid or () for child in psutil.Process(pid).children(recursive=True)
+        sockets = machines.listening(member for pid in host_pid or () for member in family(pid))
+        looks = [
+            secrets.search(broker_data or ()),
+            secrets.snapshots(),
+            sockets,
+            machines.logged_bugs(log or ()),
         ]
-        sockets = machines.listening([*(host_pid or ()), *children])
-        looks = [secrets.search(broker_data or ()), sockets, machines.logged_bugs(log or ())]
     except (psutil.Error, OSError) as error:
         raise Refused(f"cannot inspect: {error}") from None
     for look in looks:

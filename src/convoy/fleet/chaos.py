@@ -17,13 +17,13 @@ from convoy.checker.outages import SETTLE_S
 from convoy.examples.write import make, save
 from convoy.fleet.chaos_clients import Customers, require_empty
 from convoy.fleet.chaos_faults import KINDS, Faults
+from convoy.fleet.chaos_watch import LOOK_S
 from convoy.fleet.fleet import Fleet
 
 RECORD_FOLDER = "record"
 _COSTLY_SUBSTEPS = 8000  # cheap models are quicker to replay, and never get a snapshot
 _BYSTANDER_STEPS = 1500  # half a minute without scouts
 _LONG_EVERY_S = 20.0  # of short faults, between long ones
-_LOOK_S = 1.0
 _RECOVERY_TARGET_S = 0.1  # so that even these short runs take snapshots
 
 
@@ -37,7 +37,7 @@ class Options:
     replicas: int = 3
     witness: bool = True
     open_runs: int = 6  # customers submit while fewer are under way
-    cancels: bool = True
+    cancels: bool = True  # and deletes
 
 
 def run(folder: Path, options: Options, seconds: float, mean_gap_s: float) -> Path:
@@ -79,7 +79,7 @@ def stage(folder: Path, options: Options) -> Iterator[Faults]:
         faults, over = Faults(fleet, customers, options.replicas), threading.Event()
 
         def keep_watch() -> None:
-            while not over.wait(_LOOK_S):
+            while not over.wait(LOOK_S):
                 faults.restart_the_dead()
                 secrets.add_snapshots(fleet.folder / "vaults")
                 pids = [pid for node in fleet.status(*faults.hosts) for pid in node.pids]
@@ -97,6 +97,8 @@ def stage(folder: Path, options: Options) -> Iterator[Faults]:
     customers.writer.add(machines.logged_bugs(Path(node.log) for node in nodes))
     disks = [Path(node.data) for node in nodes if node.role == "broker"]
     customers.writer.add(secrets.search([*disks, *(fleet.folder / "backups").glob("broker-*")]))
+    customers.writer.add(secrets.snapshots())
+    customers.writer.finish()
 
 
 def _write_example(folder: Path, options: Options) -> list[Path]:

@@ -5,6 +5,7 @@ They need only a profile, so the cluster may be a fleet or a real one.
 
 import contextlib
 import itertools
+import json
 import secrets
 import shutil
 import threading
@@ -12,24 +13,42 @@ import time
 import tomllib
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from random import Random
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 import tomli_w
 from msgspec.structs import replace
 
 from convoy.checker import lockstep
-from convoy.checker.record import ENDED, Call, Cancel, Rows, Run, Setup, Status, Submit, Writer
+from convoy.checker.events import (
+    ENDED,
+    Call,
+    Cancel,
+    Delete,
+    Hosts,
+    Manifest,
+    Rows,
+    Run,
+    Setup,
+    Status,
+    Submit,
+)
+from convoy.checker.record import Writer
 from convoy.client.api import Client, load_scenarios
 from convoy.errors import ConvoyError, Refused
+from convoy.scenario.definition import Scenario
 from convoy.wire.status import RunStatus
 
 PATIENCE_S = 120.0  # after the faults, for any run to get any further
+_AFTERMATH_S = 30.0  # after the last run, for brokers to catch up and hosts to let go
 _TIMEOUT_S = 2.0
 _POLL_S = 0.2
 _SUBMITTERS = 2
+
+C = TypeVar("C", bound=Call)
 
 
 class Customers:
@@ -49,7 +68,7 @@ class Customers:
             if missing := sorted(name for name in needed if not (models / name).is_file()):
                 raise Refused(f"{file}: the checker needs {models / missing[0]}")
         with Client(profile) as client:
-            self._hosts = {host.name: host.supplier for host in client.hosts()}
+            self._hosts = [host for host in client.hosts() if host.connected]
         self.writer = Writer(folder)
         shutil.copytree(models, folder / "models")
         (folder / "scenarios").mkdir()
@@ -61,6 +80,8 @@ class Customers:
         self._clients: dict[str | None, Client] = {}
         self._batches: list[str] = []  # that were acknowledged
         self._runs: dict[str, Run] = {}  # the latest news of each
+        self._deletable: list[str] = []  # batches that nobody will submit again
+        self._doomed: set[str] = set()  # batches that may have been deleted
         self._loading, self._watching = threading.Event(), threading.Event()  # set to end them
 
     def describe(self, replicas: int, all_faults_recorded: bool) -> None:
@@ -69,26 +90,34 @@ class Customers:
             Setup(
                 tag=self._tag,
                 brokers=brokers,
-                hosts=self._hosts,
+                hosts={host.name: host.supplier for host in self._hosts},
                 replicas=replicas,
                 all_faults_recorded=all_faults_recorded,
+                marks_its_end=True,
+                began_empty=not any(host.units for host in self._hosts),
             )
         )
 
     def running(self) -> list[Run]:
-        return [run for run in list(self._runs.values()) if run.state == "running"]
+        return [run for run in self._known() if run.state == "running"]
+
+    def _known(self) -> list[Run]:
+        return [run for run in list(self._runs.values()) if run.batch not in self._doomed]
+
+    def _open(self) -> list[Run]:
+        return [run for run in self._known() if run.state not in ENDED]
 
     @contextlib.contextmanager
     def at_work(self, cancels: bool = True) -> Iterator[None]:
-        """Submits and cancels until the block ends. Then it waits for the runs, and reads them all."""
+        """Submits, cancels and deletes until the block ends. Then it waits for the runs, and reads them."""
         with contextlib.ExitStack() as stack:
             for broker, profile in self._profiles.items():
                 self._clients[broker] = stack.enter_context(Client(profile, _TIMEOUT_S))
-            pool = stack.enter_context(ThreadPoolExecutor(len(self._profiles) + _SUBMITTERS + 3))
+            pool = stack.enter_context(ThreadPoolExecutor(len(self._profiles) + _SUBMITTERS + 4))
             stack.callback(self._watching.set)
             stack.callback(self._loading.set)
             loaders = [pool.submit(self._submit_batches, number) for number in range(_SUBMITTERS)]
-            loaders += [pool.submit(self._cancel_some)] if cancels else []
+            loaders += [pool.submit(self._cancel_some), pool.submit(self._delete_some)] if cancels else []
             watchers = [pool.submit(self._poll, broker) for broker in self._profiles]
             watchers += [pool.submit(self._fetch_some, number) for number in range(2)]
             yield
@@ -99,8 +128,9 @@ class Customers:
             self._watching.set()
             for watcher in watchers:
                 watcher.result()
+            self._look_around()
 
-    def _call(self, kind: type[Call], ask: Callable[[], dict[str, Any]], **sent: Any) -> Any:
+    def _call(self, kind: type[C], ask: Callable[[], dict[str, Any]], **sent: Any) -> C:
         asked_s = self.writer.now_s()
         try:
             got = ask()
@@ -124,7 +154,7 @@ class Customers:
     def _submit_batches(self, submitter: int) -> None:
         dice = Random(f"{self._seed} submitter {submitter}")
         for number in itertools.count():
-            while sum(run.state not in ENDED for run in list(self._runs.values())) >= self._open_runs:
+            while len(self._open()) >= self._open_runs:
                 if self._loading.wait(_POLL_S):
                     return
             key = f"{self._tag}-{submitter}-{number}"
@@ -137,41 +167,53 @@ class Customers:
         """Sends the batch to two brokers at once, and then again, gives up, or is content."""
         scenarios = [replace(self._scenarios[file], name=name) for name, file in files.items()]
         valid, scouts = dice.random() > 0.1, dice.random() > 0.15
+        priority = dice.choice([0, 0, 0, 0, 1, -1])
         if not valid:
             units = {
                 name: replace(unit, model="nobody/nothing") for name, unit in scenarios[-1].units.items()
             }
             scenarios[-1] = replace(scenarios[-1], units=units)
 
-        def attempt(broker: str | None) -> bool:
+        def attempt(broker: str | None, scenarios: list[Scenario] = scenarios, valid: bool = valid) -> Submit:
             def ask() -> dict[str, Any]:
-                reply = self._clients[broker].submit(scenarios, key=key, scouts=scouts)
+                reply = self._clients[broker].submit(scenarios, key=key, scouts=scouts, priority=priority)
                 return {"batch": reply.batch, "ids": {run.name: run.id for run in reply.runs}}
 
-            call = self._call(Submit, ask, broker=broker, key=key, scenarios=files, valid=valid)
+            named = {scenario.name: file for scenario, file in zip(scenarios, files.values(), strict=True)}
+            call = self._call(
+                Submit, ask, broker=broker, key=key, scenarios=named, valid=valid, scouts=scouts
+            )
             if call.batch and call.batch not in self._batches:
                 self._batches.append(call.batch)
                 self._status(None, [call.batch])
-            return bool(call.batch or call.refused)
+            return call
 
+        calls: list[Submit] = []
         while True:
             with ThreadPoolExecutor(2) as pool:
-                answered = any(list(pool.map(attempt, dice.sample(list(self._profiles), 2))))
+                calls += pool.map(attempt, dice.sample(list(self._profiles), 2))
+            answered = any(call.batch or call.refused for call in calls[-2:])
             if self._loading.is_set() or dice.random() < (0.8 if answered else 0.2):
-                return
+                break
+        batch = next((call.batch for call in calls if call.batch), None)
+        if batch and dice.random() < 0.1:  # the key is taken, so other scenarios must be refused
+            others = [replace(scenario, name=f"{scenario.name}-other") for scenario in scenarios]
+            calls.append(attempt(dice.choice(list(self._profiles)), others, valid=False))
+        if batch and all(call.batch or call.refused for call in calls):
+            self._deletable.append(batch)
 
     def _poll(self, broker: str | None) -> None:
         dice = Random(f"{self._seed} poller {broker}")
         while not self._watching.wait(dice.uniform(0.0, 2 * _POLL_S)):
-            batches = list(self._batches)
-            wanted = {run.batch for run in list(self._runs.values()) if run.state not in ENDED}
+            batches = [batch for batch in list(self._batches) if batch not in self._doomed]
+            wanted = {run.batch for run in self._open()}
             wanted.update(batches[-3:], dice.sample(batches, min(len(batches), 1)))
             self._status(broker, sorted(wanted) if dice.random() > 0.03 else [])
 
     def _cancel_some(self) -> None:
         dice = Random(f"{self._seed} canceller")
         while not self._loading.wait(dice.uniform(2.0, 10.0)):
-            if runs := [run for run in list(self._runs.values()) if run.state not in ENDED]:
+            if runs := self._open():
                 run = dice.choice(runs)
                 self._cancel(dice.choice(list(self._profiles)), dice.choice([run.id, run.id, run.batch]))
 
@@ -179,27 +221,52 @@ class Customers:
         client = self._clients[broker]
         self._call(Cancel, lambda: self._ours(client.cancel(target)), broker=broker, target=target)
 
+    def _delete_some(self) -> None:
+        """Now and then a batch that is still under way, which must be refused."""
+        dice = Random(f"{self._seed} deleter")
+        while not self._loading.wait(dice.uniform(4.0, 12.0)):
+            batches = {run.batch for run in self._known()} & set(self._deletable)
+            if dice.random() < 0.8:
+                batches -= {run.batch for run in self._open()}
+            if batches:
+                self._delete(dice.choice(list(self._profiles)), dice.choice(sorted(batches)))
+
+    def _delete(self, broker: str | None, batch: str) -> None:
+        def ask() -> dict[str, Any]:
+            self._clients[broker].delete(batch)
+            return {}
+
+        for run in self._known():
+            if run.batch == batch:
+                self._fetch(self._clients[None], run.id)
+        if not self._call(Delete, ask, broker=broker, target=batch).refused:
+            self._doomed.add(batch)
+            self._status(None, [batch])
+
     def _fetch_some(self, number: int) -> None:
         dice = Random(f"{self._seed} fetcher {number}")
         while not self._watching.wait(dice.uniform(0.2, 1.5)):
-            if runs := dice.choice([self.running(), list(self._runs.values())]):
+            if runs := dice.choice([self.running(), self._known()]):
                 broker = dice.choice(list(self._profiles))
-                self._fetch(self._clients[broker], dice.choice(runs).id, broker=broker)
+                self._fetch(self._clients[broker], dice.choice(runs).id, dice.random() < 0.2, broker=broker)
 
-    def _fetch(self, client: Client, run: str, **sent: Any) -> None:
+    def _fetch(self, client: Client, run: str, whole: bool = False, **sent: Any) -> None:
         def ask() -> dict[str, Any]:
-            table = client.result(run, partial=True).table()
-            return {"count": table.num_rows, "pieces": self.writer.keep(table)}
+            table = client.result(run, partial=not whole).table()
+            said = json.loads(table.schema.metadata[b"convoy.manifest"])
+            builds = {name: unit["sha256"] for name, unit in said["scenario"]["units"].items()}
+            manifest = Manifest(said["rows"], said["partial"], said["digest"], builds)
+            return {"count": table.num_rows, "pieces": self.writer.keep(table), "manifest": manifest}
 
-        self._call(Rows, ask, run=run, **sent)
+        self._call(Rows, ask, run=run, whole=whole, **sent)
+
+    def _everything(self, client: Client) -> dict[str, Any]:
+        """Batches whose submission got no answer are found in the cluster's list."""
+        batches = [batch.id for batch in client.batches()]
+        return self._ours(client.statuses(batches).runs if batches else [])
 
     def _read_all(self, client: Client) -> None:
-        """Batches whose submission got no answer are found in the cluster's list."""
-
-        def ask() -> dict[str, Any]:
-            batches = [batch.id for batch in client.batches()]
-            return self._ours(client.statuses(batches).runs if batches else [])
-
+        ask = partial(self._everything, client)
         best: dict[str, tuple[bool, int]] = {}
         moved_s = time.monotonic()
         while time.monotonic() - moved_s < PATIENCE_S:
@@ -213,7 +280,29 @@ class Customers:
             time.sleep(1.0)
         for run in self._call(Status, ask, targets=[], final=True).runs:
             if run.saved_step is not None:
-                self._fetch(client, run.id, final=True)
+                self._fetch(client, run.id, run.state == "finished", final=True)
+
+    def _look_around(self) -> None:
+        """Asks each broker alone for its runs and hosts, once they are as they should be or time is up."""
+
+        def hosts(client: Client) -> dict[str, Any]:
+            return {"units": {host.name: host.units for host in client.hosts() if host.connected}}
+
+        def ends(client: Client) -> set[tuple[str, str]]:
+            return {(run.id, run.state) for run in self._everything(client)["runs"]}
+
+        alone = {broker: client for broker, client in self._clients.items() if broker}
+        empty = {"units": {host.name: 0 for host in self._hosts}}
+        deadline_s = time.monotonic() + _AFTERMATH_S
+        while time.monotonic() < deadline_s:
+            with contextlib.suppress(ConvoyError):
+                first, *others = map(ends, alone.values())
+                if all(first == each for each in others) and all(hosts(c) == empty for c in alone.values()):
+                    break
+            time.sleep(_POLL_S)
+        for broker, client in alone.items():
+            self._call(Status, partial(self._everything, client), broker=broker, targets=[], alone=True)
+            self._call(Hosts, partial(hosts, client), broker=broker)
 
 
 def require_empty(folder: Path) -> None:

@@ -15,14 +15,13 @@ from typing import Literal
 
 import psutil
 
-from convoy.checker.record import Fault, Inspection
+from convoy.checker.events import Effect, Fault, Inspection
 from convoy.client.api import Client
 from convoy.errors import ConvoyError
 from convoy.fleet.chaos_clients import Customers
 from convoy.fleet.fleet import Fleet
 from convoy.wire.requests import BrokerList, GetBrokers
 
-Effect = Literal["outage", "worker", "drain", "harmless"]
 Disk = Literal["its own", "an empty", "an old", "a damaged"]
 _DISKS: list[Disk] = ["an empty", "an old", "a damaged"]
 

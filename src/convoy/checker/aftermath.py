@@ -1,0 +1,47 @@
+"""Rules for what must be true once every fault is healed, and the cluster has had time to settle."""
+
+from collections.abc import Iterator
+
+from convoy.checker.events import Delete, Hosts, Status, told
+from convoy.checker.record import Record
+
+
+def brokers_agree(record: Record) -> Iterator[str]:
+    """Each broker, asked alone, lists the same runs with the same ends."""
+    final = {run.id: (run.state, run.saved_step) for run in record.final_runs()}
+    for status in record.all(Status):
+        if not status.alone:
+            continue
+        shown = {run.id: (run.state, run.saved_step) for run in status.runs}
+        if status.error:
+            yield f"no list of runs from {told(status)}: {status.error}"
+        elif differing := sorted(id for id in final | shown if final.get(id) != shown.get(id)):
+            id = differing[0]
+            yield f"{id} is {shown.get(id, 'gone')} from {told(status)}, not {final.get(id, 'gone')}"
+
+
+def deletions_hold(record: Record) -> Iterator[str]:
+    """A broker that was away may show a deleted batch until it has caught up."""
+    deleted = {call.target: call for call in record.all(Delete) if not call.error}
+    for status in record.all(Status):
+        if status.final or status.alone:
+            for batch in sorted({run.batch for run in status.runs} & set(deleted)):
+                yield f"{batch} was deleted by {told(deleted[batch])}, and is shown by {told(status)}"
+    for seen in record.sightings().values():
+        for call, run in seen:
+            if run.batch in deleted and deleted[run.batch].answered_s < call.asked_s and run.is_under_way:
+                yield f"{run.id} is {run.state}, from {told(call)}, and was deleted before that"
+                break
+
+
+def hosts_end_empty(record: Record) -> Iterator[str]:
+    """Every host is back, and none keeps a place or a fenced copy."""
+    for call in record.all(Hosts):
+        if call.error:
+            yield f"no list of hosts from {told(call)}: {call.error}"
+            continue
+        for host in record.setup.hosts:
+            if host not in call.units:
+                yield f"{host} is not connected, from {told(call)}"
+            elif call.units[host] and record.setup.began_empty:
+                yield f"{host} holds {call.units[host]} units after the last run, from {told(call)}"

@@ -1,0 +1,179 @@
+"""The lines of a record. Times are Unix times."""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+ENDED = ("finished", "failed", "cancelled")
+Effect = Literal[
+    "outage",  # the nodes reach no other node, though a client may reach them
+    "partial",  # some of the nodes' links fail, or fail one way
+    "worker",
+    "drain",
+    "harmless",
+]
+
+
+class Event(Struct, tag=str.lower, tag_field="event", kw_only=True, omit_defaults=True):
+    pass
+
+
+class Setup(Event, kw_only=True):
+    tag: str  # begins the name of every run of this record
+    brokers: list[str]
+    hosts: dict[str, str]  # each host's supplier
+    replicas: int
+    all_faults_recorded: bool  # false where they come from outside
+    marks_its_end: bool = False  # older records end with their final status
+    began_empty: bool = False  # no host held a unit, so nobody else seems to use the cluster
+
+
+class End(Event, kw_only=True):
+    at_s: float
+
+
+class Place(Struct):
+    model: str
+    host: str | None
+
+
+class Rebuild(Struct):
+    unit: str
+    from_step: int
+    to_step: int
+
+
+class Loop(Struct, omit_defaults=True):
+    window_steps: int = 0
+    scout_steps_per_step: float = 0.0
+    scouts_off: str | None = None
+
+
+class Run(Struct, omit_defaults=True):
+    """A run, as `convoy status --json` shows it."""
+
+    id: str
+    name: str
+    batch: str
+    state: str
+    saved_step: int | None
+    steps: int
+    master: str | None = None
+    units: dict[str, Place] = {}
+    waiting_for: list[str] = []
+    error: str | None = None
+    recoveries: list[Rebuild] = []
+    moves: list[Rebuild] = []
+    loops: list[Loop] = []
+
+    @property
+    def is_under_way(self) -> bool:
+        """A run without a majority may have ended."""
+        return self.state not in ENDED and self.saved_step is not None
+
+
+class Call(Event, kw_only=True):
+    asked_s: float
+    answered_s: float
+    broker: str | None = None  # None: the client could use any
+    error: str | None = None
+    refused: bool = False  # otherwise an error leaves the outcome open
+
+
+class Submit(Call, kw_only=True):
+    key: str
+    scenarios: dict[str, str]  # each run's name, and its file
+    valid: bool = True
+    scouts: bool = True
+    batch: str | None = None
+    ids: dict[str, str] = {}  # by name
+
+
+class Status(Call, kw_only=True):
+    targets: list[str]
+    runs: list[Run] = []
+    final: bool = False  # of every batch that the cluster lists, after healing
+    alone: bool = False  # the same, from one broker
+
+
+class Cancel(Call, kw_only=True):
+    target: str
+    runs: list[Run] = []
+
+
+class Delete(Call, kw_only=True):
+    target: str  # a batch
+
+
+class Hosts(Call, kw_only=True):
+    """After the last run has ended."""
+
+    units: dict[str, int] = {}  # of each connected host
+
+
+class Manifest(Struct):
+    """The parts of a result's manifest that can be checked."""
+
+    rows: int
+    partial: bool
+    digest: str
+    builds: dict[str, str]  # each unit's SHA-256
+
+
+class Rows(Call, kw_only=True):
+    run: str
+    whole: bool = False  # asked for without --partial
+    manifest: Manifest | None = None
+    count: int = 0
+    pieces: list[str] = []
+    final: bool = False
+
+
+class Fault(Event, kw_only=True):
+    """It may have held from `began_s` to `ended_s`, and surely did from `held_s` to `lifted_s`."""
+
+    effect: Effect
+    what: str
+    nodes: list[str]
+    began_s: float
+    held_s: float
+    lifted_s: float
+    ended_s: float
+
+
+class Inspection(Event, kw_only=True):
+    """A look at nodes from their own machine."""
+
+    of: Literal["disks", "vaults", "sockets", "logs", "processes"]
+    amount: int  # bytes, objects, processes or lines that were looked at
+    findings: list[str] = []
+
+
+class Start(Event, kw_only=True):
+    """From here on the node is watched."""
+
+    node: str
+    at_s: float
+
+
+class Exit(Event, kw_only=True):
+    node: str
+    at_s: float
+    status: int
+
+
+decoder = msgspec.json.Decoder(
+    Setup | End | Submit | Status | Cancel | Delete | Hosts | Rows | Fault | Inspection | Start | Exit
+)
+
+
+def append(path: Path, event: Event) -> None:
+    with path.open("ab") as file:
+        file.write(msgspec.json.encode(event) + b"\n")
+
+
+def told(call: Call) -> str:
+    """Who said it and when, so that it can be found in the record and in the nodes' logs."""
+    return f"{call.broker or 'a broker'} at {call.asked_s:.2f} (+{call.answered_s - call.asked_s:.2f} s)"

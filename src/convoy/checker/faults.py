@@ -1,0 +1,45 @@
+"""The list of faults that someone made from outside: a CSV file with Unix times."""
+
+import csv
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from convoy.checker.events import Fault, Setup
+
+_COLUMNS = ["effect", "nodes", "began_s", "held_s", "lifted_s", "ended_s", "what"]
+
+
+def read(path: Path, setup: Setup) -> Iterator[Fault]:
+    """A mistake in it could switch a rule off unnoticed, so every name and time is checked."""
+    with path.open(newline="", encoding="utf-8-sig") as file:
+        rows = csv.reader(file, skipinitialspace=True)
+        if next(rows, None) != _COLUMNS:
+            raise ValueError(f"{path}: the first line must be {','.join(_COLUMNS)}")
+        for row in filter(None, rows):
+            try:
+                yield _fault(row, setup)
+            except (ValueError, msgspec.ValidationError) as error:
+                raise ValueError(f"{path}: line {rows.line_num}: {error}") from None
+
+
+def _fault(row: list[str], setup: Setup) -> Fault:
+    if len(row) != len(_COLUMNS):
+        raise ValueError(f"it has {len(row)} fields, not {len(_COLUMNS)}")
+    fields = dict(zip(_COLUMNS, row, strict=True))
+    nodes = [node for name in fields["nodes"].split() for node in _nodes(name, setup)]
+    fault = msgspec.convert(fields | {"nodes": nodes}, Fault, strict=False)
+    if not nodes:
+        raise ValueError("it names no node")
+    if not fault.began_s <= fault.held_s <= fault.lifted_s <= fault.ended_s:
+        raise ValueError("its four times must not go down")
+    return fault
+
+
+def _nodes(name: str, setup: Setup) -> list[str]:
+    if name in setup.brokers or name in setup.hosts:
+        return [name]
+    if hosts := [host for host, supplier in setup.hosts.items() if supplier == name]:
+        return hosts
+    raise ValueError(f"the record knows no broker, host or supplier called {name}")

@@ -1,0 +1,57 @@
+"""Rules that each status must keep on its own."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from convoy.checker.events import Run, Setup, Submit, told
+from convoy.checker.record import Record
+
+_DISAGREED = "a scout once disagreed"
+
+
+def statuses_make_sense(record: Record) -> Iterator[str]:
+    scenarios = record.scenarios()
+    for id, seen in record.sightings().items():
+        for call, run in seen:
+            if flaw := next(_flaws(run, scenarios[run.name], record.setup), None):
+                yield f"{id}: {run.state} at step {run.saved_step} of {run.steps}, {flaw}, from {told(call)}"
+                break
+
+
+def _flaws(run: Run, scenario: dict[str, Any], setup: Setup) -> Iterator[str]:
+    steps = round(scenario["stop"] / scenario["step"])
+    models = {name: unit["model"] for name, unit in scenario["units"].items()}
+    owners = {name: model.split("/")[0] for name, model in models.items()}
+    if run.steps != steps:
+        yield f"though the scenario has {steps} steps"
+    if run.saved_step is None and run.state != "stalled":
+        yield "though only a stalled run may show null"
+    if run.saved_step is not None and not -1 <= run.saved_step <= steps:
+        yield "which is out of range"
+    if run.state == "finished" and run.saved_step != steps:
+        yield "which is not its last"
+    if (run.state == "failed") != bool(run.error):
+        yield f"with the error {run.error}"
+    if run.state == "stalled" and not run.waiting_for:
+        yield "waiting for nobody"
+    if strangers := set(run.waiting_for) & set(setup.hosts.values()) - set(owners.values()):
+        yield f"waiting for {sorted(strangers)}, of which it has no unit"
+    if run.saved_step is not None and {name: unit.model for name, unit in run.units.items()} != models:
+        yield f"with the units {run.units}"
+    for name, unit in run.units.items():
+        if unit.host in setup.hosts and setup.hosts[unit.host] != owners.get(name):
+            yield f"with {name} on {unit.host}, which is not its owner's"
+    for rebuild in (*run.recoveries, *run.moves):
+        if rebuild.unit not in models or not 0 <= rebuild.from_step <= max(rebuild.to_step, 0) <= steps:
+            yield f"with {rebuild}"
+
+
+def scouts_keep_in_bounds(record: Record) -> Iterator[str]:
+    """The models repeat themselves, or no row could be checked. So a scout that disagrees is a bug."""
+    without = {name for submit in record.all(Submit) if not submit.scouts for name in submit.scenarios}
+    for id, seen in record.sightings().items():
+        for call, loop in ((call, loop) for call, run in seen for loop in run.loops):
+            scouted = loop.window_steps or loop.scout_steps_per_step
+            if (scouted and seen[0][1].name in without) or _DISAGREED in (loop.scouts_off or ""):
+                yield f"{id}: {loop}, from {told(call)}"
+                break
