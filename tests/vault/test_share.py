@@ -4,7 +4,7 @@ import random
 import pytest
 from support.supplier import MemoryVault, run_on_fake_clock
 
-from convoy.vault.share import PERIOD_S, Share
+from convoy.vault.share import PERIOD_S, REQUEST_BYTES, Share
 
 RATE_BYTES_S = 2_500_000
 CHUNK = bytes(160_000)
@@ -68,3 +68,14 @@ def test_weights_divide_the_share():
     assert sent_bytes(vault, 5, 100, "data/large") / sent_bytes(vault, 5, 100, "data/small") == pytest.approx(
         8, rel=0.1
     )
+
+
+def test_listings_and_deletions_are_paid_for_like_uploads():
+    async def tidy(rounds):
+        share = Share(MemoryVault(lambda: 0.0), 10 * REQUEST_BYTES, 1)
+        for _ in range(rounds):
+            await share.put("data/state", b"")
+            await share.delete([entry.key for entry in await share.list("data")])
+        return asyncio.get_running_loop().time()
+
+    assert 30 <= run_on_fake_clock(tidy(100)) < 35

@@ -13,6 +13,7 @@ from convoy.host.storage import Storage
 from convoy.vault import chunks
 from convoy.vault.access import in_thread
 from convoy.vault.series import WHOLE_BYTES, Series, series_name, sweep
+from convoy.vault.share import Share
 from convoy.vault.store import VaultDown
 
 logger = logging.getLogger(__name__)
@@ -112,12 +113,12 @@ class Snapshots:
         for task in self._tasks:
             task.cancel()
 
-    def _series(self, run: str, group: int) -> Series:
-        return Series(self._storage.vault, KIND, series_name(f"{run}/{group}"))
+    def _series(self, run: str, group: int, share: Share | None = None) -> Series:
+        return Series(share or self._storage.vault, KIND, series_name(f"{run}/{group}"))
 
     async def _upload(self, run: str, group: int, step: int, file: Path) -> None:
         share, turn = self._small if file.stat().st_size <= WHOLE_BYTES else self._large
-        series = self._series(run, group)
+        series = self._series(run, group, share)  # for a small state, tidying up sends more than storing it
         async with turn:
             await series.write(step, file, share)
             await series.clean()

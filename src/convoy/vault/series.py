@@ -134,7 +134,7 @@ def _decode_parts(sealed: bytes | None) -> list[Part] | None:
 class Series:
     """Methods raise VaultDown, and OSError for the local file."""
 
-    def __init__(self, vault: Vault, kind: str, name: str) -> None:
+    def __init__(self, vault: Vault | Share, kind: str, name: str) -> None:
         self._vault = vault
         self._folder = f"{kind}/{name}"
         self._chunks = f"{kind}-chunks/{name}"

@@ -9,12 +9,14 @@ hosts take none of it. Leases age by the vault's clock, so the hosts' clocks nee
 import asyncio
 import math
 import secrets
+from collections.abc import Sequence
 
 from convoy.vault.access import Vault
-from convoy.vault.store import VaultDown
+from convoy.vault.store import Entry, VaultDown
 
 PERIOD_S = 2.0
-REQUEST_BYTES = 1500  # an object's headers and packets, and its part of the listings and deletions
+REQUEST_BYTES = 1500  # its headers and packets
+_KEY_BYTES = 150  # each key of a deletion
 
 _LEASES = "uploaders"
 _LEASE_PERIODS = 4  # after which others ignore a lease
@@ -22,7 +24,10 @@ _RENEWAL_PERIODS = 3  # after which its holder is a newcomer again
 
 
 class Share:
-    """One uploader. A host has one for each kind of upload, so that small ones never wait for large ones."""
+    """The vault as one uploader uses it: each call first waits as long as it takes at the uploader's rate.
+
+    A host has one for each kind of upload, so that small ones never wait for large ones.
+    """
 
     def __init__(self, vault: Vault, bytes_s: float, weight: int) -> None:
         self._vault = vault
@@ -35,10 +40,25 @@ class Share:
         self._paid_until_s = -math.inf
 
     async def put(self, key: str, data: bytes) -> None:
-        """Waits for as long as the data takes at this uploader's rate, and then sends it."""
-        async with self._turn:
-            await self._pay(len(data) + REQUEST_BYTES)
+        await self._admit(len(data))
         await self._vault.put(key, data)
+
+    async def get(self, key: str) -> bytes | None:
+        await self._admit(0)
+        return await self._vault.get(key)
+
+    async def list(self, folder: str) -> Sequence[Entry]:
+        await self._admit(0)
+        return await self._vault.list(folder)
+
+    async def delete(self, keys: Sequence[str]) -> None:
+        if keys:
+            await self._admit(_KEY_BYTES * len(keys))
+            await self._vault.delete(keys)
+
+    async def _admit(self, body_bytes: int) -> None:
+        async with self._turn:
+            await self._pay(body_bytes + REQUEST_BYTES)
 
     async def _pay(self, owed_bytes: float) -> None:
         clock = asyncio.get_running_loop().time
