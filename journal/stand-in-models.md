@@ -3,10 +3,9 @@
 ## The job and the target
 
 The number to improve is the time from submitting the night's batch to its last run being saved. It was
-chosen over the latency of one step, because engineers wait for the batch. A separate review, made without
-seeing the design, agreed with the job and with the number. It found the first target (30 minutes for the
-night, 3 for any one run) not credible for tightly coupled vehicles, and warned that linear stand-in models
-flatter any look-ahead.
+chosen over the latency of one step, because engineers wait for the batch. The first target was 30 minutes
+for the night and 3 for any one run. That is not credible for tightly coupled vehicles, and linear stand-in
+models would have hidden that, as they flatter any look-ahead.
 
 So the example night holds nonlinear vehicles with a driver in the loop, targets are set for each kind of
 coupling, and the floor is every result by morning in spite of faults. Suppliers' real models cannot be

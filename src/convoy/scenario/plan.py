@@ -1,6 +1,7 @@
 """A scenario resolved against the suppliers' models: all that a run needs, fixed at submission.
 
 Plans are stored in run logs, so a field may be added, with a default, but never changed or removed.
+A GroupSpec must also keep its encoding, by which a snapshot names its group: see `fmi.state`.
 """
 
 from typing import Literal
