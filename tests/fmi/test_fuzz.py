@@ -108,7 +108,7 @@ def test_the_native_loop_checks_a_batch_itself(bench, batch):
         with pytest.raises(ValueError, match=r"wrong type or size|outside its row"):
             loop.add_batch(0, batch, gets, False)
     with pytest.raises(ValueError, match=r"wrong type or size|outside its row"):
-        loop.assign(0, batch, bytes(32))
+        loop.assign(0, batch, bytes(32), False)
     with pytest.raises(ValueError, match="no such unit"):
         loop.add_batch(1, Batch(0, bytes(4), bytes(4), 1), True, False)
     loop.close()

@@ -185,6 +185,11 @@ def test_a_model_that_returns_early_is_given_the_rest_of_its_step(bench):
     assert group.advance(pack(INPUTS), 3, math.inf) == (3, struct.pack("<3q", 1, 1002, 3))
 
 
+@pytest.mark.parametrize("quirk", ["resets_at_setup", "fixed_at_setup"])
+def test_parameters_hold_whatever_setup_experiment_does_to_them(bench, quirk):
+    assert take(bench.lag(quirk, 2, gain=3.0), INPUTS) == lag(INPUTS, 3.0)
+
+
 def test_a_structural_parameter_is_set_in_configuration_mode(bench):
     group = bench.lag("error", 3, at_step=-1, limit=2.0)
     assert len(take(group, [1.0, 3.0])) == 1

@@ -39,6 +39,8 @@ QUIRKS = {
     "events": "FMI 3.0: has a clock, and an event that raises y' by 1",
     "early_return": "FMI 3.0: returns halfway; count grows by 1000 if it is given the rest",
     # Always:
+    "resets_at_setup": "FMI 2.0: SetupExperiment resets its parameters, as 20-sim's does",
+    "fixed_at_setup": "FMI 2.0: refuses parameters after SetupExperiment",
     "crash_at_start": "aborts in initialisation mode",
     "global_gain": "keeps the gain in a global",
     "singleton": "keeps the gain in a symbol that the loader merges across copies",

@@ -1,5 +1,6 @@
 """The contract's loop in plain FMPy calls. It uses nothing of Convoy's."""
 
+import math
 import tempfile
 from pathlib import Path
 from typing import NamedTuple
@@ -24,10 +25,10 @@ class _Unit:
         self.variables = {variable.name: variable for variable in description.modelVariables}
         self.outputs = [variable for variable in description.modelVariables if variable.causality == "output"]
         self.instance = instantiate_fmu(fmpy.extract(fmu, folder), description, "CoSimulation")
-        for name, value in parameters.items():
-            self.set(name, value)
         if self.version == "2":
             self.instance.setupExperiment(startTime=0.0)
+        for name, value in parameters.items():
+            self.set(name, value)
         self.instance.enterInitializationMode()
 
     def _call(self, verb: str, variable):
@@ -37,14 +38,18 @@ class _Unit:
     def set(self, name: str, value) -> None:
         variable = self.variables[name]
         value = value.decode() if isinstance(value, bytes) and variable.type == "String" else value
-        self._call("set", variable)([variable.valueReference], [value])
+        self._call("set", variable)([variable.valueReference], value if variable.shape else [value])
+
+    def _get(self, variable):
+        get, references = self._call("get", variable), [variable.valueReference]
+        return list(get(references, math.prod(variable.shape))) if variable.shape else get(references)[0]
 
     def read(self) -> dict:
-        return {v.name: self._call("get", v)([v.valueReference])[0] for v in self.outputs}
+        return {variable.name: self._get(variable) for variable in self.outputs}
 
 
 def run(fmus: dict[str, tuple[Path, dict]], links: list[Link], step_s: float, steps: int) -> list[dict]:
-    """Rows 0 to `steps`, each by UNIT.VARIABLE. `fmus` has each unit's file and parameters. Scalars only."""
+    """Rows 0 to `steps`, each by UNIT.VARIABLE. `fmus` has each unit's file and parameters."""
     with tempfile.TemporaryDirectory() as folder:
         units = {name: _Unit(fmu, Path(folder, name), values) for name, (fmu, values) in fmus.items()}
 

@@ -106,11 +106,11 @@ def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path) -> No
 
 
 def _set_parameters(loop: Loop, index: int, unit: UnitSpec, model: Model) -> None:
-    def assign(variables: Iterable[Variable]) -> None:
+    def assign(variables: Iterable[Variable], repeats: bool = False) -> None:
         for variable in variables:
             row = layout.encode(model, variable, unit.parameters[variable.name])
             for batch in layout.batches(model, [(replace(variable, cells=len(row) // CELL_BYTES), 0)]):
-                loop.assign(index, batch, row)
+                loop.assign(index, batch, row, repeats)
 
     given = _named(model.parameters, unit.parameters, "parameter")
     if structural := [variable for variable in given if variable.name in model.structural]:
@@ -118,3 +118,7 @@ def _set_parameters(loop: Loop, index: int, unit: UnitSpec, model: Model) -> Non
         assign(structural)
         loop.configure(index, False)
     assign(variable for variable in given if variable.name not in model.structural)
+    if model.major_version == 2:
+        # The standard allows parameters on either side of SetupExperiment, but 20-sim's resets them.
+        loop.set_up(index)
+        assign(given, repeats=True)

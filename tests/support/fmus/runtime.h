@@ -94,8 +94,9 @@ static int may_get(Instance *m) {
 }
 
 static int may_set(Instance *m, const unsigned *references, size_t count) {
+    int mode = FMI == 2 && m->mode == CONFIGURING && !IS("fixed_at_setup") ? INSTANTIATED : m->mode;
     for (size_t i = 0; i < count; i++)
-        if (!(m->mode & SETTABLE[references[i]])) return complain(m, ERROR, "illegal set", (int)references[i]);
+        if (!(mode & SETTABLE[references[i]])) return complain(m, ERROR, "illegal set", (int)references[i]);
     m->set_since_step = m->mode == STEPPING;
     return OK;
 }
@@ -194,6 +195,7 @@ void *fmi2Instantiate(const char *name, fmi2Type type, const char *guid, const c
     return instantiate(guid, folder, callbacks->componentEnvironment, callbacks->logger);
 }
 STATUS fmi2SetupExperiment(void *m, int has_tolerance, double tolerance, double start, int has_stop, double stop) {
+    if (!strcmp(((Instance *)m)->quirk, "resets_at_setup")) set_starts(m);
     return has_tolerance || has_stop || start ? ERROR : move(m, INSTANTIATED, CONFIGURING);
 }
 STATUS fmi2EnterInitializationMode(void *m) { return move(m, CONFIGURING, INITIALISING); }

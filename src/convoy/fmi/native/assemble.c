@@ -136,13 +136,25 @@ PyObject *assign(LoopObject *self, PyObject *args) {
     PyObject *fields, *row;
     Unit *unit;
     Batch *batch;
-    if (!PyArg_ParseTuple(args, "nOS", &index, &fields, &row) || !ready(self, ASSEMBLING) ||
+    int repeats;
+    if (!PyArg_ParseTuple(args, "nOSp", &index, &fields, &row, &repeats) || !ready(self, ASSEMBLING) ||
         !(unit = unit_at(self, index)) || !(batch = parse_batch(fields, PyBytes_GET_SIZE(row) / sizeof(Cell))))
         return NULL;
     unit_enter(loop, unit);
     bool ok = batch_bind(loop, unit, batch, "Set") && batch_set(loop, unit, batch, (Cell *)PyBytes_AS_STRING(row));
     unit_leave(loop, unit);
     batch_free(batch);
+    if (repeats && !loop->failure.fatal) loop->failure.kind = NULL, ok = true;
+    return outcome(self, ok);
+}
+
+PyObject *set_up(LoopObject *self, PyObject *args) {
+    Py_ssize_t index;
+    Unit *unit;
+    if (!PyArg_ParseTuple(args, "n", &index) || !ready(self, ASSEMBLING) || !(unit = unit_at(self, index))) return NULL;
+    unit_enter(&self->loop, unit);
+    bool ok = unit_set_up(&self->loop, unit);
+    unit_leave(&self->loop, unit);
     return outcome(self, ok);
 }
 

@@ -195,6 +195,7 @@ static PyMethodDef METHODS[] = {
     METHOD("add_batch", add_batch, METH_VARARGS),
     METHOD("add_feed", add_feed, METH_VARARGS),
     METHOD("assign", assign, METH_VARARGS),
+    METHOD("set_up", set_up, METH_VARARGS),
     METHOD("configure", configure, METH_VARARGS),
     METHOD("initialise", initialise, METH_NOARGS),
     METHOD("read", read_outputs, METH_NOARGS),

@@ -26,6 +26,7 @@ PyObject *add_unit(LoopObject *, PyObject *);
 PyObject *add_batch(LoopObject *, PyObject *);
 PyObject *add_feed(LoopObject *, PyObject *);
 PyObject *assign(LoopObject *, PyObject *);
+PyObject *set_up(LoopObject *, PyObject *);
 PyObject *configure(LoopObject *, PyObject *);
 PyObject *initialise(LoopObject *, PyObject *);
 

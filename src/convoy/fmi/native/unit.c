@@ -132,11 +132,14 @@ bool unit_instantiate(Loop *loop, Unit *unit, const char *library, bool own_name
     return ok;
 }
 
+bool unit_set_up(Loop *loop, Unit *unit) {
+    return CALL("SetupExperiment", (void *, int, double, double, int, double), 0, 0, 0, 0, 0);
+}
+
 bool unit_initialise(Loop *loop, Unit *unit) {
     if (unit->version == 3)
         return CALL("EnterInitializationMode", (void *, bool, double, double, bool, double), false, 0, 0, false, 0);
-    return CALL("SetupExperiment", (void *, int, double, double, int, double), 0, 0, 0, 0, 0) &&
-           unit_call(loop, unit, "EnterInitializationMode");
+    return unit_call(loop, unit, "EnterInitializationMode");
 }
 
 static bool asked_to_end(Loop *loop, Unit *unit) {
