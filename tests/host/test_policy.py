@@ -25,7 +25,7 @@ PARAMETERS = (
 )
 CELLS = Interface(
     *("voltcell", "cells", "0" * 64, "platform", "3.0"),
-    inputs=(Variable("current"), Variable("gear", "Int32")),
+    inputs=(Variable("current"), Variable("gear", "Int32"), Variable("program", "Enumeration")),
     outputs=(Variable("voltage"), Variable("state", "Int32")),
     parameters=PARAMETERS,
 )
@@ -142,3 +142,9 @@ def test_brackets_in_a_pattern_are_plain_text():
     variables = [Variable(name) for name in ("x[1]", "x1", "cell[2].r0", "cell[2].c1")]
     chosen = policy.published_parameters(variables, Policy(parameters=("x[1]", "cell[*].r0")))
     assert [variable.name for variable in chosen] == ["x[1]", "cell[2].r0"]
+
+
+def test_an_integer_may_feed_an_enumeration_inside_a_group_and_a_float_may_not():
+    assert check(feeds=(Feed("program", 1, inside=True),))
+    with pytest.raises(Refused, match="malformed"):
+        check(feeds=(Feed("program", 0, inside=True),))

@@ -35,6 +35,9 @@ def test_a_message_names_the_file_the_place_and_the_nearest_name(tmp_path):
         (wire("pack.count", "inverter.demand"), "pack.count is Int64, but inverter.demand is Float64"),
         (wire("pack.strings", "inverter.demand"), "pack.strings is Float64[2], but"),
         (wire("pack.mode", "inverter.mode"), "has items that inverter.mode lacks: limp = 30"),
+        (wire("pack.mode", "inverter.state"), "if their numbers mean the same, add factor = 1"),
+        (wire("pack.mode", "inverter.gear", "factor = 1"), "pack.mode is Enumeration, but"),
+        (wire("pack.mode", "inverter.state", "factor = 2"), "only floating-point values can be converted"),
         (wire(*VOLTAGE) * 2, "2: inverter.dc_voltage is wired twice: connection 1 already feeds it"),
         (wire(*VOLTAGE, "delay_step = 2"), 'unknown key "delay_step"; did you mean "delay_steps"?'),
         (wire(*VOLTAGE, "delay_steps = 0"), "delay_steps: must be at least 1"),
@@ -72,6 +75,7 @@ def test_a_bad_connection_is_refused(tmp_path, connections, message):
         (("pack.T", "inverter.dc_voltage", "factor = 2\noffset = -1"), (2.0, -1.0)),
         (("pack.T", "inverter.coolant", "offset = -273"), (1.0, -273.0)),
         (("pack.count", "inverter.count", "factor = 1"), None),  # an Int64 never passes through a double
+        (("pack.mode", "inverter.state", "factor = 1"), None),
     ],
 )
 def test_units_are_converted_only_as_the_connection_says(tmp_path, connection, conversion):

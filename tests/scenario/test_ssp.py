@@ -4,9 +4,12 @@ import io
 import zipfile
 
 import pytest
-from support.scenario import MODELS, feed, floats, interface, plans, unit
+from support.scenario import MODELS, MODES, feed, floats, interface, plans, unit
 
 from convoy.errors import Refused
+from convoy.scenario.file import load
+from convoy.scenario.interface import Variable
+from convoy.scenario.resolve import resolve_all
 from convoy.scenario.ssp.importer import import_ssp
 
 SPACE = "http://ssp-standard.org/SSP1/SystemStructure"
@@ -175,6 +178,27 @@ def test_a_mapping_renames_transforms_and_drops(tmp_path):
     values = {"air": real(0, "celsius"), "size": '<Integer value="1"/>', "pack.soc0": real(1)}
     plan = plan_of(tmp_path, system(pack(), own=bound(values, mapping=mapping)))
     assert unit(plan, "pack").parameters == {"T0": 2 * 273.15 + 1, "series": 96}
+
+
+@pytest.mark.parametrize("name", ["[degC]", "[celsius]"])
+def test_a_unit_in_brackets_is_converted(tmp_path, name):
+    plan = plan_of(tmp_path, system(pack(bound({"T0": real(20, name)}))))
+    assert unit(plan, "pack").parameters == {"T0": 293.15}
+
+
+def test_an_integer_may_feed_an_enumeration(tmp_path):
+    models = [
+        interface("a/source", outputs=(Variable("x", "Int32"),)),
+        interface("a/sink", inputs=(Variable("x", "Enumeration", items=MODES),)),
+    ]
+    elements = "".join(
+        f'<Component name="{name}" source="{name}.fmu">{connectors(x=kind)}</Component>'
+        for name, kind in (("source", "output"), ("sink", "input"))
+    )
+    text = imported(tmp_path, system(elements, connection("source.x", "sink.x")), models).toml
+    (tmp_path / "car.toml").write_text(text)
+    [plan] = resolve_all(load(tmp_path / "car.toml"), models)
+    assert feed(plan, "sink.x").conversion is None
 
 
 def test_values_on_a_systems_connectors_reach_parameters_and_inputs(tmp_path):

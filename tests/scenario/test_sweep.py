@@ -69,6 +69,14 @@ def test_a_sheet_of_cases_sets_values_by_their_models_types(folder):
     assert (built.name, built.steps, unit(built, "pack").parameters) == ("night-as-built", 10, {"soc0": 0.5})
 
 
+def test_a_row_without_a_name_may_state_the_units(folder):
+    (folder / "cases.csv").write_text("name,pack.T0,pack.soc0,stop\n,[°C],-,ms\ncold,-20,0.5,2000\n", "utf-8")
+    [cold] = plans(folder, vehicle(CASES))
+    assert (cold.steps, unit(cold, "pack").parameters) == (20, {"T0": 273.15 - 20, "soc0": 0.5})
+    (folder / "cases.csv").write_text("pack.label\nA\nB\n")
+    assert len(plans(folder, vehicle(CASES))) == 2
+
+
 def test_a_sweep_file_can_replace_its_vehicles_times_and_signals(folder):
     (folder / "van.toml").write_text(vehicle(""))
     (plan,) = plans(

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from support.scenario import MODELS, feed, floats, plans, refusal, vehicle, wire
 
-from convoy.scenario import table_file
+from convoy.scenario import measures, table_file
 from convoy.scenario.plan import Table
 from convoy.scenario.render import pinned
 from convoy.scenario.resolve import resolve
@@ -47,8 +47,10 @@ def driven(
         '"TIME (min)", Speed , t [°C]\n# warm-up\n0,"0,5",-10\n\n1,"1234,5",3,,\n'.encode(),
         'note,T,Zeit,speed\n,[°C],[ms],\n"a, b",-10,0,5E-1\nend,3,6e4,"1,234.5"\n'.encode(),
         ",time,speed,T / °C\n0,0:00:00,.5,-10\n1,0:01:00,1234.5,+3\n".encode(),
+        "time;speed;T\n0 min;0,5;-10 °C\n1 min;1 234,5;3 °C\n".encode(),
+        "time [s],speed,T [°C]\n0 s,0.5,-10 °C\n60 s,1234.5,3 °C\n".encode(),
     ],
-    ids=range(11),
+    ids=range(13),
 )
 def test_a_table_reads_the_same_however_it_was_saved(tmp_path, data):
     (tmp_path / "c.csv").write_bytes(data)
@@ -105,6 +107,25 @@ def test_a_table_that_leaves_a_doubt_is_refused(tmp_path, csv, message):
 def test_an_option_or_another_number_settles_a_doubt(tmp_path, csv, options, first):
     [plan] = plans(tmp_path, driven(tmp_path, csv, options))
     assert floats(table_rows(plan.tables[0], plan.step_s, 0, 1)) == [first]
+
+
+@pytest.mark.parametrize(
+    "csv", ["time,x\n0,1 km\n1,2 m", "time,x [m]\n0,1 km\n1,2 km", "time,x\n0,1 %\n1,2 %"]
+)
+def test_units_after_values_must_leave_no_doubt(tmp_path, csv):
+    assert 'line 2: column "x' in refusal(tmp_path, driven(tmp_path, csv))
+
+
+@pytest.mark.parametrize(("heading", "factor"), [("KM/H", 1 / 3.6), ("MPH", 0.44704)])
+def test_a_usual_unit_is_known_in_any_letter_case(tmp_path, heading, factor):
+    csv = f"time,v [{heading}]\n0,36\n1,72"
+    [plan] = plans(tmp_path, driven(tmp_path, csv, "", "v", "speed", "convert = true"))
+    assert feed(plan, "inverter.speed").conversion == (factor, 0.0)
+
+
+@pytest.mark.parametrize("unit", ["mW", "mw", "MV", "MA", "Mm", "MOhm", "mPa", "S", "H"])
+def test_no_letter_case_is_guessed_where_it_changes_the_unit(unit):
+    assert measures.usual(unit) is None
 
 
 def test_a_headings_unit_is_checked_like_an_outputs(tmp_path):

@@ -71,6 +71,7 @@ MODELS = [
             Variable("count", "Int64", unit="pieces"),
             Variable("on", "Boolean"),
             Variable("trim", "Float32"),
+            Variable("state", "Int32"),
             Variable("mode", "Enumeration", items=MODES),
         ),
         outputs=(Variable("current"),),

@@ -10,6 +10,7 @@ from convoy.scenario import form, limits, parameters
 from convoy.scenario.interface import Interface, Value, Variable
 from convoy.scenario.patterns import fits
 from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
+from convoy.scenario.wiring import mixes_enumeration
 from convoy.scenario.wording import quoted
 
 
@@ -106,7 +107,8 @@ def _sound(feed: Feed, variable: Variable, spec: GroupSpec, outputs: Mapping[int
     source = outputs.get(feed.cell)
     return (
         source is not None
-        and (source.type, source.cells) == (variable.type, variable.cells)
+        and source.cells == variable.cells
+        and (source.type == variable.type or mixes_enumeration(source, variable))
         and min(feed.delay_steps, feed.sample_steps) >= 1
         and (feed.delay_steps + feed.sample_steps) * spec.output_cells <= limits.HISTORY_CELLS
     )

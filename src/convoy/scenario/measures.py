@@ -41,6 +41,23 @@ COMMON: dict[str, BaseUnit] = {
 }
 """What the usual spellings mean, where no model defines them: in CSV headers and beside parameters."""
 
+# In another case, a single letter is another unit (S, H, G), and milli is mega.
+_ANY_CASE = {
+    name.casefold(): base
+    for name, base in COMMON.items()
+    if len(name) > 1 and not (name[0] in "mM" and name[1:] in COMMON)
+}
+
+
+def bare(unit: str) -> str:
+    """A unit without the brackets that people and CAD tools put around it."""
+    return unit[1:-1].strip() if unit[:1] + unit[-1:] in ("[]", "()") else unit
+
+
+def usual(unit: str) -> BaseUnit | None:
+    """What a unit that nobody defines means, if it is a usual one: `km/h`, `[km/h]` or `KM/H`."""
+    return COMMON.get(bare(unit)) or _ANY_CASE.get(bare(unit).casefold())
+
 
 def conversion(source: Variable, target: Variable) -> tuple[float, float] | None:
     """The factor and offset from the source's unit to the target's; None if the value passes unchanged."""
@@ -63,7 +80,7 @@ def conversion(source: Variable, target: Variable) -> tuple[float, float] | None
 
 
 def _defined(variable: Variable) -> BaseUnit:
-    base = variable.base_unit or COMMON.get(variable.unit or "")
+    base = variable.base_unit or usual(variable.unit or "")
     if base is None or base.factor == 0 or not math.isfinite(base.factor + base.offset):
         raise Refused(f"nothing defines the unit {quoted(variable.unit)}")
     return base

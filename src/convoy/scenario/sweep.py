@@ -13,7 +13,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec import Struct
 
 from convoy.errors import Refused
-from convoy.scenario import limits, numerals, plain, spreadsheet
+from convoy.scenario import limits, measures, numerals, plain, spreadsheet
 from convoy.scenario.definition import CONSTANTS, at
 from convoy.scenario.interface import Value, Variable
 from convoy.scenario.numerals import Mark
@@ -184,6 +184,9 @@ def _rows(path: Path, decimal: Mark | None, keys: Keys, name: str) -> list[Case]
         limits.require(len(sheet.rows), limits.SCENARIOS, "cases")
         with at(f"line {sheet.header.line}"):
             name_place, columns = _columns(sheet, keys)
+        if name_place is not None and len(sheet.rows) > 1 and _is_units(sheet.rows[0], name_place, columns):
+            stated = sheet.rows.pop(0).cells
+            columns = {p: (key, unit or measures.bare(stated[p])) for p, (key, unit) in columns.items()}
         numeric = [place for place, (key, _) in columns.items() if key.kind not in _TEXT_KINDS]
         mark = decimal or numerals.decimal_mark(sheet, numeric)
         found = []
@@ -206,6 +209,13 @@ def _rows(path: Path, decimal: Mark | None, keys: Keys, name: str) -> list[Case]
                 )
             found.append(Case(f"{name}-{label}", f"{path}: line {line}", settings))
     return found
+
+
+def _is_units(row: spreadsheet.Row, name_place: int, places: Collection[int]) -> bool:
+    """Whether a row states units. Unlike a case it has no name, for `A` or `K` could be a value."""
+    cells = [row.cells[place] for place in places if row.cells[place]]
+    nameless = not measures.bare(row.cells[name_place]).strip("-")
+    return nameless and bool(cells) and all(measures.usual(cell) and cell != "1" for cell in cells)
 
 
 def _split(heading: str) -> tuple[str, str | None]:

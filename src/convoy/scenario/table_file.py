@@ -61,11 +61,13 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
             unit if unit in measures.COMMON or _folded(name) != _folded(sheet.header.cells[place]) else None
             for unit, name, place in zip(units[1:], columns, places[1:], strict=True)
         ]  # in a connection from "speed (front)", the bracket is no unit
-        if rows and _bare(rows[0].cells[places[0]]).lower() in _SECONDS:
+        if rows and measures.bare(rows[0].cells[places[0]]).lower() in _SECONDS:
             stated = rows.pop(0).cells  # a row of units under the headings
-            units = [unit or _bare(stated[place]) or None for place, unit in zip(places, units, strict=True)]
+            units = [unit or measures.bare(stated[p]) or None for p, unit in zip(places, units, strict=True)]
         if not rows:
             raise Refused("has no values in the connected columns")
+        found = {p: _strip_unit(rows, p, unit) for p, unit in dict(zip(places, units, strict=True)).items()}
+        units = [unit or found[place] for place, unit in zip(places, units, strict=True)]
         sheet = sheet._replace(rows=rows)
         mark = entry.decimal or numerals.decimal_mark(sheet, places)
         times_s = _times(sheet, places[0], units[0], mark)
@@ -95,8 +97,15 @@ def _folded(name: str) -> str:
     return "_".join(unicodedata.normalize("NFC", name).casefold().split())
 
 
-def _bare(unit: str) -> str:
-    return unit[1:-1].strip() if unit[:1] + unit[-1:] in ("[]", "()") else unit
+def _strip_unit(rows: list[Row], place: int, stated: str | None) -> str | None:
+    """A column's unit. A spreadsheet's number format may have written it after every value."""
+    value, _, unit = rows[0].cells[place].rpartition(" ")
+    is_unit = unit == stated if stated else unit not in ("%", "1", "-") and measures.usual(unit)
+    if not (value and is_unit and all(row.cells[place].endswith(f" {unit}") for row in rows)):
+        return stated
+    for row in rows:
+        row.cells[place] = row.cells[place].removesuffix(f" {unit}")
+    return unit
 
 
 class _Headings:

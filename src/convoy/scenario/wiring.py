@@ -72,8 +72,20 @@ def _couple(wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, s
     return Coupling(wire, producer, source, consumer, target, _conversion(wire, source, target))
 
 
+def mixes_enumeration(source: Variable, target: Variable) -> bool:
+    """Whether one is an enumeration and the other an Int32 that holds its values, as FMI 2.0 passes both."""
+    fits = all(-(1 << 31) <= value < 1 << 31 for _, value in source.items)
+    return {source.type, target.type} == {"Int32", "Enumeration"} and fits
+
+
 def _check_types(wire: Wire, source: Variable, target: Variable) -> None:
-    if (source.type, source.shape) != (target.type, target.shape):
+    if source.shape == target.shape and mixes_enumeration(source, target):
+        if wire.factor is None:
+            raise Refused(
+                f"{wire.source} is {source.type}, but {wire.target} is {target.type}; "
+                "if their numbers mean the same, add factor = 1"
+            )
+    elif (source.type, source.shape) != (target.type, target.shape):
         raise Refused(
             f"{wire.source} is {_type_name(source)}, but {wire.target} is {_type_name(target)}; "
             "connected variables need the same type and shape"

@@ -15,6 +15,7 @@ from convoy.scenario.ssp.documents import Documents, Node, on_disk
 from convoy.scenario.ssp.matching import Match
 from convoy.scenario.ssp.structure import Element, End, Structure
 from convoy.scenario.ssp.values import IDENTITY, Bound, Hop
+from convoy.scenario.wiring import mixes_enumeration
 from convoy.scenario.wording import listed, printable, quoted
 
 
@@ -159,6 +160,8 @@ class _Draft:
 
 def _needed(source: Variable | None, target: Variable | None) -> tuple[float, float] | None:
     """What `convert = true` would do; None if it would be refused."""
+    if source and target and mixes_enumeration(source, target):
+        return None
     try:
         return (source and target and measures.conversion(source, target)) or IDENTITY
     except Refused:

@@ -1,5 +1,6 @@
 """Parameter sets (SSV), parameter mappings (SSM), units and transformations."""
 
+from collections import ChainMap
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -48,7 +49,9 @@ class Units:
         name = next((child.get("unit") for child in node.all("*") if child.tag in _REALS), "")
         if not name:
             return None
-        return Variable("", unit=name, base_unit=self._in(scope).get(name) or self._in(scope.top()).get(name))
+        defined = ChainMap(self._in(scope), self._in(scope.top()))
+        name = name if name in defined else measures.bare(name)
+        return Variable("", unit=name, base_unit=defined.get(name))
 
     def _in(self, scope: Node) -> dict[str, BaseUnit]:
         if scope not in self._defined:
