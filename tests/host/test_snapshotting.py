@@ -11,13 +11,14 @@ from convoy.host.snapshotting import Snapshotting, take_due
 
 MB = 1_000_000
 LINK_BYTES_S = 25 * MB
-CONFIG = SimpleNamespace(cores=4, recovery_target_s=5)
+SETTINGS = {"cores": 4, "recovery_target_s": 5, "link_mbit_s": 200, "data": Path("/data")}
 
 
 class Machine:
     """A shell whose transfers end when a test says so."""
 
-    def __init__(self):
+    def __init__(self, vault="/shared"):
+        self.config = SimpleNamespace(vault=vault, **SETTINGS)
         self.time_s, self.numbers = 0.0, count()
         self.files, self.uploads, self.fetches = set(), [], []
 
@@ -47,7 +48,10 @@ class Copy:
         spec = SimpleNamespace(input_cells=0, output_cells=0)
         place = SimpleNamespace(run="run", group=0, spec=spec, memory_bytes=size_bytes)
         self.size_bytes, self.step, self.asked = size_bytes, 0, []
-        self.own = Snapshotting(place, machine, LINK_BYTES_S, True, self.asked.append)
+        self.own = Snapshotting(place, machine, machine.config, True, self.asked.append)
+
+    def recovery_s(self):
+        return self.own.recovery_s(self.step)
 
     def answer(self):
         if self.asked:
@@ -68,9 +72,9 @@ def tick(machine, copies, cpu_s, saved=True):
     machine.time_s += 1
     for copy in copies:
         copy.step += 1000
-        copy.own.note_steps(0, cpu_s)
+        copy.own.note_steps(1000, cpu_s - 0.001)  # the rest is the master's
         copy.own.note_saved(copy.step if saved else 0)
-    take_due([copy.own for copy in copies], CONFIG, machine.time_s)
+    take_due([copy.own for copy in copies], machine.config, machine.time_s)
     for copy in copies:
         copy.answer()
 
@@ -105,10 +109,21 @@ def test_the_expected_recovery_counts_all_that_the_link_must_carry_and_the_steps
     for number in range(2):
         while len(machine.uploads) == number:
             tick(machine, copies, 1)
-        assert copies[number].own.recovery_s == machine.time_s
+        assert copies[number].recovery_s() == pytest.approx(machine.time_s)
         machine.uploads[number][1](25 * MB)
     tick(machine, copies, 1)
-    assert copies[1].own.recovery_s == pytest.approx(2 + machine.time_s - machine.uploads[1][0] / 1000)
+    assert copies[1].recovery_s() == pytest.approx(2 + machine.time_s - machine.uploads[1][0] / 1000)
+
+
+@pytest.mark.parametrize("vault", ["/shared", "/data/vault"])
+def test_a_vault_that_is_down_or_dies_with_the_host_shortens_no_expected_recovery(vault):
+    machine = Machine(vault)
+    (copy,) = started(machine, 100)
+    for size_bytes in 100, None:
+        while not machine.uploads:
+            tick(machine, [copy], 1)
+        machine.uploads.pop()[1](size_bytes)
+        assert (copy.recovery_s() == pytest.approx(machine.time_s)) == (vault != "/shared" or not size_bytes)
 
 
 def test_a_large_copy_writes_its_origin_before_it_fetches_and_leaves_no_file():

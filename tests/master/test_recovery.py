@@ -1,8 +1,11 @@
 """Lost hosts, workers, links and masters cost time, and never a row."""
 
 import pytest
+from msgspec.structs import replace
 from support import toys
 from support.stepping import World
+
+from convoy.fmi.progress import Progress
 
 SUPPLIERS = ["ash", "birch", "cedar"]
 
@@ -28,6 +31,52 @@ def test_only_a_dead_hosts_units_are_rebuilt(exact_state):
     assert 200 <= recovery.to_step < 230 and recovery.seconds < 6
 
 
+def test_the_master_and_a_host_may_die_together_and_the_heir_after_them():
+    world, log, host, rows = running(hosts=3)
+    host.kill()
+    world.fail_over()
+    world.until(lambda: log.status().units["u1"].host not in (host.name, None))
+    world.hosts[log.status().units["u1"].host].kill()
+    world.finish()
+    assert (log.rows(), [each.unit for each in log.status().recoveries]) == (rows, ["u1"])
+
+
+def test_an_emptied_vault_costs_only_a_replay():
+    world, log, host, rows = running()
+    host.kill()
+    world.vault.clear()
+    world.finish()
+    assert (log.rows(), [each.from_step for each in log.status().recoveries]) == (rows, [0])
+
+
+def test_a_step_that_takes_longer_than_a_hosts_silence_may_is_no_death(monkeypatch):
+    world, log, host, rows = running()
+    (worker,) = host.workers
+    monkeypatch.setattr(host, "hang_timeout_s", lambda model: 600)
+    monkeypatch.setattr(worker, "progress", lambda: Progress(0, 200, 1))
+    monkeypatch.setattr(worker, "send", lambda message, send=worker.send: world.after(90, send, message))
+    world.run(1)
+    monkeypatch.delattr(worker, "send")
+    world.run(80)
+    assert (log.status().state, log.status().saved_step < 230) == ("running", True)
+    world.finish()
+    assert (log.rows(), log.status().recoveries) == (rows, [])
+
+
+def test_a_group_waits_for_a_host_of_its_pinned_platform_and_says_so():
+    world, log, host, rows = running()
+    (other,) = (world.hosts[name] for name in ("birch-1", "birch-2") if name != host.name)
+    other.interface = replace(other.interface, platform="another")
+    other.agent.offer()
+    host.kill()
+    world.run(20)
+    assert (log.status().waiting_for, other.agent.tenants) == (["birch"], {})
+    assert "platform" in log.status().notes[0]
+    host.start()
+    world.finish()
+    assert log.rows() == rows
+
+
 def test_a_dropped_link_or_a_new_master_rebuilds_nothing():
     world, log, host, rows = running()
     host.hang_up()
@@ -45,8 +94,9 @@ def test_an_unreachable_supplier_stalls_its_runs_and_they_resume_in_place():
         host.cut = True
         host.hang_up()
     assert world.until(lambda: log.status().state == "stalled") < 4
+    other = world.submit(toys.ring(["ash", "cedar"], 100))
     world.run(30)
-    assert log.status().waiting_for == ["birch"]
+    assert (log.status().waiting_for, other.status().state) == (["birch"], "finished")
     for host in sorted(birch, key=lambda host: bool(host.agent.tenants)):
         host.cut = False
         world.run(1)

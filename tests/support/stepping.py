@@ -119,7 +119,7 @@ class Host:
         self.config = HostConfig(
             name=name, supplier=interface.supplier, data=Path(), credentials=Path(), models=Path(),
             brokers={"broker": "broker:1"}, scouts=interface.scouts, exact_state=interface.exact_state,
-            **{"cores": 1.0, "memory_bytes": 1 << 30, "recovery_target_s": 1.0, **settings},
+            **{"cores": 1.0, "memory_bytes": 1 << 30, "recovery_target_s": 1.0, "vault": "/v", **settings},
         )  # fmt: skip
         self.agent, self.link, self.cut = None, None, False
         self.start()

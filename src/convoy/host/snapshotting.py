@@ -28,20 +28,22 @@ class Snapshotting:
     """Of one copy."""
 
     def __init__(
-        self, place: Reserve, shell: Shell, link_bytes_s: float, allowed: bool, send: Callable[[Save], None]
+        self, place: Reserve, shell: Shell, config: HostConfig, allowed: bool, send: Callable[[Save], None]
     ) -> None:
         self._place = place
         self._shell = shell
         self._allowed = allowed
         self._send = send
         row_bytes = CELL_BYTES * (place.spec.input_cells + place.spec.output_cells)
-        self._overhead_s = _BROKER_S + row_bytes / link_bytes_s
-        self._replay_s = 0.0  # from the copy's start
+        self._overhead_s = _BROKER_S + row_bytes / (config.link_mbit_s * 125_000)
+        self._steps, self._replay_s = 0, 0.0  # from the copy's start
         self._covered_s = 0.0  # the part of it that the newest stored snapshot saves
         self._size_bytes, self._write_s = 0, 0.0  # of the last state written
         self.fetch_bytes = 0  # of the newest stored snapshot, less what the origin has
         self.rival_bytes = 0  # the same for the host's snapshots, which would be wanted at the same time
         self._not_before_s = 0.0
+        self._vault_is_shared = not config.vault.startswith(f"{config.data.absolute()}/")
+        self._vault_failed = False  # at the last try
         self._wants_origin = allowed and place.memory_bytes >= _ORIGIN_FROM_BYTES
         self._origin: Path | None = None
         self._file: Path | None = None  # on its way to or from the vault
@@ -62,11 +64,10 @@ class Snapshotting:
     def uncovered_s(self) -> float:
         return self._replay_s - self._covered_s
 
-    @property
-    def recovery_s(self) -> float:
-        """For a copy that has been initialised."""
-        if not self.fetch_bytes:
-            return self._replay_s
+    def recovery_s(self, step: int) -> float:
+        """How long another host would take to bring a copy that it has initialised to this step."""
+        if not self.fetch_bytes or not self._vault_is_shared or self._vault_failed:
+            return self._replay_s * step / max(self._steps, 1)
         restore_s = self._shell.transfer_s(self.rival_bytes) + _WRITES_A_RESTORE * self._write_s
         return restore_s + self.uncovered_s
 
@@ -86,6 +87,7 @@ class Snapshotting:
         return self._storing or waits or (self.writing and self._file is not None)
 
     def note_steps(self, count: int, cpu_s: float) -> None:
+        self._steps += count
         self._replay_s += cpu_s + count * self._overhead_s
 
     def keep_origin(self, then: Callable[[], None] = lambda: None) -> None:
@@ -94,11 +96,8 @@ class Snapshotting:
             then()
             return
 
-        def written(saved: Saved) -> None:
-            then()  # an origin that could not be written whole only spares fewer bytes
-
         self._wants_origin, self._origin = False, self._shell.new_file()
-        self._write(self._origin, written)
+        self._write(self._origin, lambda _: then())  # if that fails, more is fetched
 
     def fetch(self, at_most_step: int, done: Callable[[Path | None], None]) -> None:
         """Gives the newest snapshot, if there is one. Call `note_restored` once the worker has read it."""
@@ -151,7 +150,7 @@ class Snapshotting:
         self._written, self._file, self._storing = None, None, True
 
         def stored(fetch_bytes: int | None) -> None:
-            self._storing = False
+            self._storing, self._vault_failed = False, fetch_bytes is None
             if fetch_bytes is None:
                 self._not_before_s = self._shell.now_s() + _RETRY_S
             else:

@@ -50,8 +50,7 @@ class Tenant:
         self.has_snapshots = start.snapshots and all(chosen(config.exact_state, name) for name in names)
         self._worker = shell.start_worker(self)
         self._dues = Dues(agent.meter)
-        link_bytes_s = config.link_mbit_s * 125_000
-        self.snapshotting = Snapshotting(place, shell, link_bytes_s, self.has_snapshots, self._ask)
+        self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask)
         self._held: list[ToWorker] | None = None  # while its snapshot is fetched
         self._restoring = self.has_snapshots and start.snapshot_step > 0
         self._calls, self._stuck_s = 0, 0.0
@@ -162,7 +161,7 @@ class Tenant:
         if self._gives_up(elapsed_s, unit, calls) or step <= 0:
             return
         if (span_s := self._shell.now_s() - self._outlook_s) >= _OUTLOOK_S:
-            recovery_s = round(self._initialising_s + self.snapshotting.recovery_s, 2)
+            recovery_s = round(self._initialising_s + self.snapshotting.recovery_s(step), 2)
             self._tell(Outlook(self.place.copy, recovery_s, self._cpu_s / span_s))
             self._outlook_s, self._cpu_s = self._outlook_s + span_s, 0.0
 
