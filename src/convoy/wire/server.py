@@ -6,20 +6,21 @@ import logging
 import os
 import re
 import ssl
+import time
 import weakref
 from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, cast
 
-import aiofastnet
 import picows
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.hashes import SHA256
 from msgspec import Struct
 
-from convoy.errors import ConvoyError, Refused
+from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire import handshake
 from convoy.wire.channel import FRAME_LIMIT_BYTES, HANDSHAKE_LIMIT_S, Handler, Link
 from convoy.wire.dialer import picows_log
@@ -35,6 +36,7 @@ from convoy.wire.identity import (
     Identity,
     check_name,
 )
+from convoy.wire.lobby import Attempts, Lobby, Visitor
 from convoy.wire.route import join_address, split_address
 
 log = logging.getLogger(__name__)
@@ -42,7 +44,7 @@ log = logging.getLogger(__name__)
 # A person's program may be busy with its results for a while, and holds nobody up.
 _SILENCE_LIMIT_S = {"broker": 10.0, "host": 10.0, "customer": 300.0, "operator": 300.0}
 _RENEWAL_PERIOD_S = 3600.0
-_ACCEPT_QUEUE = 4096
+FAILED_ENROLMENTS = 100  # from one address, and then one a second. Each costs the directory a round
 
 Accept = Callable[[Identity], tuple[Handler, Any] | None]
 
@@ -114,28 +116,22 @@ class Server:
         self._revocations: list[Revocation] = []
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self._tls.num_tickets = 0
+        self._enrolments = Attempts(FAILED_ENROLMENTS, 1.0)
 
     async def open(self, address: str, http: Http | None) -> None:
         host, port = split_address(address)
         self._load_certificate()
+        self._lobby = Lobby(self._tls, lambda visitor: Gate(partial(self._websocket, visitor), http))
         try:
-            self._server = await aiofastnet.create_server(
-                asyncio.get_running_loop(),
-                lambda: Gate(self._websocket, http),
-                host,
-                port,
-                ssl=self._tls,
-                ssl_handshake_timeout=HANDSHAKE_LIMIT_S,
-                backlog=_ACCEPT_QUEUE,
-            )
+            await self._lobby.open(host, port)
         except OSError as error:
             raise ConvoyError(f"cannot listen on {address}: {error.strerror}") from None
-        self.address = join_address(host, self._server.sockets[0].getsockname()[1])
+        self.address = join_address(host, self._lobby.listeners[0].getsockname()[1])
         self._renew_all()
 
     def close(self) -> None:
         """Stops listening, and closes every link."""
-        self._server.close()
+        self._lobby.close()
         self._renewal.cancel()
         for link in list(self._links):
             link.close("the broker is stopping")
@@ -160,15 +156,18 @@ class Server:
         link.establish(peer, *accepted, _SILENCE_LIMIT_S[peer.role])
         self._renew(link, certificate)
 
-    async def enrol(self, request: Enrol) -> bytes:
+    async def enrol(self, request: Enrol, source: str) -> bytes:
         if not (self._authority and self._redeem):
             raise ConvoyError("this broker enrols nobody")
+        if not self._enrolments.begin(source, time.monotonic()):
+            raise Unavailable("too many enrolments from this address have failed; try again in a minute")
         try:
             key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), request.public_key)
         except ValueError:
             raise Denied("the key is not a P-256 point") from None
         name, key_sha256 = check_name(request.name, "name"), hashlib.sha256(request.public_key).hexdigest()
         identity = await self._redeem(Applicant(token_sha256(request.token), name, key_sha256))
+        self._enrolments.forgive(source)
         log.info("enrolled %s", identity)
         return self._authority.certify(identity, key)
 
@@ -201,12 +200,12 @@ class Server:
         folder = self.credentials.folder
         self._tls.load_cert_chain(folder / CERTIFICATE_FILE, folder / KEY_FILE)
 
-    def _websocket(self) -> asyncio.BufferedProtocol:
+    def _websocket(self, visitor: Visitor) -> asyncio.BufferedProtocol:
         protocol = picows.picows.WSProtocol(  # type: ignore[attr-defined]
             host_port=None,
             ws_path=None,
             is_client_side=False,
-            ws_listener_factory=self._upgrade,
+            ws_listener_factory=partial(self._upgrade, visitor),
             logger=picows_log,
             disconnect_on_exception=True,
             websocket_handshake_timeout=HANDSHAKE_LIMIT_S,
@@ -221,26 +220,29 @@ class Server:
         )
         return cast(asyncio.BufferedProtocol, protocol)
 
-    def _upgrade(self, request: picows.WSUpgradeRequest) -> Link | picows.WSUpgradeResponseWithListener:
+    def _upgrade(
+        self, visitor: Visitor, request: picows.WSUpgradeRequest
+    ) -> Link | picows.WSUpgradeResponseWithListener:
         protocol, _, nonce = request.path.removeprefix(handshake.PATH.encode()).partition(b".")
         if protocol != b"%d" % PROTOCOL or not re.fullmatch(rb"[0-9a-f]{32}", nonce):
             response = picows.WSUpgradeResponse.create_error_response(
                 HTTPStatus.UPGRADE_REQUIRED, None, {handshake.PROTOCOL_HEADER: str(PROTOCOL)}
             )
             return picows.WSUpgradeResponseWithListener(response, None)
-        return Link(_Doorman(self, bytes.fromhex(nonce.decode())), handshake.FromDialler)
+        return Link(_Doorman(self, visitor, bytes.fromhex(nonce.decode())), handshake.FromDialler)
 
     def watch(self, link: Link) -> None:
         """Makes `close` reach a link that is still in its handshake."""
         self._links[link] = None
-        if not self._server.is_serving():
+        if not self._lobby.listeners:
             link.close("the broker is stopping")
 
 
 class _Doorman:
     """The broker's half of one handshake."""
 
-    def __init__(self, server: Server, dialler_nonce: bytes) -> None:
+    def __init__(self, server: Server, visitor: Visitor, dialler_nonce: bytes) -> None:
+        self._visitor = visitor
         self._server = server
         self._credentials = server.credentials
         self._nonce = os.urandom(handshake.NONCE_BYTES)
@@ -265,6 +267,7 @@ class _Doorman:
             certificate = Certificate(message.certificate, self._credentials.ca)
             certificate.check_proof(message.signature, handshake.statement("dialler", *self._context))
             self._server.admit(link, certificate)
+            self._visitor.proven = True
         except ConvoyError as error:
             self._refuse(link, error)
 
@@ -274,7 +277,7 @@ class _Doorman:
 
     async def _enrol(self, link: Link, request: Enrol) -> None:
         try:
-            link.send(Enrolled(await self._server.enrol(request)))
+            link.send(Enrolled(await self._server.enrol(request, self._visitor.source)))
         except ConvoyError as error:
             self._refuse(link, error)
         finally:
