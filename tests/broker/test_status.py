@@ -44,6 +44,7 @@ def test_a_master_that_is_cut_off_shows_no_saved_step():
     [status] = cluster.status(runs, master)
     assert (status.state, status.saved_step, status.waiting_for) == ("stalled", None, others)
     assert (status.name, status.steps, status.units["u1"].model) == ("ring", 1000, "birch/toy")
+    assert {unit.recovers_by for unit in status.units.values()} == {None}
     assert cluster.demand(rq.GetStatus(), master).stale
     assert not cluster.ask(rq.GetRows(runs[0], 900), master).refused
     assert not cluster.ask(rq.GetStatus(["b0123456789"]), master).refused  # it cannot know

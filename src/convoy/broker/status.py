@@ -28,7 +28,7 @@ def outline(directory: Directory, run: str, lost: bool = False) -> RunStatus:
     """A run's status from the directory alone: stalled, or failed if its log is lost."""
     batch, slot = directory.slot(run)
     models = msgspec.msgpack.decode(slot.units, type=dict[str, str])
-    units = {unit: UnitStatus(model) for unit, model in models.items()}
+    units = {unit: UnitStatus(model, recovers_by=None) for unit, model in models.items()}
     status = RunStatus(run, slot.name, "stalled", None, slot.steps, None, units)
     status.batch, status.priority, status.submitted_at = batch.id, batch.priority, batch.submitted_at
     if lost:

@@ -11,7 +11,7 @@ ENDED: frozenset[State] = frozenset({"finished", "failed", "cancelled"})
 class UnitStatus(Struct):
     model: str
     host: str | None = None
-    recovers_by: Literal["snapshot", "replay"] = "replay"
+    recovers_by: Literal["snapshot", "replay"] | None = "replay"  # None: no master can say
     step_cost_s: float | None = None  # of its whole group
     expected_recovery_s: float | None = None
 

@@ -190,7 +190,7 @@ export function couplingTab(signal, id, outline) {
           facts([
             ["Host", unit.host ?? "none"],
             unit.step_cost_s && ["CPU a step", duration(unit.step_cost_s)],
-            ["Recovers by", unit.recovers_by],
+            unit.recovers_by && ["Recovers by", unit.recovers_by],
           ]),
         ),
       wires(
