@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from convoy.fmi import layout
+from convoy.fmi import layout, python_modules
 from convoy.fmi._native import Loop
 from convoy.fmi.isolate import private_library
 from convoy.fmi.layout import Placed
@@ -98,6 +98,7 @@ def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path) -> No
         resources = f"{folder}/" if folder.is_dir() else None
     # Exporters build file names from the instance's name, and the customer chose it.
     name = "".join(c if c.isascii() and c.isalnum() else "_" for c in unit.name[:64]) or "unit"
+    python_modules.prepare(folder)
     library, own_namespace = private_library(model, work_dir)
     loop.add_unit(
         os.fsencode(library), own_namespace, model.binary.prefix, model.major_version, name, model.guid,
