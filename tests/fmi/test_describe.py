@@ -162,6 +162,9 @@ def test_another_platforms_binary_is_refused_by_name(tmp_path, content):
         tmp_path, content | {path: library[:18] + b"\x15" + library[19:]}
     )
     assert "damaged" in refusal(tmp_path, content | {path: library[:1000]})
+    assert "has only other.so" in refusal(
+        tmp_path, content | {f"{path.rpartition('/')[0]}/other.so": library}
+    )
 
 
 def test_a_library_that_lacks_a_function_fails_to_load(bench, tmp_path, content):

@@ -34,6 +34,12 @@ def find(folder: Path, identifier: str, configurations: list[Any]) -> Binary:
         if configuration.modelIdentifier == identifier and (folder / "sources").is_dir():
             _build(folder / "sources", configuration, paths[0])
             return _inspect(folder, paths[0])
+    for path in paths:
+        if misnamed := sorted(other.name for other in path.parent.glob("*.so") if _runs_here(other)):
+            raise ValueError(
+                f"its description asks for {path.name}, but binaries/{path.parent.name} has only "
+                f"{', '.join(misnamed)}; export it again, and do not rename its library"
+            )
     others = sorted(path.name for path in folder.glob("binaries/*/") if path.is_dir())
     raise ValueError(
         f"it has no {identifier}.so for {_MACHINE} Linux (it has: {', '.join(others) or 'no binaries'}); "
