@@ -1,0 +1,74 @@
+"""How long a silent broker is given. Times are those of the simulator's clock."""
+
+import pytest
+from sim.cluster import Cluster
+
+LOG = "run"
+
+
+@pytest.fixture
+def cluster():
+    """It has been calm for a while, with `a` as the master."""
+    cluster = Cluster()
+    cluster.clock.run(1)
+    cluster.create(LOG, "abc")
+    cluster.clock.run(60)
+    return cluster
+
+
+def stall(cluster, names, duration_s):
+    for name in names:
+        cluster.brokers[name].process.pause()
+    cluster.clock.run(duration_s)
+    for name in names:
+        cluster.brokers[name].process.resume()
+    cluster.clock.run(0.5)
+
+
+def noticing_s(cluster, name):
+    cluster.kill(name)
+    died_s = cluster.clock.now_s
+    cluster.wait(lambda: name not in cluster["b"].alive(), "the verdict")
+    return cluster.clock.now_s - died_s
+
+
+def test_a_calm_cluster_notices_a_death_within_a_second(cluster):
+    assert noticing_s(cluster, "a") < 0.9
+
+
+def test_a_master_that_grows_ever_busier_is_not_deposed_but_its_death_is_still_noticed(cluster):
+    for duration_s in (0.5, 0.8, 1.3, 2.0, 2.7, 2.7, 2.7):
+        stall(cluster, "a", duration_s)
+    assert cluster.checker.truth[LOG].masters == {1: "a"}
+    assert noticing_s(cluster, "a") < 3.1
+
+
+def test_a_broker_that_has_itself_been_late_gives_the_others_longer(cluster):
+    stall(cluster, "abc", 1.0)
+    stall(cluster, "a", 1.5)
+    assert cluster.checker.truth[LOG].masters == {1: "a"}
+
+
+@pytest.mark.parametrize(("stall_s", "calm_s"), [(2.5, 100), (10, 1)], ids=["old load", "an outage"])
+def test_neither_old_load_nor_an_outage_delays_the_next_verdict(cluster, stall_s, calm_s):
+    stall(cluster, "a", stall_s)
+    cluster.clock.run(calm_s)
+    assert noticing_s(cluster, "a") < 0.9
+
+
+def test_a_peer_is_alive_while_a_large_envelope_of_its_arrives(cluster):
+    cluster.network.cut("a", "bc", both_ways=False)
+    for _ in range(50):
+        for name in "bc":
+            cluster[name].peer_arriving("a")
+        cluster.clock.run(0.1)
+    assert cluster["a"].leads(LOG)
+
+
+@pytest.mark.parametrize("first", "bc")
+def test_the_election_follows_at_once_when_the_second_member_notices(cluster, first):
+    cluster.kill("a")
+    cluster[first].peer_closed("a")
+    cluster.wait(lambda: all("a" not in cluster[name].alive() for name in "bc"), "both verdicts")
+    cluster.clock.run(0.08)
+    assert cluster.leaders(LOG)
