@@ -37,3 +37,13 @@ def test_a_broker_that_lagged_and_one_with_an_old_disk_are_no_majority(tmp_path)
         lagging.result()
         away.result()
     assert_promises_kept(tmp_path)
+
+
+def test_saved_steps_survive_a_broker_joining_and_leaving_amid_a_power_cut(tmp_path):
+    with stage(tmp_path, Options("exact", steps=1000, open_runs=6)) as faults, ThreadPoolExecutor() as pool:
+        under_way(faults)
+        guest = pool.submit(faults.guest, Random(1), 2.0)
+        time.sleep(6.0)
+        faults.power_cut(Random(1), 0.0)
+        guest.result()
+    assert assert_promises_kept(tmp_path)["brokers added and removed"]

@@ -2,12 +2,15 @@
 
 from collections.abc import Iterator
 
-from convoy.checker.events import Delete, Hosts, Status, told
+from convoy.checker.events import Delete, Hosts, Inspection, Status, told
 from convoy.checker.record import Record
 
 
 def brokers_agree(record: Record) -> Iterator[str]:
-    """Each broker, asked alone, lists the same runs with the same ends."""
+    """Each broker, asked alone, lists the same runs with the same ends. Those that left are forgotten."""
+    yield from (
+        finding for look in record.all(Inspection) if look.of == "members" for finding in look.findings
+    )
     final = {run.id: (run.state, run.saved_step) for run in record.final_runs()}
     for status in record.all(Status):
         if not status.alone:

@@ -10,6 +10,7 @@ ENDED = ("finished", "failed", "cancelled")
 Effect = Literal[
     "outage",  # the nodes reach no other node, though a client may reach them
     "partial",  # some of the nodes' links fail, or fail one way
+    "guest",  # a further broker, from its joining until it is forgotten
     "worker",
     "drain",
     "harmless",
@@ -146,7 +147,7 @@ class Fault(Event, kw_only=True):
 class Inspection(Event, kw_only=True):
     """A look at nodes from their own machine."""
 
-    of: Literal["disks", "vaults", "sockets", "logs", "processes"]
+    of: Literal["disks", "vaults", "sockets", "logs", "processes", "members"]
     amount: int  # bytes, objects, processes or lines that were looked at
     findings: list[str] = []
 

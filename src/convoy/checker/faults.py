@@ -41,5 +41,5 @@ def _nodes(name: str, setup: Setup) -> list[str]:
     if name in setup.brokers or name in setup.hosts:
         return [name]
     if hosts := [host for host, supplier in setup.hosts.items() if supplier == name]:
-        return hosts
+        return sorted(hosts)
     raise ValueError(f"the record knows no broker, host or supplier called {name}")

@@ -57,11 +57,11 @@ class _Unit:
         return getattr(self.slave, verb + kind), [variable.valueReference]
 
     def initialise(self, parameters: dict[str, Any]) -> None:
+        if self.version_2:
+            self.slave.setupExperiment(startTime=0.0)  # first, since it resets some FMUs' parameters
         for name, value in parameters.items():
             setter, reference = self.access("set", self.variables[name])
             setter(reference, [value])
-        if self.version_2:
-            self.slave.setupExperiment(startTime=0.0)
         self.slave.enterInitializationMode()
 
 

@@ -61,10 +61,14 @@ def _unreachable(record: Record, nodes: set[str]) -> set[str]:
     return set(hosts.values()) - {supplier for host, supplier in hosts.items() if host not in nodes}
 
 
+def _guests(faults: list[Fault]) -> set[str]:
+    return {node for fault in faults if fault.effect == "guest" for node in fault.nodes}
+
+
 def minorities_show_null(record: Record, tally: Counter[str]) -> Iterator[str]:
-    brokers = set(record.setup.brokers)
     for after_s in 0.0, SETTLE_S:
         for spell, seen in _open_runs(record, after_s):
+            brokers = {*record.setup.brokers, *_guests(spell.faults)}
             too_few = len(brokers - spell.out) <= record.setup.replicas // 2
             for call, run in seen:
                 isolated = call.broker in spell.out and record.setup.replicas > 1
@@ -146,11 +150,12 @@ def exits_have_causes(record: Record) -> Iterator[str]:
 
 def _may_lack_majority(record: Record, spell: Spell) -> bool:
     """A broker that restarts while another is out may have to wait for that one, so it counts as out too."""
-    brokers = set(record.setup.brokers)
-    began_s = [fault.began_s for fault in spell.faults if brokers & set(fault.nodes)]
+    brokers = {*record.setup.brokers, *_guests(record.all(Fault))}
+    began_s = [f.began_s for f in spell.faults if f.effect != "guest" and brokers & set(f.nodes)]
     since_s = min(began_s, default=float("inf")) - SETTLE_S
     overlapping = [f for f in record.all(Fault) if f.ended_s > since_s and f.began_s < spell.to_s]
-    return len(brokers & {node for fault in overlapping for node in fault.nodes}) > record.setup.replicas // 2
+    hit = {node for fault in overlapping if fault.effect != "guest" for node in fault.nodes}
+    return len(brokers & hit) > record.setup.replicas // 2
 
 
 def only_lost_units_are_rebuilt(record: Record) -> Iterator[str]:

@@ -79,6 +79,7 @@ def _seen(record: Record) -> dict[str, int]:
     recoveries = [recovery for run in runs for recovery in run.recoveries]
     return {
         "faults": len(record.all(Fault)),
+        "brokers added and removed": sum(fault.effect == "guest" for fault in record.all(Fault)),
         "submissions": len(record.all(Submit)),
         "cancellations": len(record.all(Cancel)),
         "deletions": sum(not call.error for call in record.all(Delete)),

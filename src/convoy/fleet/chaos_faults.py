@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 from typing import Literal
@@ -18,12 +19,13 @@ import psutil
 from convoy.checker.events import Effect, Fault, Inspection
 from convoy.client.api import Client
 from convoy.errors import ConvoyError
-from convoy.fleet.chaos_clients import Customers
+from convoy.fleet.chaos_clients import PATIENCE_S, Customers
 from convoy.fleet.fleet import Fleet
-from convoy.wire.requests import BrokerList, GetBrokers
+from convoy.wire.requests import BrokerList, GetBrokers, RemoveBroker
 
 Disk = Literal["its own", "an empty", "an old", "a damaged"]
 _DISKS: list[Disk] = ["an empty", "an old", "a damaged"]
+_GUEST_S = 5.0  # an added broker is given runs once it has been up for 3 s
 
 
 class Faults:
@@ -73,6 +75,39 @@ class Faults:
         name = dice.choice(sorted(self._damaged) * 4 + self.brokers)
         self.swap_disk(dice, seconds, name, dice.choice(_DISKS))
 
+    def guest(self, dice: Random, seconds: float) -> None:
+        """A broker is added, takes over its share, and is removed. Other faults come meanwhile."""
+        with self._take(["a guest"]) as free, contextlib.ExitStack() as stack:
+            names: list[str] = []
+            with self._take(self.brokers if free else []) as founders:
+                if founders != self.brokers or self._damaged:
+                    return  # adding needs a majority, and holds the fleet's other commands up
+                hold = stack.enter_context(self._recorded("guest", "added and removed", names))
+                names.append(self._fleet.add_broker())
+            stack.callback(self._fleet.kill, *names)
+            hold(_GUEST_S + seconds)
+            with ThreadPoolExecutor(1) as pool:
+                removal = pool.submit(self._remove, names[0])
+                if dice.random() < 0.5:
+                    time.sleep(dice.uniform(0.0, 1.0))
+                    self.outage(dice, seconds, names, dice.choice(["pause", "cut"]))
+            findings = (
+                [] if removal.result() else [f"{names[0]} is listed {PATIENCE_S:g} s after its removal"]
+            )
+            self._writer.add(Inspection(of="members", amount=1, findings=findings))
+
+    def _remove(self, name: str) -> bool:
+        deadline_s = time.monotonic() + PATIENCE_S
+        while time.monotonic() < deadline_s and not self.stopping.wait(0.3):
+            with contextlib.suppress(ConvoyError), Client(self._fleet.operator_profile, 2.0) as operator:
+                listed = operator.session.ask(GetBrokers(), BrokerList)
+                found = [broker for broker in listed.brokers if broker.name == name]
+                if not found and not listed.stale:
+                    return True
+                if found and not found[0].leaving:
+                    operator.request(RemoveBroker(name))
+        return False
+
     def power_cut(self, dice: Random, seconds: float) -> None:
         with self._take(self.brokers + dice.choice([[], [], self.hosts])) as names:
             self._kill(dice, seconds, names, lose_memory=True)
@@ -87,7 +122,7 @@ class Faults:
         runs = self.customers.running()
         if runs and (run := dice.choice(runs)).master:
             host = dice.choice(list(run.units.values())).host
-            self.outage(dice, seconds, [name for name in (run.master, host) if name])
+            self.outage(dice, seconds, [name for name in (run.master, host) if name and name in self._nodes])
 
     def supplier(self, dice: Random, seconds: float) -> None:
         company = self._nodes[self._busy_host(dice)].company
@@ -227,7 +262,8 @@ class Faults:
                     process.resume()
 
     def _busy_broker(self, dice: Random) -> str:
-        return dice.choice(self.brokers + [run.master for run in self.customers.running() if run.master])
+        masters = [run.master for run in self.customers.running()]
+        return dice.choice(self.brokers + [name for name in masters if name and name in self.brokers])
 
     def _busy_host(self, dice: Random) -> str:
         used = [unit.host for run in self.customers.running() for unit in run.units.values() if unit.host]
@@ -275,6 +311,7 @@ KINDS: dict[Callable[[Faults, Random, float], None], int] = {  # and how often e
     Faults.all_but_one_broker: 2,
     Faults.broker_restart: 1,
     Faults.broker_disk: 4,
+    Faults.guest: 3,
     Faults.power_cut: 1,
     Faults.host: 4,
     Faults.host_disk: 2,
