@@ -125,9 +125,14 @@ def test_a_damaged_store_is_not_counted_as_a_bug():
 
 
 def test_a_damaged_store_met_in_a_replay_closes_the_hosts_link_without_a_traceback():
-    links, link = HostLinks(), Mock()
-    links.broker = Mock(from_host=Mock(side_effect=Damaged("logs.sqlite is damaged")))
-    links.received(link, None)
+    async def receive():
+        links = HostLinks()
+        links.broker = Mock(from_host=Mock(side_effect=Damaged("logs.sqlite is damaged")))
+        links.received(link, None)
+        await asyncio.sleep(0)
+
+    link = Mock(closed=False)
+    asyncio.run(receive())
     link.close.assert_called_once_with("the broker's store is damaged")
 
 

@@ -136,14 +136,15 @@ class Broker:
 
     # Time
 
-    def tick(self, now_s: float, unix_s: float) -> None:
+    def tick(self, now_s: float, unix_s: float, wait_s: float = 0.0) -> None:
+        """`wait_s` is how long the oldest of the hosts' messages has been waiting for `from_host`."""
         self._unix_offset_s = unix_s - now_s
         self._ticks += 1
-        self._peers.tick()
+        self._peers.tick(self._logs.alive())
         if not self._ticks % _TICKS_A_BEAT or self.state == "starting":
             self._beat()
         self.work(now_s)
-        self._masters.tick(now_s, unix_s)
+        self._masters.tick(now_s, unix_s, wait_s)
 
     def work(self, now_s: float) -> None:
         self._tasks.run(now_s)

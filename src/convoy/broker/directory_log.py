@@ -86,7 +86,7 @@ class DirectoryLog:
     async def propose(self, entry: AnyEntry | None, timeout_s: float = 8.0) -> None:
         """Save an entry, and apply it here. After Unavailable it may yet be saved."""
         question = Propose(None if entry is None else msgspec.msgpack.encode(entry))
-        if self._peers.beats[self._peers.name].state == "disk failed":
+        if self._peers.name not in self._logs.alive():
             raise Unavailable("its disk takes no writes")
         started_s = self._tasks.now_s
         while (left_s := started_s + timeout_s - self._tasks.now_s) > 0:

@@ -1,13 +1,19 @@
-"""A broker's logs on disk: one SQLite database, with our own checksum on every row."""
+"""A broker's logs on disk: one SQLite database, with our own checksum on every row.
+
+A commit's thread waits up to 5 ms for the GIL after each call that lets go of it, whenever the event loop is
+busy. So a commit makes a few large statements, and never one for each row.
+"""
 
 import fcntl
+import json
 import logging
 import os
 import sqlite3
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +25,9 @@ FORMAT_VERSION = 1
 STAMP_BYTES = 16
 SWEEP_BYTES = 16 << 20
 _SWEEP_ROWS = 512
+_SWEEP_LOGS = 8
+_STATEMENT_ROWS = 1024
+_CRC_BYTES = 5 * 1024  # zlib keeps the GIL for a piece of this size
 _FIND_ROWS = 256
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
@@ -105,11 +114,10 @@ class Disk:
             self._witness.write(stamp)
         self._stamp = stamp
 
-    def free_bytes(self) -> int:
-        """Room for more records: on the file system, and in pages that deleted logs have left."""
-        disk = os.fstatvfs(self._folder_fd)
+    def unused_bytes(self) -> int:
+        """Room for more records in the pages that deleted logs have left."""
         unused = self._query("SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size")
-        return disk.f_bavail * disk.f_frsize + (int(unused[0][0]) if unused else 0)
+        return int(unused[0][0]) if unused else 0
 
     def record(self, log: str, index: int) -> Record | None:
         sql = "SELECT crc, epoch, kind, mark, CAST(data AS BLOB) FROM records WHERE log = ? AND idx = ?"
@@ -184,16 +192,17 @@ class Disk:
         return {name.decode(): data for name, crc, data in rows if name and data and crc == _crc(name, data)}
 
     def _write(self, batch: Batch, stamp: bytes, litter: dict[str, int]) -> None:
+        rows = []
         for change in batch.changes:
             log = change.log
             if isinstance(change, Put):
                 r = change.record
-                row = (log, r.index, r.epoch, int(r.kind), r.mark, _record_crc(log, r), r.data)
-                self._writer.execute("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+                rows.append((log, r.index, r.epoch, int(r.kind), r.mark, _record_crc(log, r), r.data))
                 if log in litter:
                     litter[log] = max(litter[log], r.index + 1)
             else:
                 litter[log] = min(litter.get(log, change.first_index), change.first_index)
+        self._insert("records", rows)
         self._put_rows("litter", {log: b"%d" % i for log, i in litter.items() if i != self.litter.get(log)})
         self._sweep(litter)
         self._logs.update(batch.heads)
@@ -207,21 +216,28 @@ class Disk:
     def _sweep(self, litter: dict[str, int]) -> None:
         """Removes some dropped records. All at once, a deleted night would hold up every commit for long."""
         execute, budget_bytes = self._writer.execute, SWEEP_BYTES
-        for log, first_index in list(litter.items()):
-            sql = f"SELECT rowid, length(data) FROM records WHERE log = ? AND idx >= ? LIMIT {_SWEEP_ROWS}"
-            for rowid, size_bytes in execute(sql, (log, first_index)).fetchall():
-                execute("DELETE FROM records WHERE rowid = ?", (rowid,))
-                budget_bytes -= max(size_bytes or 0, SWEEP_BYTES // _SWEEP_ROWS)
-                if budget_bytes <= 0:
-                    return
+        for log, first_index in list(litter.items())[:_SWEEP_LOGS]:
+            dropped = f"SELECT rowid, data FROM records WHERE log = ? AND idx >= ? LIMIT {_SWEEP_ROWS}"
+            sql = f"SELECT json_group_array(json_array(rowid, length(data))) FROM ({dropped})"
+            rowids = []
+            for rowid, size_bytes in json.loads(execute(sql, (log, first_index)).fetchone()[0]):
+                if budget_bytes > 0:
+                    rowids.append(rowid)
+                    budget_bytes -= max(size_bytes or 0, SWEEP_BYTES // _SWEEP_ROWS)
+            execute(f"DELETE FROM records WHERE rowid IN ({', '.join('?' * len(rowids))})", rowids)
+            if budget_bytes <= 0:
+                return
             execute("DELETE FROM litter WHERE name = ?", (log,))
             del litter[log]
 
     def _put_rows(self, table: str, rows: dict[str, bytes]) -> None:
-        self._writer.executemany(
-            f"INSERT OR REPLACE INTO {table} VALUES (?, ?, ?)",
-            [(name, _crc(name.encode(), data), data) for name, data in rows.items()],
-        )
+        self._insert(table, [(name, _crc(name.encode(), data), data) for name, data in rows.items()])
+
+    def _insert(self, table: str, rows: Sequence[tuple[object, ...]]) -> None:
+        for at in range(0, len(rows), _STATEMENT_ROWS):
+            some = rows[at : at + _STATEMENT_ROWS]
+            places = ", ".join([f"({', '.join('?' * len(some[0]))})"] * len(some))
+            self._writer.execute(f"INSERT OR REPLACE INTO {table} VALUES {places}", [*chain(*some)])
 
     def _query(self, sql: str, *parameters: object) -> list[Any]:
         try:
@@ -248,7 +264,10 @@ def _code(error: sqlite3.DatabaseError) -> int:
 
 
 def _crc(key: bytes, data: bytes) -> int:
-    return zlib.crc32(data, zlib.crc32(key))
+    crc, view = zlib.crc32(key), memoryview(data)
+    for at in range(0, len(view), _CRC_BYTES):
+        crc = zlib.crc32(view[at : at + _CRC_BYTES], crc)
+    return crc
 
 
 def _record_crc(log: str, record: Record) -> int:

@@ -6,9 +6,11 @@ import secrets
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from convoy.broker.disk import Disk
+from convoy.broker.disk_reserve import Reserve
 from convoy.broker.witness import Witness
 from convoy.log.engine import TICK_S
 from convoy.log.logs import Events, Logs
@@ -31,13 +33,14 @@ class DiskDriver:
         send: Callable[[str, Envelope], None],
         events: Events,
     ) -> None:
-        self.trouble: str | None = None  # why the disk takes no writes just now
+        self._error: str | None = None  # why the disk takes no writes just now
         self._disk = Disk(name, data, Witness(witness, name) if witness else None)
         try:
             stored = self._disk.open()
         except BaseException:
             self._disk.close()
             raise
+        self._reserve = Reserve(data)
         self._thread = ThreadPoolExecutor(1, "disk")
         self._woken = asyncio.Event()
         self._batches: asyncio.Queue[Batch] = asyncio.Queue(1)
@@ -45,7 +48,9 @@ class DiskDriver:
 
     async def run(self) -> None:
         """Runs until it is cancelled, or raises `Damaged`."""
-        tasks = [asyncio.create_task(job()) for job in (self._tick, self._flush, self._write)]
+        tasks = [
+            asyncio.create_task(job()) for job in (self._tick, self._flush, self._write, self._keep_reserve)
+        ]
         try:
             await asyncio.gather(*tasks)
         finally:
@@ -55,13 +60,37 @@ class DiskDriver:
     def close(self) -> None:
         """Call it once `run` has been cancelled."""
         self._thread.shutdown()
+        self._reserve.close()
         self._disk.close()
 
+    @property
+    def trouble(self) -> str | None:
+        """Why this broker holds no more steps just now."""
+        return self._error or ("the disk is full" if self.logs.is_full() else None)
+
     def free_bytes(self) -> int:
-        return self._disk.free_bytes()
+        return max(self._room_bytes(), 0)
+
+    def _room_bytes(self) -> int:
+        return self._reserve.room_bytes(self._disk.unused_bytes())
+
+    def _review_room(self) -> None:
+        full = was_full = self.logs.is_full()
+        with suppress(OSError):  # a disk that cannot be read fails its next write too
+            full = self._room_bytes() < (self._reserve.size_bytes // 2 if was_full else 0)
+        if full and not was_full:
+            logger.error("the disk is full, so this broker holds no more steps until some runs are deleted")
+        self.logs.set_full(full)
+
+    async def _keep_reserve(self) -> None:
+        while True:
+            await asyncio.sleep(WRITE_AGAIN_S)
+            if not (self._reserve.held or self._error):
+                await asyncio.get_running_loop().run_in_executor(self._thread, self._reserve.take)
 
     async def _tick(self) -> None:
         while self._disk.damage is None:
+            self._review_room()
             self.logs.tick(time.monotonic())
             await asyncio.sleep(TICK_S)
         raise self._disk.damage
@@ -87,11 +116,15 @@ class DiskDriver:
             try:
                 await asyncio.get_running_loop().run_in_executor(self._thread, self._disk.commit, batch)
             except OSError as error:
-                if self.trouble is None:
+                if self._reserve.held:
+                    self._reserve.release()
+                    self._review_room()
+                    continue
+                if self._error is None:
                     logger.error("the disk takes no writes, so this replica stops until it does: %s", error)
-                self.trouble = str(error)
+                self._error = str(error)
                 self.logs.write_failed()
                 await asyncio.sleep(WRITE_AGAIN_S)
             else:
-                self.trouble = None
+                self._error = None
                 return

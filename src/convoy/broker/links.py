@@ -7,9 +7,10 @@ from collections import deque
 
 from convoy.broker.core import Broker
 from convoy.broker.disk import Damaged
+from convoy.broker.inbox import Inbox
 from convoy.errors import Refused
 from convoy.log.messages import Envelope
-from convoy.wire.hosting import Message
+from convoy.wire.hosting import Load, Message
 from convoy.wire.link import Link
 from convoy.wire.peers import PeerMessage
 from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, Reply, Rows
@@ -67,6 +68,7 @@ class HostLinks:
 
     def __init__(self) -> None:
         self._links: dict[str, Link] = {}
+        self.inbox = Inbox(self._take)
 
     def send(self, host: str, message: Message) -> None:
         if link := self._links.get(host):
@@ -87,12 +89,23 @@ class HostLinks:
         log.info("host connected", extra={"host": link.peer.name, "supplier": link.peer.company})
 
     def received(self, link: Link, message: FromHost) -> None:
+        if type(message) is Load:
+            self._take((link, message), time.monotonic())
+        else:
+            self.inbox.put((link, message))
+
+    def _take(self, arrival: tuple[Link, FromHost], now_s: float) -> None:
+        link, message = arrival
+        if link.closed:
+            return  # as if the connection had dropped a moment sooner
         try:
-            self.broker.from_host(link.peer, message, time.monotonic())
+            self.broker.from_host(link.peer, message, now_s)
         except Refused as error:
             link.close(str(error))
         except Damaged:  # no bug: the disk's driver ends the broker, and says why
             link.close("the broker's store is damaged")
+        except Exception:
+            link.handler_failed()
 
     def disconnected(self, link: Link) -> None:
         if self._links.get(link.peer.name) is link:

@@ -95,7 +95,7 @@ class Office:
         return rq.Done(f"the logs of {name} are moving; `convoy broker list` drops it when all have moved")
 
     def at_risk(self, question: AtRisk) -> list[str]:
-        return [risk.log for risk in self._cluster.logs.at_risk(question.lost)]
+        return self._cluster.logs.at_risk(question.lost)
 
     async def _override(self, request: rq.Override) -> rq.Done:
         cluster, lost = self._cluster, sorted(set(request.lost))

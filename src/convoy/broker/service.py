@@ -128,7 +128,7 @@ class Service:
                 log.warning("the broker was busy or paused", extra={"seconds": round(now_s - due_s, 2)})
             due_s = now_s + TICK_S
             try:
-                self.broker.tick(now_s, time.time())
+                self.broker.tick(now_s, time.time(), self._hosts.inbox.wait_s)
             except Exception as error:  # were one run able to end a broker, it would end its heirs too
                 self.crashed(error)
             self._clients.tick()

@@ -2,24 +2,13 @@
 
 from collections.abc import Callable, Iterable, Sequence
 
-from msgspec import Struct
-
 from convoy.errors import Refused, Unavailable
 from convoy.log.engine import Engine
 from convoy.log.model import DIRECTORY, FIRST_USER_KIND, MAX_RECORD_BYTES, Members, Record
 from convoy.log.node import Events
 from convoy.log.replica import Replica
 
-__all__ = ["Events", "Logs", "Risk"]
-
-
-class Risk(Struct, frozen=True):
-    """A log that an override may cost saved records: any after the most that a survivor holds."""
-
-    log: str
-    survivors: tuple[str, ...]
-    held_index: int  # how many records this broker holds
-    known_saved_index: int  # how many it knows to be saved; those that no survivor holds are lost for sure
+__all__ = ["Events", "Logs"]
 
 
 class Logs(Engine):
@@ -134,6 +123,9 @@ class Logs(Engine):
         """The brokers that can serve, with this one unless its disk fails."""
         return set(self._node.peers.alive)
 
+    def is_full(self) -> bool:
+        return self._node.peers.full
+
     def caught_up(self) -> bool:
         """Whether this broker has merged from every peer, and holds again all that it may have lost."""
         node = self._node
@@ -172,7 +164,7 @@ class Logs(Engine):
             self._elections.review(replica)
         return False
 
-    def at_risk(self, lost: Iterable[str]) -> list[Risk]:
+    def at_risk(self, lost: Iterable[str]) -> list[str]:
         """The logs held here that may lose saved records if these brokers are written off."""
         gone, risks = {*lost, *self._node.ledger.written_off}, []
         for log, replica in self._node.active.items():
@@ -180,8 +172,7 @@ class Logs(Engine):
             doubted = replica.behind or not self._merge.recovered(members)
             lost_most = any(2 * len(gone.intersection(names)) > len(names) for names in members.sets)
             if lost_most or (doubted and gone.intersection(members.everyone)):
-                survivors = tuple(name for name in members.everyone if name not in gone)
-                risks.append(Risk(log, survivors, replica.head.length, replica.known[1]))
+                risks.append(log)
         return risks
 
     def override(self, lost: Iterable[str]) -> None:

@@ -34,6 +34,7 @@ class Host:
     models: dict[tuple[str, str, str], Offered] = field(default_factory=dict)
     load: Load = field(default_factory=lambda: Load(0.0))
     round_trip_s: float = 0.0
+    least_trip_s: float = 0.0  # the same, but a queue that stands for many minutes hardly raises it
     promised_cores: float = 0.0  # asked of it by this broker, and perhaps not in its load yet
     late_s: float = 0.0  # what its heartbeats take beyond the round trip
     # As `moves.review` last judged it:
@@ -106,6 +107,7 @@ class Hosts:
         if load.echo_s and (sample_s := now_s - load.echo_s) > 0:
             # Queues only ever add to a round trip, so follow it down at once and up slowly.
             host.round_trip_s = min(sample_s, host.round_trip_s * 1.002 or sample_s)
+            host.least_trip_s = min(sample_s, host.least_trip_s * 1.0001 or sample_s)
             host.late_s += (min(sample_s - host.round_trip_s, 0.25) - host.late_s) / 10
 
     def age(self, elapsed_s: float) -> None:
@@ -116,11 +118,14 @@ class Hosts:
 
     def candidates(self, group: Group, avoid: Container[str] = ()) -> list[Host]:
         """The hosts that would take the group now."""
-        return [
-            host
-            for host in self.by_supplier[group.supplier]
-            if host.reachable and not host.load.draining and host.name not in avoid and host.runs(group)
-        ]
+        return [host for host in self._willing(group) if host.name not in avoid]
+
+    def would_take(self, group: Group) -> bool:
+        return any(self._willing(group))
+
+    def _willing(self, group: Group) -> Iterator[Host]:
+        hosts = self.by_supplier[group.supplier]
+        return (host for host in hosts if host.reachable and not host.load.draining and host.runs(group))
 
     def choose(self, group: Group, candidates: list[Host], losses: Counter[Host], now_s: float) -> Host:
         """The one that would be least crowded. A little chance keeps masters from all picking the same.

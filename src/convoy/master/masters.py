@@ -4,6 +4,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from convoy.master import moves, report
+from convoy.master.admission import Admission
 from convoy.master.context import Context
 from convoy.master.hosts import Host, Hosts
 from convoy.master.run import Run
@@ -15,6 +16,7 @@ from convoy.wire.stepping import ForCopy, FromHost, Release, Strays
 
 _SHIFTS = 4  # each run is tended at every fourth tick, which makes crew.TEND_S
 _PUNCTUAL_S, _LATE_S = 0.054, 0.1  # gaps between ticks: the longest that is no lag, and that is no pause
+_LONGEST_TURN_S = 1.0
 _PULSE_S = 1.0
 _LONGEST_TICK_S = 0.25  # time that this broker spent paused or starved does not count against hosts
 _AFTER_EVERY_EPOCH = 1 << 62
@@ -25,16 +27,18 @@ class Masters:
         self.hosts = Hosts(seed)
         self.is_over: Callable[[str], bool] = lambda run_id: False
         self._context = Context(name, send, self.hosts)
+        self._admission = Admission(self._context)
         self._runs: dict[str, Run] = {}
         self._unreadable: dict[str, tuple[Job, int, RunLog]] = {}
         self._ticks = 0
         self._tick_s = self._pulse_s = float("-inf")
 
-    def tick(self, now_s: float, unix_s: float) -> None:
+    def tick(self, now_s: float, unix_s: float, wait_s: float = 0.0) -> None:
         self._context.now_s, self._context.unix_offset_s = now_s, unix_s - now_s
         self.hosts.age(min(now_s - self._tick_s, _LONGEST_TICK_S))
         late_s = max(min(now_s - self._tick_s, _LATE_S) - _PUNCTUAL_S, 0.0)
-        self._context.lag_s += (late_s - self._context.lag_s) / 60
+        self._context.lag_s += (late_s + wait_s - self._context.lag_s) / 60
+        self._admission.tick(self._runs.values(), min(now_s - self._tick_s, _LONGEST_TURN_S) + wait_s)
         self._tick_s = now_s
         self._ticks += 1
         if now_s - self._pulse_s >= _PULSE_S:
@@ -69,6 +73,7 @@ class Masters:
     def receive(self, host: str, message: FromHost, now_s: float) -> None:
         self._context.now_s = now_s
         if isinstance(message, ForCopy):
+            self.hosts[host].quiet_s = 0.0  # a busy host's steps may get out sooner than its heartbeats
             known = self._context.copies.get(message.copy)
             if known and known[1].host.name == host:
                 known[0].receive(known[1], message)

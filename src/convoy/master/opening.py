@@ -44,6 +44,7 @@ class Opening:
         self._context = context
         self._most_rounds = units
         self.phase: Literal["waiting", "reserving", "exchanging", "leaving"] = "waiting"
+        self.wants_admission = False  # only its broker's room holds it back
         self._retry_s = 0.0
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
         self._pending = set(flow.nodes)
@@ -63,22 +64,29 @@ class Opening:
         return self._cramped and self.phase == "waiting"
 
     def _homeless(self) -> list[Node]:
-        return [node for node in self._flow.nodes if not self._context.hosts.candidates(node.group)]
+        return [node for node in self._flow.nodes if not self._context.hosts.would_take(node.group)]
 
     def tick(self) -> None:
         now_s = self._context.now_s
         copies = [node.copy for node in self._flow.nodes if node.copy]
         if any(copy.session != copy.host.session or not copy.host.reachable for copy in copies):
             self._start_over()
-        elif self.phase == "waiting" and now_s >= self._retry_s and not self._homeless():
-            self.phase, self._pending = "reserving", set(self._flow.nodes)
-            for node in sorted(self._flow.nodes, key=lambda node: -len(node.group.spec.units)):
-                self._place(node)
+        elif self.phase == "waiting" and now_s >= self._retry_s and not self.wants_admission:
+            self.wants_admission = not self._homeless()
+            if self.wants_admission and self._crew:
+                self.reserve()  # it was admitted long ago
         elif self.phase == "reserving":
             for copy in copies:
                 if copy.node in self._pending and now_s - copy.placed_s > _REPLACE_S:
                     self._lost_on[copy.node].clear()  # the host that failed it may be free, and well again
                     self._place(copy.node)
+
+    def reserve(self) -> None:
+        """Ask the hosts for all its places."""
+        self.wants_admission = False
+        self.phase, self._pending = "reserving", set(self._flow.nodes)
+        for node in sorted(self._flow.nodes, key=lambda node: -len(node.group.spec.units)):
+            self._place(node)
 
     def _place(self, node: Node) -> None:
         hosts, refusals = self._context.hosts, self._refusals[node]

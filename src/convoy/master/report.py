@@ -5,9 +5,8 @@ from __future__ import annotations
 from typing import TYPE_CHECKING
 
 from convoy.master.context import Context
-from convoy.master.crew import Crew
+from convoy.master.crew import Crew, expected_recovery_s
 from convoy.master.graph import Stage
-from convoy.master.hosts import DEAD_S
 from convoy.wire.records import Job
 from convoy.wire.status import LoopStatus, RunStatus, State, UnitStatus
 
@@ -41,7 +40,7 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
             unit = result.units[name]
             if copy:
                 unit.host = copy.host.name
-                unit.expected_recovery_s = None if copy.recovery_s is None else DEAD_S + copy.recovery_s
+                unit.expected_recovery_s = expected_recovery_s(copy)
             unit.step_cost_s = node.cpu_s / node.timed_steps if node.timed_steps else None
             if node.group.exact_state and node.index not in record.unfaithful_groups:
                 unit.recovers_by = "snapshot"
@@ -56,6 +55,8 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
             "No way has been found to fit its groups into the hosts' seats and memory, even with no other run"
             " there. A feedback loop's units of one supplier must share a host."
         )
+    if not isinstance(phase, Crew) and phase.wants_admission and not lacking and not end:
+        result.notes.append(f"It waits for its turn on {context.broker}, which starts runs as it has room.")
     for index in record.unfaithful_groups:
         units = ", ".join(flow.nodes[index].units)
         result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")

@@ -24,6 +24,7 @@ class Roster:
         self._epoch = epoch
         self._context = context
         self._numbers = count((epoch << 24) + 1)  # no two masters of a run use the same number
+        self.rank = -run.job.priority, run.job.submitted_at, run.job.id.zfill(_ID_WIDTH)  # lowest first
         self._copies: dict[str, Copy] = {}
         self._retired: dict[Copy, int | None] = {}  # and the record that names its successor, once written
 
@@ -42,9 +43,8 @@ class Roster:
         copy.session, copy.turn = host.session, number
         cores, memory_bytes = host.demand(node.group)
         host.promised_cores += cores
-        rank = -job.priority, job.submitted_at, job.id.zfill(_ID_WIDTH)
         place = job.id, node.index, self._epoch, job.customer, node.group.spec
-        self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, urgent))
+        self.send(copy, Reserve(copy.name, *place, self.rank, cores, memory_bytes, urgent))
         return copy
 
     def attach(self, copy: Copy) -> None:

@@ -9,6 +9,7 @@ from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.records import Kind
 
 _SAVE_S = 0.5  # rows are saved this often, or as soon as they fill a record
+_RECORDS_PER_S = 400  # for all a broker's runs, apart from full records. Each costs as much as several steps.
 _RECORD_BYTES = 1 << 20
 _RECORD_STEPS = 8192
 
@@ -26,7 +27,8 @@ class Saver:
 
     @property
     def due(self) -> bool:
-        return self._context.now_s - self._written_s >= _SAVE_S
+        context = self._context
+        return context.now_s - self._written_s >= max(_SAVE_S, context.running / _RECORDS_PER_S)
 
     @property
     def steps_per_s(self) -> float:

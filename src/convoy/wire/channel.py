@@ -180,6 +180,11 @@ class Link(WSListener):
             self.flush()
             self._shut(reason)
 
+    def handler_failed(self) -> None:
+        """Logs the exception in hand, and closes."""
+        log.exception("closing the link to %s after an error", self._whom())
+        self.close("internal error")
+
     async def wait_closed(self) -> None:
         """Returns once the handler's `disconnected` has been called."""
         await self._finished.wait()
@@ -233,7 +238,7 @@ class Link(WSListener):
                 if self.closed:
                     return
         except Exception:
-            self._handler_failed()
+            self.handler_failed()
 
     def on_ws_disconnected(self, transport: WSTransport) -> None:
         self._mark_closed("the connection was lost")
@@ -306,11 +311,7 @@ class Link(WSListener):
         try:
             callback(self)
         except Exception:
-            self._handler_failed()
-
-    def _handler_failed(self) -> None:
-        log.exception("closing the link to %s after an error", self._whom())
-        self.close("internal error")
+            self.handler_failed()
 
     def _reject(self, reason: str) -> None:
         log.warning("closing the link to %s: %s", self._whom(), reason)
