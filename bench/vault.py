@@ -2,7 +2,7 @@
 
     python bench/vault.py
 
-It takes about four minutes. Bytes are counted by the relay, so they include HTTP.
+It takes about five minutes. Bytes are counted by the relay, so they include HTTP.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from convoy.host.config import S3
 from convoy.host.snapshots import Snapshots
 
 LINK_MBIT_S = 200
+THIN_MBIT_S = 5  # what one host is told, so that small snapshots alone fill its share
 STATE_BYTES = 50_000_000
 PACKS = 4
 SMALL = 1000
@@ -33,10 +34,10 @@ SMALL = 1000
 async def measure(folder: Path, layout: Layout, s3: S3) -> None:
     switchboard = Switchboard(folder / SWITCHBOARD_FILE)
 
-    def host(number: int) -> Snapshots:
+    def host(number: int, link_mbit_s: float = LINK_MBIT_S) -> Snapshots:
         name = layout.nodes[number].name
         keys = {"vault": f"s3://{BUCKET}", "s3": s3, "proxy": layout.proxy_for(name)}
-        return Snapshots(host_config(folder, name, link_mbit_s=LINK_MBIT_S, **keys))
+        return Snapshots(host_config(folder, name, link_mbit_s=link_mbit_s, **keys))
 
     def total(counter: Callable[[int], int]) -> int:
         return sum(map(counter, layout.slots().values()))
@@ -45,12 +46,12 @@ async def measure(folder: Path, layout: Layout, s3: S3) -> None:
         third = STATE_BYTES // 3
         return random.Random(f"{pack} {step}").randbytes(third) + random.Random(pack).randbytes(2 * third)
 
-    def store(by: Snapshots, run: str, group: int, step: int, data: bytes) -> Awaitable[bool]:
+    def store(by: Snapshots, run: str, group: int, step: int, data: bytes) -> Awaitable[int | None]:
         file = folder / f"{run}-{group}"
         file.write_bytes(data)
         return by.store(run, group, step, file)
 
-    async def timed(name: str, work: Iterable[Awaitable[object]]) -> None:
+    async def timed(name: str, work: Iterable[Awaitable[object]], link_mbit_s: float = LINK_MBIT_S) -> None:
         work = list(work)
         before = total(switchboard.sent_bytes), total(switchboard.received_bytes)
         started_s, cpu_s, stall_s = time.monotonic(), time.process_time(), 0.0
@@ -62,7 +63,7 @@ async def measure(folder: Path, layout: Layout, s3: S3) -> None:
         assert all(done.result()), name
         seconds = time.monotonic() - started_s
         up, down = total(switchboard.sent_bytes) - before[0], total(switchboard.received_bytes) - before[1]
-        link_bytes = LINK_MBIT_S * 1e6 / 8 * seconds
+        link_bytes = link_mbit_s * 1e6 / 8 * seconds
         print(
             f"{name}: {seconds:.1f} s; up {up / 1e6:.1f} MB ({up / link_bytes:.1%} of the link), "
             f"down {down / 1e6:.1f} MB ({down / link_bytes:.1%}); {time.process_time() - cpu_s:.1f} CPU s; "
@@ -77,10 +78,21 @@ async def measure(folder: Path, layout: Layout, s3: S3) -> None:
     await timed("restore 4 on 1 host", (hosts[-1].fetch("run", n, 9, folder / f"in-{n}") for n in packs))
     assert all((folder / f"in-{n}").read_bytes() == state(n, 2) for n in packs)
     print(f"  transfer_s expects {hosts[-1].transfer_s(PACKS * STATE_BYTES):.1f} s")
+    for n in packs:
+        (folder / f"origin-{n}").write_bytes(state(n, 0))
+    fetches = (hosts[-1].fetch("run", n, 9, folder / f"in-{n}", folder / f"origin-{n}") for n in packs)
+    await timed("the same, given their states at step 0", fetches)
+    assert all((folder / f"in-{n}").read_bytes() == state(n, 2) for n in packs)
     await timed("third snapshots, by that host", (store(hosts[-1], "run", n, 3, state(n, 3)) for n in packs))
     small = random.Random(0).randbytes(500)
     await timed(f"{SMALL} small snapshots", (store(hosts[0], "small", n, 1, small) for n in range(SMALL)))
     await timed("restore 300 small", (hosts[1].fetch("small", n, 9, folder / f"in-{n}") for n in range(300)))
+
+    async def keep_storing(by: Snapshots, group: int) -> bool:
+        return all([await store(by, "thin", group, step, small) for step in range(1, 31)])
+
+    thin = host(0, THIN_MBIT_S)
+    await timed("small ones without pause", (keep_storing(thin, n) for n in range(16)), THIN_MBIT_S)
 
 
 def main() -> None:
