@@ -213,13 +213,13 @@ def test_customers_versions_platforms_and_quotas_are_enforced(tmp_path, fmus):
     config = host_config(
         tmp_path,
         defaults=Policy(customers=("korvath",), seats=9, hang_timeout_s=5),
-        policy={"lag": Policy(seats=3, instances=2)},
+        policy={"lag": Policy(seats=4, host_seats=3, instances=2)},
     )
     (config.models / "lag.fmu").write_bytes(fmus["lag2"])
     library = asyncio.run(opened(config))
     (offer,) = library.offers()
     lag, idle = offer.interface, Counter()
-    assert (offer.seats, lag.customers, library.hang_timeout_s("lag")) == (2, ("korvath",), 5)
+    assert (offer.shared_seats, lag.customers, library.hang_timeout_s("lag")) == (2, ("korvath",), 5)
     assert library.refusal("korvath", spec_of(lag, 2), idle) is None
     assert "does not offer" in library.refusal("rival", spec_of(lag), idle)
     assert "does not offer" in library.refusal("korvath", spec_of(lag, sha256="../.."), idle)

@@ -14,6 +14,7 @@ from convoy.fmi.progress import Progress
 from convoy.host.agent import TICK_S, Agent
 from convoy.host.config import HostConfig
 from convoy.host.pipe import Create
+from convoy.host.policy import least
 from convoy.host.stepper import Stepper
 from convoy.master.masters import Masters
 from convoy.scenario.resolve import resolve
@@ -205,7 +206,8 @@ class Host:
         self.world.vault.pop((run, group), None)
 
     def offers(self):
-        return [Offered(self.interface, 1e-5, 1000, seats=self.seats)]
+        shared = least(self.config.defaults.seats, self.config.defaults.instances)
+        return [Offered(self.interface, 1e-5, 1000, seats=least(self.seats, shared), shared_seats=shared)]
 
     def refusal(self, customer, spec, running, of_customer):
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None

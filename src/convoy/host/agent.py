@@ -7,10 +7,12 @@ from convoy.host.config import HostConfig
 from convoy.host.library import Library
 from convoy.host.meter import Meter
 from convoy.host.places import Places
+from convoy.host.seats import Seats
 from convoy.host.shell import Shell
 from convoy.host.snapshotting import take_due
 from convoy.host.tenant import Tenant
 from convoy.wire.hosting import Brokers, Load, Offer, Pulse
+from convoy.wire.seating import Tally
 from convoy.wire.stepping import (
     Attach,
     Declined,
@@ -29,6 +31,7 @@ from convoy.wire.stepping import (
 
 TICK_S = 0.5
 _STRAY_TICKS = 4
+_SEAT_PATIENCE_S = 3.0  # a rebuilt copy's seat may still count as its lost host's
 
 
 class Agent:
@@ -38,10 +41,12 @@ class Agent:
         self.shell = shell
         self.meter = Meter(config.scout_cores)
         self.places = Places(config.cores, config.memory_bytes, self._refusal)
+        self._seats = Seats(config, shell)
         self.draining = False
         self.tenants: dict[str, Tenant] = {}
         self._by_run: dict[str, list[Tenant]] = {}
         self._reservations: dict[str, tuple[Reserve, str]] = {}  # with the broker that made each
+        self._unseated: dict[str, tuple[Start, float]] = {}  # until when each may wait for a seat to free
         self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
         self._review_due = False
         self._tick_s = shell.now_s()
@@ -68,11 +73,13 @@ class Agent:
         self.disconnected(broker)
         self._pulses[broker] = None
         self._offer_to(broker)
+        self._seats.connected(broker)
         self._report(broker)
 
     def disconnected(self, broker: str) -> None:
         """Its copies keep their state, and wait for a master to attach."""
         self._pulses.pop(broker, None)
+        self._seats.disconnected(broker)
         for tenant in self.tenants.values():
             if tenant.master == broker:
                 tenant.master = None
@@ -89,8 +96,12 @@ class Agent:
             case Pulse():
                 first = self._pulses.get(broker) is None
                 self._pulses[broker] = message.sent_s - self.shell.now_s()
+                self._seats.note_pulse(broker)
                 if first:
                     self._report(broker)
+            case Tally():
+                self._seats.note_tally(broker, message)
+                self._review_due = True
             case Reserve():
                 self._reserve(broker, message)
             case Start():
@@ -126,23 +137,47 @@ class Agent:
             self._reservations[place.copy] = place, broker
             if not place.urgent:
                 self.places.enqueue(place)
+                self._seats.wait(place)
                 self._review_due = True
 
     def _cancel(self, place: Reserve) -> None:
+        self._end_reservation(place)
+        self._seats.free(place)
+
+    def _end_reservation(self, place: Reserve) -> None:
         del self._reservations[place.copy]
+        self._unseated.pop(place.copy, None)
         self.places.dequeue(place)
         self._review_due = True
 
     def _start(self, broker: str, start: Start) -> None:
         place, maker = self._reservations.get(start.copy, (None, None))
-        if place is None or maker != broker:
+        if place is None or maker != broker or start.copy in self._unseated:
             return
-        self._cancel(place)
+        if self._seats.take(place):
+            self.places.dequeue(place)
+            self._unseated[start.copy] = start, self.shell.now_s() + _SEAT_PATIENCE_S * bool(start.beginning)
+        else:
+            self._house(start)
+
+    def _review_seats(self) -> None:
+        for start, until_s in list(self._unseated.values()):
+            place, _ = self._reservations[start.copy]
+            if self._seats.is_counted(place):
+                excess = self._seats.excess(place)
+                if not excess or self.shell.now_s() >= until_s:
+                    self._house(start, excess)
+        self._seats.publish()
+
+    def _house(self, start: Start, excess: str | None = None) -> None:
+        place, broker = self._reservations[start.copy]
+        self._end_reservation(place)
         # CPU may be overcommitted, by a recovery or a grant that was being taken back. Seats may not.
         reason = self.places.forbids(place) or (
-            None if self.places.has_memory(place) else "no memory is free"
+            excess if self.places.has_memory(place) else "no memory is free"
         )
         if reason or not self._admits(place.run, place.epoch):
+            self._seats.free(place)
             self.shell.send(broker, Declined(place.copy, reason or "the run has a newer master"))
             return
         models = [self.library.model(unit.model, unit.sha256) for unit in place.spec.units]
@@ -178,16 +213,21 @@ class Agent:
         if not self._by_run[place.run]:
             del self._by_run[place.run]
         self.places.started.add(place, -1)
+        self._seats.free(place)
         self._review_due = True
         tenant.close()
         tenant.record("ended")
 
     def review(self) -> None:
         """Tell masters of the places granted and taken back. Call it after each burst of messages."""
+        self._review_seats()
         if self._review_due:
             self._review_due = False
-            for place, granted in self.places.review():
+            for place, granted in self.places.review(self._has_seats):
                 self.shell.send(self._reservations[place.copy][1], Reserved(place.copy, granted))
+
+    def _has_seats(self, place: Reserve) -> bool:
+        return self._seats.is_due(place, self._reservations[place.copy][1])
 
     def tick(self) -> None:
         now_s = self.shell.now_s()

@@ -31,8 +31,9 @@ class Policy(Struct, frozen=True):
     outputs: Names | None = None  # None: all
     paths: Names | None = None  # String parameters and inputs whose values may name any file
     binaries: Names | None = None  # Binary parameters and inputs that may be set at all
-    seats: Count | None = None  # instances at once on this host
+    seats: Count | None = None  # instances at once on all the supplier's hosts
     instances: Count | None = None  # of them, for any one customer
+    host_seats: Count | None = None  # instances at once on this host
     hang_timeout_s: Positive | None = None
     text_bytes: Annotated[int, Meta(ge=1, le=65_536)] | None = None  # of a String or Binary signal
 

@@ -284,8 +284,9 @@ class Library:
             repeatable=prepared.repeatable,
             customers=rules.customers,
         )
-        seats = min((most for most in (rules.seats, rules.instances) if most is not None), default=None)
-        return Offered(interface, prepared.step_cost_s, prepared.memory_bytes, current, seats)
+        shared_seats = policy.least(rules.seats, rules.instances)
+        seats = policy.least(shared_seats, rules.host_seats)
+        return Offered(interface, prepared.step_cost_s, prepared.memory_bytes, current, seats, shared_seats)
 
     def _in_background(
         self, name: str, work: Callable[[], Coroutine[Any, Any, None]], every_s: float

@@ -59,12 +59,13 @@ class Places:
                 self.queued_cores = self.queued_cores - place.cores if self._queue else 0.0
                 return
 
-    def review(self) -> Iterator[tuple[Reserve, bool]]:
-        """The places whose grant has changed."""
+    def review(self, has_seats: Callable[[Reserve], bool]) -> Iterator[tuple[Reserve, bool]]:
+        """The places whose grant has changed. One that waits for its supplier's seats holds up no other."""
         usage, granted = self.started, []
-        first_run = self._queue[0].run if self._queue and not usage.groups else None
+        queue = filter(has_seats, self._queue)
+        first_run = None if usage.groups else next((p.run for p in self._queue if has_seats(p)), None)
         at_quota: set[str] = set()  # such a customer waits for its own runs, and holds up nobody else
-        for place in self._queue:
+        for place in queue:
             if place.customer in at_quota:
                 continue
             forbidden = self.forbids(place)

@@ -42,15 +42,21 @@ def names_a_path(text: str) -> bool:
     return "/" in text or "\\" in text or text == ".."
 
 
+def least(*limits: int | None) -> int | None:
+    return min((limit for limit in limits if limit is not None), default=None)
+
+
 def over_quota(
     spec: GroupSpec, policies: Mapping[str, Policy], running: Counter[str], of_customer: Counter[str]
 ) -> str | None:
+    """Counts this host alone. `seats.Seats` counts the others too."""
     for model, count in Counter(unit.model for unit in spec.units).items():
         policy = policies[model]
-        if policy.seats is not None and running[model] + count > policy.seats:
-            return f"{model} has {policy.seats} seats on this host"
+        seats = least(policy.seats, policy.host_seats)
+        if seats is not None and running[model] + count > seats:
+            return f"{model} has at most {seats} seats on this host"
         if policy.instances is not None and of_customer[model] + count > policy.instances:
-            return f"a customer may run {policy.instances} instances of {model} at once on this host"
+            return f"a customer may run {policy.instances} instances of {model} at once"
     return None
 
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from convoy.master.copy import Copy
 from convoy.master.forecasts import Forecasts
 from convoy.master.hosts import Hosts
+from convoy.master.seating import Seating
 from convoy.wire.hosting import Message
 
 if TYPE_CHECKING:
@@ -20,6 +21,7 @@ class Context:
     broker: str
     send: Callable[[str, Message], None]
     hosts: Hosts
+    seating: Seating = field(default_factory=Seating)
     copies: dict[str, tuple[Run, Copy]] = field(default_factory=dict)
     forecasts: Forecasts = field(default_factory=Forecasts)
     lag_s: float = 0.0  # how long events wait for this broker, beyond what they do when it has CPU to spare

@@ -5,12 +5,14 @@ from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from random import Random
 
+from convoy.master import packing
 from convoy.scenario.plan import Group, Plan, UnitSpec
 from convoy.wire.hosting import Load, Offer, Offered
 from convoy.wire.status import HostStatus
 
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
-DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere
+DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere...
+_RETIRED_S = 600.0  # ...and after this no run is accepted in the hope that it returns changed
 
 # A place is sized for a run that makes this many steps a second.
 _PACE_STEPS_PER_S = 100
@@ -62,6 +64,9 @@ class Host:
             if offered is None or (offered.seats is not None and versions.count(version) > offered.seats):
                 return False
         return True
+
+    def offered(self, unit: UnitSpec) -> Offered | None:
+        return self.models.get(_version(unit))
 
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
@@ -160,24 +165,16 @@ class Hosts:
         return sorted(offers.values(), key=lambda offered: not offered.current)
 
     def never_fits(self, plan: Plan) -> str | None:
-        """Why no wait would get this run its places, as far as the connected hosts show."""
+        """Why no wait would get this run its places, as far as the hosts' last offers show."""
         for supplier in dict.fromkeys(group.supplier for group in plan.groups):
-            hosts = self.by_supplier[supplier]
-            if not hosts or not all(host.connected for host in hosts):
-                continue
             groups = [group for group in plan.groups if group.supplier == supplier]
-            for group in groups:
-                if not any(host.runs(group) and host.could_hold(group) for host in hosts):
-                    names = ", ".join(unit.name for unit in group.spec.units)
-                    return f"no host of {supplier} has the models, the memory and the seats to run {names}"
-            versions = [_version(unit) for group in groups for unit in group.spec.units]
-            for version in set(versions):
-                seats = [host.models[version].seats for host in hosts if version in host.models]
-                if None not in seats and (offered := sum(filter(None, seats))) < versions.count(version):
-                    needed = versions.count(version)
-                    return (
-                        f"it needs {needed} instances of {supplier}/{version[0]}, but may have only {offered}"
-                    )
+            hosts = self.by_supplier[supplier]
+            reason = packing.over_quota(supplier, groups, hosts)
+            # A host that is away may come back with more.
+            if any(h.connected for h in hosts) and all(h.connected or h.quiet_s > _RETIRED_S for h in hosts):
+                reason = reason or packing.obstacle(supplier, groups, hosts)
+            if reason:
+                return reason
         return None
 
     def status(self) -> list[HostStatus]:

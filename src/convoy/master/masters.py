@@ -11,6 +11,7 @@ from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
 from convoy.wire.hosting import Load, Message, Offer, Pulse
 from convoy.wire.records import Job
+from convoy.wire.seating import Ledger
 from convoy.wire.status import RunStatus
 from convoy.wire.stepping import ForCopy, FromHost, Release, Strays
 
@@ -50,6 +51,8 @@ class Masters:
                 moves.review(hosts, now_s)
             for job, epoch, log in list(self._unreadable.values()):
                 self.lead(job, epoch, log, now_s)
+        for host, tally in self._context.seating.review():
+            self._context.send(host.name, tally)
         bugs = []
         for run in list(self._runs.values())[self._ticks % _SHIFTS :: _SHIFTS]:
             try:
@@ -81,6 +84,10 @@ class Masters:
             self.hosts.note_load(self.hosts[host], message, now_s)
         elif isinstance(message, Offer):
             self.hosts.note_offer(self.hosts[host], message)
+            if all(offered.shared_seats is None for offered in message.models):
+                self._context.seating.forget(self.hosts[host])
+        elif isinstance(message, Ledger):
+            self._context.seating.note(self.hosts[host], message)
         else:
             self._release_strays(self.hosts[host], message)
 

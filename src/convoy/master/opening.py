@@ -77,7 +77,9 @@ class Opening:
                 self.reserve()  # it was admitted long ago
         elif self.phase == "reserving":
             for copy in copies:
-                if copy.node in self._pending and now_s - copy.placed_s > _REPLACE_S:
+                if self._context.seating.lacks_seats(copy.host.supplier, copy.name):
+                    copy.placed_s = now_s
+                elif copy.node in self._pending and now_s - copy.placed_s > _REPLACE_S:
                     self._lost_on[copy.node].clear()  # the host that failed it may be free, and well again
                     self._place(copy.node)
 

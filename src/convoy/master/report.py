@@ -44,6 +44,12 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
             unit.step_cost_s = node.cpu_s / node.timed_steps if node.timed_steps else None
             if node.group.exact_state and node.index not in record.unfaithful_groups:
                 unit.recovers_by = "snapshot"
+    for node in flow.nodes if queued and not end else ():
+        if node.copy and context.seating.lacks_seats(node.group.supplier, node.copy.name):
+            result.notes.append(
+                f"{', '.join(node.units)}: waiting for seats, as {node.group.supplier} limits how many"
+                " instances run at once."
+            )
     for node in lacking:
         if context.hosts.reachable(node.group.supplier):
             result.notes.append(

@@ -25,6 +25,7 @@ class Offered(Struct):
     memory_bytes: Count
     current: bool = True  # False: its owner has replaced it, and only runs that pin it may use it
     seats: Count | None = None  # the most instances that this host will run for one customer
+    shared_seats: Count | None = None  # likewise, on all the supplier's hosts together
 
 
 class Offer(Message):

@@ -12,6 +12,7 @@ from xxhash import xxh3_64_intdigest
 
 from convoy.scenario.plan import GroupSpec
 from convoy.wire.hosting import Amount, Brokers, Count, Load, Message, Offer, Pulse, Remark
+from convoy.wire.seating import Ledger, Tally
 
 SNAPSHOT_MARGIN_STEPS = 64
 """So many saved steps are replayed after a snapshot at least, so that a wrongly restored state shows."""
@@ -191,6 +192,6 @@ class Strays(Message):
     runs: Annotated[dict[str, str], Meta(max_length=20_000)]  # copy: run
 
 
-ToHost = Pulse | Brokers | Reserve | Start | Exchange | Attach | Inputs | Guess | Detach | Release
+ToHost = Pulse | Brokers | Tally | Reserve | Start | Exchange | Attach | Inputs | Guess | Detach | Release
 FromCopy = Reserved | Declined | Reading | Attached | Outputs | Scouted | Failed | Lost | Outlook
-FromHost = Offer | Load | Strays | FromCopy
+FromHost = Offer | Load | Ledger | Strays | FromCopy

@@ -1,0 +1,97 @@
+"""Whether a supplier's hosts could hold their part of a run, were they empty."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
+
+from convoy.scenario.plan import Group
+from convoy.wire.hosting import Offered
+
+if TYPE_CHECKING:
+    from convoy.master.hosts import Host
+
+_MOST_TRIES = 2000  # in a search for a packing. One that is cut short proves nothing, and the run may wait
+
+
+def over_quota(supplier: str, groups: list[Group], hosts: list[Host]) -> str | None:
+    for model, needed, offers in _needs(groups, [host for host in hosts if host.connected]):
+        limit = min(
+            (offer.shared_seats for offer in offers if offer.shared_seats is not None), default=needed
+        )
+        if limit < needed:
+            return _too_many(f"{supplier}/{model}", needed, limit)
+    return None
+
+
+def obstacle(supplier: str, groups: list[Group], hosts: list[Host]) -> str | None:
+    for group in groups:
+        if not any(host.could_hold(group) for host in hosts):
+            return f"no host of {supplier} has the models, the memory and the seats to run {_names(group)}"
+    for model, needed, offers in _needs(groups, hosts):
+        seats = [offer.seats for offer in offers]
+        if None not in seats and (offered := sum(filter(None, seats))) < needed:
+            return _too_many(f"{supplier}/{model}", needed, offered)
+    if not _may_be_packed(groups, hosts):
+        loops = "; ".join(_names(group) for group in groups if len(group.spec.units) > 1)
+        return f"its units cannot be spread over the seats and the memory of the hosts of {supplier}" + (
+            f", as those of one feedback loop must share a host ({loops})" if loops else ""
+        )
+    return None
+
+
+def _needs(groups: list[Group], hosts: list[Host]) -> Iterator[tuple[str, int, list[Offered]]]:
+    """Each model, its instances, and an offer of it from each host that has one."""
+    units = [unit for group in groups for unit in group.spec.units]
+    for model, needed in Counter(unit.model for unit in units).items():
+        versions = {unit.sha256: unit for unit in units if unit.model == model}.values()
+        offers = (next(filter(None, map(host.offered, versions)), None) for host in hosts)
+        yield model, needed, list(filter(None, offers))
+
+
+def _too_many(model: str, needed: int, limit: int) -> str:
+    return f"it needs {needed} instances of {model}, but may have only {limit}"
+
+
+def _names(group: Group) -> str:
+    return ", ".join(unit.name for unit in group.spec.units)
+
+
+def _may_be_packed(groups: list[Group], hosts: list[Host]) -> bool:
+    """A depth-first search, largest group first."""
+    if any(host.could_hold(*groups) for host in hosts):
+        return True
+    groups = sorted(groups, key=lambda group: -len(group.spec.units))
+    kinds = {host: _kind(host, groups) for host in hosts}
+    held: dict[Host, list[Group]] = {host: [] for host in hosts}
+
+    def placings(group: Group) -> Iterator[bool]:
+        """Puts the group on each host in turn, but for those that are just like an earlier one."""
+        tried = set()
+        for host, beside in held.items():
+            state = kinds[host], tuple(sorted(tuple(u.sha256 for u in each.spec.units) for each in beside))
+            if state not in tried:
+                tried.add(state)
+                if host.could_hold(group, *beside):
+                    beside.append(group)
+                    yield True
+                    beside.pop()
+
+    path = [placings(groups[0])]
+    for _ in range(_MOST_TRIES):
+        if not next(path[-1], False):
+            path.pop()
+            if not path:
+                return False
+        elif len(path) == len(groups):
+            break
+        else:
+            path.append(placings(groups[len(path)]))
+    return True
+
+
+def _kind(host: Host, groups: list[Group]) -> tuple[object, ...]:
+    """All that decides which of these groups it can hold."""
+    offers = (host.offered(unit) for group in groups for unit in group.spec.units)
+    return host.offer.memory_bytes, *(offer and (offer.seats, offer.memory_bytes) for offer in offers)
