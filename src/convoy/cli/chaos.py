@@ -36,6 +36,7 @@ def chaos(
     replicas: Replicas = 3,
     witness: bool = True,
     open_runs: OpenRuns = 6,
+    seats: Annotated[int | None, typer.Option(min=1, help="A limit on each model's instances.")] = None,
     as_json: options.Json = False,
 ) -> None:
     """Make random faults on a new fleet under load, and check what clients saw against the promises."""
@@ -44,7 +45,7 @@ def chaos(
     for number in signal.SIGTERM, signal.SIGHUP:  # so that no fleet is left behind
         signal.signal(number, signal.default_int_handler)
     say(f"Faults for {seconds:g} s; then the runs finish, and are checked. All is kept in {folder}", err=True)
-    chosen = chaos.Options(example, runs, steps, seed, brokers, replicas, witness, open_runs)
+    chosen = chaos.Options(example, runs, steps, seed, brokers, replicas, witness, open_runs, seats)
     verify(chaos.run(folder, chosen, seconds, gap), as_json)
 
 

@@ -37,6 +37,7 @@ class Options:
     replicas: int = 3
     witness: bool = True
     open_runs: int = 6  # customers submit while fewer are under way
+    seats: int | None = None  # of each model
     cancels: bool = True  # and deletes
 
 
@@ -117,5 +118,7 @@ def _write_example(folder: Path, options: Options) -> list[Path]:
     fleet["brokers"] = {"count": options.brokers, "replicas": options.replicas, "witness": options.witness}
     for supplier in fleet["suppliers"].values():
         supplier |= {"hosts": max(supplier["hosts"], 2), "recovery_target_s": _RECOVERY_TARGET_S}
+        if options.seats:
+            supplier["defaults"] = {"seats": options.seats}
     (folder / "fleet.toml").write_text(tomli_w.dumps(fleet))
     return files
