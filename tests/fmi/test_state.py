@@ -108,3 +108,13 @@ def test_the_platform_is_the_same_in_another_process():
 def test_the_platform_shows_masked_cpu_features():
     masked = platform_with({"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-AVX2,-FMA4"})
     assert masked.startswith("x86_64+avx/glibc-")
+
+
+@pytest.mark.parametrize(("quirk", "restores"), [("forgets_when_open", False), ("fails_when_open", True)])
+def test_the_evidence_sweeps_an_inputs_range_if_the_model_can_take_it(tmp_path, quirk, restores):
+    content = fmus.content_of(fmus.build(quirk, tmp_path))
+    description = content["modelDescription.xml"].replace(b'start="0"', b'start="0" min="0" max="750"', 1)
+    content["modelDescription.xml"] = description
+    model = unpack(fmus.pack(tmp_path / "ranged.fmu", content), tmp_path / "unpacked")
+    found = qualify.evidence(model, steps=200, budget_s=60)
+    assert found.inputs_varied and found.probe.restores == restores

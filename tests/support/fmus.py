@@ -59,6 +59,8 @@ QUIRKS = {
     "unrepeatable": "its results depend on the process id",
     "stateless": "does not declare state serialisation",
     "restores_wrongly": "leaves a counter out of its state",
+    "forgets_when_open": "the same, but the counter runs only while u is over 100",
+    "fails_when_open": "its output is NaN once u is over 100",
     "restores_late": "accepts a state only once initialised",
     "crash_in_restore": "aborts when given a state",
     "sources_only": "has no binary",

@@ -19,7 +19,7 @@ import msgspec
 from msgspec import Struct
 
 from convoy.fmi.model import Model
-from convoy.fmi.trial import Outcome, Pass, Task
+from convoy.fmi.trial import Outcome, Pass, Task, has_range
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
 
@@ -76,6 +76,7 @@ def evidence(
     """Up to `steps` steps, or as many as fit in `budget_s`, with restores from five of them."""
     step_s = step_s or model.default_step_s
     with _trials(model, step_s, timeout_s + 2 * budget_s) as trials:
+        trials.sweeps = any(map(has_range, model.inputs))
         (first,) = trials.baseline(Pass(steps, budget_s=budget_s))
         steps = max(first.rows, default=0)
         time.sleep(1)  # a model that seeds itself from the clock must see another second
@@ -127,10 +128,14 @@ class _Trials:
         self._folder = folder
         self._hung = False
         self.varies = bool(model.inputs)
+        self.sweeps = False
 
     def baseline(self, *passes: Pass) -> list[Outcome]:
-        """With moving inputs, unless the model cannot take them."""
+        """With inputs that move as far as the model can take."""
         outcomes = self.run(*passes)
+        if outcomes[0].problem and self.sweeps:
+            self.sweeps = False
+            outcomes = self.run(*passes)
         if outcomes[0].problem and self.varies and not self._hung:
             self.varies = False
             return self.run(*passes)
@@ -146,7 +151,7 @@ class _Trials:
 
     def run(self, *passes: Pass) -> list[Outcome]:
         """The passes, one after another in one new process."""
-        task = Task(self._model, self._step_s, self.varies, list(passes))
+        task = Task(self._model, self._step_s, self.varies, list(passes), self.sweeps)
         (self._folder / "task").write_bytes(msgspec.msgpack.encode(task))
         ending = self._run_child()
         outcomes = []

@@ -23,6 +23,7 @@ from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
 
 MOST_VARIED_CELLS = 64
 SCOUTED_STEPS = 20
+_WIDEST_RANGE = 1e9  # a wider one only stands for no limit
 
 
 class Pass(Struct):
@@ -40,6 +41,7 @@ class Task(Struct):
     step_s: float
     varies: bool  # the inputs move about their start values
     passes: list[Pass]
+    sweeps: bool = False  # those with a range move through all of it
 
 
 class Outcome(Struct):
@@ -73,6 +75,7 @@ class _Life:
         self._model = model = task.model
         self._folder = folder
         self._outcome = outcome
+        self._vary = _sweep if task.sweeps else _vary
         inputs = {(v.type, model.references[v.name]): v for v in model.inputs if task.varies and _can_vary(v)}
         self._inputs, input_cells = layout.place(inputs.values(), 0)
         feeds = tuple(Feed(variable.name, cell) for variable, cell in self._inputs)
@@ -135,7 +138,7 @@ class _Life:
         cells = []
         for variable, cell in self._inputs:
             starts = variable.start if variable.shape else [variable.start]
-            values = [_vary(variable, start, cell + index, step) for index, start in enumerate(starts)]
+            values = [self._vary(variable, start, cell + index, step) for index, start in enumerate(starts)]
             cells.append(layout.encode(self._model, variable, values if variable.shape else values[0]))
         return b"".join(cells)
 
@@ -154,6 +157,25 @@ def _vary(variable: Variable, start: Value, cell: int, step: int) -> Value:
     if variable.minimum is not None:
         value = max(value, variable.minimum)
     return value if variable.maximum is None else min(value, variable.maximum)
+
+
+def has_range(variable: Variable) -> bool:
+    low, high = variable.minimum, variable.maximum
+    return (
+        variable.type.startswith("Float")
+        and low is not None
+        and high is not None
+        and high - low < _WIDEST_RANGE
+    )
+
+
+def _sweep(variable: Variable, start: Value, cell: int, step: int) -> Value:
+    """A small swing may never open a valve, and then shows nothing of its state."""
+    if not has_range(variable):
+        return _vary(variable, start, cell, step)
+    assert variable.minimum is not None and variable.maximum is not None
+    wave = math.sin(step / (20 + 7 * (cell % 17)))
+    return start + abs(wave) * ((variable.maximum if wave > 0 else variable.minimum) - start)
 
 
 def _resident_bytes() -> int:

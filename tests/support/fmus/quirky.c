@@ -52,6 +52,8 @@ static double extra(Instance *m) {
     if (IS("random")) value = rand() % 100;
     if (IS("unrepeatable")) value = getpid();
     if (IS("restores_wrongly")) value = m->hidden++;
+    if (IS("forgets_when_open")) value = m->hidden += REAL(u) > 100;
+    if (IS("fails_when_open") && REAL(u) > 100) value = NAN;
     if (IS("events")) value = m->hidden;
     if (IS("threads") && !pthread_create(&thread, NULL, add_one, &value)) pthread_join(thread, NULL);
     if (IS("reads_file") && read(file, &byte, 1) == 1) value = byte;
