@@ -6,10 +6,12 @@ import subprocess
 import sys
 
 import pytest
+from support import fmus
 from support.fmi import lag, started, take, unit
 
 from convoy.errors import Refused
 from convoy.fmi import qualify
+from convoy.fmi.describe import unpack
 from convoy.fmi.platform import platform_id
 from convoy.scenario.plan import Feed
 
