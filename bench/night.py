@@ -2,13 +2,17 @@
 
 python bench/night.py --steps 1000 --no-scouts --alone    # 400 runs at once, against the slowest alone
 python bench/night.py --steps 10000                       # a shortened night
+python bench/night.py --runs 20 --steps 10000 --host-cores 2     # its hosts short of CPU
+python bench/night.py --runs 6 --steps 3000 --link-mbit-s 0.15   # a short link
 """
 
 import argparse
 import json
+import os
 import sys
 from collections import Counter
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from statistics import median, quantiles
 from typing import Any
@@ -39,6 +43,15 @@ def disk_bytes(fleet: Fleet) -> int:
     return sum(path.stat().st_size for folder in folders for path in folder.rglob("*") if path.is_file())
 
 
+def pin_hosts(fleet: Fleet, count: int) -> None:
+    """All the hosts, and the workers that they will start, share the last cores. Brokers keep the rest."""
+    cores = sorted(os.sched_getaffinity(0))
+    for node in fleet.nodes():
+        for pid in node["pids"]:
+            for thread in psutil.Process(pid).threads():
+                os.sched_setaffinity(thread.id, cores[-count:] if node["role"] == "host" else cores[:-count])
+
+
 def duration_s(run: dict[str, Any]) -> float:
     return run["ended_at"] - run["submitted_at"]
 
@@ -57,6 +70,8 @@ def describe(batch: Batch) -> None:
                 f", {work:.1f} scout steps a step, {sum(loop['scout_cpu_s'] for loop in loops):.0f} s", end=""
             )
         print()
+    for reason, count in Counter(loop["scouts_off"] for run in batch.runs for loop in run["loops"]).items():
+        print(f"{count} loops ended with scouts {f'off: {reason}' if reason else 'on'}")
     recoveries, moves = (sum(len(run[key]) for run in batch.runs) for key in ("recoveries", "moves"))
     print(f"{recoveries} units recovered, {moves} moved; memory: {batch.memory.summary()}")
 
@@ -68,14 +83,23 @@ def main() -> None:
     parser.add_argument("--steps", type=int)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--brokers", type=int)
+    parser.add_argument("--host-cores", type=int, help="pin all the hosts to so many cores")
+    parser.add_argument(
+        "--link-mbit-s", type=float, help="cap the first supplier's link: the night's voltcell"
+    )
     parser.add_argument("--no-scouts", action="store_true")
     parser.add_argument("--alone", action="store_true", help="then time the batch's slowest run by itself")
     parser.add_argument("--runs-to", type=Path, help="write each run's last status to this JSON file")
     options = parser.parse_args()
     example = make(options.example, options.runs, options.steps, options.seed)
     example.brokers = options.brokers or example.brokers
+    if options.link_mbit_s:
+        name, supplier = next(iter(example.suppliers.items()))
+        example.suppliers[name] = replace(supplier, link_mbit_s=options.link_mbit_s)
     print(f"{len(example.scenarios)} runs of {example.steps} steps, {example.brokers} brokers; {machine()}")
     with running(example) as fleet:
+        if options.host_cores:
+            pin_hosts(fleet, options.host_cores)
         before = cpu_by_role(fleet)
         batch = fleet.submit(scouts=not options.no_scouts)
         cpu = cpu_by_role(fleet) - before

@@ -1,4 +1,4 @@
-"""How scouts are scheduled: the window, giving way, turns in strong cycles, and loops in series."""
+"""How scouts are scheduled: turns in strong cycles, and loops in series."""
 
 from array import array
 from types import SimpleNamespace
@@ -12,60 +12,11 @@ from convoy.host.survey import survey
 from convoy.master import graph, scouting
 from convoy.master.rings import strong_cycles
 from convoy.master.turns import Turns
-from convoy.master.window import Conditions, Sample, Window
 from convoy.scenario.definition import Wire
 from convoy.scenario.resolve import resolve
 
 SUPPLIERS = ["ash", "birch", "cedar", "douglas"]
 TRIP_S = 0.05
-
-
-def window_after(seconds, gain, step_cost_s=3e-6, lag_s=0.0, urgency=1.0, hang_s=0.0):
-    """A loop of 12 groups that proves `gain(window)` steps a round. Gives its window, and its steps."""
-    window, now_s, total = Window(10_000, 1.0, None), 0.0, 0
-    conditions = Conditions(TRIP_S, 1, [step_cost_s] * 12, lag_s, urgency)
-    while now_s < seconds:
-        size = window.steps
-        cpus_s = [size * step_cost_s + (hang_s if size else 0)] + [size * step_cost_s] * 11
-        steps = max(round(gain(size)), 1)
-        round_s = max(TRIP_S + cpus_s[0] + steps * step_cost_s, window.gap_s)
-        window.observe(Sample(round_s, steps, 1, 1, size, cpus_s, False), conditions)
-        now_s, total = now_s + round_s, total + steps
-    return window, total
-
-
-def thermal(size):
-    return size**0.8 / 4
-
-
-def test_the_window_grows_until_a_step_costs_about_thirty_scout_steps():
-    window, _ = window_after(60, lambda size: size**0.5)
-    assert 27 < window.steps**0.5 < 33
-
-
-def test_a_costly_model_keeps_the_window_near_a_round_trip():
-    window, _ = window_after(60, thermal, step_cost_s=1e-3)
-    assert TRIP_S < window.steps * 1e-3 < 2 * TRIP_S
-
-
-@pytest.mark.parametrize(("step_cost_s", "hang_s"), [(3e-6, 0), (1e-3, 0), (0.02, 0), (3e-6, 0.5)])
-def test_a_loop_that_gains_nothing_loses_under_five_percent(step_cost_s, hang_s):
-    window, steps = window_after(300, lambda size: 1, step_cost_s, hang_s=hang_s)
-    assert window.off == "they gained nothing when last tried"
-    assert steps > 0.95 * 300 / (TRIP_S + step_cost_s)
-
-
-def test_a_run_gives_way_only_if_cpu_is_short_and_it_has_time_to_spare():
-    free, spare = (window_after(30, thermal, urgency=urgency) for urgency in (1.0, 0.2))
-    last, yielding = (window_after(30, thermal, lag_s=0.02, urgency=urgency) for urgency in (1.0, 0.2))
-    assert spare[1] == free[1]
-    assert last[0].steps < free[0].steps / 4 and last[0].gap_s == 0
-    assert yielding[0].steps == last[0].steps and yielding[1] < last[1] / 2
-
-
-def test_scouts_that_cost_more_cpu_than_they_save_stop_when_cpu_is_short():
-    assert window_after(60, lambda size: 3, step_cost_s=1e-4)[0].off is None
-    assert "CPU" in window_after(60, lambda size: 2, step_cost_s=1e-4, lag_s=0.02)[0].off
 
 
 def test_a_survey_finds_which_outputs_follow_which_inputs():

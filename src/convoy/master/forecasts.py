@@ -1,19 +1,23 @@
-"""Which of a broker's runs have time to spare.
+"""Which of a broker's runs will finish their batch last, and which have time to spare.
 
 Masters are spread evenly, so the runs of a batch that one broker leads are a fair sample of it, and
 brokers need not tell each other anything.
 """
 
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 from convoy.wire.records import Job
 
 _PERIOD_S = 1.0
+_LAST_SHARE = 0.25  # at most these of a batch's runs count as its last...
+_LAST_MARGIN = 1.05  # ...and only if they need so much longer than all the rest
 
 
 @dataclass(slots=True)
 class _Period:
-    longest_s: dict[str, float] = field(default_factory=dict)  # by batch
+    remaining_s: defaultdict[str, dict[str, float]] = field(default_factory=lambda: defaultdict(dict))
+    longest_s: dict[str, float] = field(default_factory=dict)  # by batch, as is the above, then by run
     lowest_priority: float = float("inf")
 
 
@@ -22,17 +26,32 @@ class Forecasts:
 
     def __init__(self) -> None:
         self._last, self._this, self._began_s = _Period(), _Period(), 0.0
+        self._last_runs: set[str] = set()
 
-    def report(self, job: Job, remaining_s: float, now_s: float) -> None:
+    def report(self, job: Job, remaining_s: float, scouting: bool, now_s: float) -> None:
+        """Others give way only to a loop that is `scouting`, as that helps no other kind."""
         if now_s - self._began_s >= _PERIOD_S:
             self._last, self._this, self._began_s = self._this, _Period(), now_s
+            self._last_runs = {run for runs in self._last.remaining_s.values() for run in _last_of(runs)}
         this = self._this
-        this.longest_s[job.batch] = max(this.longest_s.get(job.batch, 0.0), remaining_s)
-        this.lowest_priority = min(this.lowest_priority, job.priority)
+        runs = this.remaining_s[job.batch]
+        runs[job.id] = max(runs.get(job.id, 0.0), remaining_s)
+        if scouting:
+            this.longest_s[job.batch] = max(this.longest_s.get(job.batch, 0.0), remaining_s)
+            this.lowest_priority = min(this.lowest_priority, job.priority)
 
     def longest_s(self, job: Job) -> float:
         """How long the last run of this one's batch still needs."""
         return self._last.longest_s.get(job.batch, 0.0)
 
-    def outranks_others(self, job: Job) -> bool:
-        return job.priority > self._last.lowest_priority
+    def keeps_its_cpu(self, job: Job) -> bool:
+        """Whether it outranks other runs by priority, or is among the last of its batch."""
+        return job.priority > self._last.lowest_priority or job.id in self._last_runs
+
+
+def _last_of(remaining_s: dict[str, float]) -> list[str]:
+    """Runs that are level are none of them last: if all kept their CPU, all would be slower."""
+    if len(remaining_s) < 2:
+        return []
+    rest_s = sorted(remaining_s.values(), reverse=True)[max(int(len(remaining_s) * _LAST_SHARE), 1)]
+    return [run for run, seconds in remaining_s.items() if seconds > _LAST_MARGIN * rest_s]

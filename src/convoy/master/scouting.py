@@ -3,7 +3,8 @@
 Nothing here can change a result. That rests on proof.py alone.
 """
 
-from dataclasses import dataclass
+from collections import deque
+from dataclasses import dataclass, field
 
 from convoy.master.context import Context
 from convoy.master.copy import Copy
@@ -11,7 +12,7 @@ from convoy.master.flow import Flow
 from convoy.master.graph import Node, Stage
 from convoy.master.proof import Proof, Trial
 from convoy.master.turns import Turns
-from convoy.master.window import Conditions, Sample, Window
+from convoy.master.window import Conditions, Link, Sample, Window
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.plan import last_fed_step
 from convoy.wire.changes import Changes
@@ -19,10 +20,15 @@ from convoy.wire.records import Job
 from convoy.wire.stepping import Guess, Scouted
 
 _WINDOW_BYTES = 1 << 20  # the most that one group's guesses and answers may take in a round, unpacked
+_FIRST_BYTES = 4 << 10  # the same in the first, before anything is known of its link
 _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
 _FEED_S = 1.0  # real steps go with a guess, or alone after this long
 _FAILED_PRICE = 4  # times the CPU of a window that was cut short, so that hanging scouts are stopped soon
 _PACE_S = 5.0  # the time over which the pace is averaged
+_SETTLE_S = 2.0  # until then, a new loop's pace says little of when it will end
+_LINK_ANSWERS = 3  # a link's wait is the least of so many in a row, which leaves out jitter and pauses
+_BROKER_WAITS = 3  # an exchange waits for a busy broker as it leaves and returns; one more is a margin
+_WAIT_PATIENCE = 4  # a scout also gets this many times what it last waited for a core
 
 
 @dataclass(slots=True, eq=False)
@@ -35,8 +41,17 @@ class _Member:
     follows: bool = False  # its worker holds the last round's rows
     fed_s: float = 0.0  # when its real units were last sent steps
     cpu_s: float = 0.0  # what it is charged in this sample
+    answers: int = 0  # in this sample
     total_cpu_s: float = 0.0
     total_steps: int = 0
+    total_bytes: int = 0
+    asked_s: float = 0.0
+    core_wait_s: float = 0.0  # in its last round
+    link_waits_s: deque[float] = field(default_factory=lambda: deque(maxlen=_LINK_ANSWERS))
+
+    @property
+    def link_wait_s(self) -> float:
+        return min(self.link_waits_s, default=0.0)
 
     @property
     def step_cost_s(self) -> float:
@@ -65,16 +80,20 @@ class Scouting:
             for node in stage.nodes
         }
         self._turns = Turns(stage.nodes)
-        most_steps = _WINDOW_BYTES // max(node.step_bytes for node in stage.nodes)
-        self.window = Window(most_steps, _plain_steps(stage.nodes), off)
+        step_bytes = max(node.step_bytes for node in stage.nodes)
+        self.window = Window(
+            _FIRST_BYTES // step_bytes, _WINDOW_BYTES // step_bytes, _plain_steps(stage.nodes), off
+        )
         self.active = False
         self._horizon, self._horizon_s, self._starved = 0, 0.0, False
         self._horizon_stale = True  # it may move even if no more is proven
-        self._answers = 0  # in this sample
         self._sample = context.now_s, stage.released, 0  # its start: time, step and scouted steps
         self._steps_per_s = self._longest_trip_s = 0.0
         self._first_s, self.first_step = context.now_s, stage.released  # the totals below count from here
-        self.size_bytes = 0
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(member.total_bytes for member in self._members.values())
 
     @property
     def scouted_steps(self) -> int:
@@ -86,8 +105,10 @@ class Scouting:
         return sum(member.total_cpu_s for member in self._members.values())
 
     def steps_per_round_trip(self, lately: bool) -> float:
-        mean = (self._front() - self.first_step) / max(self._context.now_s - self._first_s, 1e-3)
-        return (self._steps_per_s if lately else mean) * self._longest_trip_s
+        return (self._steps_per_s if lately else self._mean_steps_per_s()) * self._longest_trip_s
+
+    def _mean_steps_per_s(self) -> float:
+        return (self._front() - self.first_step) / max(self._context.now_s - self._first_s, 1e-3)
 
     def take(self, node: Node, scouted: Scouted) -> None:
         member, count = self._members[node], scouted.count
@@ -100,18 +121,25 @@ class Scouting:
         if count and self.active:
             consumed = member.guessed.rows[: count * node.group.spec.input_cells * CELL_BYTES]
             self._proof.take(node, Trial(first, count, consumed), rows)
-        member.cpu_s += scouted.cpu_s * (1 if count == member.asked else _FAILED_PRICE)
+        cut_short = count < member.asked
+        member.cpu_s += scouted.cpu_s * (_FAILED_PRICE if cut_short else 1)
         member.asked, member.follows = 0, scouted.off is None
         self._turns.note_answer(node, self._context.now_s)
         if member.surveyed:
             self._turns.note_gains(node, scouted.gains)
         member.total_cpu_s += scouted.cpu_s
         member.total_steps += count
-        self._answers += 1
-        self.size_bytes += len(scouted.changes)
+        member.answers += 1
+        member.total_bytes += len(scouted.changes)
+        member.core_wait_s = max(scouted.held_s - scouted.cpu_s, 0.0)
+        if node.copy:
+            away_s = self._context.now_s - member.asked_s
+            member.link_waits_s.append(away_s - scouted.held_s - node.copy.host.least_trip_s)
         if scouted.off:
             self.window.back_off(f"{node.group.supplier}: {scouted.off}")
-            self._follow_window()
+        elif cut_short:
+            self.window.note_cut_short(scouted.cpu_s)
+        self._follow_window()
 
     def note_real(self, node: Node) -> None:
         """The group's real units have sent rows. If its scout's come next, those set off the next round."""
@@ -135,6 +163,7 @@ class Scouting:
         if was_active and not self.active:
             for node, member in self._members.items():
                 member.follows = False
+                member.link_waits_s.clear()
                 self._proof.forget(node)
                 if node.copy and node.copy.attached:
                     self._flow.send(node.copy.host.name, Guess(node.copy.name, node.copy.turn, 0, 0, b""))
@@ -191,8 +220,10 @@ class Scouting:
         changes = guessed.pack(first, inputs)
         survey = self._turns.note_asked(node, count, copy.host.round_trip_s, self._context.now_s)
         member.asked, member.surveyed = count, survey is not None
-        self.size_bytes += len(changes)
+        member.asked_s = self._context.now_s
+        member.total_bytes += len(changes)
         guess = Guess(copy.name, copy.turn, first, count, changes, member.follows, survey)
+        guess.patience_s = self.window.patience_s(member.step_cost_s) + _WAIT_PATIENCE * member.core_wait_s
         self._flow.send(copy.host.name, guess)
         return True
 
@@ -208,8 +239,11 @@ class Scouting:
             span_s = min(now_s - self._first_s, _PACE_S)
             self._steps_per_s += (steps / elapsed_s - self._steps_per_s) * min(elapsed_s / span_s, 1.0)
             now = self._conditions(copies, front)
-            exchanges = self._answers / len(members)
-            rounds = min(exchanges * now.ring_size, elapsed_s / now.round_trip_s)
+            exchanges = sum(member.answers for member in members) / len(members)
+            # While one group's answer is held up, the others' rounds are not what the loop waits for.
+            overdue_s = max([now_s - member.asked_s for member in members if member.asked], default=0.0)
+            round_s = now.round_trip_s + max(now.link.wait_s, overdue_s - 2 * self._longest_trip_s)
+            rounds = min(exchanges * now.ring_size, elapsed_s / round_s)
             scouted = (self.scouted_steps - began_scouted) / len(members)
             cpus_s = [member.cpu_s for member in members]
             self.window.observe(
@@ -218,9 +252,9 @@ class Scouting:
             self._follow_window()
             self._turns.tick(now_s, self.window.paying)
             self._horizon_stale = True
-            self._sample, self._answers, self._starved = (now_s, front, self.scouted_steps), 0, False
+            self._sample, self._starved = (now_s, front, self.scouted_steps), False
             for member in members:
-                member.cpu_s = 0.0
+                member.cpu_s, member.answers = 0.0, 0
         if self.active:
             for node in self._stage.nodes:  # one that has taken its last step may have rows but no copy
                 copy, member, limit = node.copy, self._members[node], node.limit()
@@ -232,17 +266,31 @@ class Scouting:
 
     def _conditions(self, copies: list[Copy], front: int) -> Conditions:
         forecasts, job = self._context.forecasts, self._job
-        remaining_s = (self._flow.end_step - front) / max(self._steps_per_s, 1.0)
-        if self.active and not self._starved:  # giving way helps no other kind of loop
-            forecasts.report(job, remaining_s, self._context.now_s)
-        trips_s = [copy.host.round_trip_s for copy in copies]
-        self._longest_trip_s = max(trips_s)
+        remaining_steps = self._flow.end_step - front
+        remaining_s = remaining_steps / max(self._steps_per_s, 1.0)
+        if self._context.now_s - self._first_s > _SETTLE_S:
+            # Others give way only to what even a hopeful forecast says: the worst of many paces is noise.
+            hopeful_s = remaining_steps / max(self._steps_per_s, self._mean_steps_per_s(), 1.0)
+            forecasts.report(
+                job, hopeful_s, self.window.at_own_pace and not self._starved, self._context.now_s
+            )
+        trips_s = [copy.host.least_trip_s for copy in copies]
+        self._longest_trip_s = max(copy.host.round_trip_s for copy in copies)
         shared = [copy.host for copy in copies if copy.host.load.units > len(job.plan.units)]
         lag_s = max([host.load.lag_s for host in shared]) + self._context.lag_s if shared else 0.0
         return Conditions(
             max(sum(trips_s) / len(trips_s), 1e-4),
             self._turns.ring_size,
             [member.step_cost_s for member in self._members.values()],
-            0.0 if forecasts.outranks_others(job) else lag_s,
+            0.0 if forecasts.keeps_its_cpu(job) else lag_s,
             remaining_s / max(forecasts.longest_s(job), remaining_s, 1e-3),
+            remaining_steps,
+            self._shortest_link(),
         )
+
+    def _shortest_link(self) -> Link:
+        member = max(self._members.values(), key=lambda member: member.link_wait_s)
+        node = member.node
+        wait_s = max(member.link_wait_s - _BROKER_WAITS * self._context.lag_s, 0.0)
+        scout_step_bytes = member.total_bytes / max(member.total_steps, 1)
+        return Link(node.group.supplier, wait_s, node.step_bytes, scout_step_bytes, member.answers)

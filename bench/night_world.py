@@ -1,0 +1,191 @@
+"""A batch of real FMUs on a fake clock, on hosts whose cores and links are finite.
+
+python bench/night_world.py --runs 20 --steps 12000 --slowdown 2     # CPU is short
+python bench/night_world.py --runs 6 --steps 3000 --link-mbit-s 1    # voltcell's link is short
+
+The fleet is the night's, in proportion. A host's cores are shared evenly among the workers that have work.
+Brokers' CPU is never short. See journal/scout-window.md.
+"""
+
+import argparse
+import heapq
+import math
+from statistics import median
+
+import msgspec
+import scout_world
+from scout_world import Bench, prepared
+
+from convoy.examples import night
+from convoy.examples.write import make
+from convoy.host.pipe import Create
+from convoy.scenario.file import load
+from convoy.scenario.resolve import resolve
+from convoy.wire.hosting import Offered
+from convoy.wire.records import Job, Kind
+from convoy.wire.status import RunStatus
+
+FRAMING_BYTES = 50  # of WebSocket, TLS and TCP, for each message
+
+
+class Cores:
+    def __init__(self, world, count):
+        self.world, self.count, self.jobs, self.since_s, self.version = world, count, {}, 0.0, 0
+        self.busy_s = 0.0
+
+    def run(self, cpu_s, done):
+        self._settle()
+        self.jobs[done] = cpu_s
+        self.busy_s += cpu_s
+        self._plan()
+
+    def _speed(self):
+        return min(self.count / max(len(self.jobs), 1), 1.0)
+
+    def _settle(self):
+        spent_s, self.since_s = (self.world.now_s - self.since_s) * self._speed(), self.world.now_s
+        self.jobs = {done: left_s - spent_s for done, left_s in self.jobs.items()}
+
+    def _plan(self):
+        self.version += 1
+        if self.jobs:
+            self.world.after(max(min(self.jobs.values()), 0) / self._speed(), self._finish, self.version)
+
+    def _finish(self, version):
+        if version == self.version:
+            self._settle()
+            del self.jobs[done := min(self.jobs, key=self.jobs.get)]
+            self._plan()
+            done()
+
+
+class Worker(scout_world.Worker):
+    busy = False
+
+    def __init__(self, host, events):
+        super().__init__(host.world, events)
+        self.cores = host.cores
+
+    def send(self, message):
+        super().send(message)
+        if isinstance(message, Create):
+            self.group.step_cost_s *= self.world.slowdown
+
+    def _work(self):
+        if self.events is None or self.busy:
+            return
+        before_s = self.group.busy_s
+        self.stepper.work()
+        answers, self.answers[:] = self.answers[:], []
+        if answers:
+            self.busy = True
+            cpu_s = self.group.busy_s - before_s + self.world.exchange_s
+            self.cores.run(cpu_s, lambda: self._answer(answers))
+
+    def _answer(self, answers):
+        self.busy = False
+        super()._answer(answers)
+
+
+class Host(scout_world.Host):
+    def __init__(self, world, name, supplier, cores, line):
+        super().__init__(world, name, night.SUPPLIERS[supplier].round_trip_ms / 1000)
+        self.supplier, self.cores, self.line = supplier, Cores(world, cores), line
+
+    def carry(self, message, deliver):
+        """A line holds its bytes a second, and the time until which each way is taken."""
+        data, now_s, way = msgspec.msgpack.encode(message), self.world.now_s, deliver == self.receive
+        self.world.totals["bytes"] += len(data) + FRAMING_BYTES
+        self.line[way] = max(self.line[way], now_s) + (len(data) + FRAMING_BYTES) / self.line["bytes_per_s"]
+        self.world.after(self.line[way] - now_s + self.round_trip_s / 2, deliver, data)
+
+    def start_worker(self, events):
+        return Worker(self, events)
+
+    def offers(self):
+        return [Offered(i, 1e-6, 1000) for i in self.world.interfaces if i.supplier == self.supplier]
+
+
+class Log:
+    """Keeps only the run's end."""
+
+    def __init__(self, world, run_id):
+        self.world, self.run_id, self.index, self.status = world, run_id, 0, None
+
+    def last(self, kind):
+        return None
+
+    def append(self, kind, mark, data):
+        world, index = self.world, self.index + 1
+        self.index = index
+        world.after(0.003, lambda: world.masters.saved(self.run_id, index, world.now_s))
+        if kind == Kind.END:
+            self.status = msgspec.msgpack.decode(data, type=RunStatus)
+        return index
+
+
+class Night(Bench):
+    slowdown, exchange_s = 1.0, 0.0
+
+    def add_hosts(self, share, link_mbit_s):
+        for supplier, full in night.SUPPLIERS.items():
+            capped = link_mbit_s and supplier == "voltcell"
+            line = {True: 0.0, False: 0.0, "bytes_per_s": link_mbit_s * 125_000 if capped else math.inf}
+            for number in range(math.ceil(full.hosts * share)):
+                name, cores = (
+                    f"{supplier}-{number}",
+                    min(full.cores, math.ceil(full.hosts * full.cores * share)),
+                )
+                self.hosts[name] = host = Host(self, name, supplier, cores, line)
+                self.masters.host_connected(name, supplier, self.now_s)
+                host.agent.connected("broker")
+
+    def run(self, example, scouts):
+        logs = []
+        for number, scenario in enumerate(example.scenarios):
+            file = self.folder / f"night-{number}.toml"
+            file.write_text(scenario.text(example.steps))
+            plan = resolve(load(file)[0], self.interfaces)
+            logs.append(log := Log(self, f"run{number}"))
+            job = Job(log.run_id, "batch", "korvath", plan, self.now_s, scouts=scouts)
+            self.after(2, lambda job=job, log=log: self.masters.lead(job, 1, log, self.now_s))
+        self.every(0.05, lambda: self.masters.tick(self.now_s, self.now_s))
+        while not all(log.status for log in logs):
+            for _ in range(1000):
+                self.now_s, _, call, arguments = heapq.heappop(self._events)
+                call(*arguments)
+        return [log.status for log in logs]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--runs", type=int, default=20)
+    parser.add_argument("--steps", type=int, default=12_000)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--slowdown", type=float, default=1.0, help="of every model")
+    parser.add_argument("--exchange-ms", type=float, default=0.4, help="of a host's CPU, for each answer")
+    parser.add_argument("--link-mbit-s", type=float)
+    parser.add_argument("--no-scouts", action="store_true")
+    options = parser.parse_args()
+    example = make("night", options.runs, options.steps, options.seed)
+    with prepared(example) as arguments:
+        world = Night(*arguments)
+        world.slowdown, world.exchange_s = options.slowdown, options.exchange_ms / 1000
+        world.add_hosts(options.runs / night.NIGHT_RUNS, options.link_mbit_s)
+        runs = world.run(example, not options.no_scouts)
+    assert all(run.state == "finished" for run in runs)
+    seconds = {run.name: run.ended_at - run.started_at for run in runs}
+    last = sorted(seconds, key=seconds.get)[-3:]
+    batch_s = max(run.ended_at for run in runs) - min(run.started_at for run in runs)
+    busiest = max(world.hosts.values(), key=lambda host: host.cores.busy_s / host.cores.count)
+    print(
+        f"the batch {batch_s:.1f} s, the median run {median(seconds.values()):.1f} s;"
+        f" last: {', '.join(f'{name} {seconds[name]:.0f} s' for name in last)};"
+        f" scouts {world.totals['scout_s']:.0f} s of CPU, links {world.totals['bytes'] / 1e6:.0f} MB;"
+        f" {busiest.name} {busiest.cores.busy_s / busiest.cores.count / batch_s:.0%} busy;"
+        f" {sum(bool(loop.scouts_off) for run in runs for loop in run.loops)} loops ended without scouts"
+    )
+
+
+if __name__ == "__main__":
+    main()
