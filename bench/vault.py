@@ -12,6 +12,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Awaitable, Callable, Iterable
+from itertools import count, takewhile
 from pathlib import Path
 
 sys.path.pop(0)  # bench/ has a `support` too
@@ -89,9 +90,11 @@ async def measure(folder: Path, layout: Layout, s3: S3) -> None:
     await timed("restore 300 small", (hosts[1].fetch("small", n, 9, folder / f"in-{n}") for n in range(300)))
 
     async def keep_storing(by: Snapshots, group: int) -> bool:
-        return all([await store(by, "thin", group, step, small) for step in range(1, 31)])
+        steps = takewhile(lambda _: time.monotonic() < end_s, count(1))
+        return all([await store(by, "thin", group, step, small) for step in steps])
 
-    thin = host(0, THIN_MBIT_S)
+    await asyncio.sleep(10)  # the earlier leases lapse
+    thin, end_s = host(0, THIN_MBIT_S), time.monotonic() + 40
     await timed("small ones without pause", (keep_storing(thin, n) for n in range(16)), THIN_MBIT_S)
 
 
