@@ -18,7 +18,7 @@ from convoy.broker.disk import Damaged
 from convoy.broker.links import HostLinks
 from convoy.broker.service import Service
 from convoy.client.api import Client
-from convoy.errors import ConvoyError
+from convoy.errors import ConvoyError, Unavailable
 from convoy.wire import requests as rq
 from convoy.wire.identity import CA_FILE, Authority, Identity
 from convoy.wire.link import Route, dial
@@ -134,6 +134,22 @@ def test_a_damaged_store_met_in_a_replay_closes_the_hosts_link_without_a_traceba
     link = Mock(closed=False)
     asyncio.run(receive())
     link.close.assert_called_once_with("the broker's store is damaged")
+
+
+def test_written_off_brokers_that_reach_no_survivor_get_no_hosts_and_no_clients(night):
+    batch = night.client.submit(night.scenarios, scouts=False).batch
+    lost = ["broker-1", "broker-2"]
+    night.fleet.kill(*lost)
+    until(lambda: operate(night, "list").stdout.count("down") == 2)
+    operate(night, "override", *lost, "--accept-loss")
+    night.client.wait(batch)
+    hosts = [node.name for node in night.fleet.status() if node.role == "host"]
+    night.fleet.kill("broker-3", *hosts)
+    night.fleet.start(*lost, *hosts)  # each host now dials the brokers of its file again
+    for node in night.fleet.status(*hosts):
+        until(lambda node=node: all(f"has written {name} off" in open_log(node) for name in lost))
+    with Client(night.fleet.profile, timeout_s=2) as client, pytest.raises(Unavailable, match="has written"):
+        client.submit(night.scenarios)
 
 
 def test_written_off_brokers_that_come_back_do_not_form_a_second_cluster(night):

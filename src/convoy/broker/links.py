@@ -10,6 +10,7 @@ from convoy.broker.disk import Damaged
 from convoy.broker.inbox import Inbox
 from convoy.errors import Refused
 from convoy.log.messages import Envelope
+from convoy.wire.channel import PIECE_BYTES
 from convoy.wire.hosting import Load, Message
 from convoy.wire.link import Link
 from convoy.wire.peers import PeerMessage
@@ -30,6 +31,15 @@ class PeerLinks:
 
     def __init__(self) -> None:
         self._links: dict[str, list[Link]] = {}
+        self._received_bytes: dict[Link, int] = {}  # by the last tick
+
+    def tick(self) -> None:
+        """On a slow network, heartbeats can wait for seconds behind one large record."""
+        before = self._received_bytes
+        self._received_bytes = {link: link.received_bytes for links in self._links.values() for link in links}
+        for link, size_bytes in self._received_bytes.items():
+            if size_bytes - before.get(link, 0) >= PIECE_BYTES:
+                self.broker.cluster.logs.peer_arriving(link.peer.name)
 
     def send(self, peer: str, message: Envelope | PeerMessage, bulk: bool = False) -> None:
         if links := self._links.get(peer):

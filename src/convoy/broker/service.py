@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _SLOW_TICK_S = 0.5
+_LONGEST_WORK_S = 0.05
 
 Dashboard = Callable[
     [Credentials, Callable[[Identity, AnyRequest], Awaitable[Reply]], Callable[[Certificate], bool]], Http
@@ -65,8 +66,9 @@ class Service:
         self._route = Route(config.proxy)
         self._loop = asyncio.get_running_loop()
         self._server: Server | None = None
+        self._has_work = False
         self._dialers: dict[str, Dialer] = {}
-        self._standing = Standing(config.name)
+        self._standing = Standing(config.name, self._credentials.write_offs)
         self._peers, self._hosts, self._clients = PeerLinks(), HostLinks(), ClientLinks()
         self.to_peer, self.to_host = self._peers.send, self._hosts.send
         self._disk = DiskDriver(config.name, config.data, config.witness, self._peers.send, self)
@@ -131,6 +133,7 @@ class Service:
                 self.broker.tick(now_s, time.time(), self._hosts.inbox.wait_s)
             except Exception as error:  # were one run able to end a broker, it would end its heirs too
                 self.crashed(error)
+            self._peers.tick()
             self._clients.tick()
             self._review_standing()
             await asyncio.sleep(max(due_s - time.monotonic(), 0.0))
@@ -138,6 +141,8 @@ class Service:
     # Who gets in
 
     def _review_standing(self) -> None:
+        assert self._server
+        self._server.write_off(self._disk.logs.written_off())
         dialers = self._dialers.values()
         self._standing.review(dialer for dialer in dialers if not self.broker.has_dismissed(dialer.name))
         if self._standing.dismissed:
@@ -180,11 +185,20 @@ class Service:
     # Shell
 
     def wake(self) -> None:
-        self._loop.call_soon(self._work)
+        if not self._has_work:
+            self._has_work = True
+            self._loop.call_soon(self._work, time.monotonic())
 
-    def _work(self) -> None:
-        if self._server:  # until then the first tick does it, and afterwards the disk is closed
-            self.broker.work(time.monotonic())
+    def _work(self, woken_s: float) -> None:
+        """Requests and chores get as long as they have waited, or a busy broker would never finish one."""
+        now_s = time.monotonic()
+        until_s = now_s + min(now_s - woken_s, _LONGEST_WORK_S)
+        # Before there is a server the first tick does the work, and afterwards the disk is closed.
+        while self._server and self.broker.work(now_s):
+            if (now_s := time.monotonic()) > until_s:
+                self._loop.call_soon(self._work, now_s)
+                return
+        self._has_work = False
 
     def crashed(self, error: Exception) -> None:
         if isinstance(error, Damaged):

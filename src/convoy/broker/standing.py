@@ -7,6 +7,7 @@ would be a majority of the logs as they knew them, and would take batches that t
 from collections.abc import Iterable
 
 from convoy.wire.link import Dialer
+from convoy.wire.write_offs import WriteOffs
 
 
 def dismissal(broker: str) -> str:
@@ -15,13 +16,15 @@ def dismissal(broker: str) -> str:
 
 
 class Standing:
-    def __init__(self, broker: str) -> None:
+    def __init__(self, broker: str, write_offs: WriteOffs) -> None:
+        self._broker = broker
+        self._write_offs = write_offs
         self.dismissal = dismissal(broker)
         self._dismissed_by: set[str] = set()
 
     @property
     def dismissed(self) -> bool:
-        return bool(self._dismissed_by)
+        return bool(self._dismissed_by) or self._broker in self._write_offs.names
 
     def review(self, dialers: Iterable[Dialer]) -> None:
         """A peer's refusal stands until that peer takes a link again. Silence does not lift it."""

@@ -9,7 +9,7 @@ import logging
 import socket
 import weakref
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import cache
 from typing import Any, Protocol
 
@@ -35,7 +35,7 @@ _UNSENT_LIMIT_BYTES = 2 * PIECE_BYTES
 _TCP_NOTSENT_LOWAT = 25  # of linux/tcp.h: Pythons built against an old glibc, as conda's are, lack the name
 _TURN_LIMIT_BYTES = MIB  # then other links get their turn
 _LINGER_S = 2.0
-_PROMPT, _BULK, _MORE, _KEEPALIVE, _CERTIFICATE = 0, 1, 2, 4, 5  # kinds; _MORE is added to a lane
+_PROMPT, _BULK, _MORE, _KEEPALIVE, _CERTIFICATE, _WRITE_OFFS = 0, 1, 2, 4, 5, 6  # _MORE is added to a lane
 _HEADER = b"\x00\xdd\x00\x00\x00\x00"  # the kind, and an array with a 32-bit length
 _BINARY = WSMsgType.BINARY
 _encode_into = msgspec.msgpack.Encoder().encode_into
@@ -121,6 +121,7 @@ class Link(WSListener):
         self.sent_bytes = 0
         self.received_bytes = 0
         self.on_certificate: Callable[[bytes], None] | None = None
+        self.on_write_offs: Callable[[list[str]], None] | None = None
         self._loop = asyncio.get_running_loop()
         self._finished = asyncio.Event()
         self._handler = greeter
@@ -210,6 +211,10 @@ class Link(WSListener):
         if not self.closed:
             self._write(bytes([_CERTIFICATE]) + der)
 
+    def send_write_offs(self, brokers: Iterable[str]) -> None:
+        if not self.closed:
+            self._write(bytes([_WRITE_OFFS]) + " ".join(brokers).encode())
+
     # What picows and the ticker call.
 
     def on_ws_connected(self, transport: WSTransport) -> None:
@@ -294,6 +299,8 @@ class Link(WSListener):
                 return self._decode(parcel)
         elif kind == _CERTIFICATE and self.on_certificate:
             self.on_certificate(bytes(payload[1:]))
+        elif kind == _WRITE_OFFS and self.on_write_offs:
+            self.on_write_offs(bytes(payload[1:]).decode().split())
         elif kind != _KEEPALIVE:
             raise ValueError(f"kind {kind}")
         return []

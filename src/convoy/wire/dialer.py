@@ -25,6 +25,7 @@ from convoy.wire.channel import FRAME_LIMIT_BYTES, HANDSHAKE_LIMIT_S, Handler, L
 from convoy.wire.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome
 from convoy.wire.identity import Certificate, Credentials, Denied, Identity
 from convoy.wire.route import Route, describe_proxy, public_tls, split_address
+from convoy.wire.write_offs import WriteOffs, notice
 
 log = logging.getLogger(__name__)
 picows_log = logging.getLogger("convoy.wire.picows")
@@ -52,12 +53,14 @@ class Greeter:
         answer: Callable[[bytes], Proof | Enrol],
         conclude: Callable[[Link, Identity, Welcome | Enrolled], None],
         is_broker: bool = False,
+        write_offs: WriteOffs | None = None,
     ) -> None:
         self.ca = ca
         self.is_broker = is_broker
         self.public_tls = False  # neither the cluster's authority nor ca_file vouches for this connection
         self.nonce = os.urandom(handshake.NONCE_BYTES)
         self.outcome: asyncio.Future[Link | ConvoyError] = asyncio.get_running_loop().create_future()
+        self._write_offs = write_offs
         self._name = name
         self._answer = answer
         self._conclude = conclude
@@ -101,6 +104,8 @@ class Greeter:
         # Or any authority that this machine trusts could let someone sit in the middle.
         if self.public_tls and hashlib.sha256(link.tls_certificate()).digest() not in challenge.public_tls:
             raise Denied(f"its TLS certificate is not the one that the broker serves; {_NAME_THE_PROXY}")
+        if self._write_offs and not self._write_offs.admits(peer.name, challenge.written_off):
+            raise Unavailable(notice(peer.name))  # not Denied: the others may only be out of reach
         return peer
 
 
@@ -232,11 +237,16 @@ async def dial(
             log.warning("cannot save the renewed certificate in %s: %s", credentials.folder, error.strerror)
 
     def establish(link: Link, broker: Identity, _: Welcome | Enrolled) -> None:
-        link.on_certificate = renew
+        if broker.name in write_offs.names:  # since its Challenge
+            raise Unavailable(notice(broker.name))
+        write_offs.watch(link, broker.name)
+        link.on_certificate, link.on_write_offs = renew, write_offs.add
         link.establish(broker, handler, message_type, SILENCE_LIMIT_S)
 
-    greeter = Greeter(name, credentials.ca, prove, establish, credentials.identity.role == "broker")
-    return await greet(name, address, route, greeter)
+    write_offs, is_broker = credentials.write_offs, credentials.identity.role == "broker"
+    return await greet(
+        name, address, route, Greeter(name, credentials.ca, prove, establish, is_broker, write_offs)
+    )
 
 
 class Dialer:

@@ -19,6 +19,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from convoy.errors import Refused
+from convoy.wire.write_offs import WriteOffs
 
 Role = Literal["broker", "host", "customer", "operator"]
 
@@ -130,6 +131,7 @@ class Credentials:
         self.ca = ca
         self.certificate = Certificate(der, ca)
         self.identity = self.certificate.identity
+        self.write_offs = WriteOffs(folder, ca.fingerprint(hashes.SHA256()).hex()[:16])
         self._key = key
         if self.certificate.key != key.public_key():
             raise Denied("the certificate belongs to another key")

@@ -114,6 +114,7 @@ class Server:
         self._redeem = redeem
         self._links: weakref.WeakKeyDictionary[Link, Certificate | None] = weakref.WeakKeyDictionary()
         self._revocations: list[Revocation] = []
+        self._written_off: frozenset[str] = frozenset()
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self._tls.num_tickets = 0
         self._enrolments = Attempts(FAILED_ENROLMENTS, 1.0)
@@ -143,6 +144,15 @@ class Server:
             if certificate and self.is_revoked(certificate):
                 link.close("these credentials were revoked")
 
+    def write_off(self, brokers: frozenset[str]) -> None:
+        """Tells every party that has a link now, or dials later, never to speak with these again."""
+        if not brokers <= self._written_off:
+            self._written_off = brokers
+            self.credentials.write_offs.add(brokers)
+            for link, certificate in list(self._links.items()):
+                if certificate:
+                    link.send_write_offs(brokers)
+
     def admit(self, link: Link, certificate: Certificate) -> None:
         """Gives a proven peer's link to its handler."""
         peer = certificate.identity
@@ -154,6 +164,8 @@ class Server:
         self._links[link] = certificate
         link.send(Welcome())
         link.establish(peer, *accepted, _SILENCE_LIMIT_S[peer.role])
+        if self._written_off:  # perhaps since its Challenge
+            link.send_write_offs(self._written_off)
         self._renew(link, certificate)
 
     async def enrol(self, request: Enrol, source: str) -> bytes:
@@ -254,7 +266,8 @@ class _Doorman:
         self._server.watch(link)
         public_tls = b"".join(self._server.public_sha256s.values())
         signature = self._credentials.sign(handshake.statement("broker", *self._context) + public_tls)
-        link.send(Challenge(self._credentials.certificate.der, self._nonce, signature, public_tls))
+        der, written_off = self._credentials.certificate.der, self._credentials.write_offs.names
+        link.send(Challenge(der, self._nonce, signature, public_tls, written_off))
 
     def received(self, link: Link, message: Proof | Enrol) -> None:
         try:

@@ -1,0 +1,54 @@
+"""Nobody who has heard of a write-off speaks with that broker again."""
+
+import pytest
+from support.net import Keys, Note, Recorder, broker, on_uvloop, until
+
+from convoy.errors import Unavailable
+from convoy.wire.identity import Credentials
+from convoy.wire.link import dial
+from convoy.wire.write_offs import WRITE_OFFS_FILE, WriteOffs
+
+LOST = frozenset({"broker-2"})
+
+
+def connect(server, credentials):
+    return dial(None, server.address, credentials, Recorder(), Note)
+
+
+@on_uvloop
+async def test_an_open_link_brings_the_news_and_the_one_to_the_lost_broker_is_closed(tmp_path):
+    keys = Keys(tmp_path)
+    host = keys.issue("host", "voltcell-1")
+    async with broker(keys) as survivor, broker(keys, name="broker-2") as lost:
+        kept, ended = await connect(survivor, host), await connect(lost, host)
+        survivor.write_off(LOST)
+        await until(lambda: ended.closed)
+        assert not kept.closed
+
+
+@on_uvloop
+async def test_a_later_caller_hears_of_it_and_remembers_after_a_restart(tmp_path):
+    keys = Keys(tmp_path)
+    customer = keys.issue("customer", "ann")
+    async with broker(keys) as survivor, broker(keys, name="broker-2") as lost:
+        survivor.write_off(LOST)
+        await connect(survivor, customer)
+        lost.write_off(frozenset({"broker-1"}))  # it is not believed
+        again = Credentials.load(customer.folder)
+        with pytest.raises(Unavailable, match="has written broker-2 off"):
+            await connect(lost, again)
+        await connect(survivor, again)
+
+
+def test_the_file_binds_only_its_cluster_and_bears_a_torn_line(tmp_path):
+    WriteOffs(tmp_path, "old").add(["broker-1"])
+    with (tmp_path / WRITE_OFFS_FILE).open("a") as file:
+        file.write("\nnew broker-1")  # of "broker-12"
+    WriteOffs(tmp_path, "new").add(LOST)
+    assert WriteOffs(tmp_path, "new").names == LOST
+
+
+def test_a_party_that_cannot_write_the_file_still_refuses(tmp_path):
+    write_offs = WriteOffs(tmp_path / "missing", "cluster")
+    assert write_offs.admits("broker-1", LOST)
+    assert not write_offs.admits("broker-2", [])
