@@ -20,7 +20,7 @@ SQUID = """
 http_port 127.0.0.1:{port}
 auth_param basic program {folder}/check
 acl known proxy_auth REQUIRED
-acl here dst 127.0.0.1/32
+acl here dst 127.0.0.0/8
 http_access allow CONNECT here known
 http_access deny all
 dns_nameservers 127.0.0.1
