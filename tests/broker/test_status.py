@@ -147,6 +147,16 @@ def test_a_status_without_targets_has_the_newest_batches(monkeypatch):
     ]
 
 
+def test_last_is_the_newest_batch_at_every_broker():
+    cluster = Cluster()
+    assert "no batch yet" in cluster.refusal(rq.GetStatus(["last"]))
+    for _ in range(3):
+        runs = cluster.submit([ring(1)] * 2)
+        for broker in cluster.live():
+            assert [status.id for status in cluster.demand(rq.GetStatus(["last"]), broker).runs] == runs
+    assert "no run or batch" in cluster.refusal(rq.Delete("last"))
+
+
 def test_cancelling_keeps_the_saved_rows_and_frees_the_hosts():
     cluster = Cluster()
     runs = cluster.submit([ring(2), ring(1000), ring(1000)])

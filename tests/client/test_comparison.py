@@ -1,6 +1,8 @@
+from msgspec.structs import replace
 from support.client import result_of, status_of, variable
 
 from convoy.client.comparison import Change, Difference, compare, paired
+from convoy.scenario.plan import Stated
 
 X, COUNT, WORDS = variable("x"), variable("count", "Int64"), variable("words", "String", (2,))
 ROWS = [(float(k), k, ["a", "b"]) for k in range(10)]
@@ -23,6 +25,26 @@ def test_a_new_build_with_the_same_bits_is_identical_and_named():
     assert (found.verdict, found.rows) == ("identical", 10)
     assert found.models == [Change("u", f"acme/m {'a' * 12}", f"acme/m {'b' * 12}")]
     assert found.changes == [Change("parameter u.gain", None, "2.0")]
+
+
+def test_a_suppliers_version_is_named_if_both_runs_know_it():
+    def versioned(version, **options):
+        made = result(**options)
+        made.plan = replace(made.plan, stated=Stated(versions={"u": version}))
+        return made
+
+    (change,) = compared(versioned("1.4"), versioned("1.5", sha256="b" * 64)).models
+    assert (change.before, change.after) == (
+        f"acme/m {'a' * 12} (version 1.4)",
+        f"acme/m {'b' * 12} (version 1.5)",
+    )
+    assert compared(result(), versioned("1.4")).models == []
+
+
+def test_equal_rows_differ_if_their_signals_have_changed_places():
+    rows = [(1.0, 2.0)] * 4
+    found = compared(result_of([X, variable("y")], rows), result_of([variable("y"), X], rows))
+    assert {each.signal for each in found.differences} == {"u.x", "u.y"}
 
 
 def test_each_signals_first_difference_is_found_across_batches(monkeypatch):

@@ -63,12 +63,14 @@ class Desk:
     # Status
 
     async def status(self, customer: str | None, request: rq.GetStatus) -> rq.Statuses:
-        if not request.targets:
-            return await self._newest(customer)
+        if request.targets in ([], ["last"]):
+            return await self._newest(customer, only_last=bool(request.targets))
         runs: dict[str, None] = {}
         for target in dict.fromkeys(request.targets):
             runs.update(dict.fromkeys(await self._existing(customer, target)))
             limits.require(len(runs), _MAX_STATUS_RUNS, "runs in one status")
+        if len(request.targets) == 1:
+            return rq.Statuses(await self._surveyor.gather(list(runs)))
         order = {batch: number for number, batch in enumerate(self._directory.batches)}
 
         def submitted(run: str) -> tuple[int, int | None]:
@@ -77,15 +79,29 @@ class Desk:
 
         return rq.Statuses(await self._surveyor.gather(sorted(runs, key=submitted)))
 
-    async def _newest(self, customer: str | None) -> rq.Statuses:
-        current = await self._cluster.directory_log.try_to_catch_up()
-        older, runs = self._batches(customer), list[str]()
-        if not (older or current):
+    async def _newest(self, customer: str | None, only_last: bool) -> rq.Statuses:
+        """The directory seldom has news, so the survey does not wait to hear that."""
+        catching_up = self._cluster.tasks.spawn(self._cluster.directory_log.try_to_catch_up())
+        known, _ = self._newest_runs(customer, only_last)
+        statuses = await self._surveyor.gather(known)
+        current = await catching_up
+        runs, older_runs = self._newest_runs(customer, only_last)
+        if not (runs or current):
             raise Unavailable("it cannot reach a majority of the brokers, and knows of no runs")
+        if only_last and not runs:
+            raise Refused('there is no batch yet for "last" to stand for')
+        if runs != known:
+            statuses = await self._surveyor.gather(runs)
+        return rq.Statuses(statuses, older_runs, stale=not current)
+
+    def _newest_runs(self, customer: str | None, only_last: bool) -> tuple[list[str], int]:
+        """With the number of older runs."""
+        older, runs = self._batches(customer), list[str]()
+        if only_last:
+            del older[:-1]
         while older and (not runs or len(runs) + self._directory.count_runs(older[-1]) <= LISTED_RUNS):
             runs[:0] = self._directory.runs_of(older.pop())
-        older_runs = sum(map(self._directory.count_runs, older))
-        return rq.Statuses(await self._surveyor.gather(runs), older_runs, stale=not current)
+        return runs, sum(map(self._directory.count_runs, older))
 
     async def run_ids(self, customer: str | None, request: rq.GetRunIds) -> rq.RunIds:
         return rq.RunIds(await self._existing(customer, request.target))

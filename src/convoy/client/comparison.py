@@ -18,6 +18,8 @@ from convoy.wire.status import RunStatus
 
 Verdict = Literal["identical", "different", "incomplete", "not comparable", "only before", "only after"]
 
+_PIECES_A_BATCH = 8  # so that both sides' pieces stay in the CPU's cache
+
 
 class Change(Struct, frozen=True):
     what: str
@@ -83,7 +85,8 @@ def compare(
     scenarios = describe(old.plan), describe(new.plan)
     found = Comparison(after.name, before.id, after.id, "not comparable")
     platforms = {unit.platform for scenario in scenarios for unit in scenario.units.values()}
-    found.models = _changes(*(_builds(scenario, len(platforms) > 1) for scenario in scenarios))
+    versioned = bool(old.plan.stated.versions and new.plan.stated.versions)  # 0.1.0 stored none
+    found.models = _changes(*(_builds(scenario, len(platforms) > 1, versioned) for scenario in scenarios))
     found.changes = _changes(*map(_settings, scenarios))
     if before.state != after.state:
         found.changes.append(Change("state", before.state, after.state))
@@ -113,9 +116,11 @@ def _changes(before: Mapping[str, str], after: Mapping[str, str]) -> list[Change
     ]
 
 
-def _builds(scenario: ScenarioManifest, with_platforms: bool) -> dict[str, str]:
+def _builds(scenario: ScenarioManifest, with_platforms: bool, with_versions: bool) -> dict[str, str]:
     return {
-        name: f"{unit.model} {unit.sha256[:12]}" + (f" on {unit.platform}" if with_platforms else "")
+        name: f"{unit.model} {unit.sha256[:12]}"
+        + (f" (version {unit.version})" if with_versions and unit.version else "")
+        + (f" on {unit.platform}" if with_platforms else "")
         for name, unit in scenario.units.items()
     }
 
@@ -146,10 +151,12 @@ def _wiring(connection: ConnectionManifest) -> str:
 
 def _differences(old: Result, new: Result, names: Sequence[str]) -> list[Difference]:
     found: dict[str, Difference] = {}
-    batch_rows = min(old.batch_rows, new.batch_rows)
-    for index, (first, second) in enumerate(
-        zip(old.batches(batch_rows), new.batches(batch_rows), strict=False)
-    ):
+    batch_rows = max(min(old.batch_rows, new.batch_rows) // _PIECES_A_BATCH, 1)
+    laid_out_alike = old.columns == new.columns
+    for index, pieces in enumerate(zip(old.cells(batch_rows), new.cells(batch_rows), strict=False)):
+        if laid_out_alike and np.array_equal(*pieces):
+            continue
+        first, second = map(Result.record_batch, (old, new), pieces, [index * batch_rows] * 2)
         rows = min(len(first), len(second))
         for name in names:
             before, after = first.column(name)[:rows], second.column(name)[:rows]

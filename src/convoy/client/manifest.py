@@ -15,11 +15,12 @@ from convoy.scenario.plan import Column, Plan
 MANIFEST_KEY = "convoy.manifest"
 
 
-class UnitManifest(Struct):
+class UnitManifest(Struct, omit_defaults=True):
     model: str
     sha256: str
     platform: str
     parameters: dict[str, Any]
+    version: str = ""  # as its supplier calls it
 
 
 class ConnectionManifest(Struct, omit_defaults=True):
@@ -59,7 +60,8 @@ def describe(plan: Plan) -> ScenarioManifest:
     units = {}
     for name in plan.units:
         supplier, unit = specs[name]
-        units[name] = UnitManifest(f"{supplier}/{unit.model}", unit.sha256, unit.platform, unit.parameters)
+        model, version = f"{supplier}/{unit.model}", plan.stated.versions.get(name, "")
+        units[name] = UnitManifest(model, unit.sha256, unit.platform, unit.parameters, version)
     connections = [
         ConnectionManifest(c.source, c.target, c.delay_steps, c.sample_steps, c.conversion)
         for c in plan.connections

@@ -58,14 +58,18 @@ class Result:
         """The rows in batches of `batch_rows`, or of about 16 MB."""
         digest = Digest(self.columns)
         done = 0
-        for rows in self._rows(batch_rows or self.batch_rows):
-            steps = self.steps[done : done + len(rows)]
-            times_s = np.arange(steps.start, steps.stop, steps.step, dtype=np.float64) * self.plan.step_s
-            batch = columns.record_batch(self.columns, self.schema, times_s, rows)
+        for rows in self.cells(batch_rows or self.batch_rows):
+            batch = self.record_batch(rows, done)
             digest.update(batch)
             done += len(rows)
             yield batch
         self._digest = digest.text()
+
+    def record_batch(self, rows: Cells, first_row: int) -> pa.RecordBatch:
+        """One of the pieces that `cells` gives, after `first_row` rows of others."""
+        steps = self.steps[first_row : first_row + len(rows)]
+        times_s = np.arange(steps.start, steps.stop, steps.step, dtype=np.float64) * self.plan.step_s
+        return columns.record_batch(self.columns, self.schema, times_s, rows)
 
     @property
     def batch_rows(self) -> int:
@@ -106,8 +110,8 @@ class Result:
         manifest = self.manifest()
         return Written(self.plan.name, self.run, str(path), manifest.rows, manifest.partial, manifest.digest)
 
-    def _rows(self, batch_rows: int) -> Iterator[Cells]:
-        """The wanted rows, cut into equal batches whatever blocks they came in."""
+    def cells(self, batch_rows: int) -> Iterator[Cells]:
+        """The wanted rows as they were saved, cut into equal batches whatever blocks they came in."""
         held: list[Cells] = []
         count = 0
         for piece in self._pieces():

@@ -108,11 +108,12 @@ class Connection(Struct, frozen=True, array_like=True):
 
 
 class Stated(Struct, frozen=True, omit_defaults=True):
-    """Units of measure as the engineer wrote them, so that a rerun on other models converts afresh."""
+    """What people wrote, and no host needs. With its units of measure, a rerun converts afresh."""
 
     converted: tuple[str, ...] = ()  # each UNIT.INPUT whose connection says `convert = true`
     column_units: dict[str, str] = {}  # by TABLE.COLUMN
     quantities: dict[str, dict[str, Value]] = {}  # parameters such as "20 degC", by unit
+    versions: dict[str, str] = {}  # what suppliers call their models' builds, by unit
 
 
 class Plan(Struct, frozen=True):

@@ -79,6 +79,11 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
             if c.output.unit and c.producer not in entries
         },
         quantities,
+        {
+            each.name: each.interface.version[: limits.NAME_BYTES]
+            for each in members
+            if each.interface.version
+        },
     )
     return Plan(
         scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns,

@@ -119,6 +119,9 @@ export function runList(signal, settings, changed) {
     const isFirst = !all.length;
     [all, shown] = [runs, sorted(runs.filter(wanted), settings.sort)];
     listing.ids = shown.map((run) => run.id);
+    // A sweep's names differ only at their ends.
+    const longest = runs.reduce((most, run) => Math.max(most, run.name.length), 0);
+    scroller.style.setProperty("--name", `clamp(130px, ${longest}ch, 40vw)`);
     if (field.value !== settings.find) field.value = settings.find;
     tally.textContent =
       shown.length < all.length ? `${whole(shown.length)} of ${whole(all.length)}` : whole(all.length);
