@@ -98,6 +98,33 @@ def test_rows_whose_inputs_did_not_change_are_not_computed_again(bench):
     group.close()
 
 
+@pytest.mark.usefixtures("always_rewind")
+def test_a_scout_goes_back_only_to_a_little_before_the_first_changed_input(bench):
+    """Checkpoints are spaced by measured time, which these steps' sleeps outlast by far."""
+    group, inputs = bench.lag("slow"), INPUTS[:32]
+    scouted(group, inputs)
+    for changed in (9, 13):
+        inputs[changed], steps = 5.0, group.scout_steps
+        assert scouted(group, inputs) == lag(inputs)
+        assert 32 - changed <= group.scout_steps - steps < 32
+    group.close()
+
+
+@pytest.mark.usefixtures("always_rewind")
+@pytest.mark.parametrize("quirk", ["plain", "global_gain", "random", "leaks", "allocates", "large"])
+def test_long_windows_that_change_anywhere_are_what_the_real_units_give(bench, quirk):
+    group, rng = bench.lag(quirk), random.Random(quirk)
+    guesses = []
+    for _ in range(80):
+        guesses += [rng.random() for _ in range(3000 - len(guesses))]
+        guesses[int(3000 * rng.random() ** 2)] += 1
+        rows = scouted(group, guesses[: rng.choice([2000, 3000])])
+        proven = rng.choice([0, 10, 300, 2000])
+        assert take(group, guesses[:proven]) == rows[:proven]
+        del guesses[:proven]
+    group.close()
+
+
 def test_a_scout_outlives_a_full_timeline_and_a_restore(bench, tmp_path):
     group = bench.lag("plain")
     scouted(group, INPUTS)

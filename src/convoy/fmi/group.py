@@ -64,6 +64,11 @@ class Group:
         return self._scouts.off
 
     @property
+    def scout_steps(self) -> int:
+        """All that its scouts have taken. Rows that they kept from the round before cost none."""
+        return self._scouts.steps
+
+    @property
     def step(self) -> int:
         """The last finished step."""
         return self._loop.step

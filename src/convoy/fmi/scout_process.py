@@ -12,8 +12,8 @@ from io import FileIO
 
 from convoy.fmi._native import Loop
 
-_BOARD = struct.Struct("<qqq40x")  # done, ending, detail
-_REQUEST = struct.Struct("<qqqd")  # rewind, checkpoint, rows, deadline_s
+_BOARD = struct.Struct("<qqqq32x")  # done, ending, detail, steps
+_REQUEST = struct.Struct("<qqqd")  # front, valid, rows, deadline_s
 _SHARE_BEFORE_KILL = 0.9  # of the time allowed: a scout that is only slow stops itself, and lives on
 
 
@@ -32,7 +32,7 @@ class Ending(enum.IntEnum):
 class ScoutProcess:
     """A sealed fork of this process, and the timeline of input and output rows that the two share.
 
-    The timeline starts at the group's step at the time of the fork, or at the checkpoint after a rewind.
+    The timeline starts at the group's step at the time of the fork.
     """
 
     def __init__(self, loop: Loop, input_bytes: int, output_bytes: int, capacity: int, rewinds: bool) -> None:
@@ -40,6 +40,7 @@ class ScoutProcess:
         self.rewinds = rewinds
         self.ending = Ending.NONE
         self.detail = 0  # the forbidden call's number, or errno
+        self.steps = 0  # that it has taken, with those that it took again
         self._input_bytes = input_bytes
         self._output_bytes = output_bytes
         self._outputs_at = _BOARD.size + capacity * input_bytes
@@ -64,15 +65,17 @@ class ScoutProcess:
         at = _BOARD.size + first * self._input_bytes
         self._shared[at : at + len(rows)] = rows
 
-    def run(self, rewind: bool, checkpoint: int, rows: int, deadline_s: float) -> int:
-        """Has it compute the timeline up to `rows`, and gives how many rows of it are done."""
-        if rewind:
-            self._shared[:8] = bytes(8)
+    def run(self, front: int, valid: int, rows: int, deadline_s: float) -> int:
+        """Has it compute the timeline up to `rows`, and gives how many rows of it are done.
+
+        The first `valid` rows still stand, and the first `front` will never be asked for again.
+        """
+        self._shared[:8] = struct.pack("<q", valid)
         now_s = time.monotonic()
         left_s = min(max(deadline_s - now_s, 0.0), 86_400.0)
-        self._requests.write(_REQUEST.pack(rewind, checkpoint, rows, now_s + left_s * _SHARE_BEFORE_KILL))
+        self._requests.write(_REQUEST.pack(front, valid, rows, now_s + left_s * _SHARE_BEFORE_KILL))
         reply = self._replies.read(1) if self._poll.poll(left_s * 1000) else None
-        done, ending, self.detail = _BOARD.unpack_from(self._shared)
+        done, ending, self.detail, self.steps = _BOARD.unpack_from(self._shared)
         if reply is None:
             self.ending = Ending.HUNG
         elif not reply:

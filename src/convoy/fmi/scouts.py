@@ -3,7 +3,7 @@
 A scout has computed a timeline of rows. For each window there are three ways to go on:
 
 - resume: the real steps and the new guesses agree with all that it has computed, so it only adds rows;
-- rewind: it goes back to its checkpoint, repeats the real steps since then, and takes the guesses;
+- rewind: it goes back to its last checkpoint before the first input that has changed;
 - fork: a new scout starts from the real units. This always works, and costs far more than a rewind.
 """
 
@@ -29,16 +29,18 @@ class Scouts:
         """`other_threads` were there before the models were loaded."""
         self.off: str | None = None
         self.process: ScoutProcess | None = None
+        self.steps = 0  # that scouts have taken
         self._loop = loop
         self._input_bytes = input_bytes
         self._output_bytes = output_bytes
         self._other_threads = other_threads
         self._dying: list[ScoutProcess] = []
         # Places in the timeline. `_front` is where the last window began: the real units stood there.
-        self._checkpoint = self._front = self._done = 0
+        self._front = self._done = 0
+        self._cut_short = False  # it may have failed in mid-step, so it cannot resume
         self._taken: list[bytes] = []  # the real units' input rows since then
         self._taken_steps = 0
-        self._behind_s = 0.0  # what the real steps since the checkpoint cost
+        self._behind_s = 0.0  # what the real steps since the last rewind or fork cost
         self._usually_behind_s = 0.0  # the same, averaged over the last rounds
         self._rewinds = 0  # of this process
         self._failed_rewinders = 0  # that ended soon after their fork, in a row
@@ -77,51 +79,49 @@ class Scouts:
         self, inputs: bytes, count: int, deadline_s: float, may_rewind: bool
     ) -> tuple[int, bytes, float, bool]:
         """The steps done, their rows, the CPU time, and whether to try again with a plain fork."""
-        rewind = False
-        if not self._resume(inputs, count):
-            self._usually_behind_s += (min(self._behind_s, 4 * FORK_COST_S) - self._usually_behind_s) / 8
-            rewind = self._plan_rewind(inputs, count)
-            if not rewind:
-                self._fork(inputs, count, may_rewind)
-            self._behind_s = 0.0
+        front = self._front + self._taken_steps
+        valid = self._reuse(b"".join([*self._taken, inputs]), front, front + count)
+        if valid is None:
+            self._fork(inputs, count, may_rewind)
+            front = valid = 0
         if not (process := self.process):
             return 0, b"", 0.0, False
         self._taken.clear()
-        self._taken_steps = 0
-        end = self._front + count
-        if self._done < end:
-            self._done = process.run(rewind, self._checkpoint if rewind else -1, end, deadline_s)
-        done = max(min(self._done, end) - self._front, 0)
-        result = done, process.outputs(self._front, self._front + done), process.take_cpu_s()
-        if self._done < end:
-            self._done = -1  # it may have failed in mid-step, so it cannot resume
+        self._front, self._taken_steps, end = front, 0, front + count
+        if valid < end:
+            steps = process.steps
+            self._done = process.run(front, valid, end, deadline_s)
+            self._cut_short = self._done < end
+            self.steps += min(max(process.steps - steps, 0), end)
+        done = max(min(self._done, end) - front, 0)
+        result = done, process.outputs(front, front + done), process.take_cpu_s()
         self._judge(process, done)
-        if process.ending or (rewind and done == 0):  # then it may not have reached its checkpoint
+        if process.ending or (process.rewinds and done == 0):  # then it may not have reached the front
             self.drop()
         return *result, _rewinding_failed(process)
 
-    def _resume(self, inputs: bytes, count: int) -> bool:
-        process, front = self.process, self._front + self._taken_steps
-        if not process or self._done < front or front + count > process.capacity:
-            return False
-        wanted = b"".join([*self._taken, inputs])
-        if not wanted.startswith(process.inputs(self._front, min(self._done, front + count))):
-            return False
-        process.put_inputs(self._front, wanted)
-        self._front = front
-        return True
-
-    def _plan_rewind(self, inputs: bytes, count: int) -> bool:
-        process, behind = self.process, self._front - self._checkpoint + self._taken_steps
-        if not process or not process.rewinds or behind + count > process.capacity:
-            return False
-        if self._behind_s > 2 * FORK_COST_S:
-            return False
-        process.put_inputs(0, b"".join([process.inputs(self._checkpoint, self._front), *self._taken, inputs]))
-        self._checkpoint = self._front = behind
-        self._done = 0
+    def _reuse(self, inputs: bytes, front: int, end: int) -> int | None:
+        """Gives the scout these inputs, from its last front on. Tells how many of its rows still stand."""
+        process, valid = self.process, 0
+        if process and end <= process.capacity:
+            known = process.inputs(self._front, min(self._done, end))
+            valid = min(self._done, end)
+            if not inputs.startswith(known):
+                valid = self._front + _common_bytes(known, inputs) // self._input_bytes
+            elif valid >= front and (valid == end or not self._cut_short):
+                process.put_inputs(self._front, inputs)
+                return valid
+        else:
+            process = None
+        behind_s, self._behind_s = self._behind_s, 0.0
+        if valid - front > front - self._front:
+            behind_s = 0.0  # going back keeps more rows than it repeats
+        self._usually_behind_s += (min(behind_s, 4 * FORK_COST_S) - self._usually_behind_s) / 8
+        if not process or not process.rewinds or behind_s > 2 * FORK_COST_S:
+            return None
+        process.put_inputs(self._front, inputs)
         self._rewinds += 1
-        return True
+        return valid
 
     def _fork(self, inputs: bytes, count: int, may_rewind: bool) -> None:
         self.drop()
@@ -136,7 +136,7 @@ class Scouts:
         except OSError:  # out of processes or memory just now: this window is empty
             return
         self.process.put_inputs(0, inputs)
-        self._checkpoint = self._front = self._done = self._rewinds = 0
+        self._done = self._rewinds = 0
 
     def _keeps_threads(self) -> bool:
         """A thread that a model needed only to start up (PythonFMU has one) gets time to end."""
@@ -171,6 +171,15 @@ class Scouts:
         reaped = [(process, process.reap(wait)) for process in self._dying]
         self._dying = [process for process, cpu_s in reaped if cpu_s is None]
         return sum(cpu_s or 0.0 for _, cpu_s in reaped)
+
+
+def _common_bytes(one: bytes, other: bytes) -> int:
+    """The length of their common start."""
+    low, high = 0, min(len(one), len(other))
+    while low < high:
+        middle = (low + high + 1) // 2
+        low, high = (middle, high) if other.startswith(one[low:middle], low) else (low, middle - 1)
+    return low
 
 
 def _rewinding_failed(process: ScoutProcess) -> bool:

@@ -3,6 +3,8 @@
  * All private writable memory starts write-protected. The first write to a page faults, and the handler
  * keeps a copy of the page and leaves it writable. A step dirties the same few pages again and again, so
  * after the first round a checkpoint or a rewind is a few memcpy calls, and no system call.
+ *
+ * Slot 0 has room for any model. The other slots serve only while few pages are dirty.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -21,7 +23,7 @@ enum {
     MOST_DIRTY_BYTES = 64 << 20,
     SPARE_HEAP_BYTES = 16 << 20,
     THREAD_BLOCK_BYTES = 4096,
-    FEW_PAGES = 64,
+    FEW_BYTES = 256 << 10,
     ROUNDS_BETWEEN_SWEEPS = 16,
 };
 
@@ -34,19 +36,29 @@ typedef struct {
 /* It lies in a mapping of its own, which is neither protected nor rewound. */
 static struct Tracker {
     size_t page_bytes, mapping_count, page_count, rounds;
+    unsigned used; /* a bit for each slot that holds a checkpoint */
+    bool crowded;  /* too many pages have been dirty for the other slots */
     uintptr_t live_stack;
     Mapping mappings[MOST_MAPPINGS];
     Page pages[MOST_DIRTY_BYTES / 4096];
     char signal_stack[1 << 16];
     char copies[MOST_DIRTY_BYTES] __attribute__((aligned(4096)));
+    char other_copies[CHECKPOINTS - 1][FEW_BYTES];
 } *tracker;
 
-static char *copy_of(size_t index) { return tracker->copies + index * tracker->page_bytes; }
+static char *copy_of(int slot, size_t index) {
+    return (slot ? tracker->other_copies[slot - 1] : tracker->copies) + index * tracker->page_bytes;
+}
+
+static bool are_few(size_t pages) { return pages * tracker->page_bytes <= FEW_BYTES; }
 static uintptr_t page_of(uintptr_t address) { return address & ~(tracker->page_bytes - 1); }
 
 static void keep(Page page) {
     if ((tracker->page_count + 1) * tracker->page_bytes > MOST_DIRTY_BYTES) scout_end(MAP_CHANGED, 0);
-    memcpy(copy_of(tracker->page_count), (void *)page.start, tracker->page_bytes);
+    if (!are_few(tracker->page_count + 1)) tracker->crowded = true;
+    for (int slot = 0; slot < rewind_room(); slot++) /* it has not changed since any of them */
+        if (!slot || tracker->used >> slot & 1)
+            memcpy(copy_of(slot, tracker->page_count), (void *)page.start, tracker->page_bytes);
     tracker->pages[tracker->page_count++] = page;
 }
 
@@ -118,9 +130,12 @@ bool rewind_begin(const Scout *scout, void *live_stack) {
     return true;
 }
 
-void rewind_checkpoint(void) {
+int rewind_room(void) { return tracker->crowded ? 1 : CHECKPOINTS; }
+
+void rewind_checkpoint(int slot) {
+    tracker->used |= 1u << slot;
     for (size_t i = 0; i < tracker->page_count; i++)
-        memcpy(copy_of(i), (void *)tracker->pages[i].start, tracker->page_bytes);
+        memcpy(copy_of(slot, i), (void *)tracker->pages[i].start, tracker->page_bytes);
 }
 
 /* Protects again the pages that the last window left as they were. Otherwise a model that wanders
@@ -129,17 +144,17 @@ static void sweep(void) {
     size_t kept = 0, size = tracker->page_bytes;
     for (size_t i = 0; i < tracker->page_count; i++) {
         Page page = tracker->pages[i];
-        if (!page.pinned && !memcmp(copy_of(i), (void *)page.start, size) &&
+        if (!page.pinned && !memcmp(copy_of(0, i), (void *)page.start, size) &&
             protect(page.start, page.start + size, page.protection & ~PROT_WRITE))
             continue;
-        if (kept < i) memcpy(copy_of(kept), copy_of(i), size);
+        if (kept < i) memcpy(copy_of(0, kept), copy_of(0, i), size);
         tracker->pages[kept++] = page;
     }
     tracker->page_count = kept;
 }
 
-void rewind_back(void) {
-    if (++tracker->rounds % ROUNDS_BETWEEN_SWEEPS == 0 && tracker->page_count > FEW_PAGES) sweep();
+void rewind_back(int slot) {
+    if (++tracker->rounds % ROUNDS_BETWEEN_SWEEPS == 0 && !are_few(tracker->page_count)) sweep();
     for (size_t i = 0; i < tracker->page_count; i++)
-        memcpy((void *)tracker->pages[i].start, copy_of(i), tracker->page_bytes);
+        memcpy((void *)tracker->pages[i].start, copy_of(slot, i), tracker->page_bytes);
 }

@@ -1,7 +1,9 @@
 /* A scout's life. It never returns to Python. */
 #define _GNU_SOURCE
 #include <errno.h>
+#include <math.h>
 #include <signal.h>
+#include <sys/param.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -9,7 +11,19 @@
 
 #include "scout.h"
 
-enum { NICENESS = 5 };
+enum {
+    NICENESS = 5,
+    SPANS = 16, /* checkpoints lie at least this share of a window apart... */
+    THRIFT = 20, /* ...and the steps between two take this many times as long as one checkpoint does */
+};
+
+/* The row of the timeline at which each slot's checkpoint was taken, or NONE. Slot 0 outlasts the others, so
+ * it is never past the front. */
+enum { NONE = -1 };
+typedef struct {
+    int64_t rows[CHECKPOINTS];
+    double cost_s, due_s;
+} Marks;
 
 static volatile Board *board;
 
@@ -32,24 +46,81 @@ static void replace_signal_handlers(void) {
     setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});
 }
 
+static void mark(Marks *marks, int slot, int64_t row) {
+    double before_s = monotonic_s();
+    rewind_checkpoint(slot);
+    double now_s = monotonic_s();
+    marks->rows[slot] = row;
+    marks->cost_s = fmin(now_s - before_s, 2 * marks->cost_s); /* one that was interrupted counts for little */
+    marks->due_s = now_s + THRIFT * marks->cost_s;
+}
+
+static int latest_slot(const Marks *marks, int64_t at_most_row) {
+    int latest = 0;
+    for (int slot = 1; slot < rewind_room(); slot++)
+        if (marks->rows[slot] <= at_most_row && marks->rows[slot] > marks->rows[latest]) latest = slot;
+    return latest;
+}
+
+/* Goes back to the last checkpoint that still stands, and gives its row. */
+static int64_t go_back(Marks *marks, const Request *request) {
+    int slot = latest_slot(marks, request->valid), base = latest_slot(marks, MIN(request->front, request->valid));
+    if (base) { /* slot 0 follows the front, or a scout that lost the others would go back ever further */
+        rewind_back(base);
+        mark(marks, 0, marks->rows[base]);
+    }
+    rewind_back(slot);
+    int64_t row = marks->rows[slot];
+    for (slot = 1; slot < CHECKPOINTS; slot++)
+        if (slot >= rewind_room() || marks->rows[slot] > row || marks->rows[slot] <= marks->rows[0])
+            marks->rows[slot] = NONE;
+    return row;
+}
+
+/* Checkpoints before the last one that stood are spare, but for those on either side of the front. */
+static int spare_slot(const Marks *marks, const Request *request) {
+    int64_t next_row = INT64_MAX, stood_row = marks->rows[latest_slot(marks, request->valid)];
+    for (int slot = 1; slot < rewind_room(); slot++)
+        if (marks->rows[slot] > request->front) next_row = MIN(next_row, marks->rows[slot]);
+    for (int slot = 1, base = latest_slot(marks, request->front); slot < rewind_room(); slot++)
+        if (marks->rows[slot] < stood_row && marks->rows[slot] != next_row && slot != base) return slot;
+    return NONE;
+}
+
+/* The next round's first changed input most likely lies a little past this round's, so slots fill from there. */
+static void mark_if_due(Marks *marks, const Request *request, int64_t row, double now_s) {
+    if (row == request->front && row > marks->rows[0]) mark(marks, 0, row);
+    if (row <= request->front || now_s < marks->due_s) return;
+    if ((row - marks->rows[latest_slot(marks, row)]) * SPANS < request->rows - request->front) return;
+    int slot = spare_slot(marks, request);
+    if (slot == NONE) marks->due_s = now_s + THRIFT * marks->cost_s;
+    else mark(marks, slot, row);
+}
+
 /* Its variables live on the part of the stack that is never rewound. */
 static __attribute__((noinline)) void serve(Scout scout) {
     Loop *loop = scout.loop;
     size_t input_bytes = loop->input_cells * sizeof(Cell), output_bytes = loop->output_cells * sizeof(Cell);
     char *inputs = (char *)(board + 1), *outputs = inputs + scout.capacity_rows * input_bytes;
+    Marks marks = {.cost_s = 1e-5};
+    for (int slot = 1; slot < CHECKPOINTS; slot++) marks.rows[slot] = NONE;
+    if (scout.rewinds) mark(&marks, 0, 0);
     int64_t done = 0;
     Request request;
     while (read(scout.request_fd, &request, sizeof request) == sizeof request) {
-        if ((uint64_t)request.rows > scout.capacity_rows || (request.rewind && !scout.rewinds)) return;
-        if (request.rewind) {
-            rewind_back();
-            done = 0;
+        if ((uint64_t)request.rows > scout.capacity_rows) return;
+        if (request.valid < done || loop->failure.kind) {
+            if (!scout.rewinds) return;
+            done = go_back(&marks, &request);
+            __atomic_store_n(&board->done, done, __ATOMIC_RELEASE);
         }
-        while (done < request.rows && !loop->failure.kind) {
-            if (done == request.checkpoint && scout.rewinds) rewind_checkpoint();
+        double now_s = monotonic_s();
+        while (done < request.rows) {
+            if (scout.rewinds) mark_if_due(&marks, &request, done, now_s);
+            board->steps++;
             if (!loop_step(loop, inputs + done * input_bytes, outputs + done * output_bytes)) break;
             __atomic_store_n(&board->done, ++done, __ATOMIC_RELEASE); /* the row is whole, even if we hang next */
-            if (monotonic_s() >= request.deadline_s) break;
+            if ((now_s = monotonic_s()) >= request.deadline_s) break;
         }
         if (write(scout.reply_fd, "", 1) != 1) return;
     }
@@ -65,7 +136,6 @@ static __attribute__((noinline, noreturn)) void live(Scout scout, pid_t worker) 
     if (!seal_memory_and_files(&scout) || (scout.rewinds && !rewind_begin(&scout, __builtin_frame_address(0))) ||
         !seal_calls(&scout))
         scout_end(NOT_SEALED, errno);
-    if (scout.rewinds) rewind_checkpoint();
     serve(scout);
     _exit(0);
 }

@@ -1,4 +1,4 @@
-/* A scout is a sealed fork of a worker. It takes steps on request; scout.py is the other end. */
+/* A scout is a sealed fork of a worker. It takes steps on request; scout_process.py is the other end. */
 #ifndef CONVOY_SCOUT_H
 #define CONVOY_SCOUT_H
 
@@ -15,13 +15,14 @@ typedef struct {
     int64_t done;   /* the rows of the timeline that the scout has computed */
     int64_t ending;
     int64_t detail; /* the forbidden call's number, or errno */
-    int64_t unused[5];
+    int64_t steps;  /* all that it has taken, with those that it took again */
+    int64_t unused[4];
 } Board;
 
 typedef struct {
-    int64_t rewind;     /* go back to the checkpoint, which is then the timeline's start */
-    int64_t checkpoint; /* keep the state once this many rows are done; -1 for never */
-    int64_t rows;       /* go on until this many are done */
+    int64_t front; /* the real units stand here, so no later request goes back further */
+    int64_t valid; /* so many of the rows that are done still stand; the scout goes back if that is not all */
+    int64_t rows;  /* go on until this many are done */
     double deadline_s;
 } Request;
 
@@ -49,8 +50,10 @@ bool seal_memory_and_files(const Scout *);
 bool seal_calls(const Scout *);
 
 /* rewind.c. The stack below `live_stack` belongs to the scout itself, and is never rewound. */
+enum { CHECKPOINTS = 8 };
 bool rewind_begin(const Scout *, void *live_stack);
-void rewind_checkpoint(void);
-void rewind_back(void);
+int rewind_room(void); /* slots below this keep a checkpoint; it can fall whenever a model runs */
+void rewind_checkpoint(int slot);
+void rewind_back(int slot);
 
 #endif
