@@ -42,7 +42,9 @@ def ring_with_a_chord():
 def test_strong_cycles_do_not_depend_on_the_signals_units():
     nodes = u0, u1, u2, u3 = ring_with_a_chord()
     gains = {u0: [(0, 0, -20), (1, 0, 30)], u1: [(0, 0, -12)], u2: [(0, 0, -19)], u3: [(0, 0, -25)]}
-    (cycle,) = strong_cycles(gains)
+    (hops,) = strong_cycles(gains)
+    assert set(hops) == {(u0, 1, 0), (u1, 0, 0), (u2, 0, 0)}
+    cycle = [hop.node for hop in hops]
     assert (cycle * 2)[cycle.index(u0) :][:3] == [u0, u1, u2] and len(cycle) == 3
     assert strong_cycles({node: [(0, 0, -6)] for node in nodes}) == []
 

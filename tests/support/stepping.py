@@ -256,8 +256,8 @@ class World:
             if not log.last(Kind.END):
                 self.masters.lead(log.job, log.epoch, log, self.now_s)
 
-    def submit(self, scenario, **settings):
-        plan = resolve(scenario, [host.interface for host in self.hosts.values()])
+    def submit(self, scenario, interfaces=None, **settings):
+        plan = resolve(scenario, interfaces or [host.interface for host in self.hosts.values()])
         log = Log(self, Job(f"run{len(self.logs)}", "batch", "korvath", plan, self.now_s, **settings))
         self.logs.append(log)
         self.masters.lead(log.job, log.epoch, log, self.now_s)

@@ -126,6 +126,7 @@ class ToyGroup:
     """Stands in for fmi.group.Group. `flaw(what, step)` says whether a scout, restore or step goes wrong."""
 
     scouts_off = None
+    scout_steps = 0
 
     def __init__(self, spec, files, flaw=lambda what, step: False):
         self.spec, self.files, self.flaw = spec, files, flaw
@@ -180,6 +181,7 @@ class ToyGroup:
         pass
 
     def scout(self, inputs, count, timeout_s):
+        self.scout_steps += count
         scout = copy.copy(self)
         scout.toys, scout.rows = [copy.copy(toy) for toy in self.toys], dict(self.rows)
         for toy in scout.toys:

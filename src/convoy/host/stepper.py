@@ -9,7 +9,7 @@ from pathlib import Path
 from convoy.errors import Refused
 from convoy.fmi.group import Group, ModelError
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Save, Saved, ToWorker
-from convoy.host.survey import survey
+from convoy.host.survey import step_response, survey
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire._native import Rows
 from convoy.wire.changes import Changes
@@ -210,7 +210,7 @@ class Stepper:
             self._scouted.forget()
         inputs = self._guessed.unpack(guess.first_step, guess.count, guess.changes)
         count = math.ceil(guess.count * guess.share)
-        answer = Scouted(self._copy, self._turn, 0, b"", 0.0)
+        answer, steps = Scouted(self._copy, self._turn, 0, b"", 0.0), self.group.scout_steps
 
         def scout(inputs: bytes, count: int = SURVEY_STEPS) -> bytes:
             timeout_s = _SCOUT_GRACE_S + _SCOUT_PATIENCE * count * self._step_cost_s
@@ -221,6 +221,8 @@ class Stepper:
 
         if guess.survey is not None and count >= SURVEY_STEPS:
             answer.gains = survey(self._spec, inputs, guess.survey, scout)
+        if guess.trace:
+            answer.response = step_response(self._spec, inputs, count, guess.trace, scout)
         answer.changes = self._scouted.pack(guess.first_step, scout(inputs, count))
-        answer.off = self.group.scouts_off
+        answer.off, answer.steps = self.group.scouts_off, self.group.scout_steps - steps
         self._send(answer)

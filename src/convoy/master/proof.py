@@ -34,13 +34,18 @@ class Proof:
     def take(self, node: Node, trial: Trial, rows: bytes) -> None:
         known = max(node.proven + 1 - trial.first_step, 0)
         self._sheet.rows[node.index].put(trial.first_step, trial.steps, rows, known)
+        self._drop_after(node, trial.first_step + trial.steps - 1)
         self._trials[node] = trial
-        self._doubtful.add(node)
-        self.note_rows(node)
 
     def forget(self, node: Node) -> None:
         self._trials.pop(node, None)
+        self._drop_after(node, node.proven)
+
+    def _drop_after(self, node: Node, step: int) -> None:
+        """What is left of an older window would be guessed again, however wild it is."""
+        self._sheet.rows[node.index].keep(0, max(step, node.proven) + 1)
         self._doubtful.add(node)
+        self.note_rows(node)
 
     def extend(self) -> bool:
         """Raise each group's proven step as far as the trials allow. False if there was nothing new."""

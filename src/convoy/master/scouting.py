@@ -43,7 +43,8 @@ class _Member:
     cpu_s: float = 0.0  # what it is charged in this sample
     answers: int = 0  # in this sample
     total_cpu_s: float = 0.0
-    total_steps: int = 0
+    total_steps: int = 0  # the rows of its answers
+    taken_steps: int = 0  # those that its scout had to compute
     total_bytes: int = 0
     asked_s: float = 0.0
     core_wait_s: float = 0.0  # in its last round
@@ -98,6 +99,10 @@ class Scouting:
     @property
     def scouted_steps(self) -> int:
         """Summed over its groups."""
+        return sum(member.taken_steps for member in self._members.values())
+
+    @property
+    def _scouted_rows(self) -> int:
         return sum(member.total_steps for member in self._members.values())
 
     @property
@@ -125,10 +130,12 @@ class Scouting:
         member.cpu_s += scouted.cpu_s * (_FAILED_PRICE if cut_short else 1)
         member.asked, member.follows = 0, scouted.off is None
         self._turns.note_answer(node, self._context.now_s)
+        self._turns.newton.note_response(node, member.guessed.rows, scouted.response)
         if member.surveyed:
             self._turns.note_gains(node, scouted.gains)
         member.total_cpu_s += scouted.cpu_s
         member.total_steps += count
+        member.taken_steps += scouted.steps
         member.answers += 1
         member.total_bytes += len(scouted.changes)
         member.core_wait_s = max(scouted.held_s - scouted.cpu_s, 0.0)
@@ -217,13 +224,14 @@ class Scouting:
             member.scouted.forget()
         elif first == guessed.first_step and inputs == guessed.rows:
             return False
-        changes = guessed.pack(first, inputs)
+        changes = guessed.pack(first, self._turns.newton.improve(node, first, inputs))
         survey = self._turns.note_asked(node, count, copy.host.round_trip_s, self._context.now_s)
         member.asked, member.surveyed = count, survey is not None
         member.asked_s = self._context.now_s
         member.total_bytes += len(changes)
         guess = Guess(copy.name, copy.turn, first, count, changes, member.follows, survey)
         guess.patience_s = self.window.patience_s(member.step_cost_s) + _WAIT_PATIENCE * member.core_wait_s
+        guess.trace = self._turns.newton.wanted(node, count)
         self._flow.send(copy.host.name, guess)
         return True
 
@@ -244,7 +252,7 @@ class Scouting:
             overdue_s = max([now_s - member.asked_s for member in members if member.asked], default=0.0)
             round_s = now.round_trip_s + max(now.link.wait_s, overdue_s - 2 * self._longest_trip_s)
             rounds = min(exchanges * now.ring_size, elapsed_s / round_s)
-            scouted = (self.scouted_steps - began_scouted) / len(members)
+            scouted = (self._scouted_rows - began_scouted) / len(members)
             cpus_s = [member.cpu_s for member in members]
             self.window.observe(
                 Sample(elapsed_s, steps, rounds, exchanges, scouted, cpus_s, self._starved), now
@@ -252,7 +260,7 @@ class Scouting:
             self._follow_window()
             self._turns.tick(now_s, self.window.paying)
             self._horizon_stale = True
-            self._sample, self._starved = (now_s, front, self.scouted_steps), False
+            self._sample, self._starved = (now_s, front, self._scouted_rows), False
             for member in members:
                 member.cpu_s, member.answers = 0.0, 0
         if self.active:

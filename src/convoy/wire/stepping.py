@@ -18,6 +18,7 @@ SNAPSHOT_MARGIN_STEPS = 64
 """So many saved steps are replayed after a snapshot at least, so that a wrongly restored state shows."""
 
 SURVEY_STEPS = 32
+TRACE_STEPS = 1024  # the most in a step response
 Gain = tuple[int, int, int]  # an input cell, an output cell, and the power of 2 by which it follows that
 
 
@@ -99,6 +100,7 @@ class Guess(ForCopy):
     survey: list[int] | None = None  # input cells whose gains are wanted, over the first SURVEY_STEPS
     share: float = 1.0  # of the steps, which the host can afford; its agent sets this
     patience_s: float | None = None  # the longest that the scout may take, if less than its host allows
+    trace: tuple[int, int] | None = None  # an input cell, and the output cell whose step response is wanted
 
 
 class Detach(ForCopy):
@@ -158,6 +160,8 @@ class Scouted(ForCopy):
     off: Remark | None = None  # why this copy has no scouts
     gains: list[Gain] | None = None
     held_s: Amount = 0.0  # from the Guess's arrival to this answer; its agent sets this
+    response: bytes = b""  # to a trace: a Float64 for each step, or none if it could not be told
+    steps: Count = 0  # that it took: none for rows that it kept, but some for a survey or a trace
 
 
 class Failed(ForCopy):
