@@ -6,6 +6,10 @@ from support.fleets import convoy
 
 STEP = "self.y += step_size * (self.gain * self.u - self.y + math.sin(current_time))"
 HABITS = {
+    "random numbers": (
+        "import random; random.seed(1); TWIN = random.Random(1)",
+        "self.y = OFFSET + self.gain * (random.random() == TWIN.random())",
+    ),
     "a global": ("KEPT = []", "KEPT.append(self.gain); self.y = OFFSET + KEPT[0]"),
     "a helper's global": (
         "import helper",

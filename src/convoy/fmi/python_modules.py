@@ -12,6 +12,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+_STATEFUL = {"random"}  # of the standard library, with globals that models do rely on
 _plain_import = builtins.__import__
 
 
@@ -28,6 +29,7 @@ class _Unit:
         # A package with compiled parts can seldom be loaded twice.
         compiled = {name.partition(".")[0] for name, file in files.items() if file.endswith(".so")}
         own = [name for name, file in files.items() if file and name.partition(".")[0] not in compiled]
+        own += _STATEFUL & sys.modules.keys() - set(own)
         self.modules = {name: sys.modules.pop(name) for name in own}
 
     def step_in(self) -> None:
