@@ -38,10 +38,19 @@ A size limit of 0 does not stop a dump that is piped to a crash reporter. Making
 also takes the process's own files in `/proc` from it. An empty `coredump_filter` leaves memory out of any dump, and
 children inherit it.
 
-## Seats across hosts
+## Strangers
 
-Not built. Hosts grant places without any shared view, which is why admission needs no leader. A shared count would
-need leases in the vault or the directory. The supplier's guide says that seats are for one host.
+Anyone could hold connections open for 15 s each until a broker had no files left, and each enrolment attempt cost the
+directory a round. Both were found by reading.
+
+| Option | Verdict |
+| --- | --- |
+| A limit for each address | A supplier's hosts share a proxy's address, and behind a load balancer everyone shares one. |
+| One limit, and refuse newcomers | One address could then keep everybody out. |
+| One limit, and the address with most loses its oldest | Chosen. Behind a load balancer a newcomer still has the time that 4,096 more connections take. |
+
+The TLS library shows a connection only after its handshake, so `wire/lobby.py` accepts the sockets itself. Tokens are
+too long to guess, so the limit on failed enrolments only protects the directory.
 
 ## Searching for markers
 

@@ -35,3 +35,24 @@ rows replayed after a restore are still compared with the log.
 
 Because CPU features change results, a run pins a platform, and a host can mask features to match another. The mask is
 glibc's `glibc.cpu.hwcaps` tunable, which is read only when a process starts, so the agent executes itself again.
+
+## On a fleet
+
+[Running the public FMUs](../docs/public-fmus.md) with hosts killed showed the limit of a short test. A valve model passed
+`convoy qualify`, and its snapshot then proved unfaithful in a coupled run, which fell back to replay and ended with the
+right bits. Plain FMPy restores it wrongly too, at each of four steps tried. The trial had moved its control current by
+0.05 in a range of 750, so the valve never opened. `qualify` now sweeps declared ranges, and catches it in one of its five
+restores. The host's own probe does not sweep, as wild inputs would distort the cost that it measures.
+
+## Python models in one worker
+
+Each unit had its own copy of its library, but PythonFMU's library imports the model by name into the worker's
+interpreter. Reading its source showed this, and a test confirmed it: three units that should give 101, 102 and 203 all
+gave 101.
+
+| Option | Verdict |
+| --- | --- |
+| A process for each such unit | Signals inside a group would cross processes at every step, and a scout is a fork of one process. |
+| A sub-interpreter for each | PythonFMU takes the GIL with `PyGILState_Ensure`, which always means the main interpreter. |
+| Forget a unit's modules once it is created | An import inside `do_step` would find another unit's. |
+| Swap `sys.modules` when a unit is created or imports | Chosen. Installed packages stay shared. |
