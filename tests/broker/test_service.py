@@ -72,6 +72,7 @@ def test_the_port_answers_each_party_only_within_its_role(night, tmp_path):
     )
     assert get(night, "broker-2", "/metrics", token + "x")[0] == 401
     assert "only an operator" in night.convoy("broker", "retention", "7", expect=2).stderr
+    assert night.convoy("broker", "retention").stdout == "off\n"
 
     async def speak(identity, message):
         credentials = Authority.load(authority_folder(night)).issue(identity, tmp_path / identity.name)

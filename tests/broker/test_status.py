@@ -197,6 +197,7 @@ def test_retention_is_off_until_it_is_set_and_spares_batches_under_way():
     assert len(cluster.status()) == 4
     assert "positive" in cluster.refusal(rq.SetRetention(0), who=OPERATOR)
     cluster.demand(rq.SetRetention(7), who=OPERATOR)
+    assert cluster.demand(rq.GetBrokers()).retention_days == 7
     cluster.run(12)
     assert [status.id for status in cluster.status()] == going + fresh
 

@@ -37,7 +37,7 @@ class Office:
                 row.state, row.masters, row.logs = beat.state, beat.masters, beat.logs
                 row.free_bytes = beat.free_bytes
             rows.append(row)
-        return rq.BrokerList(rows, stale=not current)
+        return rq.BrokerList(rows, not current, self._directory.retention_days)
 
     async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Done:
         log.info("operator request", extra={"operator": operator.name, "request": repr(request)[:500]})

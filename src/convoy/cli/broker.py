@@ -148,11 +148,15 @@ def override(
 @app.command()
 def retention(
     days: Annotated[
-        str, typer.Argument(metavar="DAYS|off", help="Counted from the end of a batch's last run.")
-    ],
+        str | None, typer.Argument(metavar="[DAYS|off]", help="Counted from the end of a batch's last run.")
+    ] = None,
     profile: Profile = None,
 ) -> None:
-    """Delete old batches by themselves. Off until it is set."""
+    """Delete old batches by themselves. Off until it is set. With no argument, show the setting."""
+    if days is None:
+        now = _brokers(profile).retention_days
+        say("off" if now is None else f"{now:g} days")
+        return
     try:
         request = rq.SetRetention(None if days == "off" else float(days))
     except ValueError:

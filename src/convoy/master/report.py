@@ -83,4 +83,5 @@ def _loop(stage: Stage, ended: bool) -> LoopStatus:
         round(scouting.cpu_s, 3),
         scouting.size_bytes,
         scouting.window.off,
+        round(scouting.held_share, 2),
     )

@@ -89,7 +89,7 @@ class Scouting:
         self._horizon, self._horizon_s, self._starved = 0, 0.0, False
         self._horizon_stale = True  # it may move even if no more is proven
         self._sample = context.now_s, stage.released, 0  # its start: time, step and scouted steps
-        self._steps_per_s = self._longest_trip_s = 0.0
+        self._steps_per_s = self._longest_trip_s = self._held_s = 0.0
         self._first_s, self.first_step = context.now_s, stage.released  # the totals below count from here
 
     @property
@@ -108,6 +108,11 @@ class Scouting:
     @property
     def cpu_s(self) -> float:
         return sum(member.total_cpu_s for member in self._members.values())
+
+    @property
+    def held_share(self) -> float:
+        """Of its time, that in which an earlier stage, the log or the run's end has cut its window short."""
+        return min(self._held_s / max(self._context.now_s - self._first_s, 1e-3), 1.0)
 
     def steps_per_round_trip(self, lately: bool) -> float:
         return (self._steps_per_s if lately else self._mean_steps_per_s()) * self._longest_trip_s
@@ -246,6 +251,7 @@ class Scouting:
         if elapsed_s > 0 and len(copies) == len(members) and timed:
             span_s = min(now_s - self._first_s, _PACE_S)
             self._steps_per_s += (steps / elapsed_s - self._steps_per_s) * min(elapsed_s / span_s, 1.0)
+            self._held_s += elapsed_s * self._starved
             now = self._conditions(copies, front)
             exchanges = sum(member.answers for member in members) / len(members)
             # While one group's answer is held up, the others' rounds are not what the loop waits for.

@@ -196,6 +196,7 @@ class BrokerStatus(Struct):
 class BrokerList(Reply):
     brokers: list[BrokerStatus]
     stale: bool = False  # the broker has no majority, so its list may be old
+    retention_days: float | None = None
 
 
 class GetJob(Request):

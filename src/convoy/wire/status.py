@@ -36,6 +36,7 @@ class LoopStatus(Struct):
     scout_cpu_s: float
     scout_bytes: int
     scouts_off: str | None  # why
+    held_share: float = 0.0  # of its time with scouts, that in which the rest of the run held it back
 
 
 class RunStatus(Struct):
