@@ -1,13 +1,15 @@
-"""One vehicle on a real fleet, with scouts, checked against `convoy reference`.
+"""One vehicle on a real fleet, with scouts, checked against `convoy reference`, beside HELICS on a ring.
 
-python bench/scout_runs.py [--steps N] [--seed S] [--lockstep] CASE...
+    python bench/scout_runs.py [--steps N] [--seed S] [--lockstep] CASE...    needs `pip install -e .[bench]`
 
 A case is an example's name, with another model for the pack after a colon: driver, thermal:cells_fine.
 `gainless` is a loop in which each unit repeats its input, so that no guess can converge.
+HELICS is timed first, on 16 units at the same 60 ms. Its step takes a round trip whatever the loop is.
 """
 
 import argparse
 
+import helics_peer
 from support import machine, running
 
 from convoy.examples.layout import Example, Supplier
@@ -57,8 +59,11 @@ def main() -> None:
     parser.add_argument("--lockstep", action="store_true", help="also time a short run without scouts")
     options = parser.parse_args()
     print(machine(), flush=True)
+    peer_step_s = helics_peer.run(make("ring", 1, LOCKSTEP_STEPS, options.seed)).seconds / LOCKSTEP_STEPS
+    print(f"HELICS on a ring: {peer_step_s * 1000:.1f} ms a step", flush=True)
     for case in options.cases:
         pace = measure(case, options.steps, options.seed, scouts=True)
+        print(f"  {pace * peer_step_s:.2f} times HELICS", flush=True)
         if options.lockstep:
             print(f"  {pace / measure(case, LOCKSTEP_STEPS, options.seed, scouts=False):.2f} times lockstep")
 
