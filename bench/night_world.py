@@ -90,7 +90,7 @@ class Worker(scout_world.Worker):
 class Host(scout_world.Host):
     def __init__(self, world, name, supplier, cores, line):
         super().__init__(world, name, night.SUPPLIERS[supplier].round_trip_ms / 1000)
-        self.supplier, self.cores, self.line = supplier, Cores(world, cores), line
+        self.supplier, self.cores, self.line = supplier, world.pool or Cores(world, cores), line
 
     def carry(self, message, deliver):
         """A line holds its bytes a second, and the time until which each way is taken."""
@@ -107,15 +107,19 @@ class Host(scout_world.Host):
 
 
 class Log:
-    """Keeps only the run's end."""
-
     def __init__(self, world, run_id):
         self.world, self.run_id, self.index, self.status = world, run_id, 0, None
+        self.rows = []  # a group that moves replays them
 
     def last(self, kind):
         return None
 
+    def read(self, kind, from_mark, limit_bytes):
+        return [record for record in self.rows if record[0] >= from_mark][:8]
+
     def append(self, kind, mark, data):
+        if kind == Kind.ROWS:
+            self.rows.append((mark, data))
         world, index = self.world, self.index + 1
         self.index = index
         world.after(0.003, lambda: world.masters.saved(self.run_id, index, world.now_s))
@@ -125,7 +129,8 @@ class Log:
 
 
 class Night(Bench):
-    slowdown, exchange_s = 1.0, 0.0
+    slowdown, exchange_s, tick_s = 1.0, 0.0, 0.05
+    pool = None  # cores that all the hosts share
 
     def add_hosts(self, share, link_mbit_s):
         for supplier, full in night.SUPPLIERS.items():
@@ -149,7 +154,7 @@ class Night(Bench):
             logs.append(log := Log(self, f"run{number}"))
             job = Job(log.run_id, "batch", "korvath", plan, self.now_s, scouts=scouts)
             self.after(2, lambda job=job, log=log: self.masters.lead(job, 1, log, self.now_s))
-        self.every(0.05, lambda: self.masters.tick(self.now_s, self.now_s))
+        self.every(self.tick_s, lambda: self.masters.tick(self.now_s, self.now_s))
         while not all(log.status for log in logs):
             for _ in range(1000):
                 self.now_s, _, call, arguments = heapq.heappop(self._events)
@@ -164,12 +169,18 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--slowdown", type=float, default=1.0, help="of every model")
     parser.add_argument("--exchange-ms", type=float, default=0.4, help="of a host's CPU, for each answer")
+    parser.add_argument("--host-cores", type=float, help="that all the hosts share, instead of their own")
     parser.add_argument("--link-mbit-s", type=float)
+    parser.add_argument(
+        "--tick-ms", type=float, default=50, help="over 54, the broker counts as short of CPU"
+    )
     parser.add_argument("--no-scouts", action="store_true")
     options = parser.parse_args()
     example = make("night", options.runs, options.steps, options.seed)
     with prepared(example) as arguments:
         world = Night(*arguments)
+        world.pool = options.host_cores and Cores(world, options.host_cores)
+        world.tick_s = options.tick_ms / 1000
         world.slowdown, world.exchange_s = options.slowdown, options.exchange_ms / 1000
         world.add_hosts(options.runs / night.NIGHT_RUNS, options.link_mbit_s)
         runs = world.run(example, not options.no_scouts)
