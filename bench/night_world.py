@@ -8,7 +8,6 @@ Brokers' CPU is never short. See journal/scout-window.md.
 """
 
 import argparse
-import heapq
 import math
 from statistics import median
 
@@ -20,10 +19,7 @@ from convoy.examples import night
 from convoy.examples.write import make
 from convoy.host.pipe import Create
 from convoy.scenario.file import load
-from convoy.scenario.resolve import resolve
-from convoy.wire.hosting import Offered
-from convoy.wire.records import Job, Kind
-from convoy.wire.status import RunStatus
+from convoy.wire.records import Kind
 
 FRAMING_BYTES = 50  # of WebSocket, TLS and TCP, for each message
 
@@ -63,8 +59,8 @@ class Worker(scout_world.Worker):
     busy = False
 
     def __init__(self, host, events):
-        super().__init__(host.world, events)
-        self.cores = host.cores
+        super().__init__(host, events)
+        self.world, self.cores = host.world, host.cores
 
     def send(self, message):
         super().send(message)
@@ -88,44 +84,19 @@ class Worker(scout_world.Worker):
 
 
 class Host(scout_world.Host):
+    worker_type = Worker
+
     def __init__(self, world, name, supplier, cores, line):
-        super().__init__(world, name, night.SUPPLIERS[supplier].round_trip_ms / 1000)
-        self.supplier, self.cores, self.line = supplier, world.pool or Cores(world, cores), line
+        round_trip_s = night.SUPPLIERS[supplier].round_trip_ms / 1000
+        super().__init__(world, name, world.suppliers[supplier], round_trip_s, cores=8, memory_bytes=1 << 32)
+        self.cores, self.line = world.pool or Cores(world, cores), line
 
     def carry(self, message, deliver):
         """A line holds its bytes a second, and the time until which each way is taken."""
         data, now_s, way = msgspec.msgpack.encode(message), self.world.now_s, deliver == self.receive
-        self.world.totals["bytes"] += len(data) + FRAMING_BYTES
+        self.world.traffic["bytes"] += len(data) + FRAMING_BYTES
         self.line[way] = max(self.line[way], now_s) + (len(data) + FRAMING_BYTES) / self.line["bytes_per_s"]
         self.world.after(self.line[way] - now_s + self.round_trip_s / 2, deliver, data)
-
-    def start_worker(self, events):
-        return Worker(self, events)
-
-    def offers(self):
-        return [Offered(i, 1e-6, 1000) for i in self.world.interfaces if i.supplier == self.supplier]
-
-
-class Log:
-    def __init__(self, world, run_id):
-        self.world, self.run_id, self.index, self.status = world, run_id, 0, None
-        self.rows = []  # a group that moves replays them
-
-    def last(self, kind):
-        return None
-
-    def read(self, kind, from_mark, limit_bytes):
-        return [record for record in self.rows if record[0] >= from_mark][:8]
-
-    def append(self, kind, mark, data):
-        if kind == Kind.ROWS:
-            self.rows.append((mark, data))
-        world, index = self.world, self.index + 1
-        self.index = index
-        world.after(0.003, lambda: world.masters.saved(self.run_id, index, world.now_s))
-        if kind == Kind.END:
-            self.status = msgspec.msgpack.decode(data, type=RunStatus)
-        return index
 
 
 class Night(Bench):
@@ -133,7 +104,8 @@ class Night(Bench):
     pool = None  # cores that all the hosts share
 
     def add_hosts(self, share, link_mbit_s):
-        for supplier, full in night.SUPPLIERS.items():
+        for supplier in self.suppliers:
+            full = night.SUPPLIERS[supplier]
             capped = link_mbit_s and supplier == "voltcell"
             line = {True: 0.0, False: 0.0, "bytes_per_s": link_mbit_s * 125_000 if capped else math.inf}
             for number in range(math.ceil(full.hosts * share)):
@@ -141,25 +113,20 @@ class Night(Bench):
                     f"{supplier}-{number}",
                     min(full.cores, math.ceil(full.hosts * full.cores * share)),
                 )
-                self.hosts[name] = host = Host(self, name, supplier, cores, line)
-                self.masters.host_connected(name, supplier, self.now_s)
-                host.agent.connected("broker")
+                self.hosts[name] = Host(self, name, supplier, cores, line)
 
-    def run(self, example, scouts):
-        logs = []
+    def _tick(self):
+        self.masters.tick(self.now_s, self.now_s)
+        self.after(self.tick_s, self._tick)
+
+    def night(self, example, scouts):
+        self.run(2)
         for number, scenario in enumerate(example.scenarios):
             file = self.folder / f"night-{number}.toml"
             file.write_text(scenario.text(example.steps))
-            plan = resolve(load(file)[0], self.interfaces)
-            logs.append(log := Log(self, f"run{number}"))
-            job = Job(log.run_id, "batch", "korvath", plan, self.now_s, scouts=scouts)
-            self.after(2, lambda job=job, log=log: self.masters.lead(job, 1, log, self.now_s))
-        self.every(self.tick_s, lambda: self.masters.tick(self.now_s, self.now_s))
-        while not all(log.status for log in logs):
-            for _ in range(1000):
-                self.now_s, _, call, arguments = heapq.heappop(self._events)
-                call(*arguments)
-        return [log.status for log in logs]
+            self.submit(load(file)[0], self.interfaces, scouts=scouts)
+        self.until(lambda: all(log.last(Kind.END) for log in self.logs), limit_s=math.inf)
+        return [log.status() for log in self.logs]
 
 
 def main() -> None:
@@ -183,7 +150,7 @@ def main() -> None:
         world.tick_s = options.tick_ms / 1000
         world.slowdown, world.exchange_s = options.slowdown, options.exchange_ms / 1000
         world.add_hosts(options.runs / night.NIGHT_RUNS, options.link_mbit_s)
-        runs = world.run(example, not options.no_scouts)
+        runs = world.night(example, not options.no_scouts)
     assert all(run.state == "finished" for run in runs)
     seconds = {run.name: run.ended_at - run.started_at for run in runs}
     last = sorted(seconds, key=seconds.get)[-3:]
@@ -192,7 +159,7 @@ def main() -> None:
     print(
         f"the batch {batch_s:.1f} s, the median run {median(seconds.values()):.1f} s;"
         f" last: {', '.join(f'{name} {seconds[name]:.0f} s' for name in last)};"
-        f" scouts {world.totals['scout_s']:.0f} s of CPU, links {world.totals['bytes'] / 1e6:.0f} MB;"
+        f" scouts {world.traffic['scout_s']:.0f} s of CPU, links {world.traffic['bytes'] / 1e6:.0f} MB;"
         f" {busiest.name} {busiest.cores.busy_s / busiest.cores.count / batch_s:.0%} busy;"
         f" {sum(bool(loop.scouts_off) for run in runs for loop in run.loops)} loops ended without scouts"
     )

@@ -7,6 +7,7 @@ the real unit's. Usage: python bench/scout_mechanisms.py
 import importlib.util
 import json
 import math
+import os
 import random
 import resource
 import statistics
@@ -21,7 +22,7 @@ from pathlib import Path
 import msgspec
 
 NATIVE = Path(__file__).parents[1] / "src/convoy/fmi/native"
-MECHANISMS = ("fork", "state", "memory", "chosen")
+MECHANISMS = ("python", "fork", "state", "memory", "chosen")
 CASES = [  # model, window, proven steps a round, rounds, whether the guesses change
     ("lag3", 64, 4, 400, True),
     ("driver", 256, 8, 400, True),
@@ -71,6 +72,20 @@ def measure_loop(folder, name):
     ]
 
 
+def scout_in_python(group, guesses, window, timeout_s):
+    """A design that lost: os.fork, and a child that goes on in Python. It is not even sealed."""
+    reading, writing = os.pipe()
+    if not (pid := os.fork()):
+        with open(writing, "wb") as pipe:
+            pipe.write(group.advance(guesses, window, timeout_s)[1])
+        os._exit(0)
+    os.close(writing)
+    with open(reading, "rb") as pipe:
+        rows = pipe.read()
+    os.waitpid(pid, 0)
+    return window, rows, 0.0
+
+
 def measure_rounds(folder, mechanism, name, window, proven, rounds, changing):
     if mechanism == "state":
         spec = importlib.util.spec_from_file_location("convoy.fmi._native", folder / "state.so")
@@ -79,19 +94,22 @@ def measure_rounds(folder, mechanism, name, window, proven, rounds, changing):
 
     scouts.FORK_COST_S = {"fork": -1.0, "chosen": scouts.FORK_COST_S}.get(mechanism, 1e6)
     group, model, _ = new_group(folder, name)
+    scout = scout_in_python if mechanism == "python" else type(group).scout
     width, stride = 8 * len(model.inputs), proven + changing
     rows = input_rows(model, window + rounds * stride)
     times_s, cpu_s = [], time.process_time()
     for index in range(rounds):
         guesses = rows[index * stride * width :][: window * width]
         before_s = time.perf_counter()
-        done, scouted, _ = group.scout(guesses, window, 60)
+        done, scouted, _ = scout(group, guesses, window, 60)
         _, real = group.advance(guesses, proven, math.inf)
         times_s.append(time.perf_counter() - before_s)
         assert done == window and scouted.startswith(real)
         time.sleep(PAUSE_S)
-    memory = Path(f"/proc/{group._scouts.process.pid}/smaps_rollup").read_text()
-    private_mb = int(memory.split("Private_Dirty:")[1].split()[0]) / 1024
+    private_mb = math.nan
+    if process := group._scouts.process:
+        memory = Path(f"/proc/{process.pid}/smaps_rollup").read_text()
+        private_mb = int(memory.split("Private_Dirty:")[1].split()[0]) / 1024
     group._scouts.close()
     children = resource.getrusage(resource.RUSAGE_CHILDREN)
     cpu_s = time.process_time() - cpu_s + children.ru_utime + children.ru_stime

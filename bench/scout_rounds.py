@@ -13,14 +13,23 @@ from collections import defaultdict
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import numpy as np
+import zstandard
 from scout_world import Bench, prepared
 
 from convoy.examples.write import make
-from convoy.master import rings, scouting, turns, window
+from convoy.fmi import scouts
+from convoy.master import newton, proof, rings, scouting, turns, window
 from convoy.master.sheet import Sheet
 from convoy.wire import changes
 
-CASES = [("driver", 0, 5000), ("thermal", 0, 20_000), ("night", 0, 5000), ("night", 4, 5000)]
+CASES = [  # the example, its run, its pack's model if another, and the steps
+    ("driver", 0, "", 15_000),
+    ("driver", 0, "cells_fine", 15_000),
+    ("thermal", 0, "", 30_000),
+    ("thermal", 0, "cells_fine", 15_000),
+    ("night", 0, "", 15_000),
+    ("night", 4, "", 15_000),
+]
 NOISE = 1e-12  # a relative change below this is rounding, and is passed on as it is
 
 
@@ -37,8 +46,8 @@ def in_step():
     all_at_once()
 
     def offer(self, now_s, gap_s, go):
-        if not any(seat.away for seat in self._seats.values()):
-            for node in self._seats:
+        if not any(player.away for player in self._players.values()):
+            for node in self._players:
                 go(node)
 
     turns.Turns.offer = offer
@@ -62,12 +71,103 @@ def whole_rows():
     changes.unpack_changes = lambda cells, count, packed, base, skip: packed
 
 
+def xor():
+    """Each cell XOR the round before, in planes of bytes, through zstd."""
+
+    def base_cells(cells, count, base, skip):
+        known = np.frombuffer(base, np.uint64).reshape(-1, cells)[skip:] if skip >= 0 else []
+        return known[np.minimum(np.arange(count), len(known) - 1)] if len(known) else np.uint64(0)
+
+    def pack(cells, rows, base, skip):
+        new = np.frombuffer(rows, np.uint64).reshape(-1, cells)
+        changed = (new ^ base_cells(cells, len(new), base, skip)).view(np.uint8)
+        return zstandard.compress(changed.T.tobytes(), 1)
+
+    def unpack(cells, count, packed, base, skip):
+        planes = np.frombuffer(zstandard.decompress(packed), np.uint8).reshape(8 * cells, count)
+        return (planes.T.copy().view(np.uint64) ^ base_cells(cells, count, base, skip)).tobytes()
+
+    changes.pack_changes, changes.unpack_changes = pack, unpack
+
+
+def whole_windows():
+    """A scout goes back to the proven front if any of its inputs has changed."""
+    scouts._common_bytes = lambda one, other: 0
+
+
+def no_newton():
+    newton.Newton.wanted = lambda self, node, steps: None
+
+
+def newton_twice():
+    """The second ring is corrected too."""
+
+    class Both:
+        def __init__(self):
+            self.both = newton.Newton(), newton.Newton()
+
+        def follow(self, _):
+            for one, cycle in zip(self.both, [*self.cycles, [], []], strict=False):
+                one.follow(cycle)
+
+        def wanted(self, node, steps):
+            return self.both[0].wanted(node, steps) or self.both[1].wanted(node, steps)
+
+        def note_response(self, *arguments):
+            for one in self.both:
+                one.note_response(*arguments)
+
+        def improve(self, node, first, inputs):
+            return self.both[1].improve(node, first, self.both[0].improve(node, first, inputs))
+
+    def form_rings(self, cycles, form=turns.Turns._form_rings):
+        self.newton.cycles = cycles
+        form(self, cycles)
+
+    turns.Newton, turns.Turns._form_rings = Both, form_rings
+
+
+def stale_rows():
+    """What a longer window left in the sheet stays there."""
+    proof.Proof._drop_after = lambda self, node, step: (self._doubtful.add(node), self.note_rows(node))
+
+
+def smooth_horizon():
+    """The horizon moves at most 15% of a window a lap, and not with the proven front."""
+    move = scouting.Scouting._move_horizon
+
+    def slower(self):
+        before, since_s = self._horizon, self._context.now_s - self._horizon_s
+        move(self)
+        if self._turns._lap_s:
+            most = before + int(0.15 * self.window.steps * since_s / self._turns._lap_s)
+            self._horizon, self._horizon_stale = min(self._horizon, max(most, self._front() + 64)), True
+
+    scouting.Scouting._move_horizon = slower
+
+
+def settled_only():
+    """Groups outside the strongest ring run only as far as its guesses are right to three digits."""
+    ask = scouting.Scouting._ask
+
+    def shorter(self, copy, last):
+        laps = self._turns.newton._laps
+        if laps and self._turns._players[copy.node] not in self._turns._rings[0]:
+            answer, guess, _ = laps._last
+            wild = np.flatnonzero(np.abs(answer - guess) > 1e-3 * np.abs(answer))
+            settled = laps._first_step + int(wild[0]) if len(wild) else last
+            last = min(last, max(settled, self._front() + self.window.steps // 3))
+        return max(copy.sent, self._proof.matched[copy.node]) < last and ask(self, copy, last)
+
+    scouting.Scouting._ask = shorter
+
+
 def short_others():
     """A window for each group: those in no ring run only 70% as far."""
     ask = scouting.Scouting._ask
 
     def shorter(self, copy, last):
-        if self._turns._rings and self._turns._seats[copy.node] in self._turns._others:
+        if self._turns._rings and self._turns._players[copy.node] in self._turns._others:
             last = min(last, copy.sent + 1 + self.window.steps * 7 // 10)
         return ask(self, copy, last)
 
@@ -120,17 +220,26 @@ OPTIONS = {
     "work-12": work(12),
     "work-40": work(40),
     "short-others": short_others,
+    "settled-only": settled_only,
+    "smooth-horizon": smooth_horizon,
     "hold": hold,
-    "damping": lambda: correcting(damping, 1),
-    "anderson": lambda: correcting(anderson, 4),
+    "stale-rows": stale_rows,
+    "no-newton": no_newton,
+    "newton-twice": newton_twice,
+    "damping": lambda: (no_newton(), correcting(damping, 1)),
+    "anderson": lambda: (no_newton(), correcting(anderson, 4)),
+    "whole-windows": whole_windows,
+    "xor": xor,
     "whole-rows": whole_rows,
 }
 
 
 def measure(job):
-    option, (name, run, steps), seed, arguments = job
+    option, (name, run, cells, steps), seed, arguments = job
     OPTIONS[option]()  # each job has a process to itself
     example = make(name, run + 1, steps, seed)
+    pack = example.scenarios[run].units["pack"]
+    pack.model = cells or pack.model
     file = arguments[0] / f"{os.getpid()}.toml"
     file.write_text(example.scenarios[run].text(steps))
     outcome = Bench(*arguments).measure(example, file)
@@ -145,7 +254,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int)
     given = parser.parse_args()
-    print("| |", " | ".join(f"{name}-{run}" for name, run, _ in CASES), "|")
+    print("| |", " | ".join(f"{name}-{run} {cells}" for name, run, cells, _ in CASES), "|")
     with (
         prepared(make("night", 40, 1, given.seed)) as arguments,
         multiprocessing.Pool(given.jobs, maxtasksperchild=1) as pool,

@@ -19,7 +19,9 @@ static Kept *kept;
 static Cell *reading, *history;
 static int64_t step;
 
-void rewind_checkpoint(void) {
+int rewind_room(void) { return 1; }
+
+void rewind_checkpoint(int slot) {
     step = loop->step;
     memcpy(reading, loop->reading, loop->reading_cells * sizeof(Cell));
     memcpy(history, loop->history, loop->history_cells * sizeof(Cell));
@@ -31,7 +33,7 @@ void rewind_checkpoint(void) {
     }
 }
 
-void rewind_back(void) {
+void rewind_back(int slot) {
     loop->step = step;
     loop->failure.kind = NULL;
     memcpy(loop->reading, reading, loop->reading_cells * sizeof(Cell));

@@ -5,18 +5,22 @@ from array import array
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 from support import toys
+from support.stepping import World
 
 from convoy.host.survey import step_response
-from convoy.master import graph
+from convoy.master import graph, scouting
 from convoy.master.newton import Newton
 from convoy.master.proof import Proof, Trial
 from convoy.master.rings import Hop
 from convoy.master.sheet import Sheet
+from convoy.scenario.definition import Wire
 from convoy.scenario.resolve import resolve
 
 SUPPLIERS = ["ash", "birch", "cedar"]
 STEPS = 600
+SIDE_WIRES = [("x", "b"), ("switch", "c")]
 SPEC = SimpleNamespace(input_cells=1, output_cells=1)
 
 
@@ -102,3 +106,48 @@ def test_the_wild_end_of_a_long_window_is_not_guessed_again_after_a_shorter_one(
         rows = array("d", [value for value in values for _ in range(cells)]).tobytes()
         proof.take(producer, Trial(1, len(values), bytes(8 * len(values))), rows)
     assert set(array("d", sheet.inputs(reader.index, 2, 99, guessed=True))) == {1.0}
+
+
+class FloatToy(toys.Toy):
+    """Its cells hold Float64s. `memory` is its time constant, and a negative one makes it a servo."""
+
+    def __post_init__(self):
+        self.value = 10.0 + self.parameters["x0"] / 1000
+
+    def read(self):
+        return {"x": array("q", array("d", [self.value]).tobytes())[0], "switch": int(self.value > 10.5)}
+
+    def step(self, k):
+        a, b = array("d", array("q", [self.inputs["a"], self.inputs["b"]]).tobytes())
+        memory, pull = self.parameters["memory"], (b + self.inputs["c"]) / 1000
+        goal = a - self.value if memory > 0 else min(max(10 + math.sin(k / 200) - a, -1), 1)
+        self.value += (goal + pull) / abs(memory)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_control_loops_give_the_rows_of_lockstep(seed, monkeypatch):
+    """With delays, sampling, a limit, a switch, and weak paths across the cycle."""
+    corrected, improve = [], Newton.improve
+
+    def noting(newton, node, first_step, inputs):
+        corrected.append((improved := improve(newton, node, first_step, inputs)) != inputs)
+        return improved
+
+    monkeypatch.setattr(Newton, "improve", noting)
+    monkeypatch.setattr(toys, "Toy", FloatToy)
+    monkeypatch.setattr(scouting, "_WINDOW_BYTES", 256 * 40)  # toys are slow
+    world = World(seed)
+    random = world.random
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=1, round_trip_s=random.uniform(0.02, 0.08))
+    world.run(2)
+    scenario = toys.ring(SUPPLIERS, 1500, memory=random.choice([1, 3]))
+    scenario.units["u0"].parameters["memory"] = -random.randint(60, 150)
+    wires = [replace(wire, delay_steps=random.choice([1, 1, 3])) for wire in scenario.connections]
+    wires[0] = replace(wires[0], sample_steps=random.choice([1, 1, 2]))
+    wires += [Wire(f"u{random.randrange(3)}.{x}", f"u{random.randrange(3)}.{u}") for x, u in SIDE_WIRES]
+    scenario = replace(scenario, connections=tuple(wires))
+    log = world.submit(scenario)
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)
+    assert log.status().loops[0].scouts_off is None and any(corrected)
