@@ -19,6 +19,7 @@ import subprocess
 import sys
 import time
 
+import psutil
 from support import machine, running
 
 from convoy import Client
@@ -71,20 +72,30 @@ def median_s(call, repeats):
     return statistics.median(seconds)
 
 
+def live_status(watch, settle_s):
+    client = watch.client
+    watch.time("submit", ["submit", watch.fleet.folder / "scenarios"], repeats=1)
+    batch = client.batches()[-1].id
+    time.sleep(settle_s)
+    runs, busy_percent = client.status(batch), psutil.cpu_percent(0.5)
+    pace = sum(run.steps_per_s or 0 for run in runs)
+    print(
+        f"{sum(run.state == 'running' for run in runs)} running, {pace:,.0f} steps/s, CPU {busy_percent:.0f}%"
+    )
+    watch.time("status", ["status"], client.status, repeats=15)
+    watch.time("status last", ["status", "last"], lambda: client.status("last"), repeats=7)
+    watch.time("status --json", ["status", "--json"], repeats=7)
+    watch.time("status RUN", ["status", f"{batch}-1"], lambda: client.run(f"{batch}-1"), repeats=7)
+    return batch
+
+
 def night(watch, settle_s):
     client, files, out = watch.client, watch.fleet.folder / "scenarios", watch.fleet.folder / "out"
     watch.time("--help", ["--help"])
     watch.time("models", ["models"], client.models)
     watch.time("check", ["check", files], lambda: client.check(files))
     watch.time("explain files", ["explain", files], lambda: client.forecast(files))
-    watch.time("submit", ["submit", files], repeats=1)
-    batch = client.batches()[-1].id
-    time.sleep(settle_s)
-    print(f"{sum(run.state == 'running' for run in client.status(batch))} running")
-    watch.time("status", ["status"], client.status, repeats=15)
-    watch.time("status last", ["status", "last"], lambda: client.status("last"), repeats=15)
-    watch.time("status --json", ["status", "--json"], repeats=7)
-    watch.time("status RUN", ["status", f"{batch}-1"], lambda: client.run(f"{batch}-1"), repeats=7)
+    batch = live_status(watch, settle_s)
     watch.time("hosts", ["hosts"], client.hosts)
     watch.time("batches", ["batches"], client.batches)
     watch.time("explain last", ["explain", "last"], lambda: client.explain("last"))
