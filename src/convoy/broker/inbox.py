@@ -14,6 +14,7 @@ from typing import Generic, TypeVar
 T = TypeVar("T")
 
 SLICE_S = 0.03
+HURRIED_SLICE_S, HURRY_S = 0.001, 0.1
 LONGEST_WAIT_S = 1.5  # then nothing more is read until it is taken, which bounds the memory
 
 
@@ -24,11 +25,16 @@ class Inbox(Generic[T]):
         self._clock = clock
         self._call_soon = asyncio.get_running_loop().call_soon
         self._waiting: deque[tuple[float, T]] = deque()
+        self._hurried_until_s = 0.0
 
     @property
     def wait_s(self) -> float:
         """How long the oldest has waited."""
         return self._clock() - self._waiting[0][0] if self._waiting else 0.0
+
+    def hurry(self) -> None:
+        """Keep turns short for a moment: somebody waits for a handshake or a status, which take a dozen."""
+        self._hurried_until_s = self._clock() + HURRY_S
 
     def put(self, item: T) -> None:
         if not self._waiting:
@@ -36,7 +42,8 @@ class Inbox(Generic[T]):
         self._waiting.append((self._clock(), item))
 
     def _serve(self) -> None:
-        waiting, until_s = self._waiting, self._clock() + SLICE_S
+        waiting, now_s = self._waiting, self._clock()
+        until_s = now_s + (HURRIED_SLICE_S if now_s < self._hurried_until_s else SLICE_S)
         while waiting:
             now_s = self._clock()
             if now_s > until_s and now_s - waiting[0][0] < LONGEST_WAIT_S:

@@ -4,6 +4,7 @@ so a party that speaks out of its role only gets its link closed."""
 import logging
 import time
 from collections import deque
+from collections.abc import Callable
 
 from convoy.broker.core import Broker
 from convoy.broker.disk import Damaged
@@ -13,7 +14,7 @@ from convoy.log.messages import Envelope
 from convoy.wire.channel import PIECE_BYTES
 from convoy.wire.hosting import Load, Message
 from convoy.wire.link import Link
-from convoy.wire.peers import PeerMessage
+from convoy.wire.peers import Ask, PeerMessage, Survey
 from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, Reply, Rows
 from convoy.wire.stepping import FromHost
 
@@ -29,7 +30,8 @@ class PeerLinks:
     message_type = Envelope | PeerMessage
     broker: Broker
 
-    def __init__(self) -> None:
+    def __init__(self, on_survey: Callable[[], None] = lambda: None) -> None:
+        self._on_survey = on_survey
         self._links: dict[str, list[Link]] = {}
         self._received_bytes: dict[Link, int] = {}  # by the last tick
 
@@ -42,8 +44,13 @@ class PeerLinks:
                 self.broker.cluster.logs.peer_arriving(link.peer.name)
 
     def send(self, peer: str, message: Envelope | PeerMessage, bulk: bool = False) -> None:
+        self._notice(message)
         if links := self._links.get(peer):
             (links[-1].send_bulk if bulk else links[-1].send)(message)
+
+    def _notice(self, message: Envelope | PeerMessage) -> None:
+        if type(message) is Ask and type(message.question) is Survey:
+            self._on_survey()
 
     def close_unwelcome(self) -> None:
         for link in [link for links in self._links.values() for link in links]:
@@ -58,6 +65,7 @@ class PeerLinks:
         if isinstance(message, Envelope):
             self.broker.cluster.logs.receive(link.peer.name, message)
             return
+        self._notice(message)
         try:
             self.broker.from_peer(link.peer.name, message)
         except Refused as error:
