@@ -6,7 +6,8 @@ import shutil
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -15,7 +16,7 @@ from convoy.broker.disk import SWEEP_BYTES, Damaged, Disk
 from convoy.broker.disk_driver import DiskDriver
 from convoy.broker.witness import Witness
 from convoy.errors import ConvoyError, Refused
-from convoy.log.model import Batch, Cut, Put, Record
+from convoy.log.model import DIRECTORY, Batch, Cut, Put, Record
 from convoy.wire.records import Kind
 
 NOTHING = Batch([], {}, None)
@@ -228,7 +229,7 @@ async def fill_the_disk(folder):
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, limits[1]))
     index = driver.logs.append("run", Kind.ROWS, 1, bytes(4 << 20))
-    await until(lambda: driver.trouble)
+    await until(lambda: "logs.sqlite" in str(driver.trouble))
     assert driver.logs.saved_index("run") < index
     assert driver.logs.waiting_for("run") == ["a"]
     resource.setrlimit(resource.RLIMIT_FSIZE, limits)
@@ -244,7 +245,68 @@ def test_a_full_disk_stops_the_replica_until_there_is_room(tmp_path):
     assert "the disk takes no writes" in child.stderr
 
 
-if __name__ == "__main__":
-    from pathlib import Path
+async def make_room(folder, filled_by):
+    driver = DiskDriver("a", folder / "data", None, lambda *_: None, Deaf())
+    logs, running = driver.logs, asyncio.create_task(driver.run())
 
-    asyncio.run(fill_the_disk(Path(sys.argv[1])))
+    async def save(log, size_bytes):
+        index = logs.append(log, Kind.ROWS, 1, bytes(size_bytes))
+        await until(lambda: logs.saved_index(log) >= index or (driver.trouble and log == "new"))
+
+    for log in (DIRECTORY, "old", "new"):
+        logs.create(log, "a")
+        await until(lambda log=log: logs.leads(log))
+    for _ in range(50):
+        await save("old", 1 << 20)
+    if filled_by == "others":
+        with suppress(OSError), (folder / "film").open("wb", buffering=0) as film:
+            while film.write(bytes(1 << 20)):
+                pass
+    while not driver.trouble:
+        await save("new", 1 << 20)
+    assert logs.waiting_for("new") == ["a"] and not driver.free_bytes()
+    await until(lambda: logs.leads(DIRECTORY))
+    await save(DIRECTORY, 100)
+    logs.delete("old")
+    await until(lambda: logs.leads("new"))
+    for _ in range(10):
+        await save("new", 1 << 20)
+    assert driver.trouble is None, driver.trouble
+    running.cancel()
+
+
+@pytest.mark.parametrize("filled_by", ["runs", "others"])
+def test_a_full_disk_takes_a_deletion_and_then_goes_on(tmp_path, filled_by):
+    on_a_small_disk = [
+        "unshare",
+        "-rm",
+        "sh",
+        "-c",
+        'mount -t tmpfs -o size=256m small "$0" && "$@"',
+        tmp_path,
+    ]
+    if not shutil.which("unshare") or subprocess.run([*on_a_small_disk, "true"]).returncode:
+        pytest.skip("no file system can be mounted here")
+    command = [*on_a_small_disk, sys.executable, __file__, tmp_path, filled_by]
+    child = subprocess.run(command, capture_output=True, text=True)
+    assert child.returncode == 0, child.stderr
+    assert "the disk is full" in child.stderr
+
+
+if __name__ == "__main__":
+    folder = Path(sys.argv[1])
+    asyncio.run(make_room(folder, sys.argv[2]) if sys.argv[2:] else fill_the_disk(folder))
+
+
+def test_a_large_commit_is_a_few_statements(tmp_path):
+    """After each statement its thread waits for the GIL, which a busy event loop keeps for 5 ms."""
+    logs = [f"run-{number}" for number in range(3000)]
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(*(record(index) for index in range(1, 400))))
+        statements = []
+        disk._writer.set_trace_callback(statements.append)
+        changes = [Cut("run", 1), *(Put(log, record(1, bytes(6000))) for log in logs)]
+        disk.commit(Batch(changes, dict.fromkeys(logs, b"head"), None))
+        assert len(statements) < 20
+        assert disk.record(logs[-1], 1) == record(1, bytes(6000))
+        assert disk.record("run", 399) is None

@@ -146,8 +146,9 @@ class Broker:
         self.work(now_s)
         self._masters.tick(now_s, unix_s, wait_s)
 
-    def work(self, now_s: float) -> None:
-        self._tasks.run(now_s)
+    def work(self, now_s: float) -> bool:
+        """Does a slice of what is ready. True if more is."""
+        return self._tasks.run(now_s)
 
     def _beat(self) -> None:
         free_bytes, failing = self._shell.disk_state()

@@ -49,7 +49,7 @@ _TURN_SCENARIOS = 16
 _TURN_BYTES = 256 << 10
 _PARCEL_RUNS = 100
 _PARCEL_BYTES = 4 << 20
-_PARCELS_AT_ONCE = 4
+_PARCELS_AT_ONCE = 12  # each takes several commits in a row, which are slow on a busy broker
 _USABLE_SHARE = (
     0.97  # of a disk's free bytes; the rest is for the store's own, and for the entry that deletes
 )

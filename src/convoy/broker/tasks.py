@@ -122,14 +122,15 @@ class Tasks:
             await over
         return future.value if future.done else None
 
-    def run(self, now_s: float) -> None:
-        """Do one turn: what is due and ready now, but not what that makes ready."""
+    def run(self, now_s: float) -> bool:
+        """Do one turn: what is due and ready now, but not what that makes ready. True if there is such."""
         self.now_s = now_s
         while self._timers and self._timers[0][0] <= now_s:
             heapq.heappop(self._timers)[2].set(None)
         ready, self._ready = self._ready, deque()
         for action in ready:
             action()
+        return bool(self._ready)
 
 
 class Signal:

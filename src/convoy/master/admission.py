@@ -11,7 +11,7 @@ from convoy.master.context import Context
 from convoy.master.opening import Opening
 from convoy.master.run import Run
 
-_FULL_S = 0.4  # a broker takes no more runs while steps wait this long for it
+_FULL_S = 0.25  # a broker takes no more runs while steps wait this long for it
 _BURST_RUNS = 192
 _RUNS_A_TICK = 8
 _MOST_INITIALISING = 192

@@ -1,0 +1,36 @@
+"""Steps wait for a busy broker, and let the rest of its work through."""
+
+import asyncio
+
+from convoy.broker.inbox import LONGEST_WAIT_S, SLICE_S, Inbox
+
+
+def turns(count, cost_s):
+    """What is taken in each turn of the loop."""
+    taken, now_s = [[]], 0.0
+
+    def take(item, _):
+        nonlocal now_s
+        now_s += cost_s
+        taken[-1].append(item)
+
+    async def serve():
+        inbox = Inbox(take, lambda: now_s)
+        for item in range(count):
+            inbox.put(item)
+        while sum(map(len, taken)) < count:
+            await asyncio.sleep(0)
+            taken.append([])
+        assert inbox.wait_s == 0
+
+    asyncio.run(serve())
+    assert [item for turn in taken for item in turn] == list(range(count))
+    return [len(turn) for turn in taken if turn]
+
+
+def test_a_turn_of_the_loop_takes_one_slice():
+    assert turns(100, SLICE_S / 9.5) == [10] * 10
+
+
+def test_what_has_waited_too_long_is_taken_before_more_is_read():
+    assert turns(100, LONGEST_WAIT_S / 9.5) == [1] * 9 + [91]
