@@ -18,7 +18,7 @@ class Link(NamedTuple):
     offset: float = 0.0
 
 
-class _Unit:
+class Unit:
     def __init__(self, fmu: Path, folder: Path, parameters: dict):
         description = fmpy.read_model_description(fmu, validate=False)
         self.version = description.fmiVersion[0]
@@ -44,24 +44,35 @@ class _Unit:
         get, references = self._call("get", variable), [variable.valueReference]
         return list(get(references, math.prod(variable.shape))) if variable.shape else get(references)[0]
 
+    def start(self) -> None:
+        self.instance.exitInitializationMode()
+
+    def step(self, time_s: float, step_s: float) -> None:
+        self.instance.doStep(time_s, step_s)
+
     def read(self) -> dict:
         return {variable.name: self._get(variable) for variable in self.outputs}
 
 
-def run(fmus: dict[str, tuple[Path, dict]], links: list[Link], step_s: float, steps: int) -> list[dict]:
+def run(
+    fmus: dict[str, tuple[Path, dict]], links: list[Link], step_s: float, steps: int, unit=Unit
+) -> list[dict]:
     """Rows 0 to `steps`, each by UNIT.VARIABLE. `fmus` has each unit's file and parameters."""
     with tempfile.TemporaryDirectory() as folder:
-        units = {name: _Unit(fmu, Path(folder, name), values) for name, (fmu, values) in fmus.items()}
+        units = {name: unit(fmu, Path(folder, name), values) for name, (fmu, values) in fmus.items()}
 
         def read() -> dict:
             return {
-                f"{name}.{key}": value for name, unit in units.items() for key, value in unit.read().items()
+                f"{name}.{key}": value for name, each in units.items() for key, value in each.read().items()
             }
 
         def feed(link: Link, row: dict) -> None:
             name, variable = link.target.split(".", 1)
             value = row[link.source]
-            units[name].set(variable, value if link.factor is None else link.factor * value + link.offset)
+            units[name].set(
+                variable,
+                value if link.factor is None or isinstance(value, int) else link.factor * value + link.offset,
+            )
 
         reading = read()
         for _ in units:
@@ -70,13 +81,13 @@ def run(fmus: dict[str, tuple[Path, dict]], links: list[Link], step_s: float, st
             before, reading = reading, read()
             if repr(before) == repr(reading):
                 break
-        for unit in units.values():
-            unit.instance.exitInitializationMode()
+        for each in units.values():
+            each.start()
         rows = [read()]
         for k in range(1, steps + 1):
             for link in links:
                 feed(link, rows[max(k - link.delay_steps, 0) // link.sample_steps * link.sample_steps])
-            for unit in units.values():
-                unit.instance.doStep((k - 1) * step_s, step_s)
+            for each in units.values():
+                each.step((k - 1) * step_s, step_s)
             rows.append(read())
         return rows
