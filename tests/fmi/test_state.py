@@ -120,3 +120,8 @@ def test_the_evidence_sweeps_an_inputs_range_if_the_model_can_take_it(tmp_path, 
     model = unpack(fmus.pack(tmp_path / "ranged.fmu", content), tmp_path / "unpacked")
     found = qualify.evidence(model, steps=200, budget_s=60)
     assert found.inputs_varied and found.probe.restores == restores
+
+
+def test_a_model_that_ends_within_the_probe_may_have_snapshots(bench, monkeypatch):
+    monkeypatch.setattr(qualify, "_FEWEST_PROBED_STEPS", 4)  # this one ends at step 5
+    assert qualify.probe(bench.model("terminate")).restores

@@ -22,6 +22,7 @@ from convoy.fmi.model import Model
 from convoy.fmi.trial import Outcome, Pass, Task, has_range
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
+_FEWEST_PROBED_STEPS = 20
 
 
 class Probe(Struct, frozen=True):
@@ -67,7 +68,9 @@ def probe(model: Model, timeout_s: float = 60) -> Probe:
             for state, one in zip(saved.items(), restored, strict=True)
         ]
         problem = _restore_problem(first, saving[0], restores) if saving else NOT_DECLARED
-        return _verdict(first, second, problem or first.problem)
+        # A model may end by itself within the probe's steps, and yet live for many of a run's shorter ones.
+        cut_short = first.problem if len(first.rows) < _FEWEST_PROBED_STEPS else None
+        return _verdict(first, second, problem or cut_short)
 
 
 def evidence(
