@@ -1,6 +1,6 @@
 """Fails one broker after another during the night, and times each stage until its runs save again.
 
-python bench/takeover.py --steps 6000
+python bench/takeover.py --steps 12000
 
 Every time counts from the fault. The brokers note the stages up to `saved`, which is when a majority first
 holds a step that the old master had not saved. A client asks for the batch's status every 50 ms: `shown` is
@@ -79,7 +79,9 @@ def strike(nodes: Nodes, client: Client, batch: str, kind: str, broker: str) -> 
         os.kill(pid, signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
     while waiting:
         for run in client.status(batch):
-            if run.id in waiting and run.master not in (broker, None) and run.saved_step is not None:
+            if run.state in ENDED and run.master == broker:
+                waiting.discard(run.id)
+            elif run.id in waiting and run.master not in (broker, None) and run.saved_step is not None:
                 answers = fault.shown.setdefault(run.id, [])
                 answers.append((time.monotonic(), run.saved_step))
                 if run.saved_step > answers[0][1] or run.state in ENDED:
@@ -114,13 +116,13 @@ def report(faults: list[Fault], folder: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--runs", type=int)
-    parser.add_argument("--steps", type=int, default=6000)
+    parser.add_argument("--steps", type=int, default=12000)
     parser.add_argument("--faults", type=int, default=6)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-scouts", action="store_true")
     options = parser.parse_args()
     print(machine())
-    with tempfile.TemporaryDirectory() as notes:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as notes:
         paths = [str(Path(__file__).resolve().parent / "takeover_probe"), os.environ.get("PYTHONPATH")]
         os.environ.update(PYTHONPATH=os.pathsep.join(filter(None, paths)), CONVOY_TAKEOVER_NOTES=notes)
         example = make("night", options.runs, options.steps, options.seed)

@@ -112,6 +112,14 @@ def test_a_rolling_restart_never_leaves_a_run_without_a_master_for_long():
     assert cluster.rows(runs[0]) == toys.lockstep(ring(200))
 
 
+def test_a_busy_broker_whose_beats_are_late_is_not_shown_down():
+    cluster = Cluster()
+    cluster.run(1)
+    cluster["b1"].broker.tick = lambda *_: None
+    cluster.run(5)
+    assert cluster.demand(rq.GetBrokers(), "b2").brokers[0].state == "up"
+
+
 def test_a_full_disk_stops_that_replica_only():
     cluster = Cluster()
     runs = cluster.submit([ring(60)] * 3)
@@ -123,6 +131,27 @@ def test_a_full_disk_stops_that_replica_only():
     assert {status.state for status in cluster.status(runs[:3], "b1")} == {"finished"}
     cluster["b1"].disk.full = False
     cluster.until(lambda: all(cluster["b1"].logs.ended(run) for run in runs))
+
+
+@pytest.mark.parametrize("full", ["b1 b2", "b1 b2 b3"])
+def test_runs_can_be_deleted_while_a_majority_of_the_disks_is_full(full):
+    cluster = Cluster()
+    old, new = cluster.submit([ring(2), ring(200)])
+    cluster.finish([old])
+    for name in full.split():
+        cluster[name].disk.nearly_full = True
+    cluster.run(2)
+    records = [len(machine.disk.cache.records[new]) for machine in cluster.machines.values()]
+    [status] = cluster.status([new])
+    assert (status.state, status.waiting_for) == ("stalled", full.split())
+    cluster.demand(rq.Delete(old), "b1")
+    cluster.run(1)
+    assert [len(machine.disk.cache.records[new]) for machine in cluster.machines.values()] == records
+    for machine in cluster.machines.values():
+        assert machine.runs() == {new}
+        machine.disk.nearly_full = False
+    cluster.finish([new])
+    assert cluster.rows(new) == toys.lockstep(ring(200))
 
 
 def test_an_override_says_what_may_be_lost_and_then_ends_the_stall():
