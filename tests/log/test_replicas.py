@@ -6,7 +6,6 @@ from sim.disk import Image
 
 from convoy.errors import Refused, Unavailable
 from convoy.log.election import CHORES_A_TICK
-from convoy.log.logs import Risk
 from convoy.log.messages import Ack, Retire, payload_bytes
 from convoy.log.model import DIRECTORY, MAX_RECORD_BYTES
 from convoy.log.replication import APPEND_BYTES, PEER_WINDOW_BYTES
@@ -208,14 +207,13 @@ def test_a_change_to_dead_members_does_not_begin():
 
 def test_an_override_ends_a_stall_and_says_what_is_at_risk():
     cluster = founded()
-    index = cluster["b"].saved_index(LOG)
     assert cluster["b"].at_risk("a") == []
     with pytest.raises(Refused, match="a is alive"):
         cluster["b"].override("a")
     cluster.kill("a")
     cluster.restart("b")
     cluster.clock.run(10)
-    assert cluster["b"].at_risk("a") == [Risk(LOG, ("b", "c"), index, index)]
+    assert cluster["b"].at_risk("a") == [LOG]
     cluster["c"].override("a")
     cluster.save(LOG)
     cluster.expect_everything(LOG, "bc")
@@ -229,7 +227,7 @@ def test_an_override_lets_the_last_survivor_go_on_above_any_epoch_of_the_lost():
     cluster = founded(least_copies=1)
     cluster.kill("ab")
     cluster.clock.run(5)
-    assert [risk.survivors for risk in cluster["c"].at_risk("ab")] == [("c",)]
+    assert cluster["c"].at_risk("ab") == [LOG]
     cluster["c"].override("ab")
     cluster.save(LOG)
     assert cluster.users["c"].epochs[LOG] > 1_000_000

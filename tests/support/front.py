@@ -111,7 +111,7 @@ class Machine(SimBroker):
         pass
 
     def disk_state(self):
-        return self.free_bytes, self.disk.full
+        return self.free_bytes, self.disk.full or self.disk.nearly_full
 
     def became_master(self, log, epoch):
         self.broker.became_master(log, epoch, self.cluster.now_s)

@@ -81,6 +81,7 @@ class Story(Faults):
         broker_faults = [
             self.crash, self.cut_power, self.cut_all_power, self.swap_disk, self.damage_record,
             self.fill_disk, self.slow_disk, self.pause, self.partition, self.cut_one_way,
+            self.nearly_fill_disk,
             self.degrade_network, self.stop_gently, self.add_broker, self.replace_broker,
             self.overload,
         ]  # fmt: skip
