@@ -104,6 +104,25 @@ def test_a_failure_ends_a_run_in_which_a_block_reaches_past_it():
     assert log.rows() == toys.lockstep(scenario)[:50]
 
 
+def test_a_run_pauses_for_an_unreachable_supplier_whose_unit_has_taken_its_last_step():
+    world, ring = world_of(), toys.ring(SUPPLIERS, 400)
+    world.supplier("cedar", hosts=1)
+    scenario = replace(ring, units={**ring.units, "early": Unit("cedar/toy")})
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().saved_step > 20)
+    host = world.hosts["cedar-1"]
+    host.cut = True
+    host.hang_up()
+    world.run(4)
+    saved_step = log.status().saved_step
+    world.run(60)
+    status = log.status()
+    assert (status.state, status.waiting_for, status.saved_step) == ("stalled", ["cedar"], saved_step)
+    host.cut = False
+    assert world.finish() < 2
+    assert log.rows() == toys.lockstep(scenario)
+
+
 def test_a_group_that_has_taken_its_last_step_does_not_hold_up_a_drain():
     world, ring = world_of(), toys.ring(SUPPLIERS, 400)
     world.supplier("cedar")

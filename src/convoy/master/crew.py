@@ -88,14 +88,18 @@ class Crew:
         return self._record
 
     def lacking(self) -> list[Node]:
-        """The groups that have steps left, no host in reach, and no other host to go to."""
+        """The groups that have no host in reach, and no other host to go to."""
         return [
             node
             for node in self._flow.nodes
-            if node.real < self._flow.end_step
-            and (node.copy is None or node.copy.host.quiet_s >= UNREACHABLE_S)
-            and not self._candidates(node)
+            if (node.copy is None or node.copy.host.quiet_s >= UNREACHABLE_S) and self._is_stranded(node)
         ]
+
+    def _is_stranded(self, node: Node) -> bool:
+        if node.real < self._flow.end_step:
+            return not self._candidates(node)
+        # Promise 3 pauses a run even for a supplier that is done, unless its host was drained.
+        return node.copy is not None and not self._context.hosts.reachable(node.group.supplier)
 
     def _candidates(self, node: Node) -> list[Host]:
         shunned = self.histories[node].shunned.items()

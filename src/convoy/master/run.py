@@ -43,6 +43,7 @@ class Run:
         self._failures: dict[Node, Failure] = {}
         self._rewinds: Counter[Stage] = Counter()
         self._ticks = 0
+        self._paused = False  # for an unreachable supplier. Rows that others can still compute wait here.
         self._end_index: int | None = None
         self.over = False  # its end is saved
         self.phase: Opening | Crew = Opening(self.flow, self.roster, context, len(job.plan.units))
@@ -78,6 +79,7 @@ class Run:
             self._follow(self.phase)
             return
         self._ticks += 1
+        self._paused = any(not self._context.hosts.reachable(n.group.supplier) for n in self.phase.lacking())
         try:
             for stage in self.flow.stages:
                 if self._failures and self.flow.overshoots(stage):
@@ -260,6 +262,8 @@ class Run:
         """Append new places, then rows, and the end once it has been reached."""
         flow = self.flow
         self._write_places()
+        if self._paused:
+            return
         self.saver.write(due)
         if self.saver.written_step < flow.end_step:
             return
