@@ -168,3 +168,7 @@ def test_written_off_brokers_that_come_back_do_not_form_a_second_cluster(night):
         with Client(night.fleet.profile) as client:
             assert {run.master for run in client.statuses([batch]).runs} <= {"broker-3", None}
     night.assert_matches_reference(night.client.wait(batch))
+    night.fleet.kill("broker-3", *lost)
+    night.fleet.start(*lost)  # they remember, with nobody to remind them
+    until(lambda: all(open_log(node).count('"listening"') == 3 for node in night.fleet.status(*lost)))
+    assert [get(night, name, "/health") for name in lost] == [(503, "removed\n")] * 2

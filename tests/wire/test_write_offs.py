@@ -1,5 +1,7 @@
 """Nobody who has heard of a write-off speaks with that broker again."""
 
+from unittest.mock import Mock
+
 import pytest
 from support.net import Keys, Note, Recorder, broker, on_uvloop, until
 
@@ -50,5 +52,6 @@ def test_the_file_binds_only_its_cluster_and_bears_a_torn_line(tmp_path):
 
 def test_a_party_that_cannot_write_the_file_still_refuses(tmp_path):
     write_offs = WriteOffs(tmp_path / "missing", "cluster")
-    assert write_offs.admits("broker-1", LOST)
-    assert not write_offs.admits("broker-2", [])
+    write_offs.add(LOST)
+    with pytest.raises(Unavailable):
+        write_offs.watch(Mock(), "broker-2")

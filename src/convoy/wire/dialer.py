@@ -25,7 +25,7 @@ from convoy.wire.channel import FRAME_LIMIT_BYTES, HANDSHAKE_LIMIT_S, Handler, L
 from convoy.wire.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome
 from convoy.wire.identity import Certificate, Credentials, Denied, Identity
 from convoy.wire.route import Route, describe_proxy, public_tls, split_address
-from convoy.wire.write_offs import WriteOffs, notice
+from convoy.wire.write_offs import WriteOffs
 
 log = logging.getLogger(__name__)
 picows_log = logging.getLogger("convoy.wire.picows")
@@ -104,8 +104,9 @@ class Greeter:
         # Or any authority that this machine trusts could let someone sit in the middle.
         if self.public_tls and hashlib.sha256(link.tls_certificate()).digest() not in challenge.public_tls:
             raise Denied(f"its TLS certificate is not the one that the broker serves; {_NAME_THE_PROXY}")
-        if self._write_offs and not self._write_offs.admits(peer.name, challenge.written_off):
-            raise Unavailable(notice(peer.name))  # not Denied: the others may only be out of reach
+        if self._write_offs:
+            self._write_offs.watch(link, peer.name)
+            link.on_write_offs = self._write_offs.add
         return peer
 
 
@@ -237,10 +238,7 @@ async def dial(
             log.warning("cannot save the renewed certificate in %s: %s", credentials.folder, error.strerror)
 
     def establish(link: Link, broker: Identity, _: Welcome | Enrolled) -> None:
-        if broker.name in write_offs.names:  # since its Challenge
-            raise Unavailable(notice(broker.name))
-        write_offs.watch(link, broker.name)
-        link.on_certificate, link.on_write_offs = renew, write_offs.add
+        link.on_certificate = renew
         link.establish(broker, handler, message_type, SILENCE_LIMIT_S)
 
     write_offs, is_broker = credentials.write_offs, credentials.identity.role == "broker"

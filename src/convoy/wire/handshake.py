@@ -28,7 +28,6 @@ class Challenge(_Step):
     nonce: bytes
     signature: bytes
     public_tls: bytes = b""  # the SHA-256s of the public TLS certificates that it serves; signed too
-    written_off: frozenset[str] = frozenset()
 
 
 class Proof(_Step):

@@ -164,14 +164,14 @@ class Server:
         peer = certificate.identity
         if self.is_revoked(certificate):
             raise Denied(f"the credentials of {peer} were revoked; ask the operator for a new invitation")
+        if self._written_off:  # before any refusal, so that one of them hears it too
+            link.send_write_offs(self._written_off)
         accepted = self._accept(peer)
         if accepted is None:
             raise Denied(f"{peer} is not allowed to connect")
         self._links[link] = certificate
         link.send(Welcome())
         link.establish(peer, *accepted, _SILENCE_LIMIT_S[peer.role])
-        if self._written_off:  # perhaps since its Challenge
-            link.send_write_offs(self._written_off)
         self._renew(link, certificate)
 
     async def enrol(self, request: Enrol, source: str) -> bytes:
@@ -272,8 +272,7 @@ class _Doorman:
         self._server.watch(link)
         public_tls = b"".join(self._server.public_sha256s.values())
         signature = self._credentials.sign(handshake.statement("broker", *self._context) + public_tls)
-        der, written_off = self._credentials.certificate.der, self._credentials.write_offs.names
-        link.send(Challenge(der, self._nonce, signature, public_tls, written_off))
+        link.send(Challenge(self._credentials.certificate.der, self._nonce, signature, public_tls))
 
     def received(self, link: Link, message: Proof | Enrol) -> None:
         try:

@@ -11,12 +11,14 @@ from pathlib import Path
 from typing import Protocol
 from weakref import WeakKeyDictionary
 
+from convoy.errors import Unavailable
+
 log = logging.getLogger(__name__)
 
 WRITE_OFFS_FILE = "written-off"
 
 
-def notice(broker: str) -> str:
+def _notice(broker: str) -> str:
     return f"an operator has written {broker} off; take it out of this machine's list of brokers"
 
 
@@ -35,15 +37,11 @@ class WriteOffs:
         self.names: frozenset[str] = frozenset()
         self._read()
 
-    def admits(self, broker: str, told: Iterable[str]) -> bool:
-        """Whether to speak with a broker that says these are written off. If so, it is believed."""
-        self._read()
-        if broker not in self.names:
-            self.add(told)
-        return broker not in self.names
-
     def watch(self, link: _Link, broker: str) -> None:
-        """The link will be closed if that broker is written off."""
+        """Raises Unavailable if that broker is written off, and closes the link should it ever be."""
+        self._read()
+        if broker in self.names:
+            raise Unavailable(_notice(broker))  # not Denied: the others may only be out of reach
         self._links[link] = broker
 
     def add(self, names: Iterable[str]) -> None:
@@ -65,4 +63,4 @@ class WriteOffs:
         self.names = self.names.union(names)
         for link, broker in list(self._links.items()):
             if broker in self.names:
-                link.close(notice(broker))
+                link.close(_notice(broker))
