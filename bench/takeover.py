@@ -1,6 +1,6 @@
 """Fails one broker after another during the night, and times each stage until its runs save again.
 
-python bench/takeover.py --steps 12000
+python bench/takeover.py --steps 5000
 
 Every time counts from the fault. The brokers note the stages up to `saved`, which is when a majority first
 holds a step that the old master had not saved. A client asks for the batch's status every 50 ms: `shown` is
@@ -116,7 +116,7 @@ def report(faults: list[Fault], folder: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--runs", type=int)
-    parser.add_argument("--steps", type=int, default=12000)
+    parser.add_argument("--steps", type=int, default=5000)
     parser.add_argument("--faults", type=int, default=6)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-scouts", action="store_true")

@@ -83,6 +83,7 @@ def test_a_leaving_broker_is_not_forgotten_while_a_change_of_members_may_need_it
     assert "b1" in listed(cluster, "b2")
     monkeypatch.undo()
     cluster.until(lambda: "b1" not in cluster["b2"].broker.cluster.directory.brokers, 20)
+    cluster["b1"].kill()  # a real one turns clients away from now on
     assert {status.state for status in cluster.finish(runs)} == {"finished"}
 
 

@@ -37,15 +37,15 @@ def test_a_calm_cluster_notices_a_death_within_a_second(cluster):
 
 
 def test_a_master_that_grows_ever_busier_is_not_deposed_but_its_death_is_still_noticed(cluster):
-    for duration_s in (0.5, 0.8, 1.3, 2.0, 2.7, 2.7, 2.7):
+    for duration_s in (0.55, 0.8, 1.3, 2.0, 2.7, 2.7, 2.7):
         stall(cluster, "a", duration_s)
     assert cluster.checker.truth[LOG].masters == {1: "a"}
     assert noticing_s(cluster, "a") < 3.1
 
 
 def test_a_broker_that_has_itself_been_late_gives_the_others_longer(cluster):
-    stall(cluster, "abc", 1.0)
-    stall(cluster, "a", 1.5)
+    stall(cluster, "bc", 0.6)
+    stall(cluster, "a", 1.0)
     assert cluster.checker.truth[LOG].masters == {1: "a"}
 
 
@@ -54,6 +54,31 @@ def test_neither_old_load_nor_an_outage_delays_the_next_verdict(cluster, stall_s
     stall(cluster, "a", stall_s)
     cluster.clock.run(calm_s)
     assert noticing_s(cluster, "a") < 0.9
+
+
+def test_a_broker_that_was_itself_cut_off_or_paused_is_no_slower_to_judge_others(cluster):
+    cluster.isolate("b")
+    cluster.clock.run(2)
+    cluster.network.heal()
+    cluster.clock.run(1)
+    stall(cluster, "b", 2)
+    assert noticing_s(cluster, "a") < 0.9
+
+
+def test_a_log_waits_for_nobody_while_a_majority_elects(cluster):
+    cluster.kill("a")
+    cluster["c"].peer_closed("a")
+    while not cluster.leaders(LOG):
+        assert cluster["b"].waiting_for(LOG) == cluster["c"].waiting_for(LOG) == []
+        cluster.clock.run(0.01)
+
+
+def test_a_confirmation_ends_once_all_have_answered(cluster):
+    answers = []
+    cluster["a"].confirm([LOG], answers.append)
+    cluster["a"].hand_over(LOG, "b")
+    cluster.clock.run(0.1)
+    assert answers == [set()]
 
 
 def test_a_peer_is_alive_while_a_large_envelope_of_its_arrives(cluster):

@@ -17,6 +17,7 @@ class _Round:
     until_s: float
     unproven: dict[str, tuple[Lead, set[str]]]  # with the brokers that have agreed
     proven: set[str]
+    awaited: set[str]  # the brokers that have yet to answer
 
 
 class Confirmations:
@@ -30,7 +31,7 @@ class Confirmations:
     def begin(self, logs: Iterable[str], done: Callable[[set[str]], None]) -> None:
         node = self._node
         self._serial += 1
-        round_ = self._rounds[self._serial] = _Round(done, node.now_s + CONFIRM_S, {}, set())
+        round_ = self._rounds[self._serial] = _Round(done, node.now_s + CONFIRM_S, {}, set(), set())
         questions: dict[str, dict[str, int]] = {}
         for log in logs:
             replica = node.replicas.get(log)
@@ -39,6 +40,7 @@ class Confirmations:
                 for peer in replica.members.everyone:
                     if peer != node.name and peer in node.present(replica):
                         questions.setdefault(peer, {})[log] = replica.lead.epoch
+        round_.awaited.update(questions)
         for peer, epochs in questions.items():
             node.outbox.send_now(peer, Confirm(self._serial, epochs))
         self.on_confirmed(node.name, Confirmed(self._serial, list(round_.unproven)))
@@ -65,12 +67,14 @@ class Confirmations:
             if replica.lead is lead and node.majority(replica.members, agreed):
                 del round_.unproven[log]
                 round_.proven.add(log)
-        if not round_.unproven:
+        round_.awaited.discard(peer)
+        if not (round_.unproven and round_.awaited):
             self._finish(confirmed.serial)
 
     def poll(self) -> None:
-        for serial in [serial for serial, r in self._rounds.items() if self._node.now_s >= r.until_s]:
-            self._finish(serial)
+        for serial, round_ in list(self._rounds.items()):
+            if self._node.now_s >= round_.until_s or round_.awaited.isdisjoint(self._node.peers.alive):
+                self._finish(serial)
 
     def _finish(self, serial: int) -> None:
         round_ = self._rounds.pop(serial)

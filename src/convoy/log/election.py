@@ -15,6 +15,7 @@ FIRST_RETRY_S = 0.2
 BALLOT_S = 1.0
 LONGEST_RETRY_S = 3.0
 CHORES_A_TICK = 25
+_HOPEFUL_TRIES = 3
 OVERRIDE_EPOCHS = 1 << 24  # an override skips past any epoch that the lost majority may have used
 
 
@@ -75,6 +76,12 @@ class Elections:
         for replica in urgent + nsmallest(CHORES_A_TICK, chores, key=self._due_s.__getitem__):
             self._campaign(replica)
             self.review(replica)
+
+    def is_hopeful(self, replica: Replica) -> bool:
+        """Whether an election has only just begun, and lacks nobody as far as this broker can tell."""
+        members = replica.members
+        young = replica.tries <= _HOPEFUL_TRIES and not replica.behind
+        return young and members is not None and self._may_stand(replica, members)
 
     def promise(self, replica: Replica, epoch: int) -> None:
         """Fences off all lower epochs."""

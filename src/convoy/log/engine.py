@@ -114,7 +114,7 @@ class Engine:
         node = self._node
         if self._ticked_at_s is not None:
             node.now_s += min(now_s - self._ticked_at_s, LONGEST_TICK_S)
-            node.peers.own_gaps.note(now_s - self._ticked_at_s, node.now_s)
+            node.peers.ticked(now_s - self._ticked_at_s, node.now_s)
         self._ticked_at_s = now_s
         if node.outbox.writing and node.now_s > self._writing_since_s + HUNG_DISK_S:
             node.peers.mute = True

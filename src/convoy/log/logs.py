@@ -111,9 +111,9 @@ class Logs(Engine):
             return [node.name]
         if replica.lead and replica.members:
             counted = {node.name} | {peer for peer, p in replica.lead.progress.items() if p.counts}
-            if node.majority(replica.members, counted & present):
+            if not replica.lead.open or node.majority(replica.members, counted & present):
                 return []
-        elif replica.master is not None:
+        elif replica.master is not None or self._elections.is_hopeful(replica):
             return []
         members = replica.members
         names = members.everyone if members and not node.overridden(members) else replica.head.involved

@@ -14,7 +14,7 @@ LEAST_SILENCE_S, MOST_SILENCE_S = 0.8, 3.0
 CLOSED_SILENCE_S = 0.3
 ENVELOPE_BYTES = 4 << 20
 _PATIENCE = 2.0  # times the longest recent gap
-_HALF_LIFE_S = 30.0  # of the memory of a gap
+_HALF_LIFE_S = 20.0  # of the memory of a gap
 _FIRST_GAP_S = 0.75  # assumed at our start
 
 
@@ -34,12 +34,16 @@ class _Gaps:
     _gap_s: float = _FIRST_GAP_S
     _at_s: float = 0.0
 
-    def longest_s(self, now_s: float) -> float:
+    def _longest_s(self, now_s: float) -> float:
         return self._gap_s * math.exp2((self._at_s - now_s) / _HALF_LIFE_S)
 
+    def silence_s(self, now_s: float) -> float:
+        return min(max(_PATIENCE * self._longest_s(now_s), LEAST_SILENCE_S), MOST_SILENCE_S)
+
     def note(self, gap_s: float, now_s: float) -> None:
-        if self.longest_s(now_s) < gap_s < MOST_SILENCE_S:  # a longer one was an outage, and not load
-            self._gap_s, self._at_s = gap_s, now_s
+        """A gap beyond the limit may have been an outage, and not load. So it at most doubles the limit."""
+        if self._longest_s(now_s) < gap_s < MOST_SILENCE_S:
+            self._gap_s, self._at_s = min(gap_s, self.silence_s(now_s)), now_s
 
 
 @dataclass(slots=True)
@@ -67,7 +71,8 @@ class Peers:
         self.roomy = {name}  # of those, the ones that serve runs' logs as well as the directory
         self.mute = False  # our disk does not work, so we pass for dead
         self.full = False  # it has room for the directory only, so for all other logs we pass for dead
-        self.own_gaps = _Gaps()  # between our ticks: what holds us up is likely to hold up the others
+        self._own_gaps = _Gaps()
+        self._alone_s = 0.0  # when we last heard none of several peers, which says nothing about any one
         self._name = name
         self._boot = boot
         self._ledger = ledger
@@ -91,7 +96,7 @@ class Peers:
             return Arrival.LATE
         else:
             arrival = Arrival.NEXT if envelope.serial == peer.received + 1 else Arrival.AFTER_LOSS
-        if arrival is not Arrival.AFTER_RESTART:
+        if arrival is not Arrival.AFTER_RESTART and peer.heard_at_s > self._alone_s:
             peer.gaps.note(now_s - peer.heard_at_s, now_s)
         peer.boot, peer.received = envelope.boot, envelope.serial
         peer.hears_us, peer.full = envelope.hears, envelope.full
@@ -103,9 +108,15 @@ class Peers:
             self._prolong(peer, now_s)
 
     def _prolong(self, peer: _Peer, now_s: float) -> None:
-        silence_s = _PATIENCE * max(peer.gaps.longest_s(now_s), self.own_gaps.longest_s(now_s))
         peer.heard_at_s = now_s
-        peer.heard_until_s = now_s + min(max(silence_s, LEAST_SILENCE_S), MOST_SILENCE_S)
+        peer.heard_until_s = now_s + max(peer.gaps.silence_s(now_s), self._own_gaps.silence_s(now_s))
+
+    def ticked(self, gap_s: float, now_s: float) -> None:
+        """Load that holds us up is likely to hold up the others. A pause of ours is not."""
+        if gap_s < self._own_gaps.silence_s(now_s):
+            self._own_gaps.note(gap_s, now_s)
+        if len(self._peers) > 1 and all(now_s >= peer.heard_until_s for peer in self._peers.values()):
+            self._alone_s = now_s
 
     def closed(self, name: str, now_s: float) -> None:
         if peer := self._peers.get(name):
