@@ -42,6 +42,19 @@ async def test_a_later_caller_hears_of_it_and_remembers_after_a_restart(tmp_path
         await connect(survivor, again)
 
 
+@on_uvloop
+async def test_a_lost_broker_that_has_heard_passes_it_on(tmp_path):
+    keys = Keys(tmp_path)
+    other = keys.issue("broker", "broker-3")
+    async with broker(keys) as survivor, broker(keys, name="broker-2") as lost:
+        link = await connect(lost, other)
+        survivor.write_off(LOST | {"broker-3"})
+        await connect(survivor, lost.credentials)
+        lost.write_off(frozenset())  # as at every tick
+        await until(lambda: link.closed)
+        assert "broker-3" in other.write_offs.names
+
+
 def test_the_file_binds_only_its_cluster_and_bears_a_torn_line(tmp_path):
     WriteOffs(tmp_path, "old").add(["broker-1"])
     with (tmp_path / WRITE_OFFS_FILE).open("a") as file:

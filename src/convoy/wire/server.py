@@ -151,13 +151,13 @@ class Server:
                 link.close("these credentials were revoked")
 
     def write_off(self, brokers: frozenset[str]) -> None:
-        """Tells every party that has a link now, or dials later, never to speak with these again."""
-        if not brokers <= self._written_off:
-            self._written_off = brokers
-            self.credentials.write_offs.add(brokers)
+        """Tells every party that has a link now, or dials later, of these and of any that we have heard of."""
+        self.credentials.write_offs.add(brokers)
+        if (known := self.credentials.write_offs.names) != self._written_off:
+            self._written_off = known
             for link, certificate in list(self._links.items()):
                 if certificate:
-                    link.send_write_offs(brokers)
+                    link.send_write_offs(known)
 
     def admit(self, link: Link, certificate: Certificate) -> None:
         """Gives a proven peer's link to its handler."""
