@@ -155,6 +155,18 @@ def test_runs_can_be_deleted_while_a_majority_of_the_disks_is_full(full):
     assert cluster.rows(new) == toys.lockstep(ring(200))
 
 
+def test_a_run_that_full_disks_have_stalled_can_be_deleted_and_frees_its_hosts():
+    cluster = Cluster()
+    [run] = cluster.submit([ring(10_000)])
+    cluster.run(2)
+    for machine in cluster.machines.values():
+        machine.disk.nearly_full = True
+    cluster.run(2)
+    cluster.demand(rq.Delete(run))
+    cluster.until(lambda: not any(host.agent.tenants for host in cluster.hosts.values()), 10)
+    assert not any(machine.runs() for machine in cluster.machines.values())
+
+
 def test_an_override_says_what_may_be_lost_and_then_ends_the_stall():
     cluster = Cluster()
     runs = cluster.submit([ring(100)])

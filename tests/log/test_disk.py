@@ -6,9 +6,11 @@ import shutil
 import sqlite3
 import subprocess
 import sys
+import threading
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -216,6 +218,26 @@ def test_three_drivers_save_and_refill_an_emptied_disk(tmp_path):
         assert drivers["b"].logs.last("run", Kind.END).data == b"the end"
         for name in "abc":
             await stop(name)
+
+    asyncio.run(story())
+
+
+def test_a_disk_that_hangs_or_cannot_be_read_shows_as_trouble(tmp_path, monkeypatch):
+    monkeypatch.setattr("convoy.log.engine.HUNG_DISK_S", 0.1)
+    freed, commit = threading.Event(), Disk.commit
+    monkeypatch.setattr(Disk, "commit", lambda *arguments: freed.wait() and commit(*arguments))
+    monkeypatch.setattr(Disk, "unused_bytes", Mock(side_effect=OSError("Input/output error")))
+
+    async def story():
+        with closing(DiskDriver("a", tmp_path, None, lambda *_: None, Deaf())) as driver:
+            running = asyncio.create_task(driver.run())
+            try:
+                await until(lambda: driver.trouble == "the disk hangs")
+                assert driver.free_bytes() == 0
+            finally:
+                freed.set()
+            await until(lambda: not driver.trouble)
+            running.cancel()
 
     asyncio.run(story())
 

@@ -186,7 +186,9 @@ class Desk:
             raise Refused(
                 f"nothing was deleted, as some runs have not ended: {listed(going)}; cancel them first"
             )
-        if unknown := [status for status in statuses if status.state not in ENDED]:
+        # A run that waits for room cannot be cancelled, and deleting it may be the only way to make some.
+        full = {name for name, beat in self._cluster.peers.beats.items() if beat.state == "disk failed"}
+        if unknown := [s for s in statuses if s.state not in ENDED and full.isdisjoint(s.waiting_for)]:
             raise Unavailable(
                 f"nothing was deleted; {unknown[0].id} waits for {listed(unknown[0].waiting_for)}"
             )

@@ -33,6 +33,7 @@ class DiskDriver:
         send: Callable[[str, Envelope], None],
         events: Events,
     ) -> None:
+        self._name = name
         self._error: str | None = None  # why the disk takes no writes just now
         self._disk = Disk(name, data, Witness(witness, name) if witness else None)
         try:
@@ -66,10 +67,14 @@ class DiskDriver:
     @property
     def trouble(self) -> str | None:
         """Why this broker holds no more steps just now."""
-        return self._error or ("the disk is full" if self.logs.is_full() else None)
+        if self._name not in self.logs.alive():
+            return self._error or "the disk hangs"
+        return "the disk is full" if self.logs.is_full() else None
 
     def free_bytes(self) -> int:
-        return max(self._room_bytes(), 0)
+        with suppress(OSError):
+            return max(self._room_bytes(), 0)
+        return 0
 
     def _room_bytes(self) -> int:
         return self._reserve.room_bytes(self._disk.unused_bytes())
