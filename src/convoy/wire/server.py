@@ -151,7 +151,7 @@ class Server:
                 link.close("these credentials were revoked")
 
     def write_off(self, brokers: frozenset[str]) -> None:
-        """Tells every party that has a link now, or dials later, of these and of any that we have heard of."""
+        """Tells every party that has a link now, or dials later, of these and any others heard of."""
         self.credentials.write_offs.add(brokers)
         if (known := self.credentials.write_offs.names) != self._written_off:
             self._written_off = known
