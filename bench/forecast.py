@@ -2,7 +2,7 @@
 
     python bench/forecast.py [EXAMPLE] [--runs N] [--steps N] [--seed S] [--no-scouts]
 
-Prints the error of each run's forecast time from start to finish. Beside `explain` stand two plainer
+Prints the median and the worst error in a run's time from start to finish. Beside `explain` stand two plainer
 ways to forecast a live run, kept for comparison.
 """
 
@@ -40,7 +40,7 @@ def errors(runs, forecast_s):
     found = [s / (run.ended_at - run.started_at) - 1 for run in runs if (s := forecast_s(run))]
     if not found:
         return "no sample"
-    return f"median {statistics.median(map(abs, found)):.0%}, worst {max(found, key=abs):+.0%}"
+    return f"{statistics.median(map(abs, found)):.0%}, {max(found, key=abs):+.0%}"
 
 
 def main():
@@ -63,10 +63,17 @@ def main():
     print("runs took", ", ".join(f"{run.ended_at - run.started_at:.0f}" for run in runs), "s")
     bases = ", ".join({run.basis for run in before.values()})
     print(f"before ({bases}): {errors(runs, lambda run: before[run.name].remaining_s)}")
+    if ranged := [
+        (run.ended_at - run.started_at, before[run.name]) for run in runs if before[run.name].hoped_s
+    ]:
+        within = sum(guess.hoped_s <= took_s <= guess.feared_s for took_s, guess in ranged)
+        print(f"  {within} of {len(ranged)} within the range")
     for share, ways in forecasts.items():
-        for way, finishes in ways.items():
-            found = errors(runs, lambda run, at=finishes: run.id in at and at[run.id] - run.started_at)
-            print(f"at {share:.0%}, {way}: {found}")
+        found = (
+            f"{way} {errors(runs, lambda run, at=at: run.id in at and at[run.id] - run.started_at)}"
+            for way, at in ways.items()
+        )
+        print(f"at {share:.0%}: {'; '.join(found)}")
 
 
 if __name__ == "__main__":

@@ -7,16 +7,20 @@ from support.client import status_of, wired_plan
 from convoy.client.cycles import Edge, slowest_cycle, steps_per_lap
 from convoy.client.forecast import forecast
 from convoy.client.pace import Conditions
+from convoy.scenario.interface import Interface, Variable
 from convoy.wire.records import Job
+from convoy.wire.requests import Models
 from convoy.wire.status import HostStatus, LoopStatus
 
 TRIPS_S = {"a-co": 0.02, "b-co": 0.04, "c-co": 0.08}
 STAR = [("a", "b"), ("b", "a"), ("a", "c"), ("c", "a")]
 
 
-def conditions(costs_s=None, earlier=()):
+def conditions(costs_s=None, earlier=(), warm=""):
+    """The models of the units `warm` give temperatures."""
+    models = [Interface(f"{n}-co", "m", "", "", "", (), (Variable("y", unit="degC"),)) for n in warm]
     hosts = [HostStatus(f"{s}-1", s, True, False, 1, 0, 0, trip_s, 0, 0) for s, trip_s in TRIPS_S.items()]
-    return Conditions.of(hosts, costs_s or {}, earlier)
+    return Conditions.of(hosts, Models(models, {}, [], costs_s or {}), earlier)
 
 
 def job(wires=STAR, scouts=True, **options):
@@ -78,7 +82,7 @@ def test_a_saving_is_what_the_changed_scenario_would_take():
 def test_what_scouts_gained_before_replaces_the_guess():
     loop = LoopStatus(["a", "b", "c"], TRIPS_S, 40.0, 256, 12.0, 3.0, 1000, None)
     guess = forecast([job()], None, conditions()).runs[0]
-    assert guess.basis == "guess" and guess.hoped_s < guess.total_s < guess.lockstep_s
+    assert guess.basis == "guess" and guess.hoped_s < guess.total_s < guess.feared_s < guess.lockstep_s
     run = forecast(
         [job()],
         None,
@@ -97,14 +101,52 @@ def test_a_live_run_is_forecast_from_its_own_pace(latest, left_s):
 
 
 @pytest.mark.parametrize(
-    ("window_steps", "age_s", "left_s"),
-    [(256, 1.0, 4.5), (256, 16.0, 9), (256, 99.0, 9), (0, 1.0, 9)],
-    ids=["young", "warm", "old", "no scouts"],
+    ("warm", "thermal"), [("a", True), ("bc", True), ("b", False), ("", False)], ids=lambda each: str(each)
 )
-def test_only_a_young_run_with_scouts_is_expected_to_speed_up(window_steps, age_s, left_s):
-    loop = LoopStatus(["a", "b"], {"a-co": 0.016}, 2.0, window_steps, 20.0, 1.0, 1, None)
-    status = status_of(state="running", saved_step=100, started_at=50.0, steps_per_s=100.0, loops=[loop])
-    assert forecast([job()], [status], conditions(), now_s=50 + age_s).remaining_s == pytest.approx(left_s)
+def test_a_loop_is_thermal_unless_two_units_exchange_something_else(warm, thermal):
+    other, run = (forecast([job(steps=100_000)], None, conditions(warm=w)).runs[0] for w in ("", warm))
+    assert run.total_s < other.total_s / 3 if thermal else run.total_s == other.total_s
+
+
+def running(*loops, saved_step=100, **more):
+    return status_of(state="running", saved_step=saved_step, started_at=50.0, loops=list(loops), **more)
+
+
+def scouting(units="abc", window_steps=200, mean_window_steps=200, steps_per_trip=8.0, held_share=0.0):
+    trips_s = {f"{unit}-co": TRIPS_S[f"{unit}-co"] for unit in units if unit in "abc"}
+    return LoopStatus(
+        [*units], trips_s, steps_per_trip, window_steps, 20.0, 1.0, 1, None, held_share, mean_window_steps
+    )
+
+
+@pytest.mark.parametrize(
+    ("window_steps", "mean_window_steps", "saved_step", "left_s"),
+    [
+        *[(200, 200, 100, 9), (100, 200, 100, 9), (0, 200, 100, 9), (200, 0, 100, 9)],
+        # The pace is 100 t: 150 steps in the next second, and 200 in each after that.
+        *[(400, 200, 100, 1 + 750 / 200), (4000, 200, 100, 1 + 750 / 200), (400, 200, 922, 0.6)],
+    ],
+    ids=["level", "shrinking", "no scouts", "not known", "growing", "growing fast", "ends while growing"],
+)
+def test_a_run_is_expected_to_speed_up_as_its_window_has_grown(
+    window_steps, mean_window_steps, saved_step, left_s
+):
+    status = running(scouting("abc", window_steps, mean_window_steps), steps_per_s=100.0)
+    status.steps = 1000 - saved_step + status.saved_step
+    assert forecast([job()], [status], conditions(), now_s=51.0).remaining_s == pytest.approx(left_s)
+
+
+def test_no_run_is_expected_to_outpace_its_costliest_model():
+    status = running(scouting(window_steps=400), steps_per_s=100.0, units="abc")
+    status.units["b"].step_cost_s = 1 / 120
+    assert forecast([job()], [status], conditions(), now_s=51.0).remaining_s == pytest.approx(900 / 120)
+
+
+def test_a_loop_that_waits_for_another_is_not_blamed():
+    wires = [("a", "b"), ("b", "a"), ("b", "c"), ("c", "d"), ("d", "c")]
+    first, second = scouting("ab", steps_per_trip=4.0), scouting("cd", steps_per_trip=7.5, held_share=0.9)
+    (run,) = forecast([job(wires)], [running(first, second, steps_per_s=95.0)], conditions(), now_s=51.0).runs
+    assert (run.units, run.suppliers) == (["a", "b"], ["b-co"])
 
 
 def test_a_queue_is_forecast_from_its_throughput_once_runs_have_finished():

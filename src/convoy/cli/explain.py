@@ -19,7 +19,7 @@ _BASES: dict[Basis, str] = {
     "measured": "from its own pace",
     "earlier runs": "from what scouts gained in earlier runs of this loop",
     "model": "from round trips and step costs",
-    "guess": "a rough guess, since scouts gain 1 to 200 steps a trip, and only a run shows how many",
+    "guess": "a guess from the kind of its loops, as only a run shows what scouts gain",
 }
 
 
@@ -60,9 +60,9 @@ def show_forecast(forecast: Forecast) -> None:
         day = "%a " if forecast.remaining_s > 12 * 3600 else ""
         at = time.strftime(f"{day}%H:%M", time.localtime(min(forecast.finish_at, 2**35)))
         when = f"left, until {at}" if slowest.run else f"if submitted now, until {at}"
-        hoped_s = None if slowest.run or forecast.reason else _hoped_s(slowest)
-        about = f"from {duration(hoped_s)} to about" if hoped_s else "about"
-        say(f"{subject}: {about} {duration(forecast.remaining_s)} {when}", bold=True)
+        between = None if slowest.run or forecast.reason else _range(forecast.runs)
+        about = f"about {duration(forecast.remaining_s)}" + (f" ({between})" if between else "")
+        say(f"{subject}: {about} {when}", bold=True)
     if forecast.reason:
         say(f"  {forecast.reason}", colour="yellow")
     if len(forecast.runs) > 1:
@@ -74,14 +74,17 @@ def show_forecast(forecast: Forecast) -> None:
     _show_run(slowest)
 
 
-def _hoped_s(run: RunForecast) -> float | None:
-    return run.hoped_s if run.hoped_s and run.hoped_s < run.total_s / 1.2 else None
+def _range(runs: list[RunForecast]) -> str | None:
+    """How long the slowest of the runs may take, if guesses leave that open."""
+    hoped_s = max(run.hoped_s or run.total_s for run in runs)
+    feared_s = max(run.feared_s or run.total_s for run in runs)
+    return f"from {duration(hoped_s)} to {duration(feared_s)}" if feared_s > 1.2 * hoped_s else None
 
 
 def _show_run(run: RunForecast) -> None:
     say(f"  The whole run takes {duration(run.total_s)}: {_BASES[run.basis]}.")
-    if hoped_s := _hoped_s(run):
-        say(f"  If its loops are as gentle as thermal ones, it takes about {duration(hoped_s)}.")
+    if between := _range([run]):
+        say(f"  Such loops take {between}, and the worst gain nothing.")
     if run.lockstep_s > 1.2 * run.total_s:
         say(f"  Without scouts it would take {duration(run.lockstep_s)}.")
     say(f"  The limit is {run.reason}.")

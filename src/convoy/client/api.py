@@ -239,7 +239,7 @@ class Client:
     def _conditions(self, earlier: Sequence[RunStatus]) -> "Conditions":
         from convoy.client.pace import Conditions
 
-        return Conditions.of(self.hosts(), self.models().step_costs_s, earlier)
+        return Conditions.of(self.hosts(), self.models(), earlier)
 
     def batch_before(self, batch: Target = "last") -> str:
         """The newest earlier batch with a run of the same name: last night's, whatever ran in between."""

@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -18,10 +18,11 @@ from convoy.wire.status import ENDED, LoopStatus, RunStatus
 Cause = Literal["delay", "cpu", "no scouts"]
 Basis = Literal["measured", "earlier runs", "model", "guess"]
 
-# What scouts are taken to do for a loop that has never run: the low end of what vehicles' loops gain.
-_GUESSED_STEPS_PER_TRIP = 12.0
+# The steps a round trip that scouts gain in a loop that has never run: the least, the likely and the most.
+_THERMAL_GAINS, _OTHER_GAINS = (40.0, 200.0, 800.0), (6.0, 40.0, 200.0)
 _GUESSED_SCOUT_STEPS = 20.0
-_HOPED_STEPS_PER_TRIP = 100.0  # what slow thermal loops gain
+_WARM_TRIPS = 200  # what the window's growth costs a long run
+_COLD_SHARE = 0.25  # of the likely gain: what a short run gets
 _DELAYS_STEPS = (10, 20, 50, 100, 200, 500, 1000)
 _WORTHWHILE = 0.5  # a delay is suggested if it leaves at most this share of the time
 
@@ -60,7 +61,8 @@ class RunForecast(Struct):
     units: list[str]  # of the limiting loop, or the limiting group
     cycle: list[Hop]
     savings: list[Saving] = []
-    hoped_s: float | None = None  # beside a guess: the whole run, if its loops suit scouts well
+    hoped_s: float | None = None  # beside a guess: the whole run, if its loops suit scouts well...
+    feared_s: float | None = None  # ...and if they suit them badly
 
 
 class Forecast(Struct):
@@ -78,6 +80,7 @@ class _Stage(NamedTuple):
     basis: Basis
     scouts_off: str | None
     steps_per_trip: float
+    guesses_s: Sequence[float] = ()  # a step's time, for each of the gains that are thought possible
 
 
 def forecast(
@@ -136,7 +139,8 @@ class _Run:
         pace = steps_per_s(status, now_s) if status else None
         self.measured_s = 1 / pace if pace else None
         self.stages = [self._stage(groups, conditions) for groups in self.graph.stages.values()]
-        self.limit = max(self.stages, key=lambda stage: stage.step_s)
+        # A loop that is held back shows the pace of whatever holds it, so it must not win the tie.
+        self.limit = max(self.stages, key=lambda stage: stage.step_s * (1 - self._held_share(stage) / 2))
         if self.limit.basis == "earlier runs" and status and is_young(status):
             self.measured_s = None
         self.step_s = self.measured_s or self.limit.step_s
@@ -148,19 +152,27 @@ class _Run:
         if self.remaining_s and not self.measured_s:
             self.remaining_s += self.graph.start_s()
 
+    def _live(self, groups: list[int]) -> LoopStatus | None:
+        units, loops = set(self.graph.units(groups)), self.status.loops if self.status else ()
+        return next((loop for loop in loops if units & {*loop.units}), None)
+
+    def _held_share(self, stage: _Stage) -> float:
+        live = self._live(stage.groups) if stage.basis == "measured" else None
+        return live.held_share if live else 0.0
+
     def _stage(self, groups: list[int], conditions: Conditions) -> _Stage:
         plain = self.graph.lockstep(groups)
-        units = set(self.graph.units(groups))
-        live = (
-            next((loop for loop in self.status.loops if units & {*loop.units}), None) if self.status else None
-        )
+        live = self._live(groups)
         scouts_off = self._why_no_scouts(groups, live)
         if not plain.cycle or scouts_off:
             return _Stage(groups, plain, plain.step_s, plain.cpu_step_s, "model", scouts_off, 0.0)
         trip_s = max(self.graph.round_trips_s[index] for index in groups)
         basis: Basis = "guess"
         cpu_s = plain.cpu_step_s * (1 + _GUESSED_SCOUT_STEPS)
-        step_s = trip_s / _GUESSED_STEPS_PER_TRIP + cpu_s
+        least, likely, most = _THERMAL_GAINS if self.graph.is_thermal(groups) else _OTHER_GAINS
+        warming_s = trip_s * min(_WARM_TRIPS / self.job.plan.steps, 1 / (likely * _COLD_SHARE))
+        step_s = trip_s / likely + cpu_s + warming_s
+        guesses_s = [trip_s / least + 2 * (cpu_s + warming_s), trip_s / most + (cpu_s + warming_s) / 3]
         if earlier_s := conditions.scouted_step_s.get(self.graph.key(groups)):
             basis, step_s = "earlier runs", earlier_s
         if live and live.steps_per_round_trip and not (earlier_s and self.status and is_young(self.status)):
@@ -169,7 +181,10 @@ class _Run:
             basis, step_s = "measured", ended_s or trip_s / live.steps_per_round_trip
         step_s = min(step_s, plain.step_s)
         cpu_s = min(cpu_s, step_s) if step_s < plain.step_s else min(plain.cpu_step_s, step_s)
-        return _Stage(groups, plain, step_s, cpu_s, basis, None, trip_s / step_s if step_s else 0.0)
+        guesses_s = [min(each, plain.step_s) for each in guesses_s] if basis == "guess" else []
+        return _Stage(
+            groups, plain, step_s, cpu_s, basis, None, trip_s / step_s if step_s else 0.0, guesses_s
+        )
 
     def _without_scouts(self, groups: Sequence[int]) -> list[str]:
         return sorted({group.supplier for i in groups if not (group := self.job.plan.groups[i]).scouts})
@@ -206,15 +221,14 @@ class _Run:
                 )
                 for edge in limit.lockstep.cycle
             ],
-            hoped_s=plan.steps * max(map(self._hoped_step_s, self.stages)) if self.basis == "guess" else None,
+            hoped_s=self._bound_s(min),
+            feared_s=self._bound_s(max),
         )
 
-    @staticmethod
-    def _hoped_step_s(stage: _Stage) -> float:
-        if stage.basis != "guess":
-            return stage.step_s
-        trip_s = stage.step_s * stage.steps_per_trip
-        return min(max(trip_s / _HOPED_STEPS_PER_TRIP, stage.cpu_step_s), stage.step_s)
+    def _bound_s(self, choose: Callable[[Sequence[float]], float]) -> float | None:
+        if self.measured_s or not any(stage.guesses_s for stage in self.stages):
+            return None
+        return self.job.plan.steps * max(choose(stage.guesses_s or [stage.step_s]) for stage in self.stages)
 
     def _farthest(self) -> int:
         on_cycle = (edge.producer for edge in self.limit.lockstep.cycle)

@@ -11,8 +11,6 @@ from msgspec import Struct
 from convoy.wire.status import ENDED, RunStatus, State
 
 _DEEPEST_DIP = 2.0  # a run that has slowed down more than this is taken to stay slow
-# Scouts speed up as their window grows. These two are fitted to recorded runs: see journal/forecast.md.
-_WARM_TRIPS, _WARM_POWER = 1000, 0.25
 _YOUNG_SHARE = 0.1
 
 
@@ -36,13 +34,31 @@ def steps_per_s(run: RunStatus, now_s: float) -> float | None:
     mean = run.saved_step / elapsed_s
     if run.state in ENDED:
         return mean
-    return latest and min(max(latest, mean), latest * _DEEPEST_DIP) * _speeding_up(run, elapsed_s)
+    if not latest:
+        return None
+    pace = min(max(latest, mean), latest * _DEEPEST_DIP)
+    costliest_s = max((unit.step_cost_s or 0.0 for unit in run.units.values()), default=0.0)
+    return max(pace, min(_growing_pace(run, pace, elapsed_s), 1 / costliest_s if costliest_s else math.inf))
 
 
-def _speeding_up(run: RunStatus, elapsed_s: float) -> float:
-    """How much faster than now a young run with scouts will be, on average, for the rest of its steps."""
-    trips_s = [trip_s for loop in run.loops if loop.window_steps for trip_s in loop.round_trips_s.values()]
-    return math.pow(max(_WARM_TRIPS * max(trips_s, default=0.0) / elapsed_s, 1.0), _WARM_POWER)
+def _growing_pace(run: RunStatus, pace: float, elapsed_s: float) -> float:
+    """The mean pace of the rest of a run whose scouts' window is still growing.
+
+    A loop's pace follows its window. One that is p times its mean so far has grown like time to the power
+    p - 1. That is taken to go on for as long again as it has lasted, and then to stop.
+    """
+    scouting = [loop for loop in run.loops if loop.window_steps and loop.mean_window_steps]
+    steps = run.steps - (run.saved_step or 0)
+    if not scouting or steps <= 0 or any(loop.scouts_off for loop in run.loops):
+        return pace
+    loop = min(scouting, key=lambda each: each.held_share)
+    if trip_s := max(loop.round_trips_s.values(), default=0.0):  # the loop's own pace is the more recent
+        pace = min(max(pace, loop.steps_per_round_trip / trip_s), 2 * pace)
+    power = min(max(loop.window_steps / loop.mean_window_steps, 1.0), 2.0)
+    while_growing = pace * elapsed_s * (math.pow(2, power) - 1) / power
+    if steps < while_growing:
+        return steps / (elapsed_s * (math.pow(1 + power * steps / (pace * elapsed_s), 1 / power) - 1))
+    return steps / (elapsed_s + (steps - while_growing) / (pace * math.pow(2, power - 1)))
 
 
 def remaining_s(run: RunStatus) -> float | None:

@@ -2,13 +2,15 @@
 
 import statistics
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple, Self
 
 from msgspec import Struct
 
 from convoy.client.cycles import Edge, slowest_cycle, steps_per_lap
+from convoy.scenario import measures
 from convoy.scenario.plan import Connection, Plan
+from convoy.wire.requests import Models
 from convoy.wire.status import HostStatus, RunStatus
 
 LoopKey = tuple[tuple[str, str], ...]  # a loop's units, each with its model
@@ -21,11 +23,10 @@ class Conditions(Struct):
     cores: dict[str, float]  # by supplier, of the hosts that take work
     step_costs_s: dict[str, float]  # by model
     scouted_step_s: dict[LoopKey, float]  # the median pace of earlier runs in which each loop had scouts
+    temperatures: set[tuple[str, str]]  # the outputs that are temperatures, each after its model
 
     @classmethod
-    def of(
-        cls, hosts: Iterable[HostStatus], step_costs_s: Mapping[str, float], earlier: Iterable[RunStatus] = ()
-    ) -> Self:
+    def of(cls, hosts: Iterable[HostStatus], models: Models, earlier: Iterable[RunStatus] = ()) -> Self:
         suppliers = defaultdict(list)
         for host in hosts:
             if host.connected:
@@ -40,8 +41,9 @@ class Conditions(Struct):
         return cls(
             {name: statistics.median(h.round_trip_s for h in own) for name, own in suppliers.items()},
             {name: sum(h.cores for h in own if not h.draining) for name, own in suppliers.items()},
-            dict(step_costs_s),
+            models.step_costs_s,
             {key: statistics.median(steps_s) for key, steps_s in loops.items()},
+            {(m.model, v.name) for m in models.models for v in m.outputs if measures.is_temperature(v)},
         )
 
 
@@ -62,6 +64,7 @@ class Graph:
 
     def __init__(self, plan: Plan, conditions: Conditions, status: RunStatus | None = None) -> None:
         self.plan = plan
+        self._temperatures = conditions.temperatures
         self.stages: dict[int, list[int]] = defaultdict(list)
         self.round_trips_s: list[float] = []
         self.step_costs_s: list[float] = []
@@ -92,6 +95,21 @@ class Graph:
     def key(self, groups: Sequence[int]) -> LoopKey:
         members = (self.plan.groups[index] for index in groups)
         return tuple(sorted((u.name, f"{g.supplier}/{u.model}") for g in members for u in g.spec.units))
+
+    def is_thermal(self, groups: Sequence[int]) -> bool:
+        """Whether a loop carries temperatures, and no two suppliers' units exchange anything else directly.
+
+        Such a pair, as of torque and speed or of current and voltage, is coupled far more tightly.
+        """
+        models, pairs, warm = dict(self.key(groups)), set(), False
+        for connection, edge in self.crossings.items():
+            if edge.consumer in groups:
+                producer, _, output = connection.source.partition(".")
+                if (models[producer], output) in self._temperatures:
+                    warm = True
+                else:
+                    pairs.add((producer, connection.target.partition(".")[0]))
+        return warm and not any(pair[::-1] in pairs for pair in pairs)
 
     def start_s(self) -> float:
         """Roughly: finding places, then the initial values and the first rows passing every stage."""

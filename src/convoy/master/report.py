@@ -84,4 +84,5 @@ def _loop(stage: Stage, ended: bool) -> LoopStatus:
         scouting.size_bytes,
         scouting.window.off,
         round(scouting.held_share, 2),
+        round(scouting.mean_window_steps),
     )

@@ -89,7 +89,7 @@ class Scouting:
         self._horizon, self._horizon_s, self._starved = 0, 0.0, False
         self._horizon_stale = True  # it may move even if no more is proven
         self._sample = context.now_s, stage.released, 0  # its start: time, step and scouted steps
-        self._steps_per_s = self._longest_trip_s = self._held_s = 0.0
+        self._steps_per_s = self._longest_trip_s = self._held_s = self.mean_window_steps = 0.0
         self._first_s, self.first_step = context.now_s, stage.released  # the totals below count from here
 
     @property
@@ -252,6 +252,11 @@ class Scouting:
             span_s = min(now_s - self._first_s, _PACE_S)
             self._steps_per_s += (steps / elapsed_s - self._steps_per_s) * min(elapsed_s / span_s, 1.0)
             self._held_s += elapsed_s * self._starved
+            self.mean_window_steps += (
+                (self.window.steps - self.mean_window_steps)
+                * elapsed_s
+                / max(now_s - self._first_s, elapsed_s)
+            )
             now = self._conditions(copies, front)
             exchanges = sum(member.answers for member in members) / len(members)
             # While one group's answer is held up, the others' rounds are not what the loop waits for.

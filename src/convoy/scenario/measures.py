@@ -59,6 +59,11 @@ def usual(unit: str) -> BaseUnit | None:
     return COMMON.get(bare(unit)) or _ANY_CASE.get(bare(unit).casefold())
 
 
+def is_temperature(variable: Variable) -> bool:
+    base = variable.base_unit or usual(variable.unit or "")
+    return base is not None and base.exponents == COMMON["K"].exponents
+
+
 def conversion(source: Variable, target: Variable) -> tuple[float, float] | None:
     """The factor and offset from the source's unit to the target's; None if the value passes unchanged."""
     if not source.unit or not target.unit:

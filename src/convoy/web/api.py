@@ -25,7 +25,7 @@ from convoy.web.messages import failure, json_response
 from convoy.web.night import Nights
 from convoy.wire.http import Response
 from convoy.wire.records import Job
-from convoy.wire.requests import BrokerList, GetBrokers
+from convoy.wire.requests import BrokerList, GetBrokers, Models
 from convoy.wire.status import RunStatus
 
 if TYPE_CHECKING:
@@ -114,7 +114,7 @@ class Api:
         outlook = None
         if status.saved_step is not None:
             measured = all(unit.step_cost_s for unit in status.units.values())
-            conditions = Conditions.of(client.hosts(), {} if measured else client.models().step_costs_s)
+            conditions = Conditions.of(client.hosts(), Models([], {}) if measured else client.models())
             outlook = forecast([self._job(client, status)], [status], conditions).runs[0]
         return {"now": time.time(), "status": status, "forecast": outlook}
 

@@ -37,6 +37,7 @@ class LoopStatus(Struct):
     scout_bytes: int
     scouts_off: str | None  # why
     held_share: float = 0.0  # of its time with scouts, that in which the rest of the run held it back
+    mean_window_steps: int = 0  # over that time
 
 
 class RunStatus(Struct):
