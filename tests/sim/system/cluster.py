@@ -79,6 +79,8 @@ class Machine(front.Machine):
     def became_master(self, log, epoch):
         self._epochs[log], self._appended[log] = epoch, {}
         self._checker.became_master(self, log, epoch)
+        if not self.logs.ended(log):  # its last saved record opens the epoch, and may yet be damaged unread
+            self._checker.truth[log].records.setdefault(self.logs.saved_index(log), None)
         super().became_master(log, epoch)
 
     def saved(self, log, index):

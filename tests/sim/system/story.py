@@ -393,6 +393,8 @@ class Story(Faults):
             self.checker.started_runs <= set(self.clients.runs), "a run that was not accepted has started"
         )
         self.check_progress()  # one try of a batch may have been refused, and a slower one accepted
+        # A healed disk is tried again within a second. Until then its broker sends clients elsewhere.
+        self.wait(lambda: all(n in self.brokers[n].logs.alive() for n in self.staying()), self.staying, 1.5)
         for run in self.clients.kept():
             known, rows = self.checker.runs[run], self.cluster.rows(run, self.random.choice(self.staying()))
             require(
