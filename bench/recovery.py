@@ -1,6 +1,6 @@
-"""Times how long runs stop saving when a broker, a host or a supplier's link fails under load.
+"""Times how long runs stop saving when a host or a supplier's link fails. For brokers, see takeover.py.
 
-python bench/recovery.py night        # three brokers fail in turn; then the supplier of every run is cut off
+python bench/recovery.py night        # the supplier of every run is cut off
 python bench/recovery.py host         # a host dies at step 150,000 of 180,000; try --replay too
 python bench/recovery.py crowded      # the same for a host that holds 300 units
 python bench/recovery.py heavy        # the same for one that holds four 50 MB packs, with the vault on S3
@@ -114,33 +114,8 @@ def show(what: str, seconds: list[float]) -> None:
     )
 
 
-def kill_brokers(night: Night) -> None:
-    night.until(lambda runs: all((run.saved_step or 0) > 50 for run in runs))
-    pauses = []
-    for broker, fault, cure in (
-        ("broker-1", "kill", "start"),
-        ("broker-2", "cut", "heal"),
-        ("broker-3", "pause", "resume"),
-    ):
-        led = {run.id for run in night.runs() if run.master == broker and run.state == "running"}
-        began_s = time.monotonic()
-        getattr(night.nodes, fault)(broker)
-        adopted: dict[str, int] = {}
-
-        def saves(run: RunStatus, broker: str = broker, adopted: dict[str, int] = adopted) -> bool:
-            if run.master in (broker, None) or run.saved_step is None:
-                return False
-            return run.saved_step > adopted.setdefault(run.id, run.saved_step) or run.state == "finished"
-
-        pauses += (seconds := night.times_s(began_s, led, saves))
-        show(f"{fault} {broker}, until its runs save again", seconds)
-        getattr(night.nodes, cure)(broker)
-        time.sleep(8)
-    show("all three", pauses)
-
-
 def cut_supplier(night: Night) -> None:
-    runs = night.runs()
+    runs = night.until(lambda runs: all((run.saved_step or 0) > 50 for run in runs))
     for outage_s in (6, 15):
         ids = {run.id for run in runs if run.state == "running"}
         began_s = time.monotonic()
@@ -233,7 +208,7 @@ def example_for(options: argparse.Namespace) -> Example:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    faults = {"night": [kill_brokers, cut_supplier], "snapshots": []}
+    faults = {"night": [cut_supplier], "snapshots": []}
     faults |= {name: [kill_host] for name in ("host", "crowded", "heavy")}
     parser.add_argument("fault", choices=faults)
     parser.add_argument("--example", default="delayed", help="where a host dies; this one is the quickest")
