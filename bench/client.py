@@ -1,14 +1,16 @@
 """How long an engineer's commands and API calls take, on a small night and on a full-size one.
 
-    python bench/client.py [small] [night] [rows] [faults] [--full-runs N]
+    python bench/client.py [small] [night] [status] [rows] [faults] [--full-runs N]
 
 small   The demo's six vehicles, in the same way as the night.
 night   The 400 vehicles of the night, while they run, and once they are cancelled a few thousand rows in.
+status  Only the `status` lines of that.
 rows    Finished runs of 180,000 steps and 30 signals: one vehicle, and a batch of open loops.
 faults  `status` with one of three brokers paused, cut off or dead.
 
 Each line has the median and the worst seconds of a command, from start to exit, and its peak memory; then the
-median seconds of the same API call on an open client.
+median seconds of the same API call on an open client. An engineer has a machine of their own, so the night's
+fleet is kept off four cores, which the client gets.
 """
 
 import argparse
@@ -29,6 +31,8 @@ from convoy.fleet.fleet import Fleet
 
 PARTS = ("small", "night", "rows", "faults")
 SETTLE_S = 20
+CORES = sorted(os.sched_getaffinity(0))
+OWN_CORES = 4
 # A child's peak memory starts from that of the process that forked it, so a small one does that.
 TIMER = (
     "import os, sys, time; began = time.monotonic();"
@@ -86,6 +90,10 @@ def live_status(watch, settle_s):
     watch.time("status last", ["status", "last"], lambda: client.status("last"), repeats=7)
     watch.time("status --json", ["status", "--json"], repeats=7)
     watch.time("status RUN", ["status", f"{batch}-1"], lambda: client.run(f"{batch}-1"), repeats=7)
+    own = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, set(CORES) - own or own)
+    watch.time("status, fleet's cores", ["status"], repeats=7)
+    os.sched_setaffinity(0, own)
     return batch
 
 
@@ -150,19 +158,26 @@ def main():
     parser.add_argument("parts", nargs="*", metavar="PART")
     parser.add_argument("--full-runs", type=int, default=40)
     options = parser.parse_args()
-    if unknown := set(options.parts) - set(PARTS):
+    if unknown := set(options.parts) - {*PARTS, "status"}:
         parser.error(f"no such part: {', '.join(unknown)}")
     print(machine())
     for part in options.parts or PARTS:
         print(f"# {part}")
         example = (
-            make("night") if part == "night" else make("demo", steps=FULL_STEPS if part == "small" else 20)
+            make("night")
+            if part in ("night", "status")
+            else make("demo", steps=FULL_STEPS if part == "small" else 20)
         )
+        apart = part in ("night", "status") and len(CORES) > 2 * OWN_CORES
+        os.sched_setaffinity(0, CORES[:-OWN_CORES] if apart else CORES)
         with running(example) as fleet:
+            os.sched_setaffinity(0, CORES[-OWN_CORES:] if apart else CORES)
             watch = Stopwatch(fleet)
             with watch.client:
                 if part == "rows":
                     rows(watch, example, options.full_runs)
+                elif part == "status":
+                    live_status(watch, SETTLE_S)
                 elif part == "faults":
                     faults(watch)
                 else:
