@@ -18,7 +18,7 @@ from scout_world import Bench, prepared
 
 from convoy.examples.write import make
 from convoy.fmi import scouts
-from convoy.master import newton, proof, rings, scouting, turns, window
+from convoy.master import bounds, newton, proof, rings, scouting, turns, window
 from convoy.master.sheet import Sheet
 from convoy.wire import changes
 
@@ -224,6 +224,7 @@ OPTIONS = {
     "smooth-horizon": smooth_horizon,
     "hold": hold,
     "stale-rows": stale_rows,
+    "wild-rows": lambda: setattr(bounds, "_WILD", np.inf),
     "no-newton": no_newton,
     "newton-twice": newton_twice,
     "damping": lambda: (no_newton(), correcting(damping, 1)),

@@ -1,4 +1,4 @@
-"""Newton's method on a control loop of three groups: a controller, an actuator and a mass."""
+"""Guesses in control loops of Float64 signals: Newton's method, and rows that have run wild."""
 
 import math
 from array import array
@@ -124,6 +124,16 @@ class FloatToy(toys.Toy):
         self.value += (goal + pull) / abs(memory)
 
 
+def world_of(toy, seed, monkeypatch):
+    monkeypatch.setattr(toys, "Toy", toy)
+    monkeypatch.setattr(scouting, "_WINDOW_BYTES", 256 * 40)  # toys are slow
+    world = World(seed)
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=1, round_trip_s=world.random.uniform(0.02, 0.08), exact_state=False)
+    world.run(2)
+    return world
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_random_control_loops_give_the_rows_of_lockstep(seed, monkeypatch):
     """With delays, sampling, a limit, a switch, and weak paths across the cycle."""
@@ -134,13 +144,8 @@ def test_random_control_loops_give_the_rows_of_lockstep(seed, monkeypatch):
         return improved
 
     monkeypatch.setattr(Newton, "improve", noting)
-    monkeypatch.setattr(toys, "Toy", FloatToy)
-    monkeypatch.setattr(scouting, "_WINDOW_BYTES", 256 * 40)  # toys are slow
-    world = World(seed)
+    world = world_of(FloatToy, seed, monkeypatch)
     random = world.random
-    for name in SUPPLIERS:
-        world.supplier(name, hosts=1, round_trip_s=random.uniform(0.02, 0.08))
-    world.run(2)
     scenario = toys.ring(SUPPLIERS, 1500, memory=random.choice([1, 3]))
     scenario.units["u0"].parameters["memory"] = -random.randint(60, 150)
     wires = [replace(wire, delay_steps=random.choice([1, 1, 3])) for wire in scenario.connections]
@@ -151,3 +156,33 @@ def test_random_control_loops_give_the_rows_of_lockstep(seed, monkeypatch):
     world.finish()
     assert log.rows() == toys.lockstep(scenario)
     assert log.status().loops[0].scouts_off is None and any(corrected)
+
+
+def seconds_for_a_ring_of(toy, monkeypatch):
+    world, scenario = world_of(toy, 0, monkeypatch), toys.ring(SUPPLIERS, 1500, memory=100)
+    log = world.submit(scenario)
+    seconds = world.finish()
+    assert log.rows() == toys.lockstep(scenario)
+    return seconds
+
+
+def test_a_scout_that_blows_up_on_early_guesses_does_not_hold_its_loop_back(monkeypatch):
+    blown = []
+
+    class Fragile(FloatToy):
+        def step(self, k):
+            super().step(k)
+            if k == 700 and len(blown) < 4:  # scouts get there often before a real unit does
+                blown.append(k)
+                self.value = 1e250
+
+    assert seconds_for_a_ring_of(Fragile, monkeypatch) < 1.2 * seconds_for_a_ring_of(FloatToy, monkeypatch)
+
+
+def test_a_true_leap_is_not_taken_for_a_wild_row_for_long(monkeypatch):
+    class Leaping(FloatToy):
+        def step(self, k):
+            super().step(k)
+            self.value *= 1e30 if k == 700 else 1
+
+    assert seconds_for_a_ring_of(Leaping, monkeypatch) < 2 * seconds_for_a_ring_of(FloatToy, monkeypatch)

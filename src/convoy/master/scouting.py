@@ -6,6 +6,7 @@ Nothing here can change a result. That rests on proof.py alone.
 from collections import deque
 from dataclasses import dataclass, field
 
+from convoy.master.bounds import Bounds
 from convoy.master.context import Context
 from convoy.master.copy import Copy
 from convoy.master.flow import Flow
@@ -36,6 +37,7 @@ class _Member:
     node: Node
     guessed: Changes
     scouted: Changes
+    bounds: Bounds
     asked: int = 0  # the steps of the window that it has not answered yet
     surveyed: bool = False  # in that round
     follows: bool = False  # its worker holds the last round's rows
@@ -77,8 +79,11 @@ class Scouting:
         self._job = job
         self._proof = Proof(stage.nodes, flow.sheet)
         self._members = {
-            node: _Member(node, Changes(node.group.spec.input_cells), Changes(node.group.spec.output_cells))
+            node: _Member(
+                node, Changes(spec.input_cells), Changes(spec.output_cells), Bounds(spec.output_cells)
+            )
             for node in stage.nodes
+            for spec in [node.group.spec]
         }
         self._turns = Turns(stage.nodes)
         step_bytes = max(node.step_bytes for node in stage.nodes)
@@ -129,8 +134,12 @@ class Scouting:
         first = member.guessed.first_step
         rows = member.scouted.unpack(first, count, scouted.changes)
         if count and self.active:
-            consumed = member.guessed.rows[: count * node.group.spec.input_cells * CELL_BYTES]
-            self._proof.take(node, Trial(first, count, consumed), rows)
+            spec = node.group.spec
+            tame = member.bounds.tame_steps(rows, count, self._flow.sheet.rows[node.index], node.proven)
+            consumed = member.guessed.rows[: tame * spec.input_cells * CELL_BYTES]
+            self._proof.take(
+                node, Trial(first, tame, consumed), rows[: tame * spec.output_cells * CELL_BYTES]
+            )
         cut_short = count < member.asked
         member.cpu_s += scouted.cpu_s * (_FAILED_PRICE if cut_short else 1)
         member.asked, member.follows = 0, scouted.off is None
