@@ -179,6 +179,7 @@ static PyObject *reshuffle(PyObject *args, int forward) {
     unsigned char *made = (unsigned char *)PyBytes_AS_STRING(result);
     unsigned char *rows = forward ? view.buf : made, *planes = forward ? made : view.buf;
     Size plane_bytes = count * cells;
+    PyThreadState *thread = forward ? NULL : PyEval_SaveThread(); /* a client decodes several runs at once */
     for (Size cell = 0; cell < cells; cell++) {
         Cell last = 0, slope = 0, value, code;
         for (Size i = 0; i < count; i++) {
@@ -187,9 +188,11 @@ static PyObject *reshuffle(PyObject *args, int forward) {
                 memcpy(&value, in_row, sizeof value);
                 code = value - last - slope;
                 code = (code << 1) ^ -(code >> 63);
+#pragma GCC unroll 8
                 for (int byte = 0; byte < 8; byte++) in_planes[byte * plane_bytes] = code >> 8 * byte;
             } else {
                 code = 0;
+#pragma GCC unroll 8
                 for (int byte = 0; byte < 8; byte++) code |= (Cell)in_planes[byte * plane_bytes] << 8 * byte;
                 value = last + slope + ((code >> 1) ^ -(code & 1));
                 memcpy(in_row, &value, sizeof value);
@@ -197,6 +200,7 @@ static PyObject *reshuffle(PyObject *args, int forward) {
             slope = i ? value - last : 0, last = value;
         }
     }
+    if (thread) PyEval_RestoreThread(thread);
     PyBuffer_Release(&view);
     return result;
 }
