@@ -23,7 +23,6 @@ _SUSPECT_S = 1.2  # of silence: two heartbeats are missing
 _HEARD_S = 0.7  # a host that has spoken so long after another fell silent does not share its outage
 _STANDBY_FROM_S = 2.0  # a group that is rebuilt sooner than this gets no standby
 _RESUME_S = 0.6  # from a group's catching up until new rows are saved, with the ticks that it waits for
-_STEADY_S = 2.5  # a supplier's hosts come back one by one, so the first must not inherit the others' groups
 _SHUN_S = 5.0  # how long a host that declined a group is not asked again
 _REFUSED_S = 20.0  # a group that is declined for so long may wait for a run that waits for this one
 _MOVE_S = 60.0  # a successor that has not caught up by then never will
@@ -123,7 +122,7 @@ class Crew:
             if now_s >= self.histories[node].retry_s:
                 self._rebuild(node)
         elif copy.host.quiet_s >= DEAD_S:
-            if any(host.steady_s >= _STEADY_S for host in self._candidates(node)):
+            if any(host.steady for host in self._candidates(node)):
                 self.replace(copy, copy.host.quiet_s)
         elif copy.host.quiet_s >= _SUSPECT_S and node.successor is None and _merits_standby(copy):
             self._start_standby(copy)
@@ -139,7 +138,7 @@ class Crew:
         node, quiet_s = copy.node, copy.host.quiet_s - _HEARD_S
         if self._context.now_s < self.histories[node].next_standby_s:
             return
-        heard = [h for h in self._candidates(node) if h.quiet_s <= quiet_s and h.steady_s >= _STEADY_S]
+        heard = [h for h in self._candidates(node) if h.quiet_s <= quiet_s and h.steady]
         node.successor = self._start(node, heard)
         if node.successor:
             node.successor.standby = True

@@ -13,6 +13,7 @@ from convoy.wire.status import HostStatus
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
 DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere...
 _RETIRED_S = 600.0  # ...and after this no run is accepted in the hope that it returns changed
+_STEADY_S = 2.5
 
 # A place is sized for a run that makes this many steps a second.
 _PACE_STEPS_PER_S = 100
@@ -48,6 +49,11 @@ class Host:
     @property
     def reachable(self) -> bool:
         return self.connected and self.quiet_s < UNREACHABLE_S
+
+    @property
+    def steady(self) -> bool:
+        """A supplier's hosts come back one by one, and the first must not get the others' groups or seats."""
+        return self.steady_s >= _STEADY_S
 
     @property
     def lag_s(self) -> float:

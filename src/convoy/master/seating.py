@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from convoy.master.hosts import UNREACHABLE_S, Host
 from convoy.wire.seating import Claim, Holding, Ledger, Quota, Tally
 
-_STEADY_S = 2.5  # hosts come back one by one, and the first must not take the others' seats for free
 _KEPT_S = 15.0  # a silent host's seats go to the recovery of its groups, and only then to waiting runs
 
 
@@ -43,9 +42,7 @@ class Seating:
     def review(self) -> Iterator[tuple[Host, Tally]]:
         """The tallies that have changed."""
         for supplier, accounts in self._accounts.items():
-            basis = [
-                (h.steady_s >= _STEADY_S, h.quiet_s < UNREACHABLE_S, h.quiet_s < _KEPT_S) for h in accounts
-            ]
+            basis = [(h.steady, h.quiet_s < UNREACHABLE_S, h.quiet_s < _KEPT_S) for h in accounts]
             if self._bases.get(supplier) != basis:
                 self._bases[supplier] = basis
                 yield from self._tell(supplier, accounts)
@@ -61,7 +58,7 @@ class Seating:
             elsewhere = [Holding(*key, count) for key, count in sorted((held - _total([ledger])).items())]
             tally = Tally(ledger.number, elsewhere, [c.copy for c in ledger.waiting if c.copy in due])
             account = accounts[host]
-            if host.steady_s >= _STEADY_S and account.session == host.session and tally != account.told:
+            if host.steady and account.session == host.session and tally != account.told:
                 account.told = tally
                 yield host, tally
 
