@@ -32,7 +32,7 @@ def _watch(notes) -> None:
 
         return patch
 
-    alive, ticked_s, saving = set(), [time.monotonic()], WeakSet()
+    alive, ticked_s, saving = set(), [float("inf")], WeakSet()
 
     @before(Peers, "post")
     def _(peers, *_):
