@@ -33,7 +33,7 @@ class Inbox(Generic[T]):
         return self._clock() - self._waiting[0][0] if self._waiting else 0.0
 
     def hurry(self) -> None:
-        """Keep turns short for a moment: somebody waits for a handshake or a status, which take a dozen."""
+        """Keep turns short for a moment: somebody waits for a handshake or an answer, which take several."""
         self._hurried_until_s = self._clock() + HURRY_S
 
     def put(self, item: T) -> None:

@@ -15,7 +15,7 @@ from convoy.wire.channel import PIECE_BYTES
 from convoy.wire.hosting import Load, Message
 from convoy.wire.link import Link
 from convoy.wire.peers import Ask, PeerMessage, Survey
-from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, Reply, Rows
+from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, GetRows, Reply, Rows
 from convoy.wire.stepping import FromHost
 
 log = logging.getLogger(__name__)
@@ -144,7 +144,9 @@ class ClientLinks:
     message_type = AnyRequest
     broker: Broker
 
-    def __init__(self) -> None:
+    def __init__(self, on_question: Callable[[], None] = lambda: None) -> None:
+        """`on_question` is told of each request but those for rows, which go on for minutes."""
+        self._on_question = on_question
         self._clients: dict[Link, _Client] = {}
 
     def close_all(self, reason: str) -> None:
@@ -156,6 +158,8 @@ class ClientLinks:
 
     def received(self, link: Link, request: AnyRequest) -> None:
         client = self._clients[link]
+        if type(request) is not GetRows:
+            self._on_question()
         if len(client.waiting) + client.working >= MAX_OPEN_REQUESTS:
             link.send(
                 Failure(f"more than {MAX_OPEN_REQUESTS} requests are open", refused=False, id=request.id)

@@ -70,7 +70,7 @@ class Service:
         self._dialers: dict[str, Dialer] = {}
         self._standing = Standing(config.name, self._credentials.write_offs)
         self._hosts = HostLinks()
-        self._peers, self._clients = PeerLinks(self._hosts.inbox.hurry), ClientLinks()
+        self._peers, self._clients = PeerLinks(self._hosts.inbox.hurry), ClientLinks(self._hosts.inbox.hurry)
         self.to_peer, self.to_host = self._peers.send, self._hosts.send
         self._disk = DiskDriver(config.name, config.data, config.witness, self._peers.send, self)
         self.broker = broker = Broker(
