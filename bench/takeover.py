@@ -55,7 +55,7 @@ class Fault:
     def stages_s(self, notes: list[Note]) -> dict[str, list[float]]:
         first_s: dict[tuple[str, str], float] = {}
         for note in notes:
-            if note.at_s > self.began_s and note.broker != self.broker:
+            if self.began_s < note.at_s < self.over_s and note.broker != self.broker:
                 first_s.setdefault((note.event, note.subject), note.at_s)
         adopted = dict(reversed([subject.split(":") for event, subject in first_s if event == "from"]))
         for run, answers in self.shown.items():
