@@ -59,19 +59,68 @@ that finds one deletes it, and a writer borrows only chunks that are listed.
 Every 2 s an uploader renews its lease, lists the others and takes its weighted part. A newcomer that sees others waits
 2 s, until every view without it has expired. Four hosts took 8.8% of the link and one took 8.1%
 (`python bench/vault.py`); 5% of the share is held back for packet headers, and 1.5 kB is charged for each request.
-The listings are not charged, and grow with the square of the uploaders: 0.6 MB in 91 s for four. Forty are tested
+The leases' listings come down the link, and grow with the square of the uploaders: 0.6 MB in 91 s for four. Forty are tested
 only on a fake clock.
+
+### The share that seemed too high
+
+Snapshots once seemed to take up to 10.8% of the link. That figure was one fleet's uploads less those of another fleet
+without snapshots. Headers, bursts and the leases were all suspected. So `bench/recovery.py snapshots` now counts the bytes
+in front of the S3 server. With the code unchanged, 24 packs then took at most 9.21% over any 30 s, and 9.47% over any 10 s.
+
+**The subtraction was wrong**, as two fleets do not send the same steps. Their pace differs, and every move sends its
+replayed rows up the link. In one pair on a saturated machine (`--seed 9432`), with 22 and 13 units moved, the steps'
+worst 30 s took 10.5% and 7.7% of the link, while the vault never got more than 9.2%.
+
+Looking for it did find a real excess elsewhere. Only uploads were charged, with 1.5 kB for "their part" of the tidying.
+A small snapshot needs a listing and a deletion too, 1.9 kB of headers in all. On a link so thin that small snapshots fill
+the share, they took 11.4% (`bench/vault.py`, last row). Now every call is charged, and they take 4.6%: 1.5 kB a request
+leaves room for TLS and packet headers, which the relay does not count.
 
 ## Restoring
 
-Four 50 MB states came back in 8.3 s, at 97% of the link, with 24 requests in flight. That is the floor for a host
-that holds none of the bytes, and leaves over 6 s of the 15 for noticing the death and replaying.
+A host with four packs took 15.9 s to replace from snapshots, and 20 s by replay. The parts:
 
-On a real fleet (once, under a load average of about 60, with a script that was not kept), a host with four `cells_heavy`
-packs was killed, and all four runs were saving again after 13.3 s, each from a snapshot and 2,200 replayed steps. The
-snapshots had to be forced with a tiny `recovery_target_s`: at 6 µs a step, replay alone would have been quicker.
+| | Seconds |
+| --- | --- |
+| Waiting until the host counts as dead | 4 |
+| Fetching 200 MB, at nine tenths of the link or more | 8.3 to 9.0 |
+| Replaying, at the model's own 55 to 67 µs a step: 32,000 steps, or all 150,000 | 2, or 8 to 10 |
 
-A local chunk cache was not built. The host that takes over has never run the group, so its cache is cold; it would help
+Nothing was slow for its kind, so each part had to be overlapped or avoided. Three designs were built, and two were then
+switched off in turn (`crew._STANDBY_FROM_S`, `snapshotting._ORIGIN_FROM_BYTES`). Each row is one run of
+`python bench/recovery.py heavy --no-scouts --runs 4 --together --round-trip-ms 150 --seed 9402`, under varying other load:
+
+| | Median | Worst | Status expected, worst | Steps replayed: median, most |
+| --- | --- | --- | --- | --- |
+| `e37d0de` | 14.3 s | 14.7 s | 15.6 s | 32,150, 39,550 |
+| All three | 7.1 s | 7.4 s | 7.7 s | 15,400, 25,300 |
+| Without the standby | 9.2 s | 9.8 s | 9.6 s | 20,150, 29,100 |
+| Without the origin | 11.1 s | 13.3 s | 13.8 s | 26,000, 150,899 |
+
+**A standby on suspicion.** A shorter `DEAD_S` would rebuild units whose connection had only dropped. But the work can begin
+before the verdict, as a move's successor that may not take over. It is the only design here that helps a replay from step 0.
+A false alarm costs a fork and under 3 s of work, so only groups that take over 2 s get one, and only while another host of
+the supplier is still heard. Three traps showed on reading it through, and each has a test in `tests/master/test_standby.py`:
+a standby that diverges must not fail a run that has lost nothing; a host that declines it must not be shunned when the
+real rebuild comes; and a host that restarts is heard from again, but has lost its copies.
+
+**The origin.** Two thirds of a pack never change after initialisation, which every new copy repeats anyway. So it saves
+its state at step 0, and takes from there each chunk whose hash the manifest names: 3.9 s in place of 9.0. The vault's format
+is the same, and a model whose state at step 0 differs between processes only fetches more.
+
+**Writing at its turn.** All four packs used to be written when due, and then aged in the host's queue. The first snapshot
+also counted only its own fetch as its price. Now it counts the host's others too, which is why one pack in the last row had none.
+
+| Not built | Why |
+| --- | --- |
+| Not uploading the origin's chunks either | A first snapshot would take 7 s of the share, not 21. But a state with one pointer in its constant part could then never be restored, and nobody would learn of it before a death. |
+| Racing a replay against the fetch | It can gain at most the fetch, now under 4 s. It needs either twice the memory, or a restore into a model that has stepped, which no qualification covers. |
+| Spreading the packs over more heirs | Placement does that already. They share one link, and each replay is one thread. |
+| A quicker replay | By replay alone four packs took 10.6 s (`--replay --seed 9403`), and 152,000 steps of the model at 55 µs or more are over 8 s of that. |
+| A second copy that always follows | It would leave only the 4 s, for twice the supplier's CPU and memory all night. |
+
+A local chunk cache was not built either. The host that takes over has never run the group, so its cache is cold; it would help
 only when a worker crashes and is rebuilt in place. Prefetching to a standby host would send every upload over the
 link a second time, halving the snapshots that the share allows, and needs to know the successor beforehand. Sharing chunks between runs
 of one model would help only where their constant parts are equal, and would give up per-group clean-up.
