@@ -1,5 +1,6 @@
 """How far scouts run, and when they give way or stop."""
 
+import itertools
 from math import inf
 from types import SimpleNamespace
 
@@ -61,6 +62,25 @@ def test_a_loop_that_gains_nothing_loses_under_five_percent(step_cost_s, hang_s)
 @pytest.mark.parametrize("seconds", [3, 10, 30])
 def test_hanging_scouts_cost_a_short_run_under_five_percent(seconds):
     assert window_after(seconds, lambda size: 1, hang_s=0.5)[1] > 0.95 * seconds / TRIP_S
+
+
+def test_a_long_run_keeps_scouts_that_are_slow_to_pay():
+    rounds = itertools.count()
+    window, steps = window_after(600, lambda size: thermal(size) if size and next(rounds) > 200 else 1)
+    assert window.off is None and steps > 0.95 * window_after(600, thermal)[1]
+
+
+def test_a_loop_that_waits_for_another_pays_for_its_failed_windows_by_its_gains():
+    window, now = Window(256, 10_000, 1.0, None), Conditions(TRIP_S, 1, [3e-6] * 2, 0.0, 1.0, 10**5, Link())
+    for _ in range(1000):
+        window.observe(Sample(2.0, 500, 20, 20, 5000, [0.1, 0.1], True), now)
+        window.note_cut_short(0.1)
+        assert window.off is None
+
+
+def test_a_run_that_gives_way_is_not_one_to_wait_for():
+    assert window_after(30, thermal, lag_s=0.02, urgency=1.0)[0].at_own_pace
+    assert not window_after(30, thermal, lag_s=0.02, urgency=0.2)[0].at_own_pace
 
 
 def test_a_run_gives_way_only_if_cpu_is_short_and_it_has_time_to_spare():

@@ -24,7 +24,7 @@ _THRIFT = 2.0  # a step costs least CPU when a window costs about this many time
 _LAG_S, _SPARE_LAG_S = 0.012, 0.004  # from which CPU is short: for any run, and for one with time to spare
 _SPARE = 0.7  # a run has time to spare if it needs less than this share of what its batch's last one does
 _MOST_GAP_S = 1.0
-_RECOVERY_S = 10.0
+_RECOVERY_S = 10.0  # for so long after a run has given way, others do not give way to it
 _GAP_KEPT = 0.5  # after a second in which there was no call to give way
 
 _EXCHANGE_BYTES, _PLAIN_BYTES = 450, 250  # of a group's round with scouts and without, beside its rows
@@ -78,7 +78,10 @@ class Conditions(NamedTuple):
 
 class Window:
     def __init__(self, link_steps: int, most_steps: int, plain_steps: float, off: str | None) -> None:
-        """`plain_steps` is what the loop's declared delays give it each round without scouts."""
+        """`plain_steps` is what the loop's declared delays give it each round without scouts.
+
+        `link_steps` is as much as it may send before anything is known of its links.
+        """
         self._most_steps = max(most_steps, _LEAST_STEPS)
         self._plain_steps = plain_steps
         self._least_steps = _LEAST_STEPS * plain_steps
@@ -163,17 +166,16 @@ class Window:
             size = min(size, max(thrifty, self._size * 0.5**sample.elapsed_s))
         link_spent = self._follow_link(now)
         self._resize(min(size, most_size, self._link_size))
-        # A window below the thrifty one would cost more a step, so a run gives way by fewer rounds.
         self._own_pace_s += sample.elapsed_s
+        # A window below the thrifty one would cost more a step, so a run gives way by fewer rounds.
         if spare and (short or now.link_load > _BUSY_LINK):
             self._own_pace_s = 0.0
             self.gap_s = min(max(self.gap_s, now.round_trip_s) * 1.2**sample.elapsed_s, _MOST_GAP_S)
         else:
             self.gap_s *= _GAP_KEPT**sample.elapsed_s
-        if not sample.starved:
-            self._judge_time(sample, now)
+        self._judge_link(sample, now, link_spent and not sample.starved)
         if self._size and not sample.starved:
-            self._judge_link(sample, now, link_spent)
+            self._judge_time(sample, now)
         if self._size and not sample.starved:
             self._judge_cpu(sample, now)
 
@@ -192,9 +194,11 @@ class Window:
     def _begin(self, steps: float, now: Conditions) -> None:
         self._resize(min(steps, self._link_size))
         self.off, self.gap_s = None, 0.0
-        self._credit, self._cpu_credit, self._gained, self._rounds = _ALLOWANCE, _MOST_CREDIT, 0.0, 0.0
         share = _STAKE * _LONG_REST / self._long_rest  # so all tries together lose at most twice the first's
         self._stake = min(share * now.remaining_steps / self._plain_steps, _MOST_CREDIT)
+        # A new window proves little at first, and for longer in a crowd. A long run can afford to wait.
+        self._credit = max(self._stake, _ALLOWANCE)
+        self._cpu_credit, self._gained, self._rounds = _MOST_CREDIT, 0.0, 0.0
 
     def _resize(self, steps: float) -> None:
         self._size = min(max(steps, self._least_steps), self._most_steps)
@@ -213,6 +217,7 @@ class Window:
         """Plain steps would have been limited by the round trip or by the same link, whichever is slower.
 
         So a wait that has another cause cannot stop scouts that beat plain steps on an idle link.
+        Whatever they gain adds to the stake.
         """
         link, worth = now.link, sample.steps / self._plain_steps
         price = min(sample.rounds, worth)
