@@ -4,7 +4,7 @@ python bench/night_world.py --runs 20 --steps 12000 --slowdown 2     # CPU is sh
 python bench/night_world.py --runs 6 --steps 3000 --link-mbit-s 1    # voltcell's link is short
 
 The fleet is the night's, in proportion. A host's cores are shared evenly among the workers that have work.
-Brokers' CPU is never short. See journal/scout-window.md.
+--rules takes the ways of giving way that lost. See journal/scout-window.md.
 """
 
 import argparse
@@ -18,10 +18,30 @@ from scout_world import Bench, prepared
 from convoy.examples import night
 from convoy.examples.write import make
 from convoy.host.pipe import Create
+from convoy.master import forecasts, scouting, window
 from convoy.scenario.file import load
 from convoy.wire.records import Kind
 
 FRAMING_BYTES = 50  # of WebSocket, TLS and TCP, for each message
+
+
+def none_last():
+    forecasts._LAST_MARGIN = math.inf
+
+
+def worst_pace():
+    """Runs give way to the worst of the latest paces, be it that of a run which is giving way."""
+    none_last()
+    window._RECOVERY_S, window._GAP_KEPT = -1.0, 0.8
+    scouting.Scouting._mean_steps_per_s = lambda self: 0.0
+
+
+RULES = {
+    "package": lambda: None,
+    "worst-pace": worst_pace,
+    "none-last": none_last,
+    "none-spare": lambda: setattr(window, "_SPARE", 0.0),
+}
 
 
 class Cores:
@@ -142,7 +162,9 @@ def main() -> None:
         "--tick-ms", type=float, default=50, help="over 54, the broker counts as short of CPU"
     )
     parser.add_argument("--no-scouts", action="store_true")
+    parser.add_argument("--rules", choices=RULES, default="package")
     options = parser.parse_args()
+    RULES[options.rules]()
     example = make("night", options.runs, options.steps, options.seed)
     with prepared(example) as arguments:
         world = Night(*arguments)
