@@ -129,7 +129,10 @@ class Tasks:
             heapq.heappop(self._timers)[2].set(None)
         ready, self._ready = self._ready, deque()
         for action in ready:
-            action()
+            try:
+                action()
+            except Exception as error:  # from a waiter for a coroutine's result; the rest must still run
+                self.crashed(error)
         return bool(self._ready)
 
 
