@@ -1,6 +1,6 @@
 """How long an engineer's commands and API calls take, on a small night and on a full-size one.
 
-    python bench/client.py [small] [night] [status] [rows] [faults] [--full-runs N]
+    python bench/client.py [small] [night] [status] [rows] [faults] [--full-runs N] [--shared]
 
 small   The demo's six vehicles, in the same way as the night.
 night   The 400 vehicles of the night, while they run, and once they are cancelled a few thousand rows in.
@@ -9,8 +9,8 @@ rows    Finished runs of 180,000 steps and 30 signals: one vehicle, and a batch 
 faults  `status` with one of three brokers paused, cut off or dead.
 
 Each line has the median and the worst seconds of a command, from start to exit, and its peak memory; then the
-median seconds of the same API call on an open client. An engineer has a machine of their own, so the night's
-fleet is kept off four cores, which the client gets.
+median seconds of the same API call on an open client. An engineer has a machine of their own, and so have
+brokers. So on the night the client gets four cores to itself, and the brokers another four, unless --shared.
 """
 
 import argparse
@@ -90,10 +90,6 @@ def live_status(watch, settle_s):
     watch.time("status last", ["status", "last"], lambda: client.status("last"), repeats=7)
     watch.time("status --json", ["status", "--json"], repeats=7)
     watch.time("status RUN", ["status", f"{batch}-1"], lambda: client.run(f"{batch}-1"), repeats=7)
-    own = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, set(CORES) - own or own)
-    watch.time("status, fleet's cores", ["status"], repeats=7)
-    os.sched_setaffinity(0, own)
     return batch
 
 
@@ -157,6 +153,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("parts", nargs="*", metavar="PART")
     parser.add_argument("--full-runs", type=int, default=40)
+    parser.add_argument("--shared", action="store_true", help="the night's brokers share the hosts' cores")
     options = parser.parse_args()
     if unknown := set(options.parts) - {*PARTS, "status"}:
         parser.error(f"no such part: {', '.join(unknown)}")
@@ -169,8 +166,11 @@ def main():
             else make("demo", steps=FULL_STEPS if part == "small" else 20)
         )
         apart = part in ("night", "status") and len(CORES) > 2 * OWN_CORES
-        os.sched_setaffinity(0, CORES[:-OWN_CORES] if apart else CORES)
+        os.sched_setaffinity(0, CORES[: -OWN_CORES * (1 if options.shared else 2)] if apart else CORES)
         with running(example) as fleet:
+            for node in fleet.nodes() if apart and not options.shared else ():
+                for thread in psutil.Process(node["pids"][0]).threads() if node["role"] == "broker" else ():
+                    os.sched_setaffinity(thread.id, CORES[-2 * OWN_CORES : -OWN_CORES])
             os.sched_setaffinity(0, CORES[-OWN_CORES:] if apart else CORES)
             watch = Stopwatch(fleet)
             with watch.client:
