@@ -3,7 +3,7 @@
 python bench/night.py --steps 1000 --no-scouts --alone    # 400 runs at once, against the slowest alone
 python bench/night.py --steps 10000                       # a shortened night
 python bench/night.py --runs 20 --steps 10000 --host-cores 2     # its hosts short of CPU
-python bench/night.py --runs 6 --steps 3000 --link-mbit-s 0.15   # a short link
+python bench/night.py --runs 20 --steps 2000 --link-mbit-s 1     # a short link
 """
 
 import argparse

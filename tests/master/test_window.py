@@ -109,6 +109,14 @@ def test_scouts_stop_on_a_link_that_plain_steps_use_better(seconds):
     assert steps > 0.95 * window_after(seconds, lambda size: 1, bytes_per_s=inf, wait_s=0.065)[1]
 
 
+def test_scouts_return_soon_after_their_link_has_freed_up():
+    window, _ = window_after(3, lambda size: 2 if size else 1, bytes_per_s=10_000)
+    assert "link is short" in window.off
+    free = Conditions(TRIP_S, 1, [3e-6] * 12, 0.0, 1.0, 1000, Link())
+    window.observe(Sample(200 * TRIP_S, 200, 200, 0, 0, [0.0] * 12, False), free)
+    assert window.off is None
+
+
 def test_a_slow_network_that_is_not_short_keeps_its_scouts():
     assert window_after(60, thermal, wait_s=0.02)[0].steps > 0.9 * window_after(60, thermal)[0].steps
     assert window_after(60, lambda size: 5 if size else 1, wait_s=0.1)[0].off is None

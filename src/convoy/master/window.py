@@ -230,6 +230,8 @@ class Window:
         self._stake = min(self._stake + worth - price, _MOST_CREDIT)
         if self._stake < 0:
             self.back_off(f"{link.supplier}: {_SHORT_LINK}")
+            # The link frees up as other runs end, and only a try can show it. Each has half the last's stake.
+            self._rest = self._long_rest * _SHORT_REST / (2 * _LONG_REST)
 
     def _judge_cpu(self, sample: Sample, now: Conditions) -> None:
         """A shortage of CPU often passes, as when a batch starts, so it has a long leash and a short rest."""
