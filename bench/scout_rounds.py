@@ -58,7 +58,7 @@ def one_ring():
 
 
 def work(scout_steps):
-    return lambda: setattr(window, "_RING_WORK", scout_steps)
+    return lambda: setattr(window, "_WORK", scout_steps)
 
 
 def hold():
@@ -218,6 +218,7 @@ OPTIONS = {
     "in-step": in_step,
     "one-ring": one_ring,
     "work-12": work(12),
+    "work-20": work(20),
     "work-40": work(40),
     "short-others": short_others,
     "settled-only": settled_only,

@@ -5,7 +5,7 @@
 A longer window always gains a little more. Without turns, `driver` made 161 steps a second at 256 (23 scout steps a step), and 174 at 512 (39).
 
 The first rule, "32 times the steps proven a round", ended at a window of 104 and 43 steps a second. The fault was the schedule's more than the rule's
-(scout-rounds.md): rows needed about 30 rounds at any window. The rule is now a budget. Each proven step earns 30 scout steps, or 20 with turns, and the window moves by
+(scout-rounds.md): rows needed about 30 rounds at any window. The rule is now a budget. Each proven step earns 30 scout steps (20 with turns, until Newton's method; see scout-rounds.md), and the window moves by
 what is left over. Moving it by 1.5 steps for each unspent one shook the horizon, and was 1 to 10% slower than 0.7 on six vehicles, so it is 0.8.
 That costs a thermal run of 10,000 steps 7 to 11%. A first window of 1,024 instead of 256 made short runs 2 to 20% faster, for over twice the scout CPU in driver loops, and was dropped.
 

@@ -10,7 +10,6 @@ from typing import NamedTuple
 _FIRST_STEPS = 256
 _LEAST_STEPS = 8
 _WORK = 30  # the scout steps that each proven step earns; past this a longer window gains little
-_RING_WORK = 20  # the same, while groups take turns
 _GROWTH = 0.8  # steps of window for each proven step whose earnings were not spent
 _WARM_ROUNDS = 16  # the first window proves little until it has converged
 _FIRST_COMPUTE, _MOST_COMPUTE = 0.25, 1.5  # a window's time in the costliest group, in round trips
@@ -155,9 +154,7 @@ class Window:
         short = now.lag_s > (_SPARE_LAG_S if spare else _LAG_S)
         size = self._size
         if not sample.starved:
-            size += _GROWTH * (
-                sample.steps - sample.scout_steps / (_WORK if now.ring_size == 1 else _RING_WORK)
-            )
+            size += _GROWTH * (sample.steps - sample.scout_steps / _WORK)
         if sample.starved or self._rounds < _WARM_ROUNDS:
             size = max(size, first_size)  # the first steps ran cold, so their cost was too high
         self._rounds += sample.rounds
