@@ -8,7 +8,6 @@ request took meanwhile.
 """
 
 import sys
-import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -16,7 +15,7 @@ from dataclasses import replace
 from statistics import median
 
 import psutil
-from support import convoy, machine, running
+from support import convoy, every, machine, running
 
 from convoy.client.api import Client, load_scenarios
 from convoy.examples.write import make
@@ -36,19 +35,8 @@ def timed_s(action: Callable[[], object], repeats: int = 1) -> float:
 def probing(client: Client) -> Iterator[list[float]]:
     """The times that a trivial request takes meanwhile, which show how long a broker's loop is held up."""
     times_s: list[float] = []
-    over = threading.Event()
-
-    def probe() -> None:
-        while not over.wait(0.005):
-            times_s.append(timed_s(lambda: client.request(rq.GetHosts())))
-
-    thread = threading.Thread(target=probe)
-    thread.start()
-    try:
+    with every(0.005, lambda: times_s.append(timed_s(lambda: client.request(rq.GetHosts())))):
         yield times_s
-    finally:
-        over.set()
-        thread.join()
 
 
 def measure(client: Client, packed: bytes) -> list[float]:

@@ -181,31 +181,43 @@ def running(example: Example) -> Iterator[Fleet]:
 
 
 @contextmanager
+def every(gap_s: float, action: Callable[[], object]) -> Iterator[None]:
+    """Repeats the action in another thread, until the block ends."""
+    over = threading.Event()
+
+    def repeat() -> None:
+        while not over.wait(gap_s):
+            action()
+
+    thread = threading.Thread(target=repeat)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+
+
+@contextmanager
 def _sampling(nodes: list[dict[str, Any]]) -> Iterator[Memory]:
     """A worker is any process that a host has started since `nodes` was listed, so scouts count too."""
-    memory, over = Memory(), threading.Event()
+    memory = Memory()
     mains = {
         role: [n["pids"][0] for n in nodes if n["role"] == role and n["pids"]] for role in ("broker", "host")
     }
     idle = {pid for node in nodes if node["role"] == "host" for pid in node["pids"]}
 
     def sample() -> None:
-        while not over.wait(SAMPLE_GAP_S):
-            for role, pids in (mains | {"worker": _descendants(idle)}).items():
-                sizes = []
-                for pid in random.sample(pids, min(len(pids), SAMPLED_PROCESSES)):
-                    with suppress(psutil.Error):
-                        sizes.append(psutil.Process(pid).memory_full_info().pss)
-                if sizes := [size for size in sizes if size]:
-                    memory.samples[role].append(sizes)
+        for role, pids in (mains | {"worker": _descendants(idle)}).items():
+            sizes = []
+            for pid in random.sample(pids, min(len(pids), SAMPLED_PROCESSES)):
+                with suppress(psutil.Error):
+                    sizes.append(psutil.Process(pid).memory_full_info().pss)
+            if sizes := [size for size in sizes if size]:
+                memory.samples[role].append(sizes)
 
-    thread = threading.Thread(target=sample)
-    thread.start()
-    try:
+    with every(SAMPLE_GAP_S, sample):
         yield memory
-    finally:
-        over.set()
-        thread.join()
 
 
 def _descendants(ancestors: set[int]) -> list[int]:
