@@ -40,3 +40,20 @@ The same care goes to two other negative answers. "No such run" is said only aft
 directory, or a run just accepted by one broker could be unknown to the next. "No such row yet" is said only
 by a proven master or a holder of the END, or an export could stop short of a step that status has shown.
 Rows that a replica knows to be saved need no proof.
+
+## On a busy broker
+
+Status of 400 small runs took 0.41 s, and that was called the miss. On the real night, with one machine saturated, it took 1.2 s.
+Building the answer is about 30 ms of work. The rest was waiting: a handshake and a survey take about a dozen turns of brokers' event
+loops, and steps get 30 ms of each turn.
+
+| Option | Outcome |
+| --- | --- |
+| **Short turns while somebody waits.** For 0.1 s after a connection, a request or a survey, steps get 1 ms a turn. | Built. The command went from 1.21 s to 0.76 and 0.90 s, and the call on an open client from 0.51 s to 0.29 and 0.33 s. Other changes lie between those commits too. |
+| **Fewer exchanges.** `last` took three requests, and the survey waited for the directory. | Built before that measurement: one request, and both at once. |
+| Short turns always | Not built: it would send smaller frames all night, for the sake of a question. |
+| Statuses without units | Not built: it would save some of those 30 ms, and `--json` needs them. |
+| Register only the command that was asked for | Built, and dropped: no gain could be measured. |
+
+What is left is the start of Python and its imports, 0.15 s or more, of which no library takes over 35 ms; and, on one machine, brokers that
+share their cores with the night's workers.

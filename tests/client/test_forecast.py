@@ -136,6 +136,13 @@ def test_a_run_is_expected_to_speed_up_as_its_window_has_grown(
     assert forecast([job()], [status], conditions(), now_s=51.0).remaining_s == pytest.approx(left_s)
 
 
+@pytest.mark.parametrize(("age_s", "left_s"), [(48, 90), (200, 90), (32, 16 + (9000 - 2000) / 150)])
+def test_a_window_is_not_expected_to_grow_beyond_600_round_trips(age_s, left_s):
+    status = running(scouting(window_steps=400), steps_per_s=100.0)
+    status.steps = 9100
+    assert forecast([job()], [status], conditions(), now_s=50 + age_s).remaining_s == pytest.approx(left_s)
+
+
 def test_no_run_is_expected_to_outpace_its_costliest_model():
     status = running(scouting(window_steps=400), steps_per_s=100.0, units="abc")
     status.units["b"].step_cost_s = 1 / 120

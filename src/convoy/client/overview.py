@@ -12,6 +12,7 @@ from convoy.wire.status import ENDED, RunStatus, State
 
 _DEEPEST_DIP = 2.0  # a run that has slowed down more than this is taken to stay slow
 _YOUNG_SHARE = 0.1
+_GROWING_TRIPS = 600  # a window has found its size by about this many round trips
 
 
 class Overview(Struct):
@@ -45,20 +46,23 @@ def _growing_pace(run: RunStatus, pace: float, elapsed_s: float) -> float:
     """The mean pace of the rest of a run whose scouts' window is still growing.
 
     A loop's pace follows its window. One that is p times its mean so far has grown like time to the power
-    p - 1. That is taken to go on for as long again as it has lasted, and then to stop.
+    p - 1. That is taken to go on for as long again as it has lasted, unless the window is of age sooner.
     """
     scouting = [loop for loop in run.loops if loop.window_steps and loop.mean_window_steps]
     steps = run.steps - (run.saved_step or 0)
     if not scouting or steps <= 0 or any(loop.scouts_off for loop in run.loops):
         return pace
     loop = min(scouting, key=lambda each: each.held_share)
-    if trip_s := max(loop.round_trips_s.values(), default=0.0):  # the loop's own pace is the more recent
+    trip_s = max(loop.round_trips_s.values(), default=0.0)
+    ageing = min(max(_GROWING_TRIPS * trip_s / elapsed_s, 1.0), 2.0)  # its age then, over its age now
+    if trip_s:  # the loop's own pace is the more recent
         pace = min(max(pace, loop.steps_per_round_trip / trip_s), 2 * pace)
     power = min(max(loop.window_steps / loop.mean_window_steps, 1.0), 2.0)
-    while_growing = pace * elapsed_s * (math.pow(2, power) - 1) / power
+    while_growing = pace * elapsed_s * (math.pow(ageing, power) - 1) / power
     if steps < while_growing:
         return steps / (elapsed_s * (math.pow(1 + power * steps / (pace * elapsed_s), 1 / power) - 1))
-    return steps / (elapsed_s + (steps - while_growing) / (pace * math.pow(2, power - 1)))
+    final_pace = pace * math.pow(ageing, power - 1)
+    return steps / (elapsed_s * (ageing - 1) + (steps - while_growing) / final_pace)
 
 
 def remaining_s(run: RunStatus) -> float | None:
