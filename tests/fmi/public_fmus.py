@@ -37,6 +37,7 @@ STEPS = 2000  # of the undisturbed run
 MOST_STEPS = 200_000
 KILLED_RUN_S = 12.0  # about how long the second run would take without its fault
 SAME, FAILS_TOO = "same bits", "; FMPy fails too"
+UNHARMED = "none needed"
 PARTNER = "plain"  # the tests' own lag
 HOSTS = {"hosts": 2, "cores": 2, "round_trip_ms": ROUND_TRIP_S * 1e3}
 KEEN = {"scouts": True, "exact_state": True, "recovery_target_s": 0.001}
@@ -138,7 +139,7 @@ def drain_files(night) -> list[Path]:
 def recovery(run, unit: str) -> str:
     found = [each for each in run.recoveries if each.unit == unit]
     if not found:
-        return "none needed" if run.state == "finished" else ""
+        return UNHARMED if run.state == "finished" else ""
     how = "snapshot" if found[-1].from_step else "replay"
     if any(unit in note.partition(":")[0].split(", ") and "unfaithful" in note for note in run.notes):
         how += " after an unfaithful snapshot"
@@ -187,7 +188,9 @@ def examine_until_hit(system: System, source: Path, restores: bool = False):
         if said.endswith(FAILS_TOO) and run.saved_step > 20:
             system = replace(system, step_s=system.step_s / 10)
         elif run.state == "finished" and (
-            not run.recoveries or (restores and not recovery(run, "fmu").startswith("snapshot"))
+            not run.recoveries
+            or (system.paced and recovery(run, "fmu") == UNHARMED)
+            or (restores and not recovery(run, "fmu").startswith("snapshot"))
         ):
             pace *= 5
         else:
