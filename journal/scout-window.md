@@ -48,3 +48,78 @@ Three things went wrong:
 | Now (load 95) | 51 | 48 | 52 | 37 | 0.88 ms |
 
 Thermal runs, which alone make over 1,000 steps a second, keep to the drivers' pace.
+
+## Who gives way to whom
+
+The night's last runs were driver loops with the 50 µs model, whose windows a shortage shrank like any other's. To study that we built `bench/night_world.py`: a batch of real FMUs
+on a fake clock, with finite cores. It first showed a worse fault. A batch took 53 s on hosts that were at most 40% busy, and 32 s if no run ever had time to spare.
+
+Runs gave way to the longest of the latest forecasts. That is the worst of many noisy paces, and it was soon the pace of a run that had itself given way too far. The rest then followed it down,
+until the hosts' waits were below 4 ms. This may be why a saturated machine seemed to show little lag: with 40 runs on 4 cores, a loop's worst host reported a median of 25 to 67 ms for the first 20 s,
+and 6 to 10 ms once the runs had given way. So we left the signal alone. It may also be why the night's hosts were half busy, but we have no trace of that.
+
+Now a run sets the pace only if it has not given way for 10 s, and by the better of its latest and its mean pace. A run judges its own time by its latest pace. Both errors then lead to less giving way.
+The slowest quarter keep their windows, if they are 5% behind the rest. Without that margin, runs that are level would all be last.
+
+20 runs of the night at `9d1f2c8`, one try each: the batch's time, then the median run's, then the scouts' CPU, in seconds.
+
+| `--rules` | Hosts short | Broker late too | One pool of 1.5 cores |
+| --- | --- | --- | --- |
+| `worst-pace`, the first rules | 94, 91, 144 | 115, 110, 145 | 99, 96, 41 |
+| `none-last`: only the forecast mended | 65, 57, 161 | 92, 90, 153 | 59, 47, 42 |
+| `none-spare`: the last keep their windows, and none takes fewer rounds | 54, 39, 173 | 61, 42, 182 | 59, 47, 43 |
+| `package` | 56, 47, 159 | 56, 53, 172 | 58, 55, 43 |
+
+```
+--seed 8103 --steps 12000 --slowdown 1.5 --exchange-ms 1.5
+--seed 8104 --steps 12000 --slowdown 2 --exchange-ms 0.8 --tick-ms 64
+--seed 8105 --steps 6000 --exchange-ms 0.7 --host-cores 1.5
+```
+
+Taking fewer rounds is a close call: it changes the batch by +3 to -8%, saves up to 8% of the scouts' CPU, and ends the median run 17 to 26% later. Giving way from 12 ms instead of 4 changed the batch by +3 to -5%, and we kept 4.
+A thrifty window four times as long, which Newton's method seemed to call for, made the pool's batch 10% slower.
+
+On real fleets the gain is smaller and less sure. The first rules against today's, otherwise on the same code, with every result checked:
+
+| Fleet | First rules: the batch, in s | Today's | Median driver run |
+| --- | --- | --- | --- |
+| 40 runs of 5,000 steps on 4 cores of a shared machine, three seeds, at `8a8ee42` | 75, 74, 64 | 75, 68, 59 | 60 to 68, then 47 to 56 |
+| 100 runs of 3,000 on 10 cores, at `2734cf1` | 97, 76, 85 | 53, 60, 63 | 70 to 87, then 45 to 51 |
+| 40 runs of 10,000, hosts on 6 cores, the same | 129, 105, 109 | 99, **163**, 121 | 75 to 111, then 70 to 74 |
+| 20 runs of 8,000, hosts on 2 cores, the same | 132, 120, 111 | 133, 136, 127 | 85 to 94, then 92 to 95 |
+
+The last two rows are no better, and we did not trace their stragglers. At that commit a wild guess could make a driver loop crawl for a minute (mended in `b5c06d6`), which fits.
+So does what a later trace of the same batches showed: the run with the 50 µs model was handed over in the crowd, and its new window used 36 of its 48 rounds of credit before it paid.
+A long run's credit is therefore 2% of its rounds, up to 512.
+
+## A short link
+
+A heartbeat's lateness had misled us once, so the signal is the exchange itself: its time, less what the host says that it held it for, less the round trip, less three times the broker's lag.
+The least of three in a row must exceed a round trip and 40 ms, far above the 5 to 15 ms that the night's tunnels add. On a saturated machine it was below a third of that in 95% of samples, except in the first seconds.
+A false alarm shrinks a window, but cannot stop scouts that beat plain steps on an idle link.
+
+The examples' scouts take no more bytes a step than lockstep, once they have converged. So stopping them is rarely right, and most of the work was in not doing it. Six runs of 1,000 steps on the fake clock,
+which take 73 s without scouts at either rate:
+
+| The batch, in s | 0.15 Mbit/s | 0.5 Mbit/s |
+| --- | --- | --- |
+| No measure of the link | 84 | 20 |
+| Stop once the link has cost 2.5% of the run | 79 | 61 |
+| Count that only when the window can shrink no further, and do not charge the other groups' rounds while one is held up | 79 | 21 |
+| Also start at 4 KiB of rows, and double | 74 | 14 |
+
+- The measured round trip follows a standing queue upwards: one queued link raised a loop's mean from 41 to 47 ms in 150 s, which would in time hide any shortage. The link is judged against one that rises 20 times more slowly.
+  The price: if a route gets more than twice as long under an open connection, windows stay small for up to an hour or so.
+- On a real fleet, 60 runs of 1,000 steps on 1 Mbit/s took 80 s without scouts, 106 s with 0.1.0, and 93 s at first. Loops that had stopped their scouts sat in the others' queue, and then left the freed link unused.
+  With a first rest of 64 rounds instead of 1,024, they take 67 s. 90 runs of 600 steps still lose 13%, as no loop counts what it costs the others.
+
+## Hanging scouts in short runs
+
+We thought that a hang cost about 1 s a try. `bench/gainless.py` showed 14 s for a run of 3 s, and 37 s for one of 9 s: a window that reaches the run's end counts as starved, and a starved loop was not judged.
+Now a try has a stake, 2% of the run's plain time, and the CPU of each window that is cut short is taken from it at once. A scout may take half of what is left, plus four times what it last waited for a core,
+so that a crowded host does not look like a hang. Runs of 3 to 92 s then lose at most 3.7% to hangs; one earlier try, with a stake of 2.5%, lost 6.9% of 3 s.
+
+## After a change of master
+
+Each worker tells its new master the length of its last guess, so the log holds nothing more. On the fake clock, in the 10 s after a change, a thermal run saved 13,700 steps instead of 7,700.
+A driver run gained nothing (4,300 against 4,700; one try each), probably because it must find its strong cycle and step responses again.

@@ -24,13 +24,11 @@ means something else at scale.
 
 - **The tail.** The median run ends at 14.7 minutes and the last at 21.5. A driver loop with the 50 µs model made about
   120 steps a second in the crowd and 200 once it thinned, because a shortage of CPU shrinks its window like any other's.
-  Exempting each broker's last run from that is the first thing to try. It was not tried, so that the night with faults
-  would stay comparable.
-- **Hand-overs in the tail.** As runs end, brokers even out their masters, and a run that changes master seems to start its
-  window afresh. Nothing is gained by that when all brokers are nearly idle.
+  A batch's last runs now keep their windows (`scout-window.md`).
+- **Hand-overs in the tail.** As runs end, brokers even out their masters, and a run may change master two or three times. Its
+  window now resumes, but each change still costs about 3 s. Nothing is gained by that when all brokers are nearly idle.
 - **Admission knows hosts, but not brokers.** With 667 lockstep runs for each broker process, most runs showed `stalled` and
   fewer steps were saved than with a quarter of the runs. We have not traced it. A broker that answers its peers later than
   their 1.5 s timeout would look just like that. A master should leave runs queued while its own ticks come late.
 - **4,000 at once.** Runs of 150 steps ended faster than the last could be started. Longer runs, on hosts with the cores
   that they offer, would settle whether admission or start-up is the limit.
-- **Scout bytes.** Windows give way when CPU is short, but nothing measures a short link.
