@@ -104,13 +104,17 @@ def test_a_failure_ends_a_run_in_which_a_block_reaches_past_it():
     assert log.rows() == toys.lockstep(scenario)[:50]
 
 
-def test_a_run_pauses_for_an_unreachable_supplier_whose_unit_has_taken_its_last_step():
+@pytest.mark.parametrize("drained", [False, True])
+def test_a_run_pauses_for_an_unreachable_supplier_whose_unit_has_taken_its_last_step(drained):
     world, ring = world_of(), toys.ring(SUPPLIERS, 400)
     world.supplier("cedar", hosts=1)
     scenario = replace(ring, units={**ring.units, "early": Unit("cedar/toy")})
     log = world.submit(scenario, scouts=False)
     world.until(lambda: log.status().saved_step > 20)
     host = world.hosts["cedar-1"]
+    host.agent.draining = drained
+    world.run(2)
+    assert bool(host.agent.tenants) != drained
     host.cut = True
     host.hang_up()
     world.run(4)

@@ -97,8 +97,7 @@ class Crew:
     def _is_stranded(self, node: Node) -> bool:
         if node.real < self._flow.end_step:
             return not self._candidates(node)
-        # Promise 3 pauses a run even for a supplier that is done, unless its host was drained.
-        return node.copy is not None and not self._context.hosts.reachable(node.group.supplier)
+        return not self._context.hosts.reachable(node.group.supplier)  # promise 3 holds even if it is done
 
     def _candidates(self, node: Node) -> list[Host]:
         shunned = self.histories[node].shunned.items()
