@@ -79,9 +79,9 @@ The slowest quarter keep their windows, if they are 5% behind the rest. Without 
 Taking fewer rounds is a close call: it changes the batch by +3 to -8%, saves up to 8% of the scouts' CPU, and ends the median run 17 to 26% later. Giving way from 12 ms instead of 4 changed the batch by +3 to -5%, and we kept 4.
 A thrifty window four times as long, which Newton's method seemed to call for, made the pool's batch 10% slower.
 
-On real fleets the gain is smaller and less sure. The first rules against today's, otherwise on the same code, with every result checked:
+On real fleets the gain is smaller and less sure. The first rules against the final ones, otherwise on the same code, with every result checked:
 
-| Fleet | First rules: the batch, in s | Today's | Median driver run |
+| Fleet | First rules: the batch, in s | Final rules | Median driver run |
 | --- | --- | --- | --- |
 | 40 runs of 5,000 steps on 4 cores of a shared machine, three seeds, at `8a8ee42` | 75, 74, 64 | 75, 68, 59 | 60 to 68, then 47 to 56 |
 | 100 runs of 3,000 on 10 cores, at `2734cf1` | 97, 76, 85 | 53, 60, 63 | 70 to 87, then 45 to 51 |
