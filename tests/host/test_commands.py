@@ -195,6 +195,7 @@ def test_a_reference_leads_to_the_details_which_stay_text(write, convoy, tmp_pat
     reference = audit.record(
         "failed", customer="rival", run="b2-0\x1b[2J", log="cell.r0 < 0\n\x1b[31mgiving up"
     )
+    audit.close()
     with next((tmp_path / "data" / "audit").iterdir()).open("a") as file:
         file.write('{"torn')
     status, text = convoy("host", "audit", reference)

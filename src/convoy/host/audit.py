@@ -3,6 +3,7 @@
 import logging
 import secrets
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,7 @@ from convoy.host.config import HostConfig
 logger = logging.getLogger(__name__)
 
 MAX_TEXT_CHARACTERS = 16_000  # of one field; the end is kept, where a log says what went wrong
+_PATIENCE_S = 0.1  # a slower disk gets its entries later, as it must not hold up heartbeats
 
 
 def _folder(config: HostConfig) -> Path:
@@ -26,6 +28,8 @@ class Audit:
     def __init__(self, config: HostConfig) -> None:
         self._host = config.name
         self._folder = _folder(config)
+        self._writer = ThreadPoolExecutor(1, "audit")
+        self._last: Future[None] | None = None
 
     def record(self, event: str, **fields: object) -> str:
         """Returns a reference that says nothing by itself, for `convoy host audit REFERENCE`."""
@@ -41,13 +45,23 @@ class Audit:
                 value = value[-MAX_TEXT_CHARACTERS:].encode(errors="backslashreplace").decode()
             entry.setdefault(name, value)
         line = msgspec.json.encode(entry, enc_hook=str)
+        keeps_up = self._last is None or self._last.done()
+        self._last = self._writer.submit(self._write, f"{now:%Y-%m-%d}-{self._host}.jsonl", line)
+        if keeps_up:
+            wait([self._last], _PATIENCE_S)
+        return reference
+
+    def close(self) -> None:
+        """Returns once every entry is written."""
+        self._writer.shutdown()
+
+    def _write(self, name: str, line: bytes) -> None:
         try:
             self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            with (self._folder / f"{now:%Y-%m-%d}-{self._host}.jsonl").open("ab") as file:
+            with (self._folder / name).open("ab") as file:
                 file.write(line + b"\n")
         except OSError as error:
             logger.error("cannot write the audit log (%s): %s", error, line.decode())
-        return reference
 
 
 def entries(config: HostConfig) -> Iterator[dict[str, Any]]:

@@ -155,6 +155,7 @@ class Service:
             self._nursery.close()
             self._snapshots.close()
             self._library.close()
+            self._audit.close()
 
     async def _beat(self) -> None:
         while True:
