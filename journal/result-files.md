@@ -27,3 +27,7 @@ parses doubles. The manifest lies beside the file, since CSV has no comments tha
 **The reference runs in a child process** that pipes its rows to the same writers. In one process, a model's `printf`
 would spoil `--json`, a crash would end the other scenarios and leave a half-written file, and a library's globals would
 reach the next scenario.
+
+**Comparing a night.** `compare` of 12 full runs took 3.1 s and 665 MB. It built Arrow columns and digests for rows that are nearly
+always equal, so it now compares saved rows first. Three fifths of what remained was unshuffling, which held the GIL and which `-O2`
+had not unrolled (0.86 GB/s, then 2.2). 40 runs now take 2.1 s and 171 MB.
