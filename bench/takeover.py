@@ -26,12 +26,13 @@ from support import Batch, Memory, machine, running
 from convoy.client.api import Client
 from convoy.examples.write import make
 from convoy.fleet.fleet import Fleet as Nodes
+from convoy.wire.requests import BrokerList, GetBrokers
 from convoy.wire.status import ENDED
 
 CURES = {"kill": "start", "cut": "heal", "pause": "resume"}
 STAGES = ("dead", "elected", "opened", "attached", "saved", "shown", "shown again")
 POLL_S = 0.05
-REST_S = 4.0  # after a cure; until then the cured broker may still be taken for dead
+REST_S = 2.0  # after a broker is up again; until then some may still take it for dead
 
 
 class Note(NamedTuple):
@@ -88,6 +89,10 @@ def strike(nodes: Nodes, client: Client, batch: str, kind: str, broker: str) -> 
                     waiting.remove(run.id)
         time.sleep(POLL_S)
     getattr(nodes, CURES[kind])(broker)
+    back_s = time.monotonic()
+    while any(each.state != "up" for each in client.session.ask(GetBrokers(), BrokerList).brokers):
+        time.sleep(0.25)  # or the next fault would leave some logs with no majority
+    print(f"{broker} was up {time.monotonic() - back_s:.1f} s after its {CURES[kind]}")
     time.sleep(REST_S)
     fault.over_s = time.monotonic()
     return fault

@@ -11,7 +11,7 @@ Brokers exchange heartbeats, and logs do not. A replica trusts its master until 
 resigns. A lost resignation would leave it trusting for ever, so envelopes are numbered, and a gap makes the
 receiver ask again about that peer's logs.
 
-Silence of 1.5 s is the most that leaves room for an election within 2 s. A closed connection shortens it to
+Silence was first limited to 1.5 s; [takeover.md](takeover.md) says why it now follows the load. A closed connection shortens it to
 0.3 s, and not to zero, so that a quick redial deposes nobody. The log's clock advances by at most 0.15 s a tick,
 so a broker that was paused does not take all the others for dead.
 

@@ -1,0 +1,51 @@
+# From a broker's death until its runs save again
+
+## The problem
+
+The target is a median of 2 s and a worst of 5 s under load. The saturated night gave 2.2, 3.1 and 2.8 s for a kill, a cut
+and a pause. Part of that was the benchmark: its clock started before a search of /proc, and it waited for a second
+status answer, each of which takes about a second there. `bench/takeover.py` has the brokers note each stage, and keeps
+the client's view beside it. After a silent death, 1.3 of 2.1 s went on noticing it.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A fixed 0.8 s | With three fleets on two cores it gave no false verdict, and nor did 1.5 s or the adaptive limit. But ticks came up to 0.74 s apart, which leaves no margin. |
+| **Twice the longest recent gap, from 0.8 to 3 s** | Chosen. |
+| Heartbeats from inside a long turn of the loop | Not built: the inbox now keeps turns short. |
+| Trial votes on suspicion | Not built. It saves one round trip, and hosts cannot be attached before the old master is fenced. |
+| A member that gives up its master prompts the candidate | Built. Limits now differ between members, and the candidate had backed off. |
+| Chains are fed at once after a takeover | Built, and not timed by itself. |
+
+The broker's own beats had a second detector, which counted the receiver's ticks and so took a slow peer for down. It now
+defers to the log's.
+
+## Figures
+
+Median and worst, in seconds, until a new step is saved. One run each, of 400 runs on 32 cores. Every result was right.
+
+| Code | Seed | Killed | Cut off | Paused | With no fault: verdicts of death, masters deposed |
+| --- | --- | --- | --- | --- | --- |
+| `e37d0de` | 8852 | 0.96, 2.07 | 2.07, 2.73 | 2.26, 3.14 | 0, 0 |
+| `5eec24e` | 8852 | 1.29, 2.02 | 1.63, 9.64 | 1.66, 3.43 | 0, 0 |
+| `e37d0de`, contended host | 7741 | 1.16, 4.03 | 2.12, 3.38 | 2.49, 4.73 | 14, 8 |
+| `7078566`, contended host | 7741 | 1.75, 5.90 | 2.04, 3.73 | 2.38, 3.66 | 8, 0 |
+| `fbe9729` | 32 | 1.41, 2.11 | 1.66, 2.28 | 1.72, 2.42 | 0, 0 |
+| `46052c6` with a turn for each member | 9963 | 1.53, 2.16 | 1.92, 3.68 | 1.71, 7.63 | 0, 0 |
+| The same | 4417 | 1.29, 2.00 | 1.66, 3.46 | 1.72, 2.62 | 0, 0 |
+
+A kill takes 0.3 to 0.6 s longer than at `e37d0de`, though it is noticed as soon. That was not traced. Brokers now do more
+for scouts, and a survey shortens the inbox's slices.
+
+## What failed
+
+**Learning from every gap.** A broker that had been cut off for 2 s gave all its peers 3 s, and the next election took
+2.96 s. Now one gap at most doubles the limit, and a time when we heard nobody teaches nothing.
+
+**Status took an election for a stall,** because a log with no master named the dead member even with a majority there.
+
+**Split votes.** During a change of members, the leaving member and a staying one share a turn, and each needs the other's
+vote. In 500 simulated deaths the worst took 6.05 s; with a turn for each member, 2.25 s. One run on a fleet still took
+7.6 s with that. The guess that the previous victim was not back yet found no support: in the last run each was up
+within 1.8 s. The benchmark may also mistake a later hand-over for the takeover. This is open.
