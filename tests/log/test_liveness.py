@@ -81,6 +81,21 @@ def test_a_confirmation_ends_once_all_have_answered(cluster):
     assert answers == [set()]
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_a_death_during_a_change_of_members_takes_one_election(seed):
+    cluster = Cluster("abcd", seed)
+    cluster.network.delay_s = 0.1
+    cluster.clock.run(1)
+    cluster.create(LOG, "abc")
+    cluster.save(LOG)
+    cluster.clock.run(20)
+    cluster["a"].change_members(LOG, "dab")
+    cluster.wait(lambda: cluster["b"].changing(LOG) and cluster["c"].changing(LOG), "the change")
+    cluster.kill("a")
+    cluster.master(LOG, among="bcd")
+    assert list(cluster.checker.truth[LOG].masters.items())[:2] == [(1, "a"), (2, "b")]
+
+
 def test_a_peer_is_alive_while_a_large_envelope_of_its_arrives(cluster):
     cluster.network.cut("a", "bc", both_ways=False)
     for _ in range(50):

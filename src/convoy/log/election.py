@@ -213,13 +213,19 @@ class Elections:
         return max(self._node.now_s, replica.yields_until_s) + TURN_S * self._turn(replica)
 
     def _turn(self, replica: Replica) -> int:
-        """The preferred member goes first. The rest go by a hash, which spreads a dead master's logs."""
+        """The preferred member goes first. The rest go by a hash, which spreads a dead master's logs.
+
+        During a change of members, those that stay go before those that come or leave. No two share a turn:
+        each may need the other's vote, and they would split it again and again.
+        """
         node, members = self._node, replica.members
-        if members is None or node.name not in members.now:
+        if members is None or node.name not in members.everyone:
             return 1
 
-        def order(name: str) -> tuple[bool, bytes]:
-            return name != members.now[0], blake2b(f"{replica.log} {name}".encode(), digest_size=8).digest()
+        def order(name: str) -> tuple[bool, bool, bytes]:
+            stays = all(name in names for names in members.sets)
+            lot = blake2b(f"{replica.log} {name}".encode(), digest_size=8).digest()
+            return not stays, name != members.now[0], lot
 
         own = order(node.name)
-        return sum(name in node.present(replica) and order(name) < own for name in members.now)
+        return sum(name in node.present(replica) and order(name) < own for name in members.everyone)
