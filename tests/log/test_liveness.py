@@ -96,6 +96,14 @@ def test_a_death_during_a_change_of_members_takes_one_election(seed):
     assert list(cluster.checker.truth[LOG].masters.items())[:2] == [(1, "a"), (2, "b")]
 
 
+def test_two_members_that_stand_at_once_do_not_split_the_vote(cluster, monkeypatch):
+    monkeypatch.setattr("convoy.log.election.Elections._turn", lambda *_: 0)
+    cluster.network.delay_s = 0.1
+    cluster.kill("a", closing=True)
+    cluster.master(LOG, among="bc")
+    assert list(cluster.checker.truth[LOG].masters) == [1, 2]
+
+
 def test_a_peer_is_alive_while_a_large_envelope_of_its_arrives(cluster):
     cluster.network.cut("a", "bc", both_ways=False)
     for _ in range(50):

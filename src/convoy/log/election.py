@@ -116,6 +116,8 @@ class Elections:
                 trust = Trust.REFUSED
             elif canvass.position < replica.position and replica.ballot is None:
                 self._due_s[replica] = self._node.now_s
+            elif trust:
+                self._give_way(peer, replica, canvass)
             self._guide(peer, replica)
         else:
             self.promise(replica, canvass.epoch)
@@ -124,6 +126,14 @@ class Elections:
         head = replica.head
         vote = Vote(replica.log, canvass.epoch, canvass.trial, trust, head.promised, head.involved)
         self._node.outbox.send(peer, vote)
+
+    def _give_way(self, peer: str, replica: Replica, canvass: Canvass) -> None:
+        """Two that passed each other's trials would each vote for itself. So one of them stands back."""
+        ballot, node = replica.ballot, self._node
+        if ballot and ballot.trial and (canvass.position > replica.position or peer < node.name):
+            replica.ballot = None
+        if replica in self._due_s:
+            self._due_s[replica] = max(self._due_s[replica], node.now_s + TURN_S)
 
     def on_vote(self, peer: str, replica: Replica, vote: Vote) -> None:
         ballot = replica.ballot
