@@ -34,8 +34,9 @@ Median and worst, in seconds, until a new step is saved. One run each, of 400 ru
 | `fbe9729` | 32 | 1.41, 2.11 | 1.66, 2.28 | 1.72, 2.42 | 0, 0 |
 | `46052c6` with a turn for each member | 9963 | 1.53, 2.16 | 1.92, 3.68 | 1.71, 7.63 | 0, 0 |
 | The same | 4417 | 1.29, 2.00 | 1.66, 3.46 | 1.72, 2.62 | 0, 0 |
+| `393829d`, where a candidate gives way | 6203 | 1.21, 2.01 | 1.57, 3.00 | 1.49, 2.30 | 0, 0 |
 
-A kill takes 0.3 to 0.6 s longer than at `e37d0de`, though it is noticed as soon. That was not traced. Brokers now do more
+A kill takes 0.25 to 0.6 s longer than at `e37d0de`, though it is noticed as soon. That was not traced. Brokers now do more
 for scouts, and a survey shortens the inbox's slices.
 
 ## What failed
@@ -45,7 +46,11 @@ for scouts, and a survey shortens the inbox's slices.
 
 **Status took an election for a stall,** because a log with no master named the dead member even with a majority there.
 
-**Split votes.** During a change of members, the leaving member and a staying one share a turn, and each needs the other's
-vote. In 500 simulated deaths the worst took 6.05 s; with a turn for each member, 2.25 s. One run on a fleet still took
-7.6 s with that. The guess that the previous victim was not back yet found no support: in the last run each was up
-within 1.8 s. The benchmark may also mistake a later hand-over for the takeover. This is open.
+**Split votes** are the likely cause of the worst cases above; they were reproduced in the simulator, not caught on a fleet.
+During a change of members, the leaving member and a staying one shared a turn. In 500 simulated deaths the worst took
+6.05 s; with a turn for each member, 2.25 s. A fleet still took 7.6 s once. The guess that the previous victim was not back
+yet found no support: in the next run each was up within 1.8 s.
+
+Repeated faults in the simulator then showed the general case. Members now notice a death at different times, which can cancel
+the 0.6 s between their turns. Both passed the trial, each voted for itself, and the wait grew. Of 3,000 deaths 11 took over 5 s, and
+the worst 9.2 s. With one candidate giving way in the trial, none did, and the worst took 3.95 s.
