@@ -102,11 +102,6 @@ Before the second check, scripts that use only the commands tried what the chaos
 | Adding and removing brokers under load; an override | Runs went on, to the same bits. |
 | Starting two written-off brokers again | They formed a second cluster, and `saved_step` fell. They now turn callers away once they reach a survivor. |
 
-## Not covered
-
-Lost unsynced writes and one-way cuts are left to the simulators. The chaos uses folder vaults,
-not S3, and does not change the set of brokers. None of the runs above was on separate machines.
-
 ## On separate machines, at 155e038
 
 `convoy fleet record` loaded 3 brokers and the night's hosts, each on its own virtual machine, for 185 s with vehicles of
@@ -118,4 +113,48 @@ The seven rules that need no list of faults were kept, over 562 submissions, 370
 million rows. The other eight were not checked there. No broker logged an error.
 
 `verify` was first run by mistake while `record` was still writing, and reported all 414 runs as gone. It takes a record
-with no final status for one in which nothing survived, and should say that it is unfinished instead.
+with no final status for one in which nothing survived, and should say that it is unfinished instead. It now does.
+
+## A third check
+
+A third model, which had written none of the product, listed the promises of the design, the contract, the README and
+`docs/`, and set them against the 15 rules. It read the product's code only afterwards, to drive it and to explain failures.
+
+| Promise | Before | Now |
+| --- | --- | --- |
+| The four promises; `saved_step`, rows, ends, `submit`, `cancel`, `failed` and `recoveries` | 15 rules | The same. A run that fails is caught even if it is deleted later. |
+| A stalled run names whom it lacks; `error` is for failed runs; units stay on their owner's hosts | Only for a lost supplier | "statuses make sense" |
+| A broker that cannot prove a step shows `null` | Only with no majority anywhere | Also one that clients reach and its peers do not. |
+| A key with other scenarios is refused | Never tried | "batches are whole and single" |
+| An unfinished run has no whole result; a manifest is true; models are pinned by hash | No | "results say what they are" |
+| `--no-scouts` | Sent, not checked | "scouts keep in bounds", from the cluster's own word. |
+| A deletion is for good, and a refused one changes nothing | Never tried | "deletions hold", "acknowledgements hold" |
+| Any broker answers any request; an emptied one gets everything back | No | "sound brokers answer", "brokers agree in the end" |
+| Ended runs free their places; a woken host's copies are ended; hosts come back by themselves | No | "hosts end empty" |
+| Brokers are added and removed while runs go on | By hand | A fault of the chaos. A founder is never the one removed. |
+| Priorities and seats | Never used | In the load. No rule checks their order or their limit. |
+| Times, link shares, full disks, overrides, models that fail, trust, formats, forecasts | No | No: [docs/chaos.md](../docs/chaos.md#what-the-rules-leave-out) says what checks most of them. |
+
+The tests now doctor a true record in 36 ways. No bug was planted in the product for the six new rules.
+
+| Choice | In place of | Why |
+| --- | --- | --- |
+| A record ends with a mark | Taking the final status for its end | The final rows and the inspections come after that status. Older records still end with it. |
+| An unfinished record is refused | Judging what there is | A run can be shown before its submission is answered, and so before the record knows its scenario. |
+| `faults.csv`, whose presence says that it is complete | JSON lines, and editing the record's first line | A shell can write it. Names are checked, since a misspelt one would switch a rule off unnoticed. |
+| `watch` starts the node | Finding its processes by their command lines | Workers and `convoy host drain` look like the agent, and only a parent learns the exit status. |
+| The verdict counts the statuses that each timing rule judged | "kept" alone | In the first chaos that was counted, two of those rules had judged none. |
+
+### What it found
+
+| Failure | Where | Outcome |
+| --- | --- | --- |
+| A run went on saving through a 19 s cut of a supplier, whose feed-forward unit had already delivered every row. The rows were exact, and the guarantees' table allowed it, but promise 3 does not. | Seed 31107, on 100b383 | The rule stayed. 931ada7 pauses such a run, with a test. |
+| The same if that unit's host had been drained before the cut. The fix had exempted it. | Staged by hand, on 56e5a40 | Fixed in 5eec24e. Staged again on 46052c6, and with a change of master: both held. |
+| "Others go on": a run showed `running` and saved nothing from a host's death until a customer cancelled it 18 s later. | Separate machines, 5eec24e | Not fixed; see below. |
+
+In the last, the dead host's 83 motors all went to its supplier's one other host, which had one core, while the vault was
+coming out of an 8 s hang. 25 of them were the costly ones, at about 1.6 ms a step, and 12 such were there already. The
+cheap ones' runs saved again within 6.8 s. The costly ones' did so roughly in the order of their replays' lengths, from
+5 s for 19 steps to 19 s for 500. This run had up to 1,300 to replay. So it was very likely still replaying, but its
+cancellation hides the proof. The rule allows a recovery 15 s, and was not loosened.
