@@ -95,8 +95,12 @@ switched off in turn (`crew._STANDBY_FROM_S`, `snapshotting._ORIGIN_FROM_BYTES`)
 | --- | --- | --- | --- | --- |
 | `e37d0de` | 14.3 s | 14.7 s | 15.6 s | 32,150, 39,550 |
 | All three | 7.1 s | 7.4 s | 7.7 s | 15,400, 25,300 |
-| Without the standby | 9.2 s | 9.8 s | 9.6 s | 20,150, 29,100 |
-| Without the origin | 11.1 s | 13.3 s | 13.8 s | 26,000, 150,899 |
+| Without the standby | 9.2 s | 9.8 s | | 20,150, 29,100 |
+| Without the origin | 11.1 s | 13.3 s | | 26,000, 150,899 |
+
+With 24 runs on a saturated machine (`heavy --no-scouts --seed 9431`), old and new side by side, a host's worst pack took
+17.9 s (of five) and 13.2 s (of seven). A repeated comparison on a quiet machine gave no figure: four fleets at once
+were stopped by a time limit of 260 s, in old and new alike.
 
 **A standby on suspicion.** A shorter `DEAD_S` would rebuild units whose connection had only dropped. But the work can begin
 before the verdict, as a move's successor that may not take over. It is the only design here that helps a replay from step 0.
