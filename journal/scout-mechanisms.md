@@ -32,7 +32,7 @@ Differences among the last three columns are noise, except for `cells_heavy`.
 | cells_heavy | 256 | 8 | change | 8.69 / 11.17 / 3.7 | 9.92 / 11.89 / 96.6 | 1.64 / 1.89 / 8.8 | 1.60 / 1.79 / 8.8 |
 | cells_heavy | 1024 | 72 | change | 23.48 / 26.45 / 11.9 | 12.42 / 14.01 / 96.6 | 7.70 / 8.41 / 28.8 | 7.01 / 7.77 / 28.8 |
 
-A step of `cells` costs 2.5 µs, and one of `cells_finest` 1 ms. `cells_heavy` has 50 MB of state.
+A step of `cells` costs 2.5 µs, and one of `cells_finest` 1 ms. `cells_heavy` has 50 MB of state, and its step then cost 4 µs.
 
 ## Why memory
 
@@ -46,12 +46,40 @@ A step of `cells` costs 2.5 µs, and one of `cells_finest` 1 ms. `cells_heavy` h
 Fork stays as the fallback, and is the same code without the rewinding. It is used when a model changes its memory map
 soon after each of three forks, or when repeating the real steps usually costs over 3 ms, as with `cells_finest`.
 
+## A fork from Python, or in native code
+
+The design assumed that a fork should never return to Python. The column `python` of the same benchmark tests that, with `os.fork` and a child
+that steps through the ordinary call. At 6cfbf20, a round's median time and CPU in ms:
+
+| Model | Window | From Python, unsealed | Native fork, sealed | memory |
+| --- | --- | --- | --- | --- |
+| lag3 | 64 | 2.66 / 2.96 | 2.92 / 3.96 | 0.17 / 0.20 |
+| cells | 256 | 3.53 / 3.58 | 3.49 / 4.46 | 1.27 / 1.22 |
+| cells | 1024 | 6.55 / 6.82 | 6.69 / 7.92 | 3.77 / 4.05 |
+
+So native code does not make a fork cheaper: ours costs about 1 ms more CPU, with its seal and its shared timeline. What it buys is a
+process that makes no system calls of its own, and so can be sealed and rewound.
+
 ## Not computing the same rows again
 
 A scout rewinds only when it must. If the real steps and the new guesses agree with all that it has computed, it adds
 the new rows alone: the row "hold" above, 0.6 ms against 3.5. That is the best case, a group whose inputs have stopped
-changing. Restarting from the first changed input in mid-window was not built. It needs checkpoints along the window,
-which every round would pay for.
+changing. Otherwise it goes back to its last checkpoint before the first changed input.
+
+We had left that out, expecting checkpoints along the window to cost more than they save. A trace showed that the first 4 to 77% of a window's
+inputs were unchanged, by group, while whole windows were reused for at most 13% of the rows. A checkpoint copies only the dirty pages, so a scout
+now keeps up to 8, at least a sixteenth of a window apart, and spaced so that they take at most 5% of its time. It no longer repeats the
+real steps when a checkpoint lies past them. A model that dirties over 256 KiB keeps one checkpoint, as before.
+
+Scout steps for each real one, weighed by CPU, with the real scouts under `bench/scout_rounds.py --seed 5 package whole-windows`:
+
+| | driver | driver, 50 µs | thermal | thermal, 50 µs | night-0 | night-4 (50 µs) |
+| --- | --- | --- | --- | --- | --- | --- |
+| Whole windows | 16 | 16 | 22 | 19 | 15 | 18 |
+| From the first changed input | 14 | 14 | 17 | 15 | 13 | 14 |
+
+That saves 12 to 23% of the steps, for about 0.4 MB more in a scout of `cells`, so it was kept. It counts steps, and not the checkpoints' own time.
+The pace did not change beyond the noise, since the group that holds a loop back is the one whose inputs change nearest the front.
 
 ## The seal
 
