@@ -45,7 +45,7 @@ Scout CPU a step went from 0.79 to 0.74 ms and from 1.9 to 1.5 ms. Figures below
 
 ## What won
 
-**Waiting a little.** We expected "go as soon as there is news" to beat rounds in step. At equal round trips it was 18 to 39% slower:
+**Waiting a little.** We expected "go as soon as there is news" to beat rounds in step. At equal round trips it was 17 to 39% slower:
 a cheap group answers a millisecond before its producer, goes without that answer, and so each hop takes two rounds. Rounds in step
 lose where round trips differ. Waiting only for a producer that is due within 30% of one's own round gets the best of both.
 At 60% it was a little worse for the night's drivers (148 against 167) and no better for `driver`.
@@ -66,7 +66,7 @@ lap's linear model by one convolution. The ring then settles in about four laps,
 
 - It corrects the signal with the coarsest last bit (the speed), where small corrections round to nothing. We reasoned that, and measured no other choice.
 - A model is used only while it foretells the next answer better than no model does, so a wrong one costs a few laps.
-- Step responses need no fitting and no model order. Cutting them from 1,024 steps to 512 changed little.
+- Step responses need no fitting and no model order. Cutting them from 1,024 steps to 512 changed little in three cases, and cost a fourth 16%.
 - Correcting the second ring too gained nothing. Its gain follows the current, so no fixed response describes it for long.
 - A longer window now costs a row few more scoutings, so the budget with turns became the general 30. Six slow vehicles gained 16% (harmonic mean)
   for 1.5 more scout steps, and two batches that were short of CPU 1 and 7%. Full runs of the cheap `driver` pay more: 26 scout steps and 5 kB, against 20 and 2.9 kB before Newton's method.
