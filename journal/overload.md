@@ -56,5 +56,7 @@ costs about as much as several steps, so a broker now writes at most 400 a secon
   waited, and 1,200 runs are stored at once, which made it 33 s. With 8,000 running, a further 4,000 were still not
   accepted in two minutes. After that try we lowered the wait at which a broker counts as full from 0.4 to 0.25 s.
 - **Hosts taken for dead.** An earlier try with 4,000 runs rebuilt 601 units with no fault made. Only heartbeats counted
-  as a sign of life, and now any message does. No later try rebuilt a unit, but their hosts had more cores for each
-  agent, so that cause is likely and not proven.
+  as a sign of life, and now any message does. The next try rebuilt none in its first 90 s, and the one after that 70. No
+  link had dropped, and 70 is about what one host holds, so we suspect one agent that stood still for 4 to 5 s. Agents wrote
+  their audit log from the event loop, which a slow disk would block; now a thread does. Neither cause is proven: the hosts'
+  logs were not kept, 195 hosts squeezed onto three cores rebuilt nothing, and the 4,000 were not run again.

@@ -20,15 +20,21 @@ means something else at scale.
   the supplier with the adaptive solver, whose cost scouts multiply, and the one with the 1 ms downstream models.
 - We expected brokers' Python to be the limit. They were 45% busy, and the test network's tunnels used more CPU than they.
 
+## From 21.5 to 16.6 minutes
+
+Newton's correction (`scout-rounds.md`) doubled the pace of driver loops, and the runs forecast last now keep their CPU
+(`scout-window.md`). On a fresh seed, driver and thermal runs then ended together, nine in ten of them between 10.3 and 12.9 minutes.
+
+A two-minute rehearsal the hour before, on other machines of the same kind and another seed, had a median of 380 steps a second
+where the night had 250 to 290. So machines matter as much as these changes, and the gain is not all theirs.
+
 ## What is left
 
-- **The tail.** The median run ends at 14.7 minutes and the last at 21.5. A driver loop with the 50 µs model made about
-  120 steps a second in the crowd and 200 once it thinned, because a shortage of CPU shrinks its window like any other's.
-  A batch's last runs now keep their windows (`scout-window.md`).
-- **Hand-overs in the tail.** As runs end, brokers even out their masters, and a run may change master two or three times. Its
-  window now resumes, but each change still costs about 3 s. Nothing is gained by that when all brokers are nearly idle.
-- **Admission knows hosts, but not brokers.** With 667 lockstep runs for each broker process, most runs showed `stalled` and
-  fewer steps were saved than with a quarter of the runs. We have not traced it. A broker that answers its peers later than
-  their 1.5 s timeout would look just like that. A master should leave runs queued while its own ticks come late.
-- **4,000 at once.** Runs of 150 steps ended faster than the last could be started. Longer runs, on hosts with the cores
-  that they offer, would settle whether admission or start-up is the limit.
+- **The tail is now one model.** The last runs all hold the 1 ms downstream model, in no loop. While the others ran it got
+  60 to 150 steps a second, an even share of its supplier's ten crowded cores. Giving the runs forecast last more of a
+  host's CPU for *real* steps is the next thing to try. Only scouts give way today.
+- **Hand-overs in the tail.** As runs end, brokers even out their masters: about 300 hand-overs in the minute or two in which the
+  first 150 runs ended. Each costs its run about 3 s, and one `status` took 5.9 s just then. Little is gained by that when
+  brokers have CPU to spare. We thought of spreading only after a broker has returned or while one lags, and did not build it.
+- **Moves.** A night makes about 5,000, and we do not know how many of them pay.
+- **Overload** has a page of its own, `overload.md`.
