@@ -92,6 +92,18 @@ The last two rows are no better, and we did not trace their stragglers. At that 
 So does what a later trace of the same batches showed: the run with the 50 µs model was handed over in the crowd, and its new window used 36 of its 48 rounds of credit before it paid.
 A long run's credit is therefore 2% of its rounds, up to 512.
 
+With both mended, we repeated the last row at 10,000 steps: `bench/night.py --runs 20 --steps 10000 --host-cores 2`. Each fleet had four cores of the shared machine, the six with scouts ran at once,
+and every result was checked. The old side is all of 0.1.0, not just its rules.
+
+| Seeds 48621, 48622, 48623 | The batch, in s | Median driver run | Scouts' CPU |
+| --- | --- | --- | --- |
+| 0.1.0 (`e37d0de`) | 104, 107, 110 | 82, 78, 77 | 77, 84, 88 |
+| `393829d` | 90, 109, 102 | 76, 83, 89 | 64, 75, 73 |
+| `393829d --no-scouts`, the first seed | 739 | 738 | |
+
+The batches are no longer worse: -14, +2 and -8%, for 11 to 17% less CPU in scouts. The last run ends 1.14 to 1.31 times as late as the median driver run, against 1.26 to 1.43.
+One try a seed is too few to call the gain sure.
+
 ## A short link
 
 A heartbeat's lateness had misled us once, so the signal is the exchange itself: its time, less what the host says that it held it for, less the round trip, less three times the broker's lag.
@@ -112,6 +124,9 @@ which take 73 s without scouts at either rate:
   The price: if a route gets more than twice as long under an open connection, windows stay small for up to an hour or so.
 - On a real fleet, 60 runs of 1,000 steps on 1 Mbit/s took 80 s without scouts, 106 s with 0.1.0, and 93 s at first. Loops that had stopped their scouts sat in the others' queue, and then left the freed link unused.
   With a first rest of 64 rounds instead of 1,024, they take 67 s. 90 runs of 600 steps still lose 13%, as no loop counts what it costs the others.
+  On a fresh seed at `393829d`, the two batches were 3% and 1% slower than without scouts.
+- False alarms do occur while a saturated machine starts a batch. In a night of only 20 steps with no link capped, 69 of 477 loops ended with scouts off for a short link (`46052c6`, shared machine).
+  In seven nights of 1,000 or 5,000 steps, none did.
 
 ## Hanging scouts in short runs
 
