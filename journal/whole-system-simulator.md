@@ -37,6 +37,8 @@ the faults and rules.
 | dafe077, from seed 600,000 | 9,000 | 2 | 17 |
 | 5a1da4e, from seed 700,000 | 9,000 | 1 | 18 |
 | 53978bb, from seed 800,000 | 5,000 | 0 | |
+| cb357cf, from seed 1,000,000 | 48,000 | 2 | The checker's own, both closed in 1339616 |
+| 393829d, from seeds 2,012,000 and 3,000,000 | 41,250 | 1 | The checker's own, and still open: see below |
 
 The first version passing was no good news. Line coverage of 60 seeds showed that no replay had ever diverged, and
 only 3 of 853 recoveries had used a snapshot. Runs ended too soon, and faults fell between exchanges.
@@ -85,9 +87,9 @@ replay of all its units.
 
 ## Not done
 
-100,000 seeds have not been run on one commit. The last three bugs showed in 5 of 35,000 seeds, and the last 5,000 seeds
-are too few to rule out another as rare. The stall that was not traced had a run waiting for two brokers after
+100,000 seeds have not been run on one commit. The stall that was not traced had a run waiting for two brokers after
 healing. Its seed is lost; it may have been 16.
 
-A run whose groups fit its suppliers' seats in total, but in no packing, is accepted and waits for ever. Its status
-says why, and it holds up no others.
+Seed 3004493 fails at 393829d with "ends early". The run's end was synced on two of its three replicas, and the client's answer
+was right. The master's own copy of that record was damaged before the checker read it, and a master that has saved an end no
+longer leads, so the checker never learnt of it.
