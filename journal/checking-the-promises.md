@@ -151,10 +151,37 @@ The tests now doctor a true record in 36 ways. No bug was planted in the product
 | --- | --- | --- |
 | A run went on saving through a 19 s cut of a supplier, whose feed-forward unit had already delivered every row. The rows were exact, and the guarantees' table allowed it, but promise 3 does not. | Seed 31107, on 100b383 | The rule stayed. 931ada7 pauses such a run, with a test. |
 | The same if that unit's host had been drained before the cut. The fix had exempted it. | Staged by hand, on 56e5a40 | Fixed in 5eec24e. Staged again on 46052c6, and with a change of master: both held. |
-| "Others go on": a run showed `running` and saved nothing from a host's death until a customer cancelled it 18 s later. | Separate machines, 5eec24e | Not fixed; see below. |
+| "Others go on": a run showed `running` and saved nothing from a host's death until a customer cancelled it 18 s later. | Separate machines, 5eec24e, and again on 393829d | Not fixed; see below. |
 
 In the last, the dead host's 83 motors all went to its supplier's one other host, which had one core, while the vault was
 coming out of an 8 s hang. 25 of them were the costly ones, at about 1.6 ms a step, and 12 such were there already. The
 cheap ones' runs saved again within 6.8 s. The costly ones' did so roughly in the order of their replays' lengths, from
 5 s for 19 steps to 19 s for 500. This run had up to 1,300 to replay. So it was very likely still replaying, but its
-cancellation hides the proof. The rule allows a recovery 15 s, and was not loosened.
+cancellation hides the proof. The rule allows a recovery 15 s, and was not loosened. The same plan of faults on 393829d,
+with other vehicles, broke it for five runs at the same fault. Those were left to go on, and each then listed the recovery of
+its motor, which confirms the cause. No other order of replays and live steps was tried.
+
+### Counts
+
+On one machine, each with 75 s of faults and a seed of its own. Later commits are fixes that came from elsewhere; the last,
+393829d, is in [docs/chaos.md](../docs/chaos.md#results).
+
+| Code | Seeds | Chaos runs | With a broken rule | Faults | Runs finished | Rows compared |
+| --- | --- | --- | --- | --- | --- | --- |
+| e37d0de and just after, with 15 rules | 31000-31006 | 7 | 0 | 140 | 435 | 2.2 million |
+| The newest commit, while the product changed | 31100-31125, 31506-31507, 31700-31723 | 52 | 1 | 911 | 2,086 | 18.5 million |
+| 5eec24e | 52003-52007, 52108-52112, 52213-52217 | 15 | 0 | 325 | 826 | 6.6 million |
+| 46052c6 | 63002-63005, 63110-63113, 63218-63220 | 11 | 0 | 228 | 371 | 3.9 million |
+| 3ce0d0d | 74004-74006, 74111-74112, 74218-74219 | 7 | 0 | 112 | 286 | 3.1 million |
+
+On separate machines, with all 21 rules. The 3-replica records have nearly the same plan of faults as the one in the docs.
+The 5-replica ones add two brokers that lack data at once, and partitions of 2 and 3, and of 2, 2 and 1.
+
+| Code | Replicas | Seed | Open runs | Broken | Faults | Runs finished | Rows compared | Recoveries (from snapshots) | Moves |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b8a9232 | 3 | 8101 | 20 | none | 43 | 183 | 0.9 million | 116 (3) | 23 |
+| 11eeb42 | 5 | 8102 | 60 | none | 21 | 303 | 1.0 million | 199 (21) | 144 |
+| 5eec24e | 3 | 8201 | 100 | others go on, for one run | 44 | 518 | 1.5 million | 619 (7) | 314 |
+| 5eec24e | 5 | 8202 | 60 | none | 22 | 253 | 0.9 million | 164 (27) | 90 |
+
+Five replicas were not checked on separate machines after the two changes to elections, 3ce0d0d and 393829d.
