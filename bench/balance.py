@@ -14,7 +14,7 @@ from collections import Counter
 from random import Random
 from statistics import mean, median
 
-from support import Fleet, first_difference, machine, running
+from support import Fleet, machine, running
 
 from convoy.client.api import Client
 from convoy.examples.layout import Connection, Example, Scenario, Supplier, Unit
@@ -120,9 +120,7 @@ def main() -> None:
         slow_a_host(fleet, client, batch)
         for run, scenario in zip(client.cancel(batch), fleet.scenarios, strict=True):
             if run.moves:
-                saved = client.result(run.id, partial=True).table()
-                if difference := first_difference(saved, fleet.reference(scenario).slice(0, saved.num_rows)):
-                    raise SystemExit(f"{run.name} differs from the reference: {difference}")
+                fleet.check_saved(client, run, scenario)
     print("every run that moved equals the reference")
 
 

@@ -11,8 +11,7 @@ import time
 from collections import Counter
 from random import Random
 
-import psutil
-from support import Fleet, first_difference, machine, running
+from support import machine, running
 
 from convoy.client.api import Client
 from convoy.examples.layout import Connection, Example, Scenario, Supplier, Unit
@@ -49,13 +48,6 @@ def watch(client: Client, batch: str, spans: int, span_s: float) -> None:
         time.sleep(span_s)
 
 
-def confine(fleet: Fleet, cores: list[int]) -> None:
-    for node in fleet.nodes():
-        if node["role"] == "broker":
-            for thread in psutil.Process(node["pids"][0]).threads():
-                os.sched_setaffinity(thread.id, cores)
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=800)
@@ -71,16 +63,14 @@ def main() -> None:
         running(rings(options.runs, options.seed, suppliers, options.brokers)) as fleet,
         Client(fleet.profile) as client,
     ):
-        confine(fleet, sorted(os.sched_getaffinity(0))[-options.cores :])
+        fleet.pin("broker", sorted(os.sched_getaffinity(0))[-options.cores :])
         batch = client.submit(fleet.scenarios, scouts=False).batch
         watch(client, batch, options.spans, 10.0)
         stepped = [
             pair for pair in zip(client.cancel(batch), fleet.scenarios, strict=True) if pair[0].saved_step
         ]
         for run, scenario in Random(options.seed).sample(stepped, CHECKED_RUNS):
-            saved = client.result(run.id, partial=True).table()
-            if difference := first_difference(saved, fleet.reference(scenario).slice(0, saved.num_rows)):
-                raise SystemExit(f"{run.name} differs from the reference: {difference}")
+            fleet.check_saved(client, run, scenario)
     print(f"{CHECKED_RUNS} runs drawn at random equal the reference")
 
 

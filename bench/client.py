@@ -168,9 +168,8 @@ def main():
         apart = part in ("night", "status") and len(CORES) > 2 * OWN_CORES
         os.sched_setaffinity(0, CORES[: -OWN_CORES * (1 if options.shared else 2)] if apart else CORES)
         with running(example) as fleet:
-            for node in fleet.nodes() if apart and not options.shared else ():
-                for thread in psutil.Process(node["pids"][0]).threads() if node["role"] == "broker" else ():
-                    os.sched_setaffinity(thread.id, CORES[-2 * OWN_CORES : -OWN_CORES])
+            if apart and not options.shared:
+                fleet.pin("broker", CORES[-2 * OWN_CORES : -OWN_CORES])
             os.sched_setaffinity(0, CORES[-OWN_CORES:] if apart else CORES)
             watch = Stopwatch(fleet)
             with watch.client:

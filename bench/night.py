@@ -46,10 +46,8 @@ def disk_bytes(fleet: Fleet) -> int:
 def pin_hosts(fleet: Fleet, count: int) -> None:
     """All the hosts, and the workers that they will start, share the last cores. Brokers keep the rest."""
     cores = sorted(os.sched_getaffinity(0))
-    for node in fleet.nodes():
-        for pid in node["pids"]:
-            for thread in psutil.Process(pid).threads():
-                os.sched_setaffinity(thread.id, cores[-count:] if node["role"] == "host" else cores[:-count])
+    fleet.pin("host", cores[-count:])
+    fleet.pin("broker", cores[:-count])
 
 
 def duration_s(run: dict[str, Any]) -> float:

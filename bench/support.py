@@ -33,6 +33,7 @@ import pyarrow.parquet
 from convoy.client.api import Client
 from convoy.examples.layout import Example
 from convoy.examples.write import save
+from convoy.wire.status import RunStatus
 
 CHECKED_STEPS = 200_000  # one `convoy reference` takes scenarios up to this many, to spread its start-up
 SAMPLE_GAP_S = 1.0
@@ -140,6 +141,18 @@ class Fleet:
         with ProcessPoolExecutor(min(jobs, len(shares)), multiprocessing.get_context("spawn")) as pool:
             if found := [line for lines in pool.map(self._differences, shares) for line in lines]:
                 raise SystemExit("\n".join(found))
+
+    def check_saved(self, client: Client, run: RunStatus, scenario: Path) -> None:
+        """As `check`, for the rows that a cancelled run has saved."""
+        saved = client.result(run.id, partial=True).table()
+        if difference := first_difference(saved, self.reference(scenario).slice(0, saved.num_rows)):
+            raise SystemExit(f"{run.name} differs from the reference: {difference}")
+
+    def pin(self, role: str, cores: Sequence[int]) -> None:
+        """Confines every broker or every host, and whatever they start later, to these cores."""
+        for pid in [pid for node in self.nodes() if node["role"] == role for pid in node["pids"]]:
+            for thread in psutil.Process(pid).threads():
+                os.sched_setaffinity(thread.id, cores)
 
     def _differences(self, pairs: Sequence[tuple[Path, dict[str, Any]]]) -> list[str]:
         found = []
