@@ -8,9 +8,9 @@ from convoy.log.model import Batch, Put, Record, Stored
 
 @dataclass
 class Image:
-    """The contents of a disk. A damaged record is None."""
+    """The contents of a disk. Each row has a record as it was written, and whether it can still be read."""
 
-    records: dict[str, dict[int, tuple[int, int, Record | None]]] = field(default_factory=dict)
+    records: dict[str, dict[int, tuple[Record, bool]]] = field(default_factory=dict)
     heads: dict[str, bytes] = field(default_factory=dict)
     ledger: bytes | None = None
     stamps: tuple[int, ...] = ()  # of the last two commits
@@ -23,7 +23,7 @@ class Image:
         for change in batch.changes:
             rows = self.records.setdefault(change.log, {})
             if isinstance(change, Put):
-                rows[change.record.index] = (change.record.kind, change.record.mark, change.record)
+                rows[change.record.index] = (change.record, True)
             else:
                 self.records[change.log] = {i: row for i, row in rows.items() if i < change.first_index}
         self.heads |= batch.heads
@@ -78,22 +78,29 @@ class FakeDisk:
     def damage(self, log, index):
         for image in (self.cache, self.platter):
             if row := image.records.get(log, {}).get(index):
-                image.records[log][index] = (row[0], row[1], None)
+                image.records[log][index] = (row[0], False)
 
     def damaged(self):
-        return [(log, i) for log, rows in self.cache.records.items() for i, r in rows.items() if r[2] is None]
+        return [(log, i) for log, rows in self.cache.records.items() for i, r in rows.items() if not r[1]]
 
     def record(self, log, index):
         row = self.cache.records.get(log, {}).get(index)
-        return row and row[2]
+        return row[0] if row and row[1] else None
+
+    def as_written(self, log, index):
+        """For checkers, who may see through damage."""
+        row = self.cache.records.get(log, {}).get(index)
+        return row and row[0]
 
     def find(self, log, kind, from_mark, up_to_index):
         rows = self.cache.records.get(log, {}).items()
-        return iter(sorted(i for i, r in rows if r[0] == kind and r[1] >= from_mark and i <= up_to_index))
+        return iter(
+            sorted(i for i, (r, _) in rows if r.kind == kind and r.mark >= from_mark and i <= up_to_index)
+        )
 
     def find_last(self, log, kind, up_to_index):
         index = max(self.find(log, kind, -(1 << 63), up_to_index), default=None)
-        return index and (index, self.cache.records[log][index][1])
+        return index and (index, self.as_written(log, index).mark)
 
     def _flush(self, count):
         for batch, stamp in self._unsynced[:count]:

@@ -3,6 +3,7 @@
 from convoy.host.agent import Agent
 from convoy.log.engine import Engine
 from convoy.log.follow import on_append
+from convoy.log.logs import Logs
 from convoy.log.merge import Merge
 from convoy.log.messages import Trust
 from convoy.log.outbox import Outbox
@@ -44,6 +45,10 @@ def a_witness_that_passes_any_disk(patch):
         start(engine, name, type(stored)(stored.heads, stored.ledger, current=True), *rest)
 
     patch.setattr(Engine, "__init__", trusting)
+
+
+def an_end_before_it_is_saved(patch):
+    patch.setattr(Logs, "ended", lambda logs, log: logs.holds(log) and logs._held(log).head.end > 0)
 
 
 def no_fencing_at_hosts(patch):

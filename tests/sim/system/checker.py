@@ -9,7 +9,7 @@ from collections import defaultdict
 from msgspec import msgpack
 from support import toys
 
-from convoy.log.model import DIRECTORY
+from convoy.log.model import DIRECTORY, FIRST_USER_KIND
 from convoy.wire import blocks
 from convoy.wire.records import Job, Kind
 from convoy.wire.status import ENDED, RunStatus
@@ -89,15 +89,19 @@ class Checker(checker.Checker):
 
     # Logs
 
-    def saved_unread(self, log, indexes, appended):
-        """Judges saved records that their master cannot read back by what it appended."""
+    def claimed(self, broker, log, indexes):
+        """Judges what a broker counts as saved by what was written to its disk, however damaged since."""
         records = self.truth[log].records
         for index in indexes:
-            if index not in records:
-                if index not in appended:
-                    return
-                self._newly_saved(log, appended[index])
-                records[index] = appended[index]
+            record = broker.disk.as_written(log, index)
+            require(record, f"{broker.name} counts {index} of {log} as saved, and has not written it")
+            shown = record if record.kind >= FIRST_USER_KIND else None
+            if index not in records and shown:
+                self._newly_saved(log, shown)
+            before = records.setdefault(index, shown)
+            require(
+                before == shown, f"{broker.name} holds {shown} at {index} of {log}, but {before} was saved"
+            )
 
     def _newly_saved(self, log, record):
         super()._newly_saved(log, record)

@@ -3,7 +3,6 @@
 from msgspec import msgpack
 from support import front, stepping, toys
 
-from convoy.log.model import Record
 from convoy.wire.hosting import Brokers
 from convoy.wire.identity import Identity
 from convoy.wire.stepping import Attach, FromHost, Release, ToHost
@@ -26,20 +25,33 @@ class Machine(front.Machine):
 
     def start(self, peers):
         super().start(peers)
-        self.links, self._epochs, self._appended = {}, {}, {}
-        append, read = self.logs.append, self.logs.read
+        self.links, self._epochs, self._judged_to = {}, {}, {}
+        logs = self.logs
+        append, read, saved_index, ended = logs.append, logs.read, logs.saved_index, logs.ended
 
         def watched_append(log, kind, mark, data):
             if index := append(log, kind, mark, data):
                 self._checker.appended(log, self._epochs[log], index, data)
-                self._appended[log][index] = Record(index, self._epochs[log], kind, mark, data)
             return index
 
         def watched_read(log, *where):
             self._show_saved(log)  # a record can be read before the event that announces it
             return read(log, *where)
 
-        self.logs.append, self.logs.read = watched_append, watched_read
+        def watched_saved_index(log):
+            """Every way of reading a log asks this first, so the checker knows all that the broker does."""
+            index, judged = saved_index(log), self._judged_to.get(log, 0)
+            if index != judged:
+                self._judged_to[log] = index
+                self._checker.claimed(self, log, range(judged + 1, index + 1))
+            return index
+
+        def watched_ended(log):
+            watched_saved_index(log)
+            return ended(log)
+
+        logs.append, logs.read = watched_append, watched_read
+        logs.saved_index, logs.ended = watched_saved_index, watched_ended
         self.process.after(1.0, self._age_links)
 
     def _age_links(self):
@@ -77,10 +89,8 @@ class Machine(front.Machine):
             self.cluster.hosts[host].carry(link, message)
 
     def became_master(self, log, epoch):
-        self._epochs[log], self._appended[log] = epoch, {}
+        self._epochs[log] = epoch
         self._checker.became_master(self, log, epoch)
-        if not self.logs.ended(log):  # its last saved record opens the epoch, and may yet be damaged unread
-            self._checker.truth[log].records.setdefault(self.logs.saved_index(log), None)
         super().became_master(log, epoch)
 
     def saved(self, log, index):
@@ -89,9 +99,6 @@ class Machine(front.Machine):
 
     def _show_saved(self, log):
         self._read_to[log] = self._checker.saved(self, log, self._read_to.get(log, 1))
-        if self.logs.leads(log):  # a master knows what it saved, even if its own copy is damaged by then
-            unread = range(self._read_to[log], self.logs.saved_index(log) + 1)
-            self._checker.saved_unread(log, unread, self._appended.get(log, {}))
 
 
 class Worker(stepping.Worker):
