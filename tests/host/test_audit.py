@@ -1,21 +1,108 @@
-"""The owner's audit log, on a disk that does not answer."""
+"""The owner's audit log, on a disk that hangs or fails."""
 
+import asyncio
+import errno
+import os
 import threading
+import time
 from types import SimpleNamespace
+
+import pytest
 
 from convoy.host import audit
 
 
-def test_a_stuck_disk_does_not_hold_up_the_agent_and_loses_no_entry(tmp_path, monkeypatch):
-    config, answers, write = (
-        SimpleNamespace(name="ash-1", audit=tmp_path),
-        threading.Event(),
-        audit.Audit._write,
-    )
-    monkeypatch.setattr(audit.Audit, "_write", lambda *arguments: answers.wait(60) and write(*arguments))
-    log = audit.Audit(config)
-    references = [log.record("started", run=f"run-{number}") for number in range(100)]
-    assert not list(audit.entries(config))
+@pytest.fixture
+def config(tmp_path):
+    return SimpleNamespace(name="ash-1", audit=tmp_path)
+
+
+@pytest.fixture
+def disk_answers(monkeypatch):
+    answers, append = threading.Event(), audit.Audit._append
+    monkeypatch.setattr(audit.Audit, "_append", lambda *arguments: answers.wait(60) and append(*arguments))
+    yield answers
     answers.set()
+
+
+def references(config):
+    return [entry.get("reference") for entry in audit.entries(config)]
+
+
+def test_a_stuck_disk_holds_up_those_who_wait_for_it_but_not_the_agent(config, disk_answers):
+    async def main():
+        log = audit.Audit(config)
+        made = [log.record("started", run=f"run-{number}") for number in range(100)]
+        given_up, patient = asyncio.create_task(log.written()), asyncio.create_task(log.written())
+        await asyncio.sleep(0.1)
+        assert not given_up.done() and not references(config) and not log.problem
+        given_up.cancel()
+        await asyncio.sleep(0.01)
+        disk_answers.set()
+        await patient
+        assert references(config) == made
+        log.close()
+
+    asyncio.run(main())
+
+
+def test_a_disk_that_is_stuck_for_long_is_a_problem_until_it_answers(config, disk_answers, monkeypatch):
+    monkeypatch.setattr(audit, "_STUCK_S", 0.01)
+    log = audit.Audit(config)
+    log.record("started")
+    time.sleep(0.02)
+    assert "does not answer" in log.problem
+    disk_answers.set()
+    asyncio.run(log.written())
+    assert log.problem is None
     log.close()
-    assert [entry["reference"] for entry in audit.entries(config)] == references
+
+
+def test_a_full_queue_keeps_every_entry_but_refusals_and_counts_those(config, disk_answers):
+    log = audit.Audit(config)
+    for _ in range(10_500):
+        log.record("refused")
+    log.record("ended")
+    assert log.problem.startswith("10,001 entries")
+    disk_answers.set()
+    log.close()
+    *refusals, ended, left_out = audit.entries(config)
+    assert (len(refusals), ended["event"]) == (10_000, "ended")
+    assert (left_out["event"], left_out["count"]) == ("refusals left out", 500)
+
+
+def test_closing_on_a_stuck_disk_ends_and_gives_the_entries_to_the_agents_log(
+    config, disk_answers, monkeypatch, caplog
+):
+    monkeypatch.setattr(audit, "_CLOSING_S", 0.01)
+    log = audit.Audit(config)
+    reference = log.record("ended")
+    log.close()
+    assert reference in caplog.text
+
+
+def test_a_write_that_fails_is_tried_again_and_repeats_no_entry(config, monkeypatch):
+    failures, fsync = [OSError(errno.ENOSPC, "full")] * 3, os.fsync
+
+    def failing(descriptor):
+        if failures:
+            raise failures.pop()
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", failing)
+    monkeypatch.setattr(audit, "_RETRY_S", 0.01)
+    log = audit.Audit(config)
+    made = [log.record("started"), log.record("ended")]
+    log.close()
+    assert not failures and references(config) == made
+
+
+def test_a_line_that_a_power_cut_tore_does_not_spoil_the_next(config):
+    log = audit.Audit(config)
+    first = log.record("started")
+    asyncio.run(log.written())
+    with next(config.audit.iterdir()).open("a") as file:
+        file.write('{"time": "20')
+    second = log.record("started")
+    log.close()
+    assert references(config) == [first, None, second]

@@ -28,7 +28,10 @@ def test_a_fork_that_fails_costs_only_its_own_worker(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
 
     async def exit_codes():
-        nursery, workers = Nursery(tmp_path / "work"), [Events(), Events(), Events()]
+        nursery, workers = (
+            Nursery(tmp_path / "work", lambda: asyncio.sleep(0)),
+            [Events(), Events(), Events()],
+        )
         try:
             for events in workers:
                 nursery.start(events)

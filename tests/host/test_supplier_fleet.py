@@ -8,6 +8,7 @@ import time
 import tomllib
 import zipfile
 from contextlib import contextmanager
+from pathlib import Path
 
 import tomli_w
 from support.fleets import Night, convoy
@@ -59,6 +60,21 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
         until(lambda: not in_vault("snapshots"))
         fmu.write_bytes(original)
         night.assert_matches_reference([run])
+
+
+def test_a_host_that_cannot_write_its_audit_log_runs_nothing_until_it_can(tmp_path):
+    with running(tmp_path, make("exact", 1, 200, 1), hosts=1) as night:
+        (host,) = night.fleet.status("eastwork-1")
+        (obstacle := Path(host.data, "audit")).write_text("a file is in the folder's way")
+        batch = night.client.submit(night.scenarios).batch
+        until(lambda: "audit log" in convoy("host", "status", "--config", host.config).stdout)
+        until(lambda: [each.name for each in night.client.hosts() if each.draining] == ["eastwork-1"])
+        assert night.client.status(batch)[0].saved_step == -1
+        obstacle.unlink()
+        (run,) = night.client.wait(batch)
+        night.assert_matches_reference([run])
+        found = json.loads(convoy("host", "audit", run.id, "--json", "--config", host.config).stdout)
+        assert found["entries"][0]["event"] == "started"
 
 
 def test_a_host_joins_with_one_command_and_takes_over_from_one_that_is_drained(tmp_path):

@@ -103,6 +103,7 @@ def status(context: typer.Context, path: ConfigFile = None, as_json: Json = Fals
         f"{settings.name}: {'draining' if now.draining else 'serving'}, {now.units} units, "
         f"{now.busy_cores:.1f} of {settings.cores:g} cores busy",
         f"CPU since it started: {now.step_cpu_s:,.1f} s in steps, {now.scout_cpu_s:,.1f} s in scouts",
+        *([now.audit_problem] if now.audit_problem else []),
         f"models: {listed(now.models) or 'none'}",
         *(f"not on offer: {name}: {problem}" for name, problem in now.problems.items()),
         *(f"{name}: {problem or 'connected'}" for name, problem in now.brokers.items()),

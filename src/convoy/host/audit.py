@@ -1,12 +1,18 @@
 """The owner's record of who ran what, and of the details that customers' errors leave out."""
 
+import asyncio
 import logging
+import os
 import secrets
+import threading
+import time
+from collections import deque
 from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future
 from datetime import UTC, datetime
+from itertools import groupby
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -15,21 +21,42 @@ from convoy.host.config import HostConfig
 logger = logging.getLogger(__name__)
 
 MAX_TEXT_CHARACTERS = 16_000  # of one field; the end is kept, where a log says what went wrong
-_PATIENCE_S = 0.1  # a slower disk gets its entries later, as it must not hold up heartbeats
+_STUCK_S = 10.0
+_STUCK_ENTRIES = 10_000
+_RETRY_S = 1.0
+_CLOSING_S = 5.0
+_NO_ANSWER = "the disk does not answer"
 
 
 def _folder(config: HostConfig) -> Path:
     return config.audit or config.data / "audit"
 
 
+class _Entry(NamedTuple):
+    file_name: str
+    line: bytes
+    made_s: float
+    written: Future[None]
+
+
 class Audit:
-    """One JSON object a line, in one file for each host and day. Convoy never deletes them."""
+    """One JSON object a line, in one file for each host and day. Convoy never deletes them.
+
+    A thread writes them, as a disk must not hold up heartbeats. The host starts no model before `written`,
+    and takes no work while there is a `problem`. So only refusals could queue without end, and those are
+    then counted.
+    """
 
     def __init__(self, config: HostConfig) -> None:
         self._host = config.name
         self._folder = _folder(config)
-        self._writer = ThreadPoolExecutor(1, "audit")
-        self._last: Future[None] | None = None
+        self._queue: deque[_Entry] = deque()  # an entry leaves it once it is on the disk
+        self._changed = threading.Condition()
+        self._refusals_left_out = 0
+        self._error = _NO_ANSWER
+        self._closing = False
+        self._writer = threading.Thread(target=self._keep_writing, name="audit", daemon=True)
+        self._writer.start()
 
     def record(self, event: str, **fields: object) -> str:
         """Returns a reference that says nothing by itself, for `convoy host audit REFERENCE`."""
@@ -45,23 +72,86 @@ class Audit:
                 value = value[-MAX_TEXT_CHARACTERS:].encode(errors="backslashreplace").decode()
             entry.setdefault(name, value)
         line = msgspec.json.encode(entry, enc_hook=str)
-        keeps_up = self._last is None or self._last.done()
-        self._last = self._writer.submit(self._write, f"{now:%Y-%m-%d}-{self._host}.jsonl", line)
-        if keeps_up:
-            wait([self._last], _PATIENCE_S)
+        with self._changed:
+            if event == "refused" and len(self._queue) >= _STUCK_ENTRIES:
+                self._refusals_left_out += 1
+            else:
+                name = f"{now:%Y-%m-%d}-{self._host}.jsonl"
+                self._queue.append(_Entry(name, line, time.monotonic(), Future()))
+                self._changed.notify()
         return reference
 
-    def close(self) -> None:
-        """Returns once every entry is written."""
-        self._writer.shutdown()
+    async def written(self) -> None:
+        """Returns once every entry so far is on the disk."""
+        with self._changed:
+            last = self._queue[-1] if self._queue else None
+        if last:
+            await asyncio.shield(asyncio.wrap_future(last.written))
 
-    def _write(self, name: str, line: bytes) -> None:
-        try:
-            self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            with (self._folder / name).open("ab") as file:
-                file.write(line + b"\n")
-        except OSError as error:
-            logger.error("cannot write the audit log (%s): %s", error, line.decode())
+    @property
+    def problem(self) -> str | None:
+        with self._changed:
+            waiting = len(self._queue)
+            if waiting >= _STUCK_ENTRIES or (waiting and time.monotonic() > self._queue[0].made_s + _STUCK_S):
+                return f"{waiting:,} entries of the audit log wait for {self._folder}: {self._error}"
+            return None
+
+    def close(self) -> None:
+        """What the disk does not take soon goes to the agent's log."""
+        with self._changed:
+            self._closing = True
+            self._changed.notify()
+        self._writer.join(_CLOSING_S)
+        with self._changed:
+            left = [entry.line.decode() for entry in self._queue]
+        for line in left:
+            logger.error("not in the audit log: %s", line)
+
+    def _keep_writing(self) -> None:
+        while batch := self._next_batch():
+            try:
+                self._append(batch[0].file_name, b"".join(entry.line + b"\n" for entry in batch))
+            except OSError as error:
+                self._error = error.strerror or str(error)
+                time.sleep(_RETRY_S)
+                continue
+            with self._changed:
+                self._error = _NO_ANSWER
+                for _ in batch:
+                    self._queue.popleft().written.set_result(None)
+                if count := self._refusals_left_out:
+                    self._refusals_left_out = 0
+                    self.record("refusals left out", count=count)
+
+    def _next_batch(self) -> list[_Entry]:
+        """The waiting entries of one day. There are none only after `close`."""
+        with self._changed:
+            self._changed.wait_for(lambda: self._queue or self._closing)
+            return next((list(day) for _, day in groupby(self._queue, lambda entry: entry.file_name)), [])
+
+    def _append(self, file_name: str, lines: bytes) -> None:
+        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with (self._folder / file_name).open("a+b", buffering=0) as file:
+            size_bytes = file.seek(0, os.SEEK_END)
+            if size_bytes and os.pread(file.fileno(), 1, size_bytes - 1) != b"\n":
+                lines = b"\n" + lines  # a power cut tore the last one
+            try:
+                while lines:
+                    lines = lines[file.write(lines) :]
+                os.fsync(file.fileno())
+                if not size_bytes:
+                    _sync_folder(self._folder)
+            except OSError:
+                file.truncate(size_bytes)  # or the next try would repeat some
+                raise
+
+
+def _sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def entries(config: HostConfig) -> Iterator[dict[str, Any]]:

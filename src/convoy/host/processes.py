@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 from collections import deque
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -84,7 +85,9 @@ class Process(asyncio.Protocol):
 
 
 class Nursery:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, cleared: Callable[[], Awaitable[None]]) -> None:
+        """A new worker hears nothing, and so loads no model, until a later turn has awaited `cleared`."""
+        self._cleared = cleared
         shutil.rmtree(folder, ignore_errors=True)  # what an earlier life left
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._folder = folder
@@ -92,7 +95,7 @@ class Nursery:
         self._numbers = count(1)
         self.processes: dict[int, Process] = {}
         self._orders: deque[tuple[bytes, socket.socket | None, int]] = deque()
-        self._connecting: set[asyncio.Task[object]] = set()
+        self._connecting: set[asyncio.Task[None]] = set()
         self._open()
 
     def _open(self) -> None:
@@ -109,10 +112,14 @@ class Nursery:
         process = self.processes[number] = Process(self, number, self._folder / str(number), events)
         ours, theirs = socket.socketpair()
         self._order((number, str(process.folder)), theirs, process.progress_fd)
-        task = self._loop.create_task(self._loop.connect_accepted_socket(lambda: process, ours))
+        task = self._loop.create_task(self._connect(process, ours))
         self._connecting.add(task)
         task.add_done_callback(self._connecting.discard)
         return process
+
+    async def _connect(self, process: Process, ours: socket.socket) -> None:
+        await self._cleared()
+        await self._loop.connect_accepted_socket(lambda: process, ours)
 
     def kill(self, number: int) -> None:
         if number in self.processes:

@@ -25,6 +25,7 @@ class Report(Struct, kw_only=True):
     brokers: dict[str, str | None] = {}  # None if connected, else why not
     models: list[str] = []
     problems: dict[str, str] = {}  # by model
+    audit_problem: str | None = None  # it drains meanwhile
     written_at: float = field(default_factory=time.time)
 
 

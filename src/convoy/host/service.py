@@ -42,10 +42,10 @@ class Service:
         self._loop = asyncio.get_running_loop()
         self._credentials = Credentials.load(config.credentials)
         self._work = config.data / "work"
-        self._nursery = Nursery(self._work)
+        self._audit = Audit(config)
+        self._nursery = Nursery(self._work, self._audit.written)
         self._snapshots = Snapshots(config)
         self._library = Library(config, lambda: self._agent.offer())
-        self._audit = Audit(config)
         self._agent = Agent(config, self._library, self)
         self._dialers: dict[str, Dialer] = {}
         self._links: dict[str, Link] = {}
@@ -145,7 +145,7 @@ class Service:
     async def run(self) -> None:
         try:
             await self._library.refresh()
-            self._agent.draining = report.drain_file(self._config).exists()
+            self._review_draining()
             self._dial(self._config.brokers)
             gc.freeze()
             await asyncio.gather(self._beat(), self._do_chores(), self._watch_models())
@@ -157,10 +157,16 @@ class Service:
             self._library.close()
             self._audit.close()
 
+    def _review_draining(self) -> None:
+        problem = self._audit.problem
+        if problem and not self._agent.draining:
+            logger.error("%s; this host takes no work until they are written", problem)
+        self._agent.draining = bool(problem) or report.drain_file(self._config).exists()
+
     async def _beat(self) -> None:
         while True:
             await asyncio.sleep(TICK_S)
-            self._agent.draining = report.drain_file(self._config).exists()
+            self._review_draining()
             began_s = time.thread_time()
             sum(range(_PROBE_SIZE))
             self._agent.meter.note_probe(time.thread_time() - began_s)
@@ -203,6 +209,7 @@ class Service:
             },
             models=sorted(offered.interface.name for offered in self._library.offers() if offered.current),
             problems=dict(self._library.problems),
+            audit_problem=self._audit.problem,
         )
 
 
