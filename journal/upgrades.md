@@ -19,6 +19,9 @@ Three things tie a run to its machine, and the archive avoids each. A model's ha
 model is C source. Its bits depend on the maths library, so it uses plain arithmetic, and the test gives the hosts the
 recorded platform's name. Keys cannot be committed, so the fleet gets new ones; the brokers' data names none of theirs.
 
+The archive of 0.2.0 was recorded with `fa8a59d`, whose package still called itself 0.1.0: the version had been left until the
+release, and was then forgotten. So it is now raised as soon as a release is made.
+
 ## A rule that was not enough
 
 "Only add fields with defaults" is wrong for `GroupSpec` and `UnitSpec`. A snapshot names its group by the encoded spec,

@@ -38,7 +38,7 @@ the faults and rules.
 | 5a1da4e, from seed 700,000 | 9,000 | 1 | 18 |
 | 53978bb, from seed 800,000 | 5,000 | 0 | |
 | cb357cf, from seed 1,000,000 | 48,000 | 2 | The checker's own, both closed in 1339616 |
-| 393829d, from seeds 2,012,000 and 3,000,000 | 41,250 | 1 | The checker's own, and still open: see below |
+| 393829d, from seeds 2,012,000 and 3,000,000 | 41,250 | 1 | The checker's own: see below |
 
 The first version passing was no good news. Line coverage of 60 seeds showed that no replay had ever diverged, and
 only 3 of 853 recoveries had used a snapshot. Runs ended too soon, and faults fell between exchanges.
@@ -82,14 +82,16 @@ replay of all its units.
   inputs already see to that. The first rule for it watched the answers to `Attach`, and never fired, because a
   deposed master's `Detach` follows at once and the answer is dropped. It now watches what reaches the worker.
 - That a checker may learn of saved records from the log's events. A busy broker serves a record before the event
-  fires, so the checker also looks whenever the product reads. A master's copy may also be damaged before it is saved,
-  so the checker falls back on what that master appended.
+  fires, so the checker also looks whenever the product reads.
+- That it may learn of them by reading, as the product does. A copy can be damaged before it is saved, so three patches
+  followed, each for a master that could not read its own record. Seed 3004493 at 393829d got past all of them with "ends
+  early". The run's end was synced on two of three replicas, and the client's answer was right. But the one broker that knew
+  it to be saved had a damaged copy, and no longer led. The fake disk now keeps what was written beside the damage, and the
+  checker judges that for any broker, whenever the product asks how far a log is saved. The patches are gone, and this
+  has no side effect, so every story is as it was. That seed passes, and each of seven planted bugs fails the very same seeds
+  of 200 as before. The seventh is new: it shows an end too soon, to prove that this rule still bites.
 
 ## Not done
 
 100,000 seeds have not been run on one commit. The stall that was not traced had a run waiting for two brokers after
 healing. Its seed is lost; it may have been 16.
-
-Seed 3004493 fails at 393829d with "ends early". The run's end was synced on two of its three replicas, and the client's answer
-was right. The master's own copy of that record was damaged before the checker read it, and a master that has saved an end no
-longer leads, so the checker never learnt of it.

@@ -51,6 +51,7 @@ def violations(seeds=3000, aim=lambda story: None):
         (plants.no_fsync, "synced copies"),
         (plants.an_input_one_step_late, "took step"),
         (plants.a_proof_of_one_step_too_many, "took step"),
+        (plants.an_end_before_it_is_saved, "ends early"),
     ],
 )
 def test_a_planted_bug_is_caught(plant, words, monkeypatch):
