@@ -77,6 +77,18 @@ def test_a_row_without_a_name_may_state_the_units(folder):
     assert len(plans(folder, vehicle(CASES))) == 2
 
 
+def test_a_number_with_its_unit_has_the_sheets_decimal_mark(folder):
+    (folder / "cases.csv").write_text("pack.T0;stop;pack.label\n20,5\u00a0°C;2.000 ms;1,5 l\n", "utf-8")
+    [plan] = plans(folder, vehicle(CASES))
+    assert (plan.steps, unit(plan, "pack").parameters) == (20, {"T0": 273.15 + 20.5, "label": "1,5 l"})
+
+
+def test_a_tables_file_may_lie_in_the_home_folder(folder, monkeypatch):
+    monkeypatch.setenv("HOME", str(folder))
+    [plan] = plans(folder, vehicle(CYCLE + '[sweep.grid]\ncycle.file = ["~/road.csv"]'))
+    assert floats(plan.tables[0].values)[0] == 2
+
+
 def test_a_sweep_file_can_replace_its_vehicles_times_and_signals(folder):
     (folder / "van.toml").write_text(vehicle(""))
     (plan,) = plans(
@@ -123,6 +135,7 @@ def test_a_sweep_file_names_its_vehicle_and_each_path_is_beside_its_own_file(fol
         (CASES, "name,stop\na,1\nA,2", 'cases.csv: line 3: the name "A" is taken by line 2'),
         (CASES, "name,stop\na,1\nTotal,1", "looks like a summary"),
         (CASES, "name;stop\na;1.200", "may have decimals or thousands"),
+        (CASES, "name;stop\na;1.200 s", "may have decimals or thousands"),
         (CASES + "grid.stop = [1]", "stop\n1", 'sets "stop", and so does cases.csv'),
     ],
     ids=lambda text: text[-30:],

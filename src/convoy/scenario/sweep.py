@@ -13,7 +13,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec import Struct
 
 from convoy.errors import Refused
-from convoy.scenario import limits, measures, numerals, plain, spreadsheet
+from convoy.scenario import limits, measures, numerals, plain, spreadsheet, toml_file
 from convoy.scenario.definition import CONSTANTS, at
 from convoy.scenario.interface import Value, Variable
 from convoy.scenario.numerals import Mark
@@ -24,6 +24,7 @@ _NAME_HEADINGS = ("name", "case", "run")
 _IGNORED_HEADINGS = ("comment", "comments", "note", "notes", "remark", "remarks", "description")
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
 _TEXT_KINDS = ("model", "version", "file")
+_QUANTITY = re.compile(r"(.*\d)\s([^\s\d]\S*|1/\S+)")  # as a spreadsheet's number format writes it
 
 Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter"]
 
@@ -94,7 +95,7 @@ def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
         raise Refused(f'{path}: sweep: is empty; give cases = "FILE.csv" or a [sweep.grid]')
     rows = _rows(entry.cases, entry.decimal, keys, name) if entry.cases else [Case(name, str(path), ())]
     with at(f"{path}: sweep.grid"):
-        axes = _axes(entry.grid, keys, path.parent)
+        axes = _axes(entry.grid, keys, path)
         if both := axes.keys() & {setting.key for row in rows for setting in row.settings}:
             raise Refused(f"sets {quoted(_spelled(min(both)))}, and so does {entry.cases}; keep one")
     with at(f"{path}: sweep"):
@@ -114,16 +115,18 @@ def _spelled(key: Key) -> str:
     return f"{key.owner}.{key.parameter or key.kind}" if key.owner else key.kind
 
 
-def _setting(key: Key, value: Value, folder: Path, spelled: str | None = None) -> Setting:
+def _setting(key: Key, value: Value, written_in: Path, spelled: str | None = None) -> Setting:
     with at(_spelled(key)):
         if key.kind in ("step", "stop"):
             value = scalar(value, Variable(key.kind, unit="s"))
         elif key.kind in _TEXT_KINDS:
             value = scalar(value, Variable(key.kind, "String"))
-    return Setting(key, folder / value.replace("\\", "/") if key.kind == "file" else value, spelled)
+    if key.kind == "file":
+        value = toml_file.beside(written_in, value.replace("\\", "/"))
+    return Setting(key, value, spelled)
 
 
-def _axes(grid: dict[str, Any], keys: Keys, folder: Path) -> dict[Key, dict[str, Setting]]:
+def _axes(grid: dict[str, Any], keys: Keys, path: Path) -> dict[Key, dict[str, Setting]]:
     """Each axis's settings, by the label that a run's name shows."""
     listed: dict[Key, list[Value]] = {}
     for text, values in plain.flattened(grid).items():
@@ -146,7 +149,7 @@ def _axes(grid: dict[str, Any], keys: Keys, folder: Path) -> dict[Key, dict[str,
         axes[key] = {}
         for word, value in zip(words, values, strict=True):
             suffix = "" if clashes[word.casefold()] == 1 else f"-{_digest(repr(value))}"
-            axes[key][f"{title}={word}{suffix}"] = _setting(key, value, folder)
+            axes[key][f"{title}={word}{suffix}"] = _setting(key, value, path)
     return axes
 
 
@@ -188,7 +191,8 @@ def _rows(path: Path, decimal: Mark | None, keys: Keys, name: str) -> list[Case]
             stated = sheet.rows.pop(0).cells
             columns = {p: (key, unit or measures.bare(stated[p])) for p, (key, unit) in columns.items()}
         numeric = [place for place, (key, _) in columns.items() if key.kind not in _TEXT_KINDS]
-        mark = decimal or numerals.decimal_mark(sheet, numeric)
+        unitless = [row._replace(cells=list(map(_without_usual_unit, row.cells))) for row in sheet.rows]
+        mark = decimal or numerals.decimal_mark(sheet._replace(rows=unitless), numeric)
         found = []
         lines: dict[str, int] = {}
         for number, (line, cells) in enumerate(sheet.rows, 1):
@@ -203,7 +207,7 @@ def _rows(path: Path, decimal: Mark | None, keys: Keys, name: str) -> list[Case]
                 if lines.setdefault(label.casefold(), line) != line:
                     raise Refused(f"the name {quoted(label)} is taken by line {lines[label.casefold()]}")
                 settings = tuple(
-                    _setting(key, _cell(cells[place], key, unit, mark), path.parent, cells[place])
+                    _setting(key, _cell(cells[place], key, unit, mark), path, cells[place])
                     for place, (key, unit) in columns.items()
                     if cells[place]
                 )
@@ -245,11 +249,20 @@ def _columns(sheet: spreadsheet.Sheet, keys: Keys) -> tuple[int | None, dict[int
     return name_place, columns
 
 
+def _without_usual_unit(text: str) -> str:
+    quantity = _QUANTITY.fullmatch(text)
+    return quantity[1] if quantity and measures.usual(quantity[2]) else text
+
+
 def _cell(text: str, key: Key, unit: str | None, mark: Mark) -> Value:
     if key.kind in _TEXT_KINDS:
         return text
     number = numerals.number(text, mark)
     if number is None:
+        if (quantity := _QUANTITY.fullmatch(text)) and (
+            own := numerals.number(quantity[1], mark)
+        ) is not None:
+            return f"{own!r} {quantity[2]}"
         return {"true": True, "false": False}.get(text.lower(), text)
     if unit and unit not in ("-", "1"):
         return f"{number!r} {unit}"

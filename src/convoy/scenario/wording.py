@@ -7,6 +7,7 @@ from collections.abc import Iterable
 
 _SHOWN_CHARACTERS = 120
 _LISTED_NAMES = 8
+_CHOICES = 16
 _COMPARED_NAMES = 5000
 
 
@@ -43,4 +44,4 @@ def suggestion(name: str, known: Iterable[str]) -> str:
     folded = {each.casefold(): each for each in itertools.islice(names, _COMPARED_NAMES)}
     if nearest := difflib.get_close_matches(name[:_SHOWN_CHARACTERS].casefold(), folded, n=1):
         return f"; did you mean {quoted(folded[nearest[0]])}?"
-    return f"; choose from {listed(names)}" if names else "; there are none"
+    return f"; choose from {listed(names, _CHOICES)}" if names else "; there are none"
