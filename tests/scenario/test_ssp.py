@@ -151,6 +151,15 @@ def test_later_and_higher_bindings_win_and_extra_files_win_over_all(tmp_path):
     assert unit(plan, "pack").parameters == {"soc0": 0.2, "series": 2, "T0": 273.15 - 20}
 
 
+def test_a_value_keeps_its_unit_until_its_model_is_known(tmp_path):
+    text = system(pack(bound({"T0": real(-20, "degC"), "soc0": real(0.5)})))
+    plan = plan_of(tmp_path, text, models=[], mapping={"cells": "voltcell/cells"})
+    assert unit(plan, "pack").parameters == {"T0": 273.15 - 20, "soc0": 0.5}
+    text = system(INVERTER, own=bound({"drive.coolant": real(300, "K")}))
+    with pytest.raises(Refused, match="add convert = true"):
+        plan_of(tmp_path, text, models=[], mapping={"inverter": "driveline/inverter"})
+
+
 def test_values_of_every_type_arrive_and_the_rest_are_reported(tmp_path):
     values = {
         "aged": '<Boolean value="1"/>',

@@ -130,10 +130,15 @@ class _Draft:
         kind, variable = self._published(end)
         elements = values.delivered(bound, hops)
         is_array = bool(variable and variable.shape) or bound.is_array
+        is_number = not is_array and isinstance(elements[0], int | float)
+        # With neither the model nor a connector to say which unit it needs, `check` must convert it later.
+        unit = None if variable else values.unconverted_unit(bound, hops)
+        if unit:
+            elements = [f"{element!r} {unit}" for element in elements]
         value = elements if is_array else elements[0]
         if kind == "parameter":
             self.units[self._matches[end.element].unit].setdefault("parameters", {})[end.connector] = value
-        elif kind == "input" and isinstance(value, int | float):
+        elif kind == "input" and is_number:
             self.constants[self._name(end)] = value
             self.connections.append({"from": f"{CONSTANTS}.{self._name(end)}", "to": self._name(end)})
         else:

@@ -104,6 +104,13 @@ def delivered(bound: Bound, hops: Sequence[Hop]) -> list[Value]:
     return values
 
 
+def unconverted_unit(bound: Bound, hops: Sequence[Hop]) -> str | None:
+    """The value's own unit, if nothing on its way names another, changes the value or forbids converting."""
+    if any(hop.unit or hop.transformation or hop.node.flag("suppressUnitConversion") for hop in hops):
+        return None
+    return bound.unit.unit if bound.unit else None
+
+
 def parameter_set(node: Node, units: Units) -> dict[str, Bound]:
     """The values of a ParameterSet, by name."""
     found = {}
