@@ -124,12 +124,12 @@ def test_one_command_joins_and_may_be_repeated(tmp_path, fmus):
         server.close()
         return {finding.subject for finding in found if finding.verdict == "ok"}
 
-    assert asyncio.run(main()) == {"credentials", "proxy", "broker-1", "vault", "lag"}
+    assert asyncio.run(main()) == {"credentials", "proxy", "broker-1", "vault", "audit log", "lag"}
     assert path.stat().st_mode & 0o077 == 0
 
 
 def test_check_names_each_problem(write, convoy, tmp_path, fmus):
-    write('scouts = ["lga"]\nexact_state = true\npolicy.lag.parameters = ["x1"]')
+    write('scouts = ["lga"]\nexact_state = true\npolicy.lag.parameters = ["x1"]\naudit = "host.toml/audit"')
     Keys(tmp_path).issue("host", "voltcell-1", "voltcell")
     for name, data in {"lag": fmus["lag2"], "bms": fmus["bms"], "junk": b"junk"}.items():
         (tmp_path / "models" / f"{name}.fmu").write_bytes(data)
@@ -141,6 +141,7 @@ def test_check_names_each_problem(write, convoy, tmp_path, fmus):
         'mean "lag"',
         '"x1"',
         "bms: exact_state is ignored",
+        "audit cannot be written",
     ):
         assert words in text
 

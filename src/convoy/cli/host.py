@@ -69,7 +69,7 @@ def host(
 
 @app.command()
 def check(context: typer.Context, path: ConfigFile = None, as_json: Json = False) -> None:
-    """Say what is wrong with the network, the vault or a model."""
+    """Say what is wrong with the network, the vault, the audit log or a model."""
     from convoy.host.check import Finding, findings
 
     settings = _load(context, path)

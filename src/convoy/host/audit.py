@@ -28,7 +28,7 @@ _CLOSING_S = 5.0
 _NO_ANSWER = "the disk does not answer"
 
 
-def _folder(config: HostConfig) -> Path:
+def folder(config: HostConfig) -> Path:
     return config.audit or config.data / "audit"
 
 
@@ -49,7 +49,7 @@ class Audit:
 
     def __init__(self, config: HostConfig) -> None:
         self._host = config.name
-        self._folder = _folder(config)
+        self._folder = folder(config)
         self._queue: deque[_Entry] = deque()  # an entry leaves it once it is on the disk
         self._changed = threading.Condition()
         self._refusals_left_out = 0
@@ -146,8 +146,8 @@ class Audit:
                 raise
 
 
-def _sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
+def _sync_folder(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
@@ -156,7 +156,7 @@ def _sync_folder(folder: Path) -> None:
 
 def entries(config: HostConfig) -> Iterator[dict[str, Any]]:
     """Day by day. A line that a crash tore is given as it is, as the event "unreadable"."""
-    for path in sorted(_folder(config).glob("*.jsonl")):
+    for path in sorted(folder(config).glob("*.jsonl")):
         with path.open("rb") as file:
             for line in file:
                 try:

@@ -1,6 +1,7 @@
-"""`convoy host check`: what is wrong with a host's network, vault or models, in plain words."""
+"""`convoy host check`: what is wrong with a host's network, vault, audit log or models, in plain words."""
 
 import asyncio
+import os
 import secrets
 import tempfile
 import time
@@ -11,7 +12,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec import structs
 
 from convoy.errors import ConvoyError, Unavailable
-from convoy.host import report
+from convoy.host import audit, report
 from convoy.host.config import HostConfig, chosen
 from convoy.host.library import Library
 from convoy.host.storage import Storage
@@ -46,7 +47,7 @@ class _Deaf:
 
 async def findings(config: HostConfig) -> AsyncIterator[Finding]:
     """Safe while the agent runs: it disturbs neither its connections nor its data."""
-    for examine in (network, vault, models):
+    for examine in (network, vault, audit_log, models):
         for finding in await examine(config):
             yield finding
 
@@ -121,6 +122,16 @@ async def vault(config: HostConfig) -> list[Finding]:
     if abs(offset_s := entry.modified_s - time.time()) > 300:
         found.append(Finding("note", "vault", f"its clock is {offset_s:+.0f} s from this host's"))
     return found
+
+
+async def audit_log(config: HostConfig) -> list[Finding]:
+    """It makes no folder, as that might then belong to another user than the agent's."""
+    folder = audit.folder(config)
+    nearest = next(path for path in (folder, *folder.parents) if os.path.exists(path))
+    if nearest.is_dir() and os.access(nearest, os.W_OK | os.X_OK):
+        return [Finding("ok", "audit log", f"{folder} can be written")]
+    text = f"{folder} cannot be written; check its mount and rights. Until then this host starts no unit"
+    return [Finding("problem", "audit log", text)]
 
 
 async def models(config: HostConfig) -> list[Finding]:
