@@ -24,6 +24,10 @@ Only refusals come without a place being granted, so only they are ever left out
 A host that cannot start workers must not go on being given copies. It drains itself, which masters already understand.
 That waits 10 s, because a drain moves every group, and a disk that stalls for a second is common.
 
+The first version left the copies that had come in those 10 s to the timeout for silent workers. On a fleet with one of two
+hosts' syncs hung, runs under way moved off it unharmed, but four new ones showed `running` for 60 s without a row. Such
+copies are now given back after the same 10 s.
+
 ## The cost
 
 On a virtual machine's local disk, `record` holds the loop for 17 µs, and an entry is synced after 0.3 ms (medians of 300;

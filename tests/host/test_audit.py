@@ -39,7 +39,7 @@ def test_a_stuck_disk_holds_up_those_who_wait_for_it_but_not_the_agent(config, d
         given_up.cancel()
         await asyncio.sleep(0.01)
         disk_answers.set()
-        await patient
+        assert await patient
         assert references(config) == made
         log.close()
 
@@ -50,12 +50,12 @@ def test_a_disk_that_is_stuck_for_long_is_a_problem_until_it_answers(config, dis
     monkeypatch.setattr(audit, "_STUCK_S", 0.01)
     log = audit.Audit(config)
     log.record("started")
+    assert not asyncio.run(log.written())
     time.sleep(0.02)
     assert "does not answer" in log.problem
     disk_answers.set()
-    asyncio.run(log.written())
-    assert log.problem is None
     log.close()
+    assert log.problem is None and asyncio.run(log.written())
 
 
 def test_a_full_queue_keeps_every_entry_but_refusals_and_counts_those(config, disk_answers):

@@ -29,7 +29,7 @@ def test_a_fork_that_fails_costs_only_its_own_worker(tmp_path, monkeypatch):
 
     async def exit_codes():
         nursery, workers = (
-            Nursery(tmp_path / "work", lambda: asyncio.sleep(0)),
+            Nursery(tmp_path / "work", lambda: asyncio.sleep(0, True)),
             [Events(), Events(), Events()],
         )
         try:
@@ -43,3 +43,15 @@ def test_a_fork_that_fails_costs_only_its_own_worker(tmp_path, monkeypatch):
             nursery.close()
 
     assert asyncio.run(exit_codes()) == [-9, None, -9]
+
+
+def test_a_worker_that_is_not_cleared_counts_as_one_that_could_not_start(tmp_path):
+    async def exit_code():
+        nursery, events = Nursery(tmp_path / "work", lambda: asyncio.sleep(0, False)), Events()
+        try:
+            nursery.start(events)
+            return await events.exit_code
+        finally:
+            nursery.close()
+
+    assert asyncio.run(exit_code()) is None

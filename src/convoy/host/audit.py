@@ -81,12 +81,13 @@ class Audit:
                 self._changed.notify()
         return reference
 
-    async def written(self) -> None:
-        """Returns once every entry so far is on the disk."""
+    async def written(self) -> bool:
+        """True once every entry so far is on the disk, or False once there is a `problem`."""
         with self._changed:
             last = self._queue[-1] if self._queue else None
         if last:
-            await asyncio.shield(asyncio.wrap_future(last.written))
+            await asyncio.wait([asyncio.wrap_future(last.written)], timeout=_STUCK_S)
+        return not last or last.written.done()
 
     @property
     def problem(self) -> str | None:

@@ -74,6 +74,12 @@ class Process(asyncio.Protocol):
             self._transport.abort()
         asyncio.get_running_loop().call_later(_GOODBYE_S, self._nursery.kill, self._number)
 
+    def give_up(self) -> None:
+        """Reports it as one that could not be started."""
+        events, self._events = self._events, None
+        if events:
+            events.ended(None)
+
     def ended(self, exit_code: int | None) -> None:
         if self._events:
             self._events.ended(exit_code)
@@ -85,8 +91,8 @@ class Process(asyncio.Protocol):
 
 
 class Nursery:
-    def __init__(self, folder: Path, cleared: Callable[[], Awaitable[None]]) -> None:
-        """A new worker hears nothing, and so loads no model, until a later turn has awaited `cleared`."""
+    def __init__(self, folder: Path, cleared: Callable[[], Awaitable[bool]]) -> None:
+        """A new worker hears nothing, and so loads no model, unless `cleared` says so in a later turn."""
         self._cleared = cleared
         shutil.rmtree(folder, ignore_errors=True)  # what an earlier life left
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -118,8 +124,11 @@ class Nursery:
         return process
 
     async def _connect(self, process: Process, ours: socket.socket) -> None:
-        await self._cleared()
-        await self._loop.connect_accepted_socket(lambda: process, ours)
+        if await self._cleared():
+            await self._loop.connect_accepted_socket(lambda: process, ours)
+        else:
+            process.give_up()
+            ours.close()
 
     def kill(self, number: int) -> None:
         if number in self.processes:
