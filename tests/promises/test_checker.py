@@ -88,6 +88,23 @@ def test_a_list_of_faults_switches_the_rules_on(truth, tmp_path):
     assert verdict.broken["minorities show null"] and "others go on" in verdict.broken
 
 
+def test_a_list_of_faults_may_add_a_broker_and_remove_a_founder(truth, tmp_path):
+    record = with_fault_list(
+        truth,
+        tmp_path,
+        "guest,broker-4,1,2,1e12,1e12,",
+        "outage,broker-4,3,3,4,4,",
+        "removal,broker-1,5,5,6,6,",
+    )
+    for call in record.all(Call):
+        if call.broker == "broker-1" and (isinstance(call, Hosts) or getattr(call, "alone", False)):
+            call.error = "no answer"
+    broken = judge(record).broken
+    assert broken["brokers agree in the end"] == broken["hosts end empty"] == []
+    record.events.pop()
+    assert judge(record).broken["brokers agree in the end"]
+
+
 @pytest.mark.parametrize(
     ("line", "complaint"),
     [
@@ -253,6 +270,29 @@ def a_run_stands_still(record, _):
         run.saved_step = 0
 
 
+def a_run_stands_still_for_a_while(record, _):
+    all_the_time(record, ["stranger-1"])
+    _, (first, before), *later, _ = running_statuses(record)
+    run = next(run for call, run in later if call.asked_s > first.answered_s + 5)
+    run.saved_step = before.saved_step
+
+
+def two_runs_share_a_seat(record, _):
+    record.setup.all_faults_recorded, record.setup.seats = True, 1
+
+
+def a_run_jumps_the_queue(record, _):
+    """A twin with a higher priority is queued all the time."""
+    all_the_time(record, ["stranger-1"])
+    record.events.remove(record.all(Fault)[0])
+    run = finished(record)
+    submit = record.submits()[run.name]
+    scenarios = {"twin": submit.scenarios[run.name]}
+    record.events.append(replace(submit, scenarios=scenarios, priority=9, asked_s=0, answered_s=0))
+    twin = replace(run, id="twin", name="twin", state="queued", saved_step=-1)
+    record.events += [Status(asked_s=at_s, answered_s=at_s, targets=[], runs=[twin]) for at_s in (1, 1e17)]
+
+
 def a_unit_on_a_sound_host_is_rebuilt(record, _):
     all_the_time(record, ["westwork-1"])
     finished(record).recoveries.append(Rebuild("east", 0, 10))
@@ -358,6 +398,9 @@ def a_host_listens(record, _):
         (a_run_goes_on_without_its_supplier, "lost suppliers stall"),
         (a_run_stalls_for_another_supplier, "others go on"),
         (a_run_stands_still, "others go on"),
+        (a_run_stands_still_for_a_while, "others go on"),
+        (two_runs_share_a_seat, "seats are kept"),
+        (a_run_jumps_the_queue, "the queue keeps its order"),
         (a_unit_on_a_sound_host_is_rebuilt, "only lost units are rebuilt"),
         (an_isolated_broker_shows_a_step, "minorities show null"),
         (a_sound_broker_is_silent, "sound brokers answer"),

@@ -47,3 +47,12 @@ def test_saved_steps_survive_a_broker_joining_and_leaving_amid_a_power_cut(tmp_p
         faults.power_cut(Random(1), 0.0)
         guest.result()
     assert assert_promises_kept(tmp_path)["brokers added and removed"]
+
+
+def test_saved_steps_survive_a_founder_being_replaced_and_then_a_power_cut(tmp_path):
+    with stage(tmp_path, Options("exact", steps=1000, open_runs=6)) as faults:
+        under_way(faults)
+        faults.successor(Random(1), 0.0)
+        under_way(faults)
+        faults.power_cut(Random(1), 0.0)
+    assert assert_promises_kept(tmp_path)["founders removed"]

@@ -13,7 +13,7 @@ def brokers_agree(record: Record) -> Iterator[str]:
     )
     final = {run.id: (run.state, run.saved_step) for run in record.final_runs()}
     for status in record.all(Status):
-        if not status.alone:
+        if not status.alone or status.broker in record.leavers():
             continue
         shown = {run.id: (run.state, run.saved_step) for run in status.runs}
         if status.error:
@@ -40,6 +40,8 @@ def deletions_hold(record: Record) -> Iterator[str]:
 def hosts_end_empty(record: Record) -> Iterator[str]:
     """Every host is back, and none keeps a place or a fenced copy."""
     for call in record.all(Hosts):
+        if call.broker in record.leavers():
+            continue
         if call.error:
             yield f"no list of hosts from {told(call)}: {call.error}"
             continue

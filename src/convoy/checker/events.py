@@ -6,11 +6,13 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+NEVER_S = 1e12  # when a fault ends that outlasts the record
 ENDED = ("finished", "failed", "cancelled")
 Effect = Literal[
     "outage",  # the nodes reach no other node, though a client may reach them
     "partial",  # some of the nodes' links fail, or fail one way
     "guest",  # a further broker, from its joining until it is forgotten
+    "removal",  # a broker of the profile leaves for good, from the command until it is forgotten
     "worker",
     "drain",
     "harmless",
@@ -28,7 +30,9 @@ class Setup(Event, kw_only=True):
     replicas: int
     all_faults_recorded: bool  # false where they come from outside
     marks_its_end: bool = False  # older records end with their final status
+    notes_priorities: bool = False
     began_empty: bool = False  # no host held a unit, so nobody else seems to use the cluster
+    seats: int | None = None  # of each model
 
 
 class End(Event, kw_only=True):
@@ -88,6 +92,7 @@ class Submit(Call, kw_only=True):
     scenarios: dict[str, str]  # each run's name, and its file
     valid: bool = True
     scouts: bool = True
+    priority: int = 0
     batch: str | None = None
     ids: dict[str, str] = {}  # by name
 

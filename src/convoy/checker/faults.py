@@ -17,18 +17,21 @@ def read(path: Path, setup: Setup) -> Iterator[Fault]:
         rows = csv.reader(file, skipinitialspace=True)
         if next(rows, None) != _COLUMNS:
             raise ValueError(f"{path}: the first line must be {','.join(_COLUMNS)}")
+        guests: set[str] = set()
         for row in filter(None, rows):
             try:
-                yield _fault(row, setup)
+                yield _fault(row, setup, guests)
             except (ValueError, msgspec.ValidationError) as error:
                 raise ValueError(f"{path}: line {rows.line_num}: {error}") from None
 
 
-def _fault(row: list[str], setup: Setup) -> Fault:
+def _fault(row: list[str], setup: Setup, guests: set[str]) -> Fault:
     if len(row) != len(_COLUMNS):
         raise ValueError(f"it has {len(row)} fields, not {len(_COLUMNS)}")
     fields = dict(zip(_COLUMNS, row, strict=True))
-    nodes = [node for name in fields["nodes"].split() for node in _nodes(name, setup)]
+    names = fields["nodes"].split()
+    guests.update(names if fields["effect"] == "guest" else ())
+    nodes = [node for name in names for node in ([name] if name in guests else _nodes(name, setup))]
     fault = msgspec.convert(fields | {"nodes": nodes}, Fault, strict=False)
     if not nodes:
         raise ValueError("it names no node")

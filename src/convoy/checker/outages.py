@@ -1,15 +1,16 @@
 """Rules that set what clients saw against the faults that were in force."""
 
 import itertools
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from convoy.checker.events import ENDED, Call, End, Exit, Fault, Run, Status, Submit, told
+from convoy.checker.events import ENDED, Call, End, Exit, Fault, Run, Status, told
 from convoy.checker.record import Record
 
 SETTLE_S = 10.0  # twice the target for noticing a fault and for going on after it
 _PROGRESS_S = 5.0
+_MEMBERSHIP = ("guest", "removal")
 
 
 class Spell(NamedTuple):
@@ -66,9 +67,11 @@ def _guests(faults: list[Fault]) -> set[str]:
 
 
 def minorities_show_null(record: Record, tally: Counter[str]) -> Iterator[str]:
+    removals = [fault for fault in record.all(Fault) if fault.effect == "removal"]
     for after_s in 0.0, SETTLE_S:
         for spell, seen in _open_runs(record, after_s):
-            brokers = {*record.setup.brokers, *_guests(spell.faults)}
+            forgotten = {node for fault in removals if fault.ended_s <= spell.from_s for node in fault.nodes}
+            brokers = {*record.setup.brokers, *_guests(spell.faults)} - forgotten
             too_few = len(brokers - spell.out) <= record.setup.replicas // 2
             for call, run in seen:
                 isolated = call.broker in spell.out and record.setup.replicas > 1
@@ -103,13 +106,15 @@ def lost_suppliers_stall(record: Record, tally: Counter[str]) -> Iterator[str]:
 def others_go_on(record: Record, tally: Counter[str]) -> Iterator[str]:
     """With a majority and a host of each of its suppliers, a run is not stalled, and saves steps."""
     suppliers = _suppliers(record)
+    lacking = {spell.from_s for spell in spells(record) if _may_lack_majority(record, spell)}
+    absent = {spell.from_s: spell.out | record.leavers(spell.to_s) for spell in spells(record)}
     for spell, seen in _open_runs(record, SETTLE_S):
         if any(fault.effect in ("worker", "partial") for fault in spell.faults):
             continue  # a paused worker looks like a slow step, and is given a minute
         unusable = {node for fault in spell.faults for node in fault.nodes}  # draining hosts too
-        if _unreachable(record, unusable) & suppliers[seen[0][1].name] or _may_lack_majority(record, spell):
+        if _unreachable(record, unusable) & suppliers[seen[0][1].name] or spell.from_s in lacking:
             continue
-        seen = [(call, run) for call, run in seen if call.broker not in spell.out]
+        seen = [(call, run) for call, run in seen if call.broker not in absent[spell.from_s]]
         tally["statuses that had to go on"] += len(seen)
         since = f"with only {sorted(unusable)} out since {spell.from_s:.2f}"
         running = [(call, run) for call, run in seen if run.state == "running"]
@@ -117,9 +122,18 @@ def others_go_on(record: Record, tally: Counter[str]) -> Iterator[str]:
             call, run = stalled[0]
             yield f"{run.id}: stalled for {run.waiting_for}, from {told(call)}, {since}"
         elif running:
-            (first, before), (last, after) = running[0], running[-1]
-            if last.asked_s - first.answered_s > _PROGRESS_S and before.saved_step == after.saved_step:
-                yield f"{after.id}: no step saved from {told(first)} to {told(last)}, {since}"
+            first, last = _longest_standstill(running)
+            if last.asked_s - first.answered_s > _PROGRESS_S:
+                yield f"{seen[0][1].id}: no step saved from {told(first)} to {told(last)}, {since}"
+
+
+def _longest_standstill(seen: list[tuple[Call, Run]]) -> tuple[Call, Call]:
+    """The first and the last answer with one saved step."""
+    calls = defaultdict(list)
+    for call, run in seen:
+        calls[run.saved_step].append(call)
+    pairs = [(min(same, key=lambda call: call.answered_s), same[-1]) for same in calls.values()]
+    return max(pairs, key=lambda pair: pair[1].asked_s - pair[0].answered_s)
 
 
 def sound_brokers_answer(record: Record) -> Iterator[str]:
@@ -129,7 +143,7 @@ def sound_brokers_answer(record: Record) -> Iterator[str]:
         if any(fault.effect == "partial" for fault in spell.faults) or _may_lack_majority(record, spell):
             continue
         settled = [call for call in polls if spell.holds(call, SETTLE_S)]
-        for broker in sorted(set(record.setup.brokers) - spell.out):
+        for broker in sorted(set(record.setup.brokers) - spell.out - record.leavers(spell.to_s)):
             calls = [call for call in settled if call.broker == broker]
             for silent, group in itertools.groupby(calls, lambda c: bool(c.error) and not c.refused):
                 first, *_, last = [*group] * 2
@@ -151,18 +165,17 @@ def exits_have_causes(record: Record) -> Iterator[str]:
 def _may_lack_majority(record: Record, spell: Spell) -> bool:
     """A broker that restarts while another is out may have to wait for that one, so it counts as out too."""
     brokers = {*record.setup.brokers, *_guests(record.all(Fault))}
-    began_s = [f.began_s for f in spell.faults if f.effect != "guest" and brokers & set(f.nodes)]
+    began_s = [f.began_s for f in spell.faults if f.effect not in _MEMBERSHIP and brokers & set(f.nodes)]
     since_s = min(began_s, default=float("inf")) - SETTLE_S
     overlapping = [f for f in record.all(Fault) if f.ended_s > since_s and f.began_s < spell.to_s]
-    hit = {node for fault in overlapping if fault.effect != "guest" for node in fault.nodes}
+    hit = {node for fault in overlapping if fault.effect not in _MEMBERSHIP for node in fault.nodes}
     return len(brokers & hit) > record.setup.replicas // 2
 
 
 def only_lost_units_are_rebuilt(record: Record) -> Iterator[str]:
     """A unit has at most one recovery for each fault of a host on which it may then have been."""
     faults = [fault for fault in record.all(Fault) if fault.effect in ("outage", "partial", "worker")]
-    sightings = record.sightings()
-    submitted_s = {name: s.asked_s for s in reversed(record.all(Submit)) for name in s.scenarios}
+    sightings, submits = record.sightings(), record.submits()
     for run in record.final_runs():
         for unit, count in Counter(recovery.unit for recovery in run.recoveries).items():
             supplier = run.units[unit].model.split("/")[0]
@@ -170,7 +183,7 @@ def only_lost_units_are_rebuilt(record: Record) -> Iterator[str]:
             causes = sum(
                 _may_have_been_on(host, fault, trail)
                 for fault in faults
-                if fault.ended_s > submitted_s[run.name] - SETTLE_S
+                if fault.ended_s > submits[run.name].asked_s - SETTLE_S
                 for host in fault.nodes
                 if record.setup.hosts.get(host) == supplier
             )

@@ -8,6 +8,7 @@ models/      SUPPLIER/MODEL.fmu
 """
 
 import hashlib
+import math
 import threading
 import time
 from collections.abc import Iterable
@@ -24,6 +25,7 @@ from convoy.checker.events import (
     Delete,
     End,
     Event,
+    Fault,
     Run,
     Setup,
     Status,
@@ -110,6 +112,15 @@ class Record:
 
     def final_runs(self) -> list[Run]:
         return [run for status in self.all(Status) if status.final for run in status.runs]
+
+    def submits(self) -> dict[str, Submit]:
+        """The first submission of each run, by its name."""
+        latest_first = sorted(self.all(Submit), key=lambda submit: -submit.asked_s)
+        return {name: submit for submit in latest_first for name in submit.scenarios}
+
+    def leavers(self, by_s: float = math.inf) -> set[str]:
+        """The brokers whose removal had begun."""
+        return {n for f in self.all(Fault) if f.effect == "removal" and f.began_s < by_s for n in f.nodes}
 
     def files(self) -> dict[str, Path]:
         """Each run's scenario, by its name."""

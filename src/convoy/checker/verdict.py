@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from convoy.checker import aftermath, bits, history, lockstep, outages, statuses
+from convoy.checker import aftermath, bits, history, lockstep, outages, queues, statuses
 from convoy.checker.events import Cancel, Delete, Fault, Hosts, Inspection, Rows, Start, Status, Submit
 from convoy.checker.record import Record
 
@@ -43,6 +43,7 @@ def judge(record: Record, expected: dict[Path, lockstep.Columns] | None = None) 
     }
     alone = any(status.alone for status in record.all(Status))
     some, every = bool(record.all(Fault)), record.setup.all_faults_recorded
+    ranked = every and record.setup.notes_priorities
     tally: Counter[str] = Counter()
     rules |= {
         "deletions hold": aftermath.deletions_hold(record) if alone else None,
@@ -53,6 +54,8 @@ def judge(record: Record, expected: dict[Path, lockstep.Columns] | None = None) 
         "others go on": outages.others_go_on(record, tally) if every else None,
         "sound brokers answer": outages.sound_brokers_answer(record) if every else None,
         "only lost units are rebuilt": outages.only_lost_units_are_rebuilt(record) if every else None,
+        "seats are kept": queues.seats_are_kept(record, tally) if every and record.setup.seats else None,
+        "the queue keeps its order": queues.queue_keeps_its_order(record, tally) if ranked else None,
         "brokers hold no secrets": _findings(record, "disks"),
         "hosts do not listen": _findings(record, "sockets"),
         "nodes log no bugs": _findings(record, "logs"),
@@ -80,6 +83,7 @@ def _seen(record: Record) -> dict[str, int]:
     return {
         "faults": len(record.all(Fault)),
         "brokers added and removed": sum(fault.effect == "guest" for fault in record.all(Fault)),
+        "founders removed": len(record.leavers()),
         "submissions": len(record.all(Submit)),
         "cancellations": len(record.all(Cancel)),
         "deletions": sum(not call.error for call in record.all(Delete)),

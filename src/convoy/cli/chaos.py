@@ -19,6 +19,8 @@ Seconds = Annotated[float, typer.Option(min=0, help="How long customers submit a
 Seed = Annotated[int, typer.Option(help="Draws the scenarios, the requests and the faults.")]
 Replicas = Annotated[int, typer.Option(min=1, help="Of each log.")]
 OpenRuns = Annotated[int, typer.Option(min=1, help="Customers submit while fewer runs are under way.")]
+Seats = Annotated[int | None, typer.Option(min=1, help="The limit on each model's instances.")]
+Scoutless = Annotated[float, typer.Option(min=0, max=1, help="The share of batches without scouts.")]
 Models = Annotated[Path, typer.Option(exists=True, file_okay=False, help="Holds SUPPLIER/MODEL.fmu.")]
 _SHOWN_FINDINGS = 5
 
@@ -36,7 +38,8 @@ def chaos(
     replicas: Replicas = 3,
     witness: bool = True,
     open_runs: OpenRuns = 6,
-    seats: Annotated[int | None, typer.Option(min=1, help="A limit on each model's instances.")] = None,
+    seats: Seats = None,
+    scoutless: Scoutless = 0.15,
     as_json: options.Json = False,
 ) -> None:
     """Make random faults on a new fleet under load, and check what clients saw against the promises."""
@@ -45,7 +48,9 @@ def chaos(
     for number in signal.SIGTERM, signal.SIGHUP:  # so that no fleet is left behind
         signal.signal(number, signal.default_int_handler)
     say(f"Faults for {seconds:g} s; then the runs finish, and are checked. All is kept in {folder}", err=True)
-    chosen = chaos.Options(example, runs, steps, seed, brokers, replicas, witness, open_runs, seats)
+    chosen = chaos.Options(
+        example, runs, steps, seed, brokers, replicas, witness, open_runs, seats, scoutless=scoutless
+    )
     verify(chaos.run(folder, chosen, seconds, gap), as_json)
 
 
@@ -59,12 +64,14 @@ def record(
     seed: Seed = 1,
     replicas: Replicas = 3,
     open_runs: OpenRuns = 6,
+    seats: Seats = None,
+    scoutless: Scoutless = 0.15,
 ) -> None:
     """Load any cluster with these scenarios while you make the faults, and record it for `verify`."""
-    from convoy.fleet.chaos_clients import Customers
+    from convoy.fleet.chaos_clients import Customers, Load
 
-    customers = Customers(folder, profile, files, models, seed, open_runs)
-    customers.describe(replicas, all_faults_recorded=False)
+    customers = Customers(folder, profile, files, models, Load(seed, open_runs, scoutless))
+    customers.describe(replicas, all_faults_recorded=False, seats=seats)
     with customers.at_work():
         say(f"Recording. Heal every fault within {seconds:g} s.", err=True)
         time.sleep(seconds)

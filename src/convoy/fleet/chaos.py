@@ -15,7 +15,7 @@ import tomli_w
 from convoy.checker import machines
 from convoy.checker.outages import SETTLE_S
 from convoy.examples.write import make, save
-from convoy.fleet.chaos_clients import Customers, require_empty
+from convoy.fleet.chaos_clients import Customers, Load, require_empty
 from convoy.fleet.chaos_faults import KINDS, Faults
 from convoy.fleet.chaos_watch import LOOK_S
 from convoy.fleet.fleet import Fleet
@@ -39,6 +39,7 @@ class Options:
     open_runs: int = 6  # customers submit while fewer are under way
     seats: int | None = None  # of each model
     cancels: bool = True  # and deletes
+    scoutless: float = 0.15
 
 
 def run(folder: Path, options: Options, seconds: float, mean_gap_s: float) -> Path:
@@ -73,10 +74,9 @@ def stage(folder: Path, options: Options) -> Iterator[Faults]:
     files = _write_example(folder, options)
     secrets = machines.Secrets(folder / "models")
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet:
-        customers = Customers(
-            folder / RECORD_FOLDER, fleet.profile, files, folder / "models", options.seed, options.open_runs
-        )
-        customers.describe(options.replicas, all_faults_recorded=True)
+        load = Load(options.seed, options.open_runs, options.scoutless)
+        customers = Customers(folder / RECORD_FOLDER, fleet.profile, files, folder / "models", load)
+        customers.describe(options.replicas, all_faults_recorded=True, seats=options.seats)
         faults, over = Faults(fleet, customers, options.replicas), threading.Event()
 
         def keep_watch() -> None:

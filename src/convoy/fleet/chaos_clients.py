@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from random import Random
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 import tomli_w
@@ -51,12 +51,16 @@ _SUBMITTERS = 2
 C = TypeVar("C", bound=Call)
 
 
+class Load(NamedTuple):
+    seed: int
+    open_runs: int  # customers submit while fewer are under way
+    scoutless: float  # the share of batches that have no scouts
+
+
 class Customers:
     """`describe` the cluster, then make the faults inside `with customers.at_work()`."""
 
-    def __init__(
-        self, folder: Path, profile: Path, files: Sequence[Path], models: Path, seed: int, open_runs: int
-    ) -> None:
+    def __init__(self, folder: Path, profile: Path, files: Sequence[Path], models: Path, load: Load) -> None:
         require_empty(folder)
         self._scenarios = {}
         for index, file in enumerate(files):
@@ -76,15 +80,16 @@ class Customers:
             shutil.copy(file, folder / "scenarios" / name)
         self._profiles: dict[str | None, Path] = {None: profile}
         self._profiles.update(_one_for_each_broker(profile, folder).items())
-        self._seed, self._open_runs, self._tag = seed, open_runs, f"chaos{secrets.token_hex(3)}"
+        self._load, self._seed, self._tag = load, load.seed, f"chaos{secrets.token_hex(3)}"
         self._clients: dict[str | None, Client] = {}
         self._batches: list[str] = []  # that were acknowledged
         self._runs: dict[str, Run] = {}  # the latest news of each
         self._deletable: list[str] = []  # batches that nobody will submit again
         self._doomed: set[str] = set()  # batches that may have been deleted
+        self.leavers: set[str] = set()  # brokers that need not be waited for in the end
         self._loading, self._watching = threading.Event(), threading.Event()  # set to end them
 
-    def describe(self, replicas: int, all_faults_recorded: bool) -> None:
+    def describe(self, replicas: int, all_faults_recorded: bool, seats: int | None) -> None:
         brokers = [name for name in self._profiles if name]
         self.writer.add(
             Setup(
@@ -94,6 +99,8 @@ class Customers:
                 replicas=replicas,
                 all_faults_recorded=all_faults_recorded,
                 marks_its_end=True,
+                notes_priorities=True,
+                seats=seats,
                 began_empty=not any(host.units for host in self._hosts),
             )
         )
@@ -154,11 +161,12 @@ class Customers:
     def _submit_batches(self, submitter: int) -> None:
         dice = Random(f"{self._seed} submitter {submitter}")
         for number in itertools.count():
-            while len(self._open()) >= self._open_runs:
+            while len(self._open()) >= self._load.open_runs:
                 if self._loading.wait(_POLL_S):
                     return
             key = f"{self._tag}-{submitter}-{number}"
-            files = {f"{key}-{n}": dice.choice(list(self._scenarios)) for n in range(dice.randint(1, 3))}
+            size = dice.randint(1, max(3, self._load.open_runs // 30))  # or a large load is never reached
+            files = {f"{key}-{n}": dice.choice(list(self._scenarios)) for n in range(size)}
             self._submit(key, files, Random(dice.random()))
             if self._loading.wait(dice.uniform(0.0, 1.0)):
                 return
@@ -166,7 +174,7 @@ class Customers:
     def _submit(self, key: str, files: dict[str, str], dice: Random) -> None:
         """Sends the batch to two brokers at once, and then again, gives up, or is content."""
         scenarios = [replace(self._scenarios[file], name=name) for name, file in files.items()]
-        valid, scouts = dice.random() > 0.1, dice.random() > 0.15
+        valid, scouts = dice.random() > 0.1, dice.random() > self._load.scoutless
         priority = dice.choice([0, 0, 0, 0, 1, -1])
         if not valid:
             units = {
@@ -180,9 +188,8 @@ class Customers:
                 return {"batch": reply.batch, "ids": {run.name: run.id for run in reply.runs}}
 
             named = {scenario.name: file for scenario, file in zip(scenarios, files.values(), strict=True)}
-            call = self._call(
-                Submit, ask, broker=broker, key=key, scenarios=named, valid=valid, scouts=scouts
-            )
+            options = {"key": key, "valid": valid, "scouts": scouts, "priority": priority}
+            call = self._call(Submit, ask, broker=broker, scenarios=named, **options)
             if call.batch and call.batch not in self._batches:
                 self._batches.append(call.batch)
                 self._status(None, [call.batch])
@@ -291,7 +298,7 @@ class Customers:
         def ends(client: Client) -> set[tuple[str, str]]:
             return {(run.id, run.state) for run in self._everything(client)["runs"]}
 
-        alone = {broker: client for broker, client in self._clients.items() if broker}
+        alone = {name: client for name, client in self._clients.items() if name and name not in self.leavers}
         empty = {"units": {host.name: 0 for host in self._hosts}}
         deadline_s = time.monotonic() + _AFTERMATH_S
         while time.monotonic() < deadline_s:

@@ -16,7 +16,7 @@ from typing import Literal
 
 import psutil
 
-from convoy.checker.events import Effect, Fault, Inspection
+from convoy.checker.events import NEVER_S, Effect, Fault, Inspection
 from convoy.client.api import Client
 from convoy.errors import ConvoyError
 from convoy.fleet.chaos_clients import PATIENCE_S, Customers
@@ -79,22 +79,51 @@ class Faults:
         """A broker is added, takes over its share, and is removed. Other faults come meanwhile."""
         with self._take(["a guest"]) as free, contextlib.ExitStack() as stack:
             names: list[str] = []
-            with self._take(self.brokers if free else []) as founders:
-                if founders != self.brokers or self._damaged:
-                    return  # adding needs a majority, and holds the fleet's other commands up
-                hold = stack.enter_context(self._recorded("guest", "added and removed", names))
-                names.append(self._fleet.add_broker())
-            stack.callback(self._fleet.kill, *names)
-            hold(_GUEST_S + seconds)
-            with ThreadPoolExecutor(1) as pool:
-                removal = pool.submit(self._remove, names[0])
-                if dice.random() < 0.5:
-                    time.sleep(dice.uniform(0.0, 1.0))
-                    self.outage(dice, seconds, names, dice.choice(["pause", "cut"]))
-            findings = (
-                [] if removal.result() else [f"{names[0]} is listed {PATIENCE_S:g} s after its removal"]
-            )
-            self._writer.add(Inspection(of="members", amount=1, findings=findings))
+            hold = stack.enter_context(self._recorded("guest", "added and removed", names))
+            names += self._add_broker() if free else []
+            if names:
+                stack.callback(self._fleet.kill, *names)
+                hold(_GUEST_S + seconds)
+                self._see_off(dice, seconds, names[0])
+
+    def successor(self, dice: Random, seconds: float) -> None:
+        """A broker is added for good, and a founder is removed, alive or dead. Clients know only founders."""
+        with self._take(["a guest"]) as free, contextlib.ExitStack() as stack:
+            began_s, founder = self._writer.now_s(), self._busy_broker(dice)
+            if not free or self.customers.leavers or not (names := self._add_broker()):
+                return
+            times = {"held_s": self._writer.now_s(), "lifted_s": NEVER_S, "ended_s": NEVER_S}
+            self._writer.add(Fault(effect="guest", what="added", nodes=names, began_s=began_s, **times))
+            with self._lock:
+                self._nodes |= {node.name: node for node in self._fleet.status(*names)}
+                self.brokers = self.brokers + names
+            if not stack.enter_context(self._take([founder])):
+                return
+            if dice.random() < 0.5 and self._may_lose_data(founder):
+                stack.enter_context(self._recorded("outage", "dead for good", [founder]))
+                self._fleet.kill(founder)
+            with self._recorded("removal", "removed", [founder]):
+                self._see_off(dice, seconds, founder)
+            self._fleet.kill(founder)
+            with self._lock:
+                self.customers.leavers.add(founder)
+                self.brokers = [name for name in self.brokers if name != founder]
+                self._refilling.discard(founder)
+                self._damaged.discard(founder)
+
+    def _add_broker(self) -> list[str]:
+        """Or none: adding needs a majority, and holds the fleet's other commands up."""
+        with self._take(self.brokers) as names:
+            return [self._fleet.add_broker()] if names == self.brokers and not self._damaged else []
+
+    def _see_off(self, dice: Random, seconds: float, name: str) -> None:
+        with ThreadPoolExecutor(1) as pool:
+            removal = pool.submit(self._remove, name)
+            if dice.random() < 0.5:
+                time.sleep(dice.uniform(0.0, 1.0))
+                self.outage(dice, seconds, [name], dice.choice(["pause", "cut"]))
+        findings = [] if removal.result() else [f"{name} is listed {PATIENCE_S:g} s after its removal"]
+        self._writer.add(Inspection(of="members", amount=1, findings=findings))
 
     def _remove(self, name: str) -> bool:
         deadline_s = time.monotonic() + PATIENCE_S
@@ -186,7 +215,7 @@ class Faults:
     def restart_the_dead(self) -> None:
         """As a service manager would. Only a broker with a damaged disk may have exited by itself."""
         with self._lock:
-            free = [name for name in self._nodes if name not in self._taken]
+            free = [name for name in self._nodes if name not in self._taken | self.customers.leavers]
             dead = [node.name for node in self._fleet.status(*free) if node.state == "dead"] if free else []
             findings = [f"{name} exited by itself" for name in dead if name not in self._damaged]
             self._writer.add(Inspection(of="processes", amount=len(free), findings=findings))
@@ -273,7 +302,7 @@ class Faults:
     def _take(self, wanted: Sequence[str]) -> Iterator[list[str]]:
         """Those of the nodes that have no fault yet."""
         with self._lock:
-            names = [name for name in wanted if name not in self._taken]
+            names = [name for name in wanted if name not in self._taken | self.customers.leavers]
             self._taken.update(names)
         try:
             yield names
@@ -312,6 +341,7 @@ KINDS: dict[Callable[[Faults, Random, float], None], int] = {  # and how often e
     Faults.broker_restart: 1,
     Faults.broker_disk: 4,
     Faults.guest: 3,
+    Faults.successor: 2,
     Faults.power_cut: 1,
     Faults.host: 4,
     Faults.host_disk: 2,
