@@ -4,7 +4,8 @@
 
 small   The demo's six vehicles, in the same way as the night.
 night   The 400 vehicles of the night, while they run, and once they are cancelled a few thousand rows in.
-status  Only the `status` lines of that.
+        Every saved row is then compared with the reference.
+status  Only the `status` lines of that, and the rows of a few runs.
 rows    Finished runs of 180,000 steps and 30 signals: one vehicle, and a batch of open loops.
 faults  `status` with one of three brokers paused, cut off or dead.
 
@@ -16,16 +17,16 @@ brokers. So on the night the client gets four cores to itself, and the brokers a
 import argparse
 import copy
 import os
-import statistics
-import subprocess
-import sys
+import re
 import time
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
 
 import psutil
+from stopwatch import Stopwatch, median_s
 from support import machine, running
 
-from convoy import Client
-from convoy.examples.layout import FULL_STEPS, Unit
+from convoy.examples.layout import FULL_STEPS, STEP_S, Unit
 from convoy.examples.write import make
 from convoy.fleet.fleet import Fleet
 
@@ -33,52 +34,12 @@ PARTS = ("small", "night", "rows", "faults")
 SETTLE_S = 20
 CORES = sorted(os.sched_getaffinity(0))
 OWN_CORES = 4
-# A child's peak memory starts from that of the process that forked it, so a small one does that.
-TIMER = (
-    "import os, sys, time; began = time.monotonic();"
-    "pid = os.posix_spawn(sys.executable, [sys.executable, '-m', 'convoy', *sys.argv[1:]], os.environ);"
-    "_, status, usage = os.wait4(pid, 0); print(status, time.monotonic() - began, usage.ru_maxrss / 1024)"
-)
-
-
-class Stopwatch:
-    def __init__(self, fleet):
-        self.fleet = fleet
-        self.client = Client(fleet.profile)
-        self._environment = os.environ | {"CONVOY_PROFILE": str(fleet.profile)}
-        self._environment.pop("PYTHONDONTWRITEBYTECODE", None)  # an installed package has its bytecode
-        self._environment["PYTHONPYCACHEPREFIX"] = str(fleet.folder / "bytecode")
-        for words in (["status"], ["check", fleet.scenarios[0]], ["explain", fleet.scenarios[0]]):
-            self._command(words)
-
-    def _command(self, words):
-        command = [sys.executable, "-c", TIMER, *map(str, words)]
-        done = subprocess.run(
-            command, env=self._environment, cwd=self.fleet.folder, capture_output=True, text=True
-        )
-        status, seconds, peak_mb = map(float, done.stdout.splitlines()[-1].split())
-        if status:
-            raise SystemExit(f"{words[0]}: {done.stderr}")
-        return seconds, peak_mb
-
-    def time(self, label, words, call=None, repeats=3):
-        seconds, peak_mb = zip(*(self._command(words) for _ in range(repeats)), strict=True)
-        line = f"{label:22} {statistics.median(seconds):.2f} {max(seconds):.2f} {max(peak_mb):.0f} MB"
-        print(line + (f" | {median_s(call, min(repeats, 5)):.3f}" if call else ""), flush=True)
-
-
-def median_s(call, repeats):
-    seconds = []
-    for _ in range(repeats):
-        began_s = time.monotonic()
-        call()
-        seconds.append(time.monotonic() - began_s)
-    return statistics.median(seconds)
+SAMPLED_RUNS = 8
 
 
 def live_status(watch, settle_s):
     client = watch.client
-    watch.time("submit", ["submit", watch.fleet.folder / "scenarios"], repeats=1)
+    watch.time("submit", ["submit", watch.folder / "scenarios"], repeats=1)
     batch = client.batches()[-1].id
     time.sleep(settle_s)
     runs, busy_percent = client.status(batch), psutil.cpu_percent(0.5)
@@ -86,15 +47,32 @@ def live_status(watch, settle_s):
     print(
         f"{sum(run.state == 'running' for run in runs)} running, {pace:,.0f} steps/s, CPU {busy_percent:.0f}%"
     )
-    watch.time("status", ["status"], client.status, repeats=15)
-    watch.time("status last", ["status", "last"], lambda: client.status("last"), repeats=7)
-    watch.time("status --json", ["status", "--json"], repeats=7)
-    watch.time("status RUN", ["status", f"{batch}-1"], lambda: client.run(f"{batch}-1"), repeats=7)
+    watch.statuses(batch)
     return batch
 
 
-def night(watch, settle_s):
-    client, files, out = watch.client, watch.fleet.folder / "scenarios", watch.fleet.folder / "out"
+def check(client, fleet, batch, count):
+    """Compares every saved row of so many runs with the reference, which runs only as far as each got."""
+    saved = {run.name: run for run in client.status(batch) if run.saved_step > 0}
+    files = [file for file in fleet.scenarios if file.stem in saved]
+    if not files:
+        raise SystemExit("no run has saved a step")
+    files = Random().sample(files, min(count, len(files)))
+
+    def check_one(file):
+        os.sched_setaffinity(0, CORES)  # this thread, and what it starts
+        run, cut = saved[file.stem], file.with_name(f".{file.name}")
+        stop = f"stop = {round(run.saved_step * STEP_S, 6)}"
+        cut.write_text(re.sub(r"(?m)^stop = .*", stop, file.read_text(), count=1))
+        fleet.check_saved(client, run, cut)
+
+    with ThreadPoolExecutor(len(CORES)) as pool:
+        list(pool.map(check_one, files))
+    print(f"the saved rows of {len(files)} runs equal the reference")
+
+
+def night(watch, fleet, settle_s):
+    client, files, out = watch.client, watch.folder / "scenarios", watch.folder / "out"
     watch.time("--help", ["--help"])
     watch.time("models", ["models"], client.models)
     watch.time("check", ["check", files], lambda: client.check(files))
@@ -112,11 +90,12 @@ def night(watch, settle_s):
     watch.time("compare", ["compare", batch, batch], lambda: client.compare(batch, batch))
     watch.time("rerun", ["rerun", batch], repeats=1)
     client.cancel(client.batches()[-1].id)
+    check(client, fleet, batch, len(fleet.scenarios))
     watch.time("delete", ["delete", batch], repeats=1)
 
 
-def rows(watch, example, full_runs):
-    client, fleet = watch.client, watch.fleet
+def rows(watch, fleet, example, full_runs):
+    client = watch.client
     scenario = copy.deepcopy(example.scenarios[3])  # 26 signals, and each route has two
     scenario.units |= {name: Unit("pilotlab", "route") for name in ("route2", "route3")}
     (path := fleet.folder / "full.toml").write_text(scenario.text(FULL_STEPS))
@@ -137,10 +116,10 @@ def rows(watch, example, full_runs):
     watch.time(f"compare, {full_runs} runs", ["compare", before, after, "--exit-code"], repeats=1)
 
 
-def faults(watch):
+def faults(watch, fleet):
     """A command starts with a broker at random, so the worst of many shows what the faulty one costs."""
-    nodes = Fleet(watch.fleet.directory)
-    run = watch.client.wait(watch.client.submit(watch.fleet.scenarios[0]))[0].id
+    nodes = Fleet(fleet.directory)
+    run = watch.client.wait(watch.client.submit(fleet.scenarios[0]))[0].id
     for fault, repair in (("pause", "resume"), ("cut", "heal"), ("kill", "start")):
         getattr(nodes, fault)("broker-1")
         time.sleep(3)
@@ -171,16 +150,19 @@ def main():
             if apart and not options.shared:
                 fleet.pin("broker", CORES[-2 * OWN_CORES : -OWN_CORES])
             os.sched_setaffinity(0, CORES[-OWN_CORES:] if apart else CORES)
-            watch = Stopwatch(fleet)
+            watch = Stopwatch(fleet.profile, fleet.folder)
+            watch.command("explain", fleet.scenarios[0])
             with watch.client:
                 if part == "rows":
-                    rows(watch, example, options.full_runs)
+                    rows(watch, fleet, example, options.full_runs)
                 elif part == "status":
-                    live_status(watch, SETTLE_S)
+                    batch = live_status(watch, SETTLE_S)
+                    watch.client.cancel(batch)
+                    check(watch.client, fleet, batch, SAMPLED_RUNS)
                 elif part == "faults":
-                    faults(watch)
+                    faults(watch, fleet)
                 else:
-                    night(watch, SETTLE_S if part == "night" else 1)
+                    night(watch, fleet, SETTLE_S if part == "night" else 1)
 
 
 if __name__ == "__main__":

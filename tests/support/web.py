@@ -9,8 +9,6 @@ import sys
 from contextlib import contextmanager
 from urllib.parse import urlencode
 
-import pytest
-
 from convoy.client import profile as profiles
 from convoy.web.passes import make_link
 from convoy.wire.identity import CA_FILE, Credentials
@@ -20,6 +18,8 @@ _QUIET = ["--disable-background-networking", "--disable-component-update", "--di
 
 @contextmanager
 def chromium():
+    import pytest  # here, as benchmarks use `Visitor` where only the package is installed
+
     if not (path := shutil.which("chromium")):
         pytest.skip("these tests need `chromium` on PATH, as from `apt-get install chromium`")
     from playwright.sync_api import sync_playwright
