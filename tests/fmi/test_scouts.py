@@ -83,7 +83,7 @@ def test_one_process_serves_round_after_round(bench):
         pids.add(scout_pid(group))
         take(group, [value])
     (pid,) = pids
-    assert psutil.Process(pid).nice() == min(os.nice(0) + 5, 19)
+    assert os.sched_getscheduler(pid) == os.SCHED_IDLE
     group.close()
     assert not psutil.pid_exists(pid)
 

@@ -5,7 +5,10 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
+from convoy.host.crowd import Crowd
 from convoy.host.pipe import Saved
 from convoy.host.snapshotting import Snapshotting, take_due
 
@@ -19,7 +22,7 @@ class Machine:
 
     def __init__(self, vault="/shared"):
         self.config = SimpleNamespace(vault=vault, **SETTINGS)
-        self.time_s, self.numbers = 0.0, count()
+        self.time_s, self.numbers, self.heir_cores = 0.0, count(), 16
         self.files, self.uploads, self.fetches = set(), [], []
 
     def now_s(self):
@@ -51,7 +54,7 @@ class Copy:
         self.own = Snapshotting(place, machine, machine.config, True, self.asked.append)
 
     def recovery_s(self):
-        return self.own.recovery_s(self.step)
+        return self.own.recovery_s
 
     def answer(self):
         if self.asked:
@@ -72,9 +75,10 @@ def tick(machine, copies, cpu_s, saved=True):
     machine.time_s += 1
     for copy in copies:
         copy.step += 1000
-        copy.own.note_steps(1000, cpu_s - 0.001)  # the rest is the master's
+        copy.own.note_steps(copy.step - 999, 1000, cpu_s - 0.001)  # the rest is the master's
         copy.own.note_saved(copy.step if saved else 0)
-    take_due([copy.own for copy in copies], machine.config, machine.time_s)
+    crowd = Crowd([copy.own.replay_s for copy in copies], machine.heir_cores)
+    take_due([copy.own for copy in copies], crowd, machine.config, machine.time_s)
     for copy in copies:
         copy.answer()
 
@@ -127,13 +131,63 @@ def test_a_vault_that_is_down_or_dies_with_the_host_shortens_no_expected_recover
 
 
 def test_a_large_copy_writes_its_origin_before_it_fetches_and_leaves_no_file():
-    machine, given = Machine(), []
+    machine, files = Machine(), []
     copy = Copy(machine, 50 * MB)
-    copy.own.fetch(1000, given.append)
+    copy.own.fetch(1000, files.append)
     origin = Path(copy.asked[0].path)
     assert not machine.fetches
     copy.answer()
     assert machine.fetches[0][0] == origin
     copy.own.close()
     machine.fetches[0][1](17 * MB)
-    assert (given, machine.files) == ([], set())
+    assert (files, machine.files) == ([], set())
+
+
+@pytest.mark.parametrize(("heir_cores", "seconds"), [(1, 1), (4, 2), (40, 8)])
+def test_snapshots_are_due_once_all_the_hosts_replays_together_would_take_too_long(heir_cores, seconds):
+    machine = Machine()
+    machine.heir_cores = heir_cores
+    copies = started(machine, *[100] * 20)
+    while not machine.files:
+        tick(machine, copies, 0.07)
+    assert (machine.time_s, len(machine.files)) == (seconds, 20)
+
+
+def test_a_cheap_copy_among_costly_ones_takes_no_snapshot_that_costs_more_than_it_saves():
+    machine = Machine()
+    machine.heir_cores = 1
+    cheap, *costly = started(machine, *[100] * 300)
+    for copy in costly:
+        copy.own.note_steps(1, 1000, 1.0)
+    cheap.own.note_steps(1, 1000, 0.01)
+    crowd = Crowd([copy.own.replay_s for copy in (cheap, *costly)], 1)
+    assert [copy.own.is_due(crowd, 0.5, 0.0) for copy in (cheap, costly[0])] == [False, True]
+
+
+@given(st.lists(st.integers(1, 40), min_size=1, max_size=12), st.integers(1, 4))
+@settings(derandomize=True)
+def test_a_crowds_estimate_is_never_longer_than_sharing_the_cores_takes_and_exact_for_one(replays_s, cores):
+    left_s, now_s, crowd = sorted(replays_s), 0.0, Crowd(replays_s, cores)
+    for replay_s in sorted(replays_s):
+        now_s += left_s[0] * max(len(left_s) / cores, 1)
+        left_s = [each - left_s[0] for each in left_s[1:]]
+        assert replay_s <= crowd.shared_s(replay_s) <= now_s + 1e-9
+        assert cores > 1 or crowd.shared_s(replay_s) == pytest.approx(now_s)
+
+
+def test_a_snapshot_is_stored_as_soon_as_its_step_is_saved_and_the_next_lies_a_margin_later():
+    machine = Machine()
+    (copy,) = started(machine, 100)
+    steps, replays_s = [], {}
+    for copy.step in range(1, 300):
+        copy.own.note_steps(copy.step, 1, 1.0)
+        copy.own.note_saved(copy.step - 1)
+        take_due([copy.own], Crowd([], 1), machine.config, 0.0)
+        copy.answer()
+        for step, done in machine.uploads[len(steps) :]:
+            assert step == copy.step - 1
+            steps.append(step)
+            done(100)
+        replays_s[copy.step] = round(copy.own.replay_s)
+    assert steps == [64, 128, 192, 256]
+    assert [replays_s[step] for step in (128, 129, 192, 193)] == [128, 65, 128, 65]

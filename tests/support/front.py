@@ -176,6 +176,8 @@ class Host(stepping.Host):
 
 
 class Cluster:
+    vault_is_down = False
+
     def __init__(self, seed=0, brokers=3, replicas=3, witness=True, hosts=1, machine_of=lambda name: name):
         self.random = Random(seed)
         self.clock = Clock()

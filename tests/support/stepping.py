@@ -64,7 +64,7 @@ class Log:
 
 class Worker:
     def __init__(self, host, events):
-        self.host, self.events = host, events
+        self.host, self.events, self.caught_up_step = host, events, None
         self.stepper, self.stuck, self.answers, self.cpu = None, None, [], itertools.count(0, 0.02)
 
     def send(self, message):
@@ -83,7 +83,11 @@ class Worker:
     def _receive(self, message):
         if isinstance(message, Create):
             group = self.host.make_group(message.spec)
-            self.stepper = Stepper(message, lambda: group, self.answers.append, lambda: next(self.cpu))
+
+            def caught_up():
+                self.caught_up_step = group.step
+
+            self.stepper = Stepper(message, lambda: group, self.answers.append, self.cpu.__next__, caught_up)
         else:
             self.stepper.receive(message)
         self.host.after(0.0002, self._attempt, self._work)
@@ -189,11 +193,15 @@ class Host:
         self.files.pop(file, None)
 
     def fetch(self, run, group, at_most_step, to, origin, done):
-        stored = self.world.vault.get((run, group), {})
+        stored = {} if self.world.vault_is_down else self.world.vault.get((run, group), {})
         if steps := [step for step in stored if step <= at_most_step]:
             self.files[to] = stored[max(steps)]
         agent, size_bytes = self.agent, len(self.files[to]) if steps else None
         self.world.after(0.3, lambda: agent is self.agent and done(size_bytes))
+
+    def find(self, run, group, at_most_step, done):
+        steps = [step for step in self.world.vault.get((run, group), ()) if step <= at_most_step]
+        self.after(0.1, done, None if self.world.vault_is_down else max(steps, default=0))
 
     def store(self, run, group, step, file, origin, done):
         self.world.vault.setdefault((run, group), {})[step] = state = self.files.pop(file)
@@ -225,6 +233,7 @@ class World:
         self.now_s = 100.0
         self._events, self._order = [], itertools.count()
         self.hosts, self.logs, self.vault, self.traffic = {}, [], {}, Counter()
+        self.vault_is_down = False
         self.flaw = lambda what, step: False
         self.fail_over()
         self._tick()

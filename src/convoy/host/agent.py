@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable
 
 from convoy.host.config import HostConfig
+from convoy.host.crowd import Crowd
 from convoy.host.library import Library
 from convoy.host.meter import Meter
 from convoy.host.places import Places
@@ -48,6 +49,7 @@ class Agent:
         self._reservations: dict[str, tuple[Reserve, str]] = {}  # with the broker that made each
         self._unseated: dict[str, tuple[Start, float]] = {}  # until when each may wait for a seat to free
         self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
+        self._heir_cores = config.cores  # with no other host, it is its own heir
         self._review_due = False
         self._tick_s = shell.now_s()
         self._ticks = 0
@@ -96,6 +98,7 @@ class Agent:
             case Pulse():
                 first = self._pulses.get(broker) is None
                 self._pulses[broker] = message.sent_s - self.shell.now_s()
+                self._heir_cores = message.heir_cores or self.config.cores
                 self._seats.note_pulse(broker)
                 if first:
                     self._report(broker)
@@ -234,10 +237,11 @@ class Agent:
         elapsed_s, self._tick_s = max(now_s - self._tick_s, 1e-3), now_s
         self._ticks += 1
         self.meter.tick(elapsed_s)
+        crowd = Crowd((t.snapshotting.replay_s for t in self.tenants.values()), self._heir_cores)
         for tenant in list(self.tenants.values()):
             # Time that this host spent paused does not count against a model.
-            tenant.tick(min(elapsed_s, 2 * TICK_S))
-        take_due([tenant.snapshotting for tenant in self.tenants.values()], self.config, now_s)
+            tenant.tick(min(elapsed_s, 2 * TICK_S), crowd)
+        take_due([tenant.snapshotting for tenant in self.tenants.values()], crowd, self.config, now_s)
         if self.draining:
             for place, broker in list(self._reservations.values()):
                 self._cancel(place)

@@ -8,7 +8,7 @@ import os
 import resource
 import signal
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -90,6 +90,12 @@ class Service:
             done(found.size_bytes if found else None)
 
         self._fetches[to] = self._loop.create_task(fetch())
+
+    def find(self, run: str, group: int, at_most_step: int, done: Callable[[int | None], None]) -> None:
+        async def find() -> None:
+            done(await self._snapshots.newest_step(run, group, at_most_step))
+
+        self._spawn(find())
 
     def store(
         self, run: str, group: int, step: int, file: Path, origin: Path | None, done: Transferred

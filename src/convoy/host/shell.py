@@ -51,6 +51,9 @@ class Shell(Protocol):
         self, run: str, group: int, at_most_step: int, to: Path, origin: Path | None, done: Transferred
     ) -> None: ...
 
+    def find(self, run: str, group: int, at_most_step: int, done: Callable[[int | None], None]) -> None:
+        """Gives the step of the newest snapshot: 0 if there is none, and None if the vault is down."""
+
     def store(
         self, run: str, group: int, step: int, file: Path, origin: Path | None, done: Transferred
     ) -> None: ...

@@ -12,7 +12,7 @@ from convoy.host.config import HostConfig
 from convoy.host.storage import Storage
 from convoy.vault import chunks
 from convoy.vault.access import in_thread
-from convoy.vault.series import WHOLE_BYTES, Series, series_name, sweep
+from convoy.vault.series import WHOLE_BYTES, Series, Version, series_name, sweep
 from convoy.vault.share import Share
 from convoy.vault.store import VaultDown
 
@@ -54,17 +54,26 @@ class Snapshots:
         """
         series = self._series(run, group)
         try:
-            async with self._storage.downloads:
-                versions = await series.versions()
-            for version in versions:
-                if version.step <= at_most_step:
-                    if await self._storage.read(series, version, to, origin):
-                        return Fetched(version.step, series.read_bytes)
-                    logger.warning("run %r: the snapshot of step %d is damaged", run, version.step)
+            for version in await self._versions(series, at_most_step):
+                if await self._storage.read(series, version, to, origin):
+                    return Fetched(version.step, series.read_bytes)
+                logger.warning("run %r: the snapshot of step %d is damaged", run, version.step)
         except (VaultDown, OSError) as error:
             self._complain(error)
         to.unlink(missing_ok=True)
         return None
+
+    async def newest_step(self, run: str, group: int, at_most_step: int) -> int | None:
+        """Of the snapshots that `fetch` would try. 0 if there is none, and None if the vault is down."""
+        try:
+            versions = await self._versions(self._series(run, group), at_most_step)
+        except VaultDown:
+            return None
+        return versions[0].step if versions else 0
+
+    async def _versions(self, series: Series, at_most_step: int) -> list[Version]:
+        async with self._storage.downloads:
+            return [version for version in await series.versions() if version.step <= at_most_step]
 
     async def store(
         self, run: str, group: int, step: int, file: Path, origin: Path | None = None

@@ -41,7 +41,9 @@ class Stepper:
         make: Callable[[], Group],
         send: Callable[[FromWorker], None],
         cpu_s: Callable[[], float],
+        caught_up: Callable[[], None] = lambda: None,
     ) -> None:
+        """`caught_up` is called once: when its next step is new to the master, and before any scout."""
         self._copy, self._turn, self._spec = create.start.copy, create.start.turn, create.spec
         self._send = send
         self._cpu_s = cpu_s
@@ -52,7 +54,10 @@ class Stepper:
         self._broke: Broke | None = None
         self._step_cost_s = 0.0
         self.close: Callable[[], None] = lambda: None
+        self._caught_up: Callable[[], None] | None = caught_up
+        self._held_step = create.start.held_step
         self._keep_from(1)
+        self._note_progress()
         with self._loading():
             self.group = make()
             self.close = self.group.close
@@ -70,6 +75,11 @@ class Stepper:
     def _keep_from(self, step: int) -> None:
         self._inputs = Rows(self._spec.input_cells, step)
         self._outputs = Rows(self._spec.output_cells, step)
+
+    def _note_progress(self) -> None:
+        if self._caught_up and self._outputs.end > self._held_step:
+            self._caught_up()
+            self._caught_up = None
 
     def _initialise(self, create: Create) -> None:
         group, beginning = self.group, create.start.beginning
@@ -168,6 +178,7 @@ class Stepper:
         """Take one slice of real steps, and then the scout's window if it is next."""
         if self._queue and isinstance(self._queue[0], Inputs):
             self._advance(self._queue[0])
+            self._note_progress()
         if self._queue and isinstance(guess := self._queue[0], Guess):
             self._queue.popleft()
             self._scout(guess)

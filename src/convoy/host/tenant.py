@@ -10,9 +10,11 @@ from msgspec.structs import replace
 
 from convoy.fmi.model import Model
 from convoy.host.config import chosen
+from convoy.host.crowd import Crowd
 from convoy.host.dues import Dues
 from convoy.host.meter import ANSWER_CPU_S
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Saved, ToWorker
+from convoy.host.second_chance import SecondChance
 from convoy.host.snapshotting import Snapshotting
 from convoy.wire.hosting import Message
 from convoy.wire.stepping import (
@@ -50,9 +52,11 @@ class Tenant:
         self.has_snapshots = start.snapshots and all(chosen(config.exact_state, name) for name in names)
         self._worker = shell.start_worker(self)
         self._dues = Dues(agent.meter)
-        self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask)
+        self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
         self._held: list[ToWorker] | None = None  # while its snapshot is fetched
         self._restoring = self.has_snapshots and start.snapshot_step > 0
+        self._start = start
+        self._second_chance: SecondChance | None = None
         self._calls, self._stuck_s = 0, 0.0
         self._guessed_s = 0.0  # when the latest guess came
         self._initialising_s = 0.0
@@ -71,6 +75,8 @@ class Tenant:
         self._worker.send(message)
 
     def _restore(self, snapshot: Path | None) -> None:
+        if not snapshot and self._start.second_chance:
+            self._second_chance = SecondChance(self.place, self._start.snapshot_step, self._shell)
         held, self._held = self._held or [], None
         for message in Restore(str(snapshot) if snapshot else None), *held:
             self._ask(message)
@@ -114,7 +120,7 @@ class Tenant:
                 meter.step_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
                 if message.cpu_s:
-                    self.snapshotting.note_steps(message.count, message.cpu_s)
+                    self.snapshotting.note_steps(message.first_step, message.count, message.cpu_s)
             elif type(message) is Scouted:
                 message.held_s = now_s - self._guessed_s
                 meter.scout_cpu_s += message.cpu_s
@@ -156,13 +162,18 @@ class Tenant:
         self._tell(lost)
         self._agent.evict(self)
 
-    def tick(self, elapsed_s: float) -> None:
+    def tick(self, elapsed_s: float, crowd: Crowd) -> None:
         unit, step, calls = self._worker.progress()
-        if self._gives_up(elapsed_s, unit, calls) or step <= 0:
+        if self._gives_up(elapsed_s, unit, calls):
             return
-        if (span_s := self._shell.now_s() - self._outlook_s) >= _OUTLOOK_S:
-            recovery_s = round(self._initialising_s + self.snapshotting.recovery_s(step), 2)
-            self._tell(Outlook(self.place.copy, recovery_s, self._cpu_s / span_s))
+        if self._second_chance and self._second_chance.is_due(step, self._initialising_s):
+            self._tell(Lost(self.place.copy))
+            self._agent.evict(self)
+        elif step > 0 and (span_s := self._shell.now_s() - self._outlook_s) >= _OUTLOOK_S:
+            recovery_s = round(self._initialising_s + self.snapshotting.recovery_s, 2)
+            replay_s = self.snapshotting.replay_s
+            crowded_s = round(crowd.shared_s(replay_s) - replay_s, 2)
+            self._tell(Outlook(self.place.copy, recovery_s, self._cpu_s / span_s, crowded_s))
             self._outlook_s, self._cpu_s = self._outlook_s + span_s, 0.0
 
     def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:

@@ -1,5 +1,6 @@
 """A worker process: one Stepper, and a socket to its agent. It ends when the agent closes that."""
 
+import os
 import socket
 import time
 from contextlib import suppress
@@ -8,11 +9,20 @@ from pathlib import Path
 import msgspec
 
 from convoy.fmi.group import Group
+from convoy.fmi.scouts import thread_ids
 from convoy.host.pipe import Create, Reader, ToWorker, frame
 from convoy.host.stepper import Stepper
 
 _DECODER = msgspec.msgpack.Decoder(ToWorker)
 _READ_BYTES = 64 << 10
+_LIVE_NICENESS = 19  # so a copy that is catching up gets 22 times the CPU, and scouts a fifth
+
+
+def _give_way() -> None:
+    """A niceness can only be raised, so every worker starts as if it had to catch up."""
+    for thread in thread_ids():  # on Linux, each has its own
+        with suppress(ProcessLookupError):
+            os.setpriority(os.PRIO_PROCESS, int(thread), _LIVE_NICENESS)
 
 
 def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
@@ -26,6 +36,7 @@ def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
             lambda: Group(message.spec, message.models, folder, progress_fd),
             lambda reply: frames.append(frame(reply)),
             time.process_time,
+            _give_way,
         )
 
     with suppress(ConnectionError):

@@ -27,6 +27,7 @@ class Copy:
     standby: bool = False  # a successor that takes over only if the silent host proves dead
     cores: float = 0.0  # that it uses, or would if its host had them
     recovery_s: float | None = None  # how long its host expects that rebuilding it would take
+    crowded_s: float = 0.0  # and how much longer if that host died
 
     @property
     def from_snapshot(self) -> bool:

@@ -44,7 +44,7 @@ class _History:
 
 
 def _merits_standby(copy: Copy) -> bool:
-    return (copy.recovery_s or 0.0) >= _STANDBY_FROM_S
+    return (copy.recovery_s or 0.0) + copy.crowded_s >= _STANDBY_FROM_S
 
 
 def _is_back(copy: Copy) -> bool:
@@ -56,8 +56,8 @@ def expected_recovery_s(copy: Copy) -> float | None:
     """From the death of its host until its run saves again."""
     if copy.recovery_s is None:
         return None
-    ready_s = max((_SUSPECT_S if _merits_standby(copy) else DEAD_S) + copy.recovery_s, DEAD_S)
-    return round(ready_s + _RESUME_S, 2)
+    begun_s = _SUSPECT_S if _merits_standby(copy) else DEAD_S
+    return round(max(begun_s + copy.recovery_s + copy.crowded_s, DEAD_S) + _RESUME_S, 2)
 
 
 class Crew:
@@ -171,7 +171,11 @@ class Crew:
         copy.may_restore = node.group.exact_state and node.index not in self._record.unfaithful_groups
         snapshot_step = max(self._flow.saved_step - SNAPSHOT_MARGIN_STEPS, 0)
         beginning = self.exchange.beginnings[node.index]
-        self._roster.send(copy, Start(copy.name, copy.turn, copy.may_restore, beginning, snapshot_step))
+        start = Start(copy.name, copy.turn, copy.may_restore, beginning, snapshot_step, node.real)
+        moving = node.copy and node.copy is not copy and node.copy.host.quiet_s < _SUSPECT_S
+        # Only one, since the snapshot that the vault lists may be damaged.
+        start.second_chance = not moving and self.histories[node].lost_on.total() <= 1
+        self._roster.send(copy, start)
         return copy
 
     def _rebuild(self, node: Node) -> None:

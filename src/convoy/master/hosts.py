@@ -7,7 +7,7 @@ from random import Random
 
 from convoy.master import packing
 from convoy.scenario.plan import Group, Plan, UnitSpec
-from convoy.wire.hosting import Load, Offer, Offered
+from convoy.wire.hosting import Load, Offer, Offered, Pulse
 from convoy.wire.status import HostStatus
 
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
@@ -126,6 +126,10 @@ class Hosts:
         for host in self:
             host.quiet_s += elapsed_s
             host.steady_s = host.steady_s + elapsed_s if host.reachable else 0.0
+
+    def pulse(self, host: Host, now_s: float) -> Pulse:
+        others = (other for other in self.by_supplier[host.supplier] if other is not host)
+        return Pulse(now_s, sum(h.offer.cores for h in others if h.reachable and not h.load.draining))
 
     def candidates(self, group: Group, avoid: Container[str] = ()) -> list[Host]:
         """The hosts that would take the group now."""

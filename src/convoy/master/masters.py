@@ -9,7 +9,7 @@ from convoy.master.context import Context
 from convoy.master.hosts import Host, Hosts
 from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
-from convoy.wire.hosting import Load, Message, Offer, Pulse
+from convoy.wire.hosting import Load, Message, Offer
 from convoy.wire.records import Job
 from convoy.wire.seating import Ledger
 from convoy.wire.status import RunStatus
@@ -46,7 +46,7 @@ class Masters:
             self._pulse_s = now_s
             for host in self.hosts:
                 if host.connected:
-                    self._context.send(host.name, Pulse(now_s))
+                    self._context.send(host.name, self.hosts.pulse(host, now_s))
             for hosts in self.hosts.by_supplier.values():
                 moves.review(hosts, now_s)
             for job, epoch, log in list(self._unreadable.values()):
@@ -68,7 +68,7 @@ class Masters:
         if known.supplier != supplier:
             raise ValueError(f"{host} is a host of {known.supplier}, not of {supplier}")
         known.session += 1
-        self._context.send(host, Pulse(now_s))
+        self._context.send(host, self.hosts.pulse(known, now_s))
 
     def host_lost(self, host: str, now_s: float) -> None:
         self.hosts[host].connected = False

@@ -188,6 +188,7 @@ class Run:
                 crew.replace(copy)
             case Outlook():
                 copy.recovery_s, copy.cores = message.recovery_s, message.cores
+                copy.crowded_s = message.crowded_s
 
     def _take_loss(self, crew: Crew, copy: Copy, lost: Lost) -> None:
         node = copy.node

@@ -44,7 +44,7 @@ class Vault:
     """Every method raises VaultDown if the store fails, or answers no call at all for `patience_s`.
 
     After such a silence, calls fail at once for as long again, so that 300 recoveries wait for one
-    timeout and not for 300.
+    timeout and not for 300. A late answer ends that.
     """
 
     def __init__(self, connect: Callable[[], Store], patience_s: float) -> None:
@@ -76,7 +76,9 @@ class Vault:
         def work() -> T:
             try:
                 self._store = self._store or self._connect()
-                return action(self._store)
+                outcome = action(self._store)
+                self._down_until_s = 0.0
+                return outcome
             finally:
                 self._calls.discard(work)
 

@@ -56,6 +56,7 @@ class Pulse(Message):
     """Broker to host: its heartbeat."""
 
     sent_s: float
+    heir_cores: Amount = 0.0  # of the supplier's other hosts, which would take this one's groups
 
 
 class Brokers(Message):

@@ -62,6 +62,8 @@ class Start(ForCopy):
     snapshots: bool  # whether it may take and restore them
     beginning: Beginning | None = None
     snapshot_step: int = 0  # the latest step whose snapshot may be restored
+    held_step: int = 0  # the master holds the group's rows up to here, so the copy is catching up until then
+    second_chance: bool = False  # if it gets no snapshot, it may answer with Lost once the vault has one
 
 
 class Exchange(ForCopy):
@@ -188,6 +190,7 @@ class Outlook(ForCopy):
 
     recovery_s: Amount
     cores: Amount
+    crowded_s: Amount = 0.0  # how much longer, if all its host's copies were rebuilt at once
 
 
 class Strays(Message):
