@@ -62,7 +62,7 @@ def test_the_search_finds_a_snapshot_in_a_compressed_record_that_spans_pages(mac
 
 
 def test_a_listening_socket_is_found():
-    before = machines.listening([os.getpid()]).findings
+    before = machines.listening(lambda: [os.getpid()]).findings
     with socket.create_server(("127.0.0.1", 0)) as server:
-        (found,) = set(machines.listening([os.getpid()]).findings) - set(before)
+        (found,) = set(machines.listening(lambda: [os.getpid()]).findings) - set(before)
         assert found.endswith(f":{server.getsockname()[1]:04X}")

@@ -7,8 +7,9 @@ import re
 import shutil
 import sqlite3
 import tempfile
+import time
 import zipfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import numpy as np
@@ -120,8 +121,13 @@ def _decompressed(data: bytes) -> Iterator[bytes]:
         yield from _decompressed(plain.getvalue())
 
 
-def listening(pids: Iterable[int]) -> Inspection:
-    """Listening TCP and Unix sockets, and unconnected UDP ones, of processes in our network namespace."""
+def listening(find: Callable[[], Iterable[int]]) -> Inspection:
+    """Listening TCP and Unix sockets, and unconnected UDP ones, of processes in our network namespace.
+
+    A process that began after `find` did waits for the next look: its pid may have passed to a stranger.
+    """
+    now_ticks = time.clock_gettime(time.CLOCK_BOOTTIME) * os.sysconf("SC_CLK_TCK")
+    pids = list(find())
     open_to_all: dict[str, str] = {}
     for table, state in ("tcp", "0A"), ("tcp6", "0A"), ("udp", "07"), ("udp6", "07"):
         open_to_all |= {row[9]: f"{table} {row[1]}" for row in _socket_table(table) if row[3] == state}
@@ -133,7 +139,9 @@ def listening(pids: Iterable[int]) -> Inspection:
                 with contextlib.suppress(FileNotFoundError):
                     socket = re.fullmatch(r"socket:\[(\d+)\]", os.readlink(descriptor))
                     if socket and socket[1] in open_to_all:
-                        findings.append(f"process {pid} listens on {open_to_all[socket[1]]}")
+                        head, _, rest = Path(f"/proc/{pid}/stat").read_text(errors="replace").rpartition(")")
+                        if int(rest.split()[19]) <= now_ticks:
+                            findings.append(f"process {head}) listens on {open_to_all[socket[1]]}")
             looked_at += 1
     return Inspection(of="sockets", amount=looked_at, findings=findings)
 

@@ -1,6 +1,7 @@
 """Rules that set what clients saw against the faults that were in force."""
 
 import itertools
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -45,7 +46,9 @@ def _open_runs(record: Record, after_s: float) -> Iterator[tuple[Spell, list[tup
         for seen in sightings:
             age_s = seen[0][0].answered_s - spell.from_s  # a new run needs time to notice, too
             wait_s = after_s and after_s + max(age_s, 0.0)
-            if within := [(c, run) for c, run in seen if spell.holds(c, wait_s) and run.state not in ENDED]:
+            first, last = (bisect(seen, at_s, key=lambda pair: pair[0].asked_s) for at_s in spell[:2])
+            near = seen[first:last]
+            if within := [(c, run) for c, run in near if spell.holds(c, wait_s) and run.state not in ENDED]:
                 yield spell, within
 
 

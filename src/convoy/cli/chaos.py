@@ -1,5 +1,6 @@
 """`convoy fleet chaos`, and its parts for separate machines: record, watch, inspect and verify."""
 
+import gc
 import signal
 import time
 from pathlib import Path
@@ -110,7 +111,7 @@ def inspect(
     for folder in vault or ():
         secrets.add_snapshots(folder)
     try:
-        sockets = machines.listening(member for pid in host_pid or () for member in family(pid))
+        sockets = machines.listening(lambda: [member for pid in host_pid or () for member in family(pid)])
         looks = [
             secrets.search(broker_data or ()),
             secrets.snapshots(),
@@ -131,6 +132,7 @@ def verify(folder: Annotated[Path, typer.Argument(metavar="RECORD")], as_json: o
     from convoy.checker.record import Record
     from convoy.checker.verdict import judge
 
+    gc.disable()  # a record is millions of objects, none of them in a cycle
     try:
         verdict = judge(Record.read(folder))
     except (ValueError, OSError) as error:

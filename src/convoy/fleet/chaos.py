@@ -79,12 +79,14 @@ def stage(folder: Path, options: Options) -> Iterator[Faults]:
         customers.describe(options.replicas, all_faults_recorded=True, seats=options.seats)
         faults, over = Faults(fleet, customers, options.replicas), threading.Event()
 
+        def hosts_pids() -> list[int]:
+            return [pid for node in fleet.status(*faults.hosts) for pid in node.pids]
+
         def keep_watch() -> None:
             while not over.wait(LOOK_S):
                 faults.restart_the_dead()
                 secrets.add_snapshots(fleet.folder / "vaults")
-                pids = [pid for node in fleet.status(*faults.hosts) for pid in node.pids]
-                customers.writer.add(machines.listening(pids))
+                customers.writer.add(machines.listening(hosts_pids))
 
         with ThreadPoolExecutor(1) as pool:
             watch = pool.submit(keep_watch)

@@ -34,7 +34,7 @@ def watch(config: Path, output: Path) -> int:
         while node.poll() is None:
             with contextlib.suppress(psutil.NoSuchProcess, subprocess.TimeoutExpired):
                 if role == "host":
-                    append(output, machines.listening(family(node.pid)))
+                    append(output, machines.listening(lambda: family(node.pid)))
                 node.wait(LOOK_S)
     append(output, Exit(node=name, at_s=time.time(), status=node.returncode))
     return node.returncode if node.returncode >= 0 else 128 - node.returncode
