@@ -2,7 +2,7 @@
 
 import itertools
 import logging
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from convoy.broker.cluster import Cluster
 from convoy.broker.directory import BrokerLeaving, BrokerRemoved
@@ -19,6 +19,9 @@ _STEADY_S = 3.0  # a broker gets no runs sooner after its return, and a run is n
 _UNFIT_S = (
     10.0  # a broker that hosts have not reached for so long, though they reach others, gives up its runs
 )
+_LEVELLING_S = 20.0  # after a broker has come or gone, masters are evened out for at least so long
+_AWAY_S = 2.0  # the others have taken over from a broker that was paused for so long
+_LAG_S = 0.012  # from which a broker is short of CPU, and its runs' scouts give way
 _GIVE_UP_S = 60.0
 _AUDIT_S = 60.0
 _LOOKUPS_A_TURN = 1000
@@ -30,7 +33,9 @@ class Balancer:
         self._cluster = cluster
         self._held = held
         self._fit_since_s: dict[str, float] = {}
-        self._last_fit_s = cluster.tasks.now_s
+        self._last_fit_s = self._last_prompt_s = self._spread_s = cluster.tasks.now_s
+        self._levelling_since_s: float | None = None
+        self._losses = 0
         self._moves: dict[str, tuple[list[str], str, float]] = {}  # by run: members, new master, deadline
         self._misplaced: list[str] = []
         self._audit_s = 0.0
@@ -38,11 +43,15 @@ class Balancer:
     # Masters
 
     async def spread(self) -> None:
-        """Give a few runs to the brokers that lead the fewest, if this one leads clearly more or is unfit."""
+        """Give a few runs to the brokers that lead the fewest, if this one is unfit or leads clearly more.
+
+        A hand-over delays its run. So counts that differ only because runs have ended are left as they are,
+        unless this broker lags where another does not.
+        """
         cluster, now_s = self._cluster, self._cluster.tasks.now_s
         machines = cluster.machines()
         fit = {name: beat for name, beat in cluster.peers.fit_to_lead().items() if name in machines}
-        self._fit_since_s = {name: self._fit_since_s.get(name, now_s) for name in fit}
+        self._note_changes(fit.keys())
         self._continue_moves()
         loads = {
             name: beat.masters for name, beat in fit.items() if now_s - self._fit_since_s[name] >= _STEADY_S
@@ -56,21 +65,36 @@ class Balancer:
         for _, to, _ in self._moves.values():
             self._count(loads, to)
         mean = sum(loads.values()) / len(loads)
+        margin = 2 + mean // 10
+        even = loads[cluster.name] <= mean or loads[cluster.name] - min(loads.values()) < margin
+        if even and self._levelling_since_s is not None and now_s - self._levelling_since_s >= _LEVELLING_S:
+            self._levelling_since_s = None
+        takers = loads.keys() - {cluster.name}
+        if not unfit and self._levelling_since_s is None:
+            lagging = now_s - self._last_prompt_s >= _STEADY_S
+            takers = {name for name in takers if lagging and fit[name].lag_s < cluster.masters.lag_s / 2}
         runs = [run for run, since_s in self._held.led.items() if now_s - since_s >= _STEADY_S]
         for _ in range(_HAND_OVERS_A_TURN):
-            # Givers that act at once should not all pick the same taker.
-            takers = ranked(f"{cluster.name} {now_s}", loads.keys() - {cluster.name})
             if not takers:
                 return
-            to = min(takers, key=loads.__getitem__)
-            if not unfit and (
-                loads[cluster.name] <= mean or loads[cluster.name] - loads[to] < 2 + mean // 10
-            ):
+            # Givers that act at once should not all pick the same taker.
+            to = min(ranked(f"{cluster.name} {now_s}", takers), key=loads.__getitem__)
+            if not unfit and (loads[cluster.name] <= mean or loads[cluster.name] - loads[to] < margin):
                 return
             if self._give([run for run in runs if run not in self._moves], to, runs):
                 self._count(loads, to)
             else:
-                del loads[to]
+                takers.remove(to)
+
+    def _note_changes(self, fit: Set[str]) -> None:
+        cluster, now_s = self._cluster, self._cluster.tasks.now_s
+        was_away = now_s - self._spread_s > _AWAY_S
+        if was_away or fit != self._fit_since_s.keys() or cluster.peers.losses != self._losses:
+            self._levelling_since_s = now_s
+        self._spread_s, self._losses = now_s, cluster.peers.losses
+        if cluster.masters.lag_s < _LAG_S:
+            self._last_prompt_s = now_s
+        self._fit_since_s = {name: self._fit_since_s.get(name, now_s) for name in fit}
 
     def _count(self, loads: dict[str, int], to: str) -> None:
         loads[self._cluster.name] -= 1

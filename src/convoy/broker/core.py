@@ -159,6 +159,7 @@ class Broker:
         beat = Beat(
             self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
             self.held.promised_bytes, self.held.counted_batches, self._balancer.settled_version,
+            self._masters.lag_s,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)

@@ -29,6 +29,7 @@ class Peers:
         """`first_call_id` is random, so that an answer to this broker's last life matches no call."""
         self.name = name
         self.beats: dict[str, Beat] = {}  # of those that are up
+        self.losses = 0  # how often one of those has gone down
         self.changed = Signal(tasks)
         self._tasks = tasks
         self._send = send
@@ -82,7 +83,7 @@ class Peers:
             call[1].set(bytes(message.value))
 
     def lose(self, peer: str) -> None:
-        self.beats.pop(peer, None)
+        self.losses += self.beats.pop(peer, None) is not None
         self._silent_ticks.pop(peer, None)
         for asked, answered in list(self._calls.values()):
             if asked == peer:

@@ -34,6 +34,10 @@ class Masters:
         self._ticks = 0
         self._tick_s = self._pulse_s = float("-inf")
 
+    @property
+    def lag_s(self) -> float:
+        return self._context.lag_s
+
     def tick(self, now_s: float, unix_s: float, wait_s: float = 0.0) -> None:
         self._context.now_s, self._context.unix_offset_s = now_s, unix_s - now_s
         self.hosts.age(min(now_s - self._tick_s, _LONGEST_TICK_S))

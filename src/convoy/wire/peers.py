@@ -26,6 +26,7 @@ class Beat(Part):
     promised_bytes: int  # of that, what the runs that it holds will still write
     counted_batches: int  # how many of the directory's batches that figure includes
     settled_version: int  # the newest list of brokers that all its logs' members agree with
+    lag_s: float = 0.0  # how long its runs' steps wait for it
 
 
 class NewRun(Struct, array_like=True):

@@ -1,0 +1,51 @@
+"""A hand-over delays its run, so masters move only when that is likely to pay."""
+
+from functools import partial
+
+import pytest
+from support.front import Cluster, ring
+
+from convoy.broker import balance
+from convoy.wire import requests as rq
+
+
+@pytest.fixture
+def cluster():
+    """Of twelve runs, b2's four have ended."""
+    cluster = Cluster()
+    cluster.submit([ring(10_000)] * 12)
+    cluster.run(balance._LEVELLING_S)
+    for run in list(cluster["b2"].broker.held.led):
+        cluster.demand(rq.Cancel(run))
+    return cluster
+
+
+def make_lag(cluster, *names):
+    for name in names:
+        cluster[name].broker.tick = partial(cluster[name].broker.tick, wait_s=0.05)
+
+
+@pytest.mark.parametrize("lagging", [(), ("b1", "b2", "b3")], ids=["none lags", "all lag"])
+def test_masters_stay_as_runs_end(cluster, lagging):
+    make_lag(cluster, *lagging)
+    cluster.run(8)
+    assert cluster.masters() == {"b1": 4, "b2": 0, "b3": 4}
+
+
+def test_a_broker_that_lags_gives_runs_to_one_that_leads_fewer_and_does_not(cluster):
+    make_lag(cluster, "b1")
+    cluster.run(8)
+    assert cluster.masters() == {"b1": 2, "b2": 2, "b3": 4}
+
+
+@pytest.mark.parametrize("fault", ["restart", "pause"])
+def test_masters_spread_when_a_broker_returns_long_after_the_last_change(cluster, fault):
+    if fault == "restart":
+        cluster["b1"].kill()
+        cluster["b1"].boot()
+    else:
+        cluster["b1"].process.pause()
+        cluster.run(3)
+        cluster["b1"].process.resume()
+    cluster.run(10)
+    assert sorted(cluster.masters().values()) == [2, 3, 3]
