@@ -49,3 +49,17 @@ def test_masters_spread_when_a_broker_returns_long_after_the_last_change(cluster
         cluster["b1"].process.resume()
     cluster.run(10)
     assert sorted(cluster.masters().values()) == [2, 3, 3]
+
+
+def test_a_broker_gets_no_runs_until_every_host_has_dialled_it_again():
+    cluster = Cluster(hosts=6)
+    cluster["b2"].kill()
+    runs = cluster.submit([ring(10_000)] * 18)
+    cluster.hosts["ash-1"].blocked.add("b2")
+    cluster["b2"].boot()
+    cluster.run(balance._LEVELLING_S + 2)
+    assert cluster.masters()["b2"] == 0
+    cluster.hosts["ash-1"].blocked.clear()
+    cluster.until(lambda: cluster.masters()["b2"] >= 5, 5)
+    cluster.run(5)
+    assert not any(status.recoveries for status in cluster.status(runs))

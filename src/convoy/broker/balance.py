@@ -69,7 +69,9 @@ class Balancer:
         even = loads[cluster.name] <= mean or loads[cluster.name] - min(loads.values()) < margin
         if even and self._levelling_since_s is not None and now_s - self._levelling_since_s >= _LEVELLING_S:
             self._levelling_since_s = None
-        takers = loads.keys() - {cluster.name}
+        # A master rebuilds the groups of any host that has not reached it.
+        reach = max((beat.reach for beat in fit.values()), default=None)
+        takers = {name for name in loads if name != cluster.name and fit[name].reach == reach}
         if not unfit and self._levelling_since_s is None:
             lagging = now_s - self._last_prompt_s >= _STEADY_S
             takers = {name for name in takers if lagging and fit[name].lag_s < cluster.masters.lag_s / 2}
@@ -140,12 +142,12 @@ class Balancer:
     def hand_over_all(self) -> int:
         """Before stopping. Returns how many logs this broker still leads that another could."""
         cluster = self._cluster
-        loads = {name: beat.masters for name, beat in cluster.peers.willing().items() if name != cluster.name}
+        beats = cluster.peers.willing()
+        loads = {name: beat.masters for name, beat in beats.items() if name != cluster.name}
         left = 0
         for name in [*self._held.epochs, *([DIRECTORY] if cluster.directory_log.epoch is not None else [])]:
-            heirs = sorted(
-                (each for each in cluster.logs.members(name) if each in loads), key=loads.__getitem__
-            )
+            heirs = [each for each in cluster.logs.members(name) if each in loads]
+            heirs.sort(key=lambda each: (-beats[each].reach[1], loads[each]))
             left += bool(heirs)
             if heir := next((each for each in heirs if cluster.logs.hand_over(name, each)), None):
                 loads[heir] += 1
