@@ -144,6 +144,8 @@ class Broker:
         if not self._ticks % _TICKS_A_BEAT or self.state == "starting":
             self._beat()
         self.work(now_s)
+        others = (beat.heard_hosts for name, beat in self._peers.beats.items() if name != self.name)
+        self._masters.hosts.heard_elsewhere = max(others, default=0)
         self._masters.tick(now_s, unix_s, wait_s)
 
     def work(self, now_s: float) -> bool:
@@ -159,7 +161,7 @@ class Broker:
         beat = Beat(
             self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
             self.held.promised_bytes, self.held.counted_batches, self._balancer.settled_version,
-            self._masters.lag_s,
+            self._masters.lag_s, self._masters.hosts.heard,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)
@@ -208,6 +210,9 @@ class Broker:
 
     def admits(self, peer: Identity) -> bool:
         if peer.role == "host":  # or it could take over the place of another supplier's host
+            holder = self._masters.hosts.get(peer.name, peer.company)
+            if holder.supplier != peer.company and self._directory.has_revoked(holder.supplier, holder.name):
+                self._masters.forget_hosts([holder])
             return self._masters.hosts.get(peer.name, peer.company).supplier == peer.company
         return peer.role != "broker" or not (peer.name == self.name or self.has_dismissed(peer.name))
 

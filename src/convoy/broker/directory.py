@@ -223,6 +223,9 @@ class Directory:
             for earlier in self._enrolled.get(entry.token_sha256, ())
         )
 
+    def has_revoked(self, company: str, name: str) -> bool:
+        return any(entry.company == company and entry.name in (None, name) for entry in self.revocations)
+
     def objection(self, entry: Enrolled) -> str | None:
         """Why this enrolment cannot be granted."""
         invitation = self.invitations.get(entry.token_sha256)

@@ -12,8 +12,10 @@ from convoy.wire.status import HostStatus
 
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
 DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere...
-_RETIRED_S = 600.0  # ...and after this no run is accepted in the hope that it returns changed
+_RETIRED_S = 600.0  # ...and after this no run is accepted in the hope that it returns changed...
+_FORGOTTEN_S = 86_400.0  # ...and after this its name is free
 _STEADY_S = 2.5
+_DIALLING_S = 20.0  # from the first host's dialling a new or cut-off broker, until the last one's
 
 # A place is sized for a run that makes this many steps a second.
 _PACE_STEPS_PER_S = 100
@@ -30,7 +32,9 @@ class Host:
     name: str
     supplier: str
     session: int = 0  # counts its connections
+    linked: bool = False
     connected: bool = False  # and has made its offer
+    met: bool = False  # has been reachable since this broker last heard no host at all
     quiet_s: float = 0.0
     steady_s: float = 0.0  # how long it has been reachable
     offer: Offer = field(default_factory=lambda: Offer([], 1.0, 0))
@@ -89,7 +93,9 @@ class Host:
 class Hosts:
     def __init__(self, seed: int) -> None:
         self.random = Random(seed)
-        self._age_s = 0.0
+        self.heard = 0  # how many are reachable
+        self.heard_elsewhere = 0  # the most that any other broker hears
+        self._age_s = self._deaf_s = 0.0  # the latter: its age when it last heard none
         self._by_name: dict[str, Host] = {}
         self.by_supplier: defaultdict[str, list[Host]] = defaultdict(list)
 
@@ -123,9 +129,26 @@ class Hosts:
 
     def age(self, elapsed_s: float) -> None:
         self._age_s += elapsed_s
+        deaf = not self.heard
+        if deaf:
+            self._deaf_s = self._age_s
+        awaited = self._age_s < self._deaf_s + _DIALLING_S and self.heard < self.heard_elsewhere
+        self.heard = 0
         for host in self:
             host.quiet_s += elapsed_s
-            host.steady_s = host.steady_s + elapsed_s if host.reachable else 0.0
+            reachable = host.reachable
+            host.met = reachable or (host.met and not deaf)
+            if awaited and not host.met:  # it may be one of those that the others hear
+                host.quiet_s = min(host.quiet_s, UNREACHABLE_S)
+            host.steady_s = host.steady_s + elapsed_s if reachable else 0.0
+            self.heard += reachable
+
+    def long_gone(self) -> list[Host]:
+        return [host for host in self if host.quiet_s >= _FORGOTTEN_S]
+
+    def forget(self, host: Host) -> None:
+        del self._by_name[host.name]
+        self.by_supplier[host.supplier].remove(host)
 
     def pulse(self, host: Host, now_s: float) -> Pulse:
         others = (other for other in self.by_supplier[host.supplier] if other is not host)

@@ -1,6 +1,6 @@
 """All the runs that one broker is the master of."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 
 from convoy.master import moves, report
@@ -53,6 +53,7 @@ class Masters:
                     self._context.send(host.name, self.hosts.pulse(host, now_s))
             for hosts in self.hosts.by_supplier.values():
                 moves.review(hosts, now_s)
+            self.forget_hosts(self.hosts.long_gone())
             for job, epoch, log in list(self._unreadable.values()):
                 self.lead(job, epoch, log, now_s)
         for host, tally in self._context.seating.review():
@@ -71,11 +72,19 @@ class Masters:
         known = self.hosts.get(host, supplier)
         if known.supplier != supplier:
             raise ValueError(f"{host} is a host of {known.supplier}, not of {supplier}")
-        known.session += 1
+        known.session, known.linked = known.session + 1, True
         self._context.send(host, self.hosts.pulse(known, now_s))
 
     def host_lost(self, host: str, now_s: float) -> None:
-        self.hosts[host].connected = False
+        self.hosts[host].linked = self.hosts[host].connected = False
+
+    def forget_hosts(self, hosts: Collection[Host]) -> None:
+        """Frees the names of those that have no link, and to which no copy's messages would be sent."""
+        used = {copy.host for _, copy in self._context.copies.values()} if hosts else set()
+        for host in hosts:
+            if not host.linked and host not in used:
+                self._context.seating.forget(host)
+                self.hosts.forget(host)
 
     def receive(self, host: str, message: FromHost, now_s: float) -> None:
         self._context.now_s = now_s

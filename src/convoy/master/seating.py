@@ -31,7 +31,7 @@ class Seating:
         self._bases.pop(host.supplier, None)
 
     def forget(self, host: Host) -> None:
-        """The host offers no model with a quota, though it may have had one before its restart."""
+        """The host is gone for good, or offers no model with a quota since its restart."""
         if self._accounts.get(host.supplier, {}).pop(host, None):
             self._bases.pop(host.supplier, None)
 

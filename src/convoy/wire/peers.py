@@ -27,6 +27,7 @@ class Beat(Part):
     counted_batches: int  # how many of the directory's batches that figure includes
     settled_version: int  # the newest list of brokers that all its logs' members agree with
     lag_s: float = 0.0  # how long its runs' steps wait for it
+    heard_hosts: int = 0  # those with a link that are not silent
 
 
 class NewRun(Struct, array_like=True):
