@@ -63,6 +63,21 @@ def test_a_step_that_takes_longer_than_a_hosts_silence_may_is_no_death(monkeypat
     assert (log.rows(), log.status().recoveries) == (rows, [])
 
 
+@pytest.mark.parametrize("unit", [0, -1], ids=["in a call", "between calls"])
+@pytest.mark.parametrize(("waiting", "rebuilt"), [(0.99, []), (0.2, ["u1"])])
+def test_a_workers_wait_for_a_core_does_not_count_as_a_hang(monkeypatch, unit, waiting, rebuilt):
+    world, log, host, rows = running()
+    (worker,) = host.workers
+    monkeypatch.setattr(worker, "progress", lambda: Progress(unit, 200, 1))
+    monkeypatch.setattr(worker, "waits_s", lambda: {"7": 500 + waiting * host.now_s(), "8": 900.0})
+    monkeypatch.setattr(worker, "send", lambda message, send=worker.send: world.after(150, send, message))
+    world.run(1)
+    monkeypatch.delattr(worker, "send")
+    world.run(140)
+    world.finish()
+    assert (log.rows(), [each.unit for each in log.status().recoveries]) == (rows, rebuilt)
+
+
 def test_a_group_waits_for_a_host_of_its_pinned_platform_and_says_so():
     world, log, host, rows = running()
     (other,) = (world.hosts[name] for name in ("birch-1", "birch-2") if name != host.name)

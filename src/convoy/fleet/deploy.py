@@ -53,6 +53,8 @@ _HOST = """\
 # A model that runs out of memory takes down its worker, not the agent.
 OOMPolicy=continue
 TasksMax=infinity
+# Workers have a high niceness. This makes it count among the host's own processes only.
+CPUWeight=100
 KillMode=mixed
 """
 

@@ -3,6 +3,7 @@
 import ctypes
 import os
 import struct
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,6 +35,22 @@ def _memory_file() -> int:
 
 def read(fd: int) -> Progress:
     return Progress(*_LAYOUT.unpack(os.pread(fd, _LAYOUT.size, 0)))
+
+
+def sign(fd: int) -> None:
+    """Notes the calling process as the worker."""
+    os.pwrite(fd, os.getpid().to_bytes(8), _LAYOUT.size)
+
+
+def waits_s(fd: int) -> dict[str, float]:
+    """How long each thread of the worker has been ready to run, and had no core."""
+    waits = {}
+    pid = int.from_bytes(os.pread(fd, 8, _LAYOUT.size))
+    with suppress(OSError):  # it may have ended, or not have signed yet
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):
+                waits[thread.name] = int((thread / "schedstat").read_bytes().split()[1]) / 1e9
+    return waits
 
 
 def read_file(file: Path) -> Progress:

@@ -17,6 +17,7 @@ from typing import NoReturn
 
 import msgspec
 
+from convoy.fmi import progress
 from convoy.host import worker
 from convoy.host.pipe import OUTPUT
 
@@ -32,6 +33,7 @@ def _become_worker(folder: Path, socket_fd: int, progress_fd: int, parent: int) 
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         if os.getppid() == parent:
+            progress.sign(progress_fd)
             os.nice(_NICENESS)
             folder.mkdir(parents=True)
             os.chdir(folder)

@@ -57,6 +57,9 @@ class Process(asyncio.Protocol):
     def progress(self) -> progress.Progress:
         return progress.read(self.progress_fd)
 
+    def waits_s(self) -> dict[str, float]:
+        return progress.waits_s(self.progress_fd)
+
     def output(self) -> str:
         with suppress(OSError), (self.folder / OUTPUT).open("rb") as file:
             file.seek(max(file.seek(0, os.SEEK_END) - _TAIL_BYTES, 0))

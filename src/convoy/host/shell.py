@@ -24,6 +24,9 @@ class Worker(Protocol):
 
     def progress(self) -> Progress: ...
 
+    def waits_s(self) -> dict[str, float]:
+        """How long each of its threads has waited for a core in all."""
+
     def output(self) -> str:
         """The end of what its models have printed."""
 

@@ -16,6 +16,7 @@ from convoy.host.meter import ANSWER_CPU_S
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Saved, ToWorker
 from convoy.host.second_chance import SecondChance
 from convoy.host.snapshotting import Snapshotting
+from convoy.host.stall import Stall
 from convoy.wire.hosting import Message
 from convoy.wire.stepping import (
     Attach,
@@ -53,6 +54,7 @@ class Tenant:
         self._worker = shell.start_worker(self)
         self._dues = Dues(agent.meter)
         self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
+        self._silence, self._call = Stall(self._worker), Stall(self._worker)
         self._held: list[ToWorker] | None = None  # while its snapshot is fetched
         self._restoring = self.has_snapshots and start.snapshot_step > 0
         self._start = start
@@ -181,10 +183,11 @@ class Tenant:
         still, self._calls = calls == self._calls, calls
         self._stuck_s = self._stuck_s + elapsed_s if still and unit >= 0 else 0.0
         units, library = self.place.spec.units, self._agent.library
-        if self._dues.silent_s(elapsed_s, idle=still and unit < 0) >= _SILENT_S:
+        limit_s = library.hang_timeout_s(units[unit % len(units)].model) if self._stuck_s else 0.0
+        if self._silence.exceeds(self._dues.silent_s(elapsed_s, idle=still and unit < 0), _SILENT_S):
             cause: Literal["hung", "unknown"] = "hung" if self.snapshotting.writing else "unknown"
             self._lose(cause, f"the worker did not answer within {_SILENT_S:.0f} s")
-        elif self._stuck_s and self._stuck_s >= library.hang_timeout_s(units[unit % len(units)].model):
+        elif self._call.exceeds(self._stuck_s, limit_s):
             self._lose("hung", f"a call did not return within {self._stuck_s:.0f} s")
         else:
             return False
