@@ -4,8 +4,10 @@ import random
 import pytest
 from support.client import status_of, wired_plan
 
+from convoy.client.crowd import Crowded, ends_s
 from convoy.client.cycles import Edge, slowest_cycle, steps_per_lap
 from convoy.client.forecast import forecast
+from convoy.client.overview import overview, times_left_s
 from convoy.client.pace import Conditions
 from convoy.scenario.interface import Interface, Variable
 from convoy.wire.records import Job
@@ -92,12 +94,13 @@ def test_what_scouts_gained_before_replaces_the_guess():
 
 
 @pytest.mark.parametrize(
-    ("latest", "left_s"), [(30.0, 30), (8.0, 90), (1.0, 450)], ids=["faster", "dip", "slowed"]
+    ("expected", "left_s"), [(10.0, 90), (None, 30)], ids=["its master's", "older broker"]
 )
-def test_a_live_run_is_forecast_from_its_own_pace(latest, left_s):
-    status = status_of(state="running", saved_step=100, started_at=50.0, steps_per_s=latest)
+def test_a_live_run_is_forecast_from_its_own_pace(expected, left_s):
+    status = running(steps_per_s=30.0, expected_steps_per_s=expected)
     whole = forecast([job()], [status], conditions(), now_s=60.0)
     assert (whole.remaining_s, whole.finish_at) == pytest.approx((left_s, 60 + left_s))
+    assert overview([status]).remaining_s == pytest.approx(left_s)
 
 
 @pytest.mark.parametrize(
@@ -112,41 +115,43 @@ def running(*loops, saved_step=100, **more):
     return status_of(state="running", saved_step=saved_step, started_at=50.0, loops=list(loops), **more)
 
 
-def scouting(units="abc", window_steps=200, mean_window_steps=200, steps_per_trip=8.0, held_share=0.0):
+def scouting(units, steps_per_trip, held_share=0.0):
     trips_s = {f"{unit}-co": TRIPS_S[f"{unit}-co"] for unit in units if unit in "abc"}
-    return LoopStatus(
-        [*units], trips_s, steps_per_trip, window_steps, 20.0, 1.0, 1, None, held_share, mean_window_steps
+    return LoopStatus([*units], trips_s, steps_per_trip, 200, 20.0, 1.0, 1, None, held_share)
+
+
+def crowded(steps_left, steps_per_s=10.0, uncrowded=1000.0):
+    return running(
+        saved_step=1000 - steps_left, expected_steps_per_s=steps_per_s, uncrowded_steps_per_s=uncrowded
     )
 
 
-@pytest.mark.parametrize(
-    ("window_steps", "mean_window_steps", "saved_step", "left_s"),
-    [
-        *[(200, 200, 100, 9), (100, 200, 100, 9), (0, 200, 100, 9), (200, 0, 100, 9)],
-        # The pace is 100 t: 150 steps in the next second, and 200 in each after that.
-        *[(400, 200, 100, 1 + 750 / 200), (4000, 200, 100, 1 + 750 / 200), (400, 200, 922, 0.6)],
-    ],
-    ids=["level", "shrinking", "no scouts", "not known", "growing", "growing fast", "ends while growing"],
-)
-def test_a_run_is_expected_to_speed_up_as_its_window_has_grown(
-    window_steps, mean_window_steps, saved_step, left_s
-):
-    status = running(scouting("abc", window_steps, mean_window_steps), steps_per_s=100.0)
-    status.steps = 1000 - saved_step + status.saved_step
-    assert forecast([job()], [status], conditions(), now_s=51.0).remaining_s == pytest.approx(left_s)
+@pytest.mark.parametrize(("uncrowded", "last_s"), [(1000.0, 30), (20.0, 50), (None, 90)])
+def test_the_last_run_gets_the_cpu_that_the_others_leave_as_far_as_it_can_use_it(uncrowded, last_s):
+    last, others = crowded(900, uncrowded=uncrowded), [crowded(100)] * 3
+    assert times_left_s([last, *others]) == pytest.approx([last_s, 10, 10, 10])
+    assert overview([last, *others]).remaining_s == pytest.approx(last_s)
+    assert forecast([job()], [last], conditions(), others=others).remaining_s == pytest.approx(last_s)
 
 
-@pytest.mark.parametrize(("age_s", "left_s"), [(48, 90), (200, 90), (32, 16 + (9000 - 2000) / 150)])
-def test_a_window_is_not_expected_to_grow_beyond_600_round_trips(age_s, left_s):
-    status = running(scouting(window_steps=400), steps_per_s=100.0)
-    status.steps = 9100
-    assert forecast([job()], [status], conditions(), now_s=50 + age_s).remaining_s == pytest.approx(left_s)
+def test_a_crowd_does_not_thin_while_runs_are_queued():
+    runs = [crowded(900), crowded(100), status_of(state="queued", saved_step=-1)]
+    assert times_left_s(runs) == [90, 10, None]
 
 
-def test_no_run_is_expected_to_outpace_its_costliest_model():
-    status = running(scouting(window_steps=400), steps_per_s=100.0, units="abc")
-    status.units["b"].step_cost_s = 1 / 120
-    assert forecast([job()], [status], conditions(), now_s=51.0).remaining_s == pytest.approx(900 / 120)
+def test_a_quick_run_in_a_crowd_will_give_way():
+    quick_s, slow_s = times_left_s([crowded(900, 30.0), crowded(900, 10.0)])
+    assert 30 < quick_s < slow_s < 60
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_crowd_of_any_size_ends_when_its_cpu_has_done_the_work(seed):
+    dice = random.Random(seed)
+    runs = [Crowded(dice.randint(500, 1000), 10.0, 1e9) for _ in range(dice.choice([1, 5, 50, 400]))]
+    ends = ends_s(runs)
+    assert max(ends) == pytest.approx(sum(run.steps for run in runs) / (10 * len(runs)), rel=0.02)
+    in_order = [end_s for _, end_s in sorted(zip(runs, ends, strict=True))]
+    assert in_order == pytest.approx(sorted(ends), rel=0.01)
 
 
 def test_a_loop_that_waits_for_another_is_not_blamed():
@@ -164,6 +169,11 @@ def test_a_queue_is_forecast_from_its_throughput_once_runs_have_finished():
     ]
     whole = forecast([job()] * 6, runs, conditions(), now_s=65.0)
     assert (whole.remaining_s, whole.reason) == (pytest.approx(45), "4 runs queued, with room for 1")
+
+
+def test_a_queued_run_needs_all_its_time_though_a_place_beside_it_stays_empty():
+    runs = [running(steps_per_s=10.0)] * 2 + [status_of(state="queued", saved_step=-1)]
+    assert forecast([job()] * 3, runs, conditions(), now_s=60.0).remaining_s == pytest.approx(90 + 100)
 
 
 def test_a_stalled_run_has_no_forecast():

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from convoy.cli.output import say, table
-from convoy.client.overview import overview, remaining_s
+from convoy.client.overview import overview, times_left_s
 from convoy.client.wording import count, duration, moment, size
 from convoy.wire.status import ENDED, LoopStatus, RunStatus
 
@@ -59,17 +59,18 @@ def show_runs(runs: Sequence[RunStatus], everything: bool = False) -> None:
         if not everything and len(members) > _LISTED_RUNS:
             troubled = sum(run.state in ("failed", "stalled") for run in members)
             shown = by_urgency(members)[: min(max(troubled, 10), _LISTED_RUNS)]
+        lefts_s = dict(zip((run.id for run in members), times_left_s(members), strict=True))
         table(
             ["run", "name", "state", ">saved step", ">of", ">steps/s", ">took", ">left", "remark"],
-            map(_row, shown),
+            (_row(run, lefts_s[run.id]) for run in shown),
             indent="  ",
         )
         if len(shown) < len(members):
             say(f"  and {len(members) - len(shown):,} more; --all lists every run")
 
 
-def _row(run: RunStatus) -> list[object]:
-    left_s, took_s = remaining_s(run), _took_s(run)
+def _row(run: RunStatus, left_s: float | None) -> list[object]:
+    took_s = _took_s(run)
     return [
         run.id,
         run.name,
@@ -132,8 +133,9 @@ def _progress(run: RunStatus) -> str:
     if run.saved_step < 0:
         return f"none of its {run.steps:,} steps is saved"
     text = f"step {run.saved_step:,} of {run.steps:,} saved"
-    if (left_s := remaining_s(run)) is not None:
-        return f"{text}, {run.steps_per_s:,.0f} steps a second, about {duration(left_s)} left"
+    if (left_s := times_left_s([run])[0]) is not None:
+        caveat = " if its hosts stay as busy" if run.uncrowded_steps_per_s else ""
+        return f"{text}, {run.steps_per_s:,.0f} steps a second, about {duration(left_s)} left{caveat}"
     return text if (took_s := _took_s(run)) is None else f"{text} in {duration(took_s)}"
 
 

@@ -225,7 +225,9 @@ class Client:
         from convoy.client.forecast import forecast
 
         runs = self.status(target)
-        return forecast(self.jobs(runs), runs, self._conditions(runs), delay_steps)
+        crowded = len(runs) == 1 and runs[0].uncrowded_steps_per_s
+        others = [run for run in self.status(runs[0].batch) if run.id != runs[0].id] if crowded else []
+        return forecast(self.jobs(runs), runs, self._conditions(runs), delay_steps, others=others)
 
     def forecast(
         self, scenarios: Source | Iterable[Source], *, scouts: bool = True, delay_steps: int | None = None

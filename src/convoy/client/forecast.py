@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from convoy.client.overview import is_young, queue_remaining_s, steps_per_s
+from convoy.client.overview import is_young, queue_remaining_s, times_left_s
 from convoy.client.pace import Conditions, Graph, Lockstep
 from convoy.client.wording import count, duration
 from convoy.scenario.plan import Connection
@@ -89,12 +89,18 @@ def forecast(
     conditions: Conditions,
     delay_steps: int | None = None,
     now_s: float | None = None,
+    others: Sequence[RunStatus] = (),
 ) -> Forecast:
-    """For a batch, with `statuses` parallel to `jobs` once it is submitted. `now_s` is a Unix time."""
+    """For a batch, with `statuses` parallel to `jobs` once it is submitted. `now_s` is a Unix time.
+
+    `others` are further runs that compete with these for CPU.
+    """
     now_s = time.time() if now_s is None else now_s
-    runs = [
-        _Run(job, statuses[index] if statuses else None, conditions, now_s) for index, job in enumerate(jobs)
-    ]
+    if statuses:
+        lefts_s = times_left_s([*statuses, *others])
+        runs = [_Run(job, conditions, statuses[index], lefts_s[index]) for index, job in enumerate(jobs)]
+    else:
+        runs = [_Run(job, conditions) for job in jobs]
     runs.sort(key=lambda run: (run.remaining_s is not None, -(run.remaining_s or 0), -run.step_s))
     forecasts = [run.forecast() for run in runs]
     if not runs:
@@ -131,13 +137,24 @@ def _shared_limits(runs: Sequence["_Run"], conditions: Conditions, now_s: float)
     return limits
 
 
+def _measured_step_s(run: RunStatus, left_s: float | None) -> float | None:
+    """The time of a step: in the rest of a running run, or else so far."""
+    saved = max(run.saved_step or 0, 0)
+    if left_s and saved < run.steps:
+        return left_s / (run.steps - saved)
+    if run.ended_at and run.started_at and saved:
+        return (run.ended_at - run.started_at) / saved
+    return 1 / run.steps_per_s if run.steps_per_s else None
+
+
 class _Run:
-    def __init__(self, job: Job, status: RunStatus | None, conditions: Conditions, now_s: float) -> None:
+    def __init__(
+        self, job: Job, conditions: Conditions, status: RunStatus | None = None, left_s: float | None = None
+    ) -> None:
         self.job = job
         self.status = status
         self.graph = Graph(job.plan, conditions, status)
-        pace = steps_per_s(status, now_s) if status else None
-        self.measured_s = 1 / pace if pace else None
+        self.measured_s = _measured_step_s(status, left_s) if status else None
         self.stages = [self._stage(groups, conditions) for groups in self.graph.stages.values()]
         # A loop that is held back shows the pace of whatever holds it, so it must not win the tie.
         self.limit = max(self.stages, key=lambda stage: stage.step_s * (1 - self._held_share(stage) / 2))

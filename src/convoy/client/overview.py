@@ -1,6 +1,6 @@
 """Many runs at a glance."""
 
-import math
+import heapq
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -8,11 +8,10 @@ from typing import get_args
 
 from msgspec import Struct
 
+from convoy.client.crowd import Crowded, ends_s
 from convoy.wire.status import ENDED, RunStatus, State
 
-_DEEPEST_DIP = 2.0  # a run that has slowed down more than this is taken to stay slow
 _YOUNG_SHARE = 0.1
-_GROWING_TRIPS = 600  # a window has found its size by about this many round trips
 
 
 class Overview(Struct):
@@ -23,52 +22,20 @@ class Overview(Struct):
     remaining_s: float | None  # None while that cannot be told
 
 
-def steps_per_s(run: RunStatus, now_s: float) -> float | None:
-    """The pace to expect of a run: the faster of its latest and its mean. `now_s` is a Unix time.
-
-    The mean holds the slow start, while scouts find their window, and any outage. The latest has its dips.
-    """
-    latest = run.steps_per_s or None
-    elapsed_s = (run.ended_at or now_s) - (run.started_at or math.inf)
-    if elapsed_s <= 0 or not run.saved_step or run.saved_step < 0:
-        return latest
-    mean = run.saved_step / elapsed_s
-    if run.state in ENDED:
-        return mean
-    if not latest:
-        return None
-    pace = min(max(latest, mean), latest * _DEEPEST_DIP)
-    costliest_s = max((unit.step_cost_s or 0.0 for unit in run.units.values()), default=0.0)
-    return max(pace, min(_growing_pace(run, pace, elapsed_s), 1 / costliest_s if costliest_s else math.inf))
-
-
-def _growing_pace(run: RunStatus, pace: float, elapsed_s: float) -> float:
-    """The mean pace of the rest of a run whose scouts' window is still growing.
-
-    A loop's pace follows its window. One that is p times its mean so far has grown like time to the power
-    p - 1. That is taken to go on for as long again as it has lasted, unless the window is of age sooner.
-    """
-    scouting = [loop for loop in run.loops if loop.window_steps and loop.mean_window_steps]
-    steps = run.steps - (run.saved_step or 0)
-    if not scouting or steps <= 0 or any(loop.scouts_off for loop in run.loops):
-        return pace
-    loop = min(scouting, key=lambda each: each.held_share)
-    trip_s = max(loop.round_trips_s.values(), default=0.0)
-    ageing = min(max(_GROWING_TRIPS * trip_s / elapsed_s, 1.0), 2.0)  # its age then, over its age now
-    if trip_s:  # the loop's own pace is the more recent
-        pace = min(max(pace, loop.steps_per_round_trip / trip_s), 2 * pace)
-    power = min(max(loop.window_steps / loop.mean_window_steps, 1.0), 2.0)
-    while_growing = pace * elapsed_s * (math.pow(ageing, power) - 1) / power
-    if steps < while_growing:
-        return steps / (elapsed_s * (math.pow(1 + power * steps / (pace * elapsed_s), 1 / power) - 1))
-    final_pace = pace * math.pow(ageing, power - 1)
-    return steps / (elapsed_s * (ageing - 1) + (steps - while_growing) / final_pace)
-
-
-def remaining_s(run: RunStatus) -> float | None:
-    if run.state != "running" or run.saved_step is None or not (pace := steps_per_s(run, time.time())):
-        return None
-    return (run.steps - run.saved_step) / pace
+def times_left_s(runs: Sequence[RunStatus]) -> list[float | None]:
+    """What each run still needs, if it is running and has a pace. Give whole batches where possible."""
+    times_s: list[float | None] = [None] * len(runs)
+    crowded: dict[int, Crowded] = {}
+    for index, run in enumerate(runs):
+        pace = run.expected_steps_per_s or run.steps_per_s  # brokers before 0.3 give only the latter
+        if run.state == "running" and run.saved_step is not None and pace:
+            times_s[index] = (run.steps - run.saved_step) / pace
+            if run.uncrowded_steps_per_s:
+                crowded[index] = Crowded(run.steps - run.saved_step, pace, run.uncrowded_steps_per_s)
+    if not any(run.state == "queued" for run in runs):  # or they would take the room of those that end
+        for index, end_s in zip(crowded, ends_s(list(crowded.values())), strict=True):
+            times_s[index] = end_s
+    return times_s
 
 
 def is_young(run: RunStatus) -> bool:
@@ -77,13 +44,30 @@ def is_young(run: RunStatus) -> bool:
 
 
 def queue_remaining_s(runs: Sequence[RunStatus], now_s: float) -> float | None:
-    """What batches with queued runs still need at their throughput so far, once some runs have finished."""
+    """What batches with queued runs still need, if each takes the place of a run that ends.
+
+    A step of theirs is taken to cost what one does in the runs before them. `now_s` is a Unix time.
+    """
     queueing = {run.batch for run in runs if run.state == "queued"}
     own = [run for run in runs if run.batch in queueing]
-    elapsed_s = now_s - min((run.started_at for run in own if run.started_at), default=math.inf)
-    if elapsed_s <= 0 or not any(run.state == "finished" for run in own):
+    lefts_s = [0.0 if run.state == "finished" else s for run, s in zip(own, times_left_s(own), strict=True)]
+    timed = [
+        (run, (run.ended_at or now_s) + left_s - run.started_at)
+        for run, left_s in zip(own, lefts_s, strict=True)
+        if run.started_at and left_s is not None
+    ]
+    if not (timed := [each for each in timed if not is_young(each[0])] or timed):
         return None
-    return elapsed_s * _steps_left(own) / max(sum(max(run.saved_step or 0, 0) for run in own), 1)
+    step_s = sum(took_s for _, took_s in timed) / sum(run.steps for run, _ in timed)
+    frees_s = sorted(
+        step_s * _steps_left([run]) if left_s is None or is_young(run) else left_s
+        for run, left_s in zip(own, lefts_s, strict=True)
+        if run.state == "running"
+    )
+    for run in own if frees_s else ():
+        if run.state == "queued":
+            heapq.heapreplace(frees_s, frees_s[0] + step_s * _steps_left([run]))
+    return max(frees_s, default=None)
 
 
 def _steps_left(runs: Sequence[RunStatus]) -> int:
@@ -93,17 +77,17 @@ def _steps_left(runs: Sequence[RunStatus]) -> int:
 def overview(runs: Sequence[RunStatus]) -> Overview:
     counts = Counter(run.state for run in runs)
     open_runs = [run for run in runs if run.state not in ENDED]
-    steps_left = _steps_left(runs)
     queue_s = queue_remaining_s(runs, time.time())
-    telling = [run for run in open_runs if queue_s is None or not is_young(run)]
-    left_s = [seconds for run in telling if (seconds := remaining_s(run)) is not None]
+    left_s = [
+        seconds
+        for run, seconds in zip(open_runs, times_left_s(open_runs), strict=True)
+        if seconds is not None and (queue_s is None or not is_young(run))
+    ]
     if queue_s is not None:
         left_s.append(queue_s)
-    elif left_s and counts["queued"]:
-        left_s.append(steps_left / sum(run.steps_per_s or 0 for run in open_runs))
     return Overview(
         states={state: counts[state] for state in get_args(State) if counts[state]},
-        done=1 - steps_left / max(sum(run.steps for run in runs), 1),
+        done=1 - _steps_left(runs) / max(sum(run.steps for run in runs), 1),
         waiting_for=dict(Counter(name for run in open_runs for name in run.waiting_for).most_common()),
         recoveries=sum(len(run.recoveries) for run in runs),
         remaining_s=max(left_s) if left_s and not counts["stalled"] else None,

@@ -33,6 +33,8 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
     result.waiting_for = sorted({node.group.supplier for node in lacking})
     result.recoveries, result.moves, result.started_at = record.recoveries, record.moves, record.started_at
     result.steps_per_s = round(run.saver.steps_per_s, 2)
+    if run.prospect and result.state == "running":
+        result.expected_steps_per_s, result.uncrowded_steps_per_s = run.prospect.paces
     result.loops = [_loop(stage, end is not None) for stage in flow.stages if stage.scouting]
     for node in flow.nodes:
         copy = None if queued else node.copy

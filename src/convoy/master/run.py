@@ -12,6 +12,7 @@ from convoy.master.failure import Failure, describe, unit_of_cell
 from convoy.master.flow import Diverged, Flow, Inconsistent
 from convoy.master.graph import Node, Stage
 from convoy.master.opening import Opening
+from convoy.master.prospect import Prospect
 from convoy.master.roster import Roster
 from convoy.master.runlog import ExchangeRecord, PlacesRecord, RunLog, Unreadable
 from convoy.master.saver import Saver
@@ -40,6 +41,7 @@ class Run:
         if places and exchange:
             self.record = msgspec.msgpack.decode(places[1], type=PlacesRecord)
         self.saver = Saver(self.flow, log, context, job.plan.row_cells)
+        self.prospect: Prospect | None = None  # once it has begun
         self._failures: dict[Node, Failure] = {}
         self._rewinds: Counter[Stage] = Counter()
         self._ticks = 0
@@ -62,6 +64,7 @@ class Run:
             if len(stage.nodes) > 1:
                 stage.scouting = Scouting(stage, self.flow, self._context, self.job, self._scouts_off(stage))
         self.phase = Crew(self.flow, self.roster, self._context, exchange, self.record)
+        self.prospect = Prospect(self.flow, self._context, self.record.started_at or self._context.unix_s)
 
     def _scouts_off(self, stage: Stage) -> str | None:
         if not self.job.scouts:
@@ -79,7 +82,10 @@ class Run:
             self._follow(self.phase)
             return
         self._ticks += 1
-        self._paused = any(not self._context.hosts.reachable(n.group.supplier) for n in self.phase.lacking())
+        lacking = self.phase.lacking()
+        self._paused = any(not self._context.hosts.reachable(node.group.supplier) for node in lacking)
+        if self.prospect and not lacking:
+            self.prospect.tick()
         try:
             for stage in self.flow.stages:
                 if self._failures and self.flow.overshoots(stage):

@@ -95,10 +95,16 @@ class Window:
         self._credit = self._cpu_credit = self._gained = self._rounds = 0.0
         self._stake = 0.0  # what hangs and a short link may still cost
         self._plain_round_s = 1.0
+        self.headroom = 1.0  # how many times longer its models' cost and its link would let it be
 
     @property
     def steps(self) -> int:
         return round(self._size)
+
+    @property
+    def plain_step_s(self) -> float:
+        """What a step would take without scouts, and without waits."""
+        return self._plain_round_s / self._plain_steps
 
     @property
     def paying(self) -> bool:
@@ -163,6 +169,7 @@ class Window:
             size = min(size, max(thrifty, self._size * 0.5**sample.elapsed_s))
         link_spent = self._follow_link(now)
         self._resize(min(size, most_size, self._link_size))
+        self.headroom = min(most_size, self._link_size, self._most_steps) / self._size
         self._own_pace_s += sample.elapsed_s
         # A window below the thrifty one would cost more a step, so a run gives way by fewer rounds.
         if spare and (short or now.link_load > _BUSY_LINK):

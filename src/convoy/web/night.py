@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from convoy.client.api import Client, in_parallel
-from convoy.client.overview import Overview, overview, remaining_s
+from convoy.client.overview import Overview, overview, times_left_s
 from convoy.web.cache import Cache
 from convoy.wire.requests import GetRunIds, RunIds
 from convoy.wire.status import ENDED, RunStatus, State
@@ -84,7 +84,7 @@ class Nights:
             overview(runs),
             overview([run for run in runs if run.state != "stalled"]).remaining_s,
             _rebuilds(runs),
-            [_row(each.status, each.gain, now) for each in seen],
+            [_row(e.status, e.gain, left_s, now) for e, left_s in zip(seen, times_left_s(runs), strict=True)],
         )
 
     def _gather(self, client: Client, ids: list[str]) -> list[_Seen]:
@@ -113,8 +113,7 @@ def _slim(run: RunStatus) -> tuple[RunStatus, float | None]:
     return msgspec.structs.replace(run, units=units, loops=[], notes=[]), gain or None
 
 
-def _row(run: RunStatus, gain: float | None, now: float) -> Row:
-    left_s = remaining_s(run)
+def _row(run: RunStatus, gain: float | None, left_s: float | None, now: float) -> Row:
     return Row(
         run.id,
         run.name,

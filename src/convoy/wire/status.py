@@ -60,6 +60,8 @@ class RunStatus(Struct):
     started_at: float | None = None
     ended_at: float | None = None
     steps_per_s: float | None = None  # lately
+    expected_steps_per_s: float | None = None  # over the rest of the run, if its hosts stay as busy
+    uncrowded_steps_per_s: float | None = None  # if it waits for CPU: what it might make otherwise
 
 
 class HostStatus(Struct):

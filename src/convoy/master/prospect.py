@@ -1,0 +1,110 @@
+"""The pace to expect of the rest of a run. It is only reported: nothing is decided by it.
+
+The numbers are from recorded runs; see journal/forecast.md.
+"""
+
+import math
+from collections import deque
+
+from convoy.master.context import Context
+from convoy.master.flow import Flow
+from convoy.master.graph import Node, Stage
+
+_LOOK_S, _LOOK_SHARE = 0.25, 0.02  # between looks: at least so long, and that share of the span
+_LATE_S = 2.0  # a look that is later than this follows a break
+_SPAN_SHARE, _LONGEST_SPAN_S = 0.65, 120.0  # of a run's age: the latter part, over which its pace is taken
+_INHERITED_S = 20.0  # what the mean pace under earlier masters counts for
+_GROWING_TRIPS = 500  # a window has found its size by about this many round trips
+_GROWTH = 1 / 3  # a young loop's pace rises by this power of the room that its window has left
+
+_CROWDED_S, _LAG_MEMORY_S = 0.008, 5.0  # the wait for CPU from which a run counts as crowded
+_CROWDED_GROWTH = 0.2  # the power of that rise that is left in a crowd
+_UNCROWDED_GAIN, _UNCROWDED_WORK = 50, 21  # steps a round trip, and CPU in real steps: a tight loop's
+_LEAST_STEP_S = 1e-9
+
+Paces = tuple[float | None, float | None]  # in steps a second: as things stand, and without a crowd if in one
+
+
+class Trend:
+    """A run's saved steps against its age."""
+
+    def __init__(self, age_s: float, step: int) -> None:
+        """It begins at `age_s` if other masters have led the run so far."""
+        known_s = min(age_s, _INHERITED_S)
+        then_step = step * (1 - known_s / age_s) if age_s else step
+        self._points = deque([(age_s - known_s, then_step), (age_s, step)])
+
+    @property
+    def age_s(self) -> float:
+        return self._points[-1][0]
+
+    @property
+    def span_s(self) -> float:
+        return min(_SPAN_SHARE * self.age_s, _LONGEST_SPAN_S)
+
+    def extend(self, elapsed_s: float, step: int) -> None:
+        age_s = self.age_s + elapsed_s
+        self._points.append((age_s, step))
+        while self._points[1][0] < age_s - self.span_s:
+            self._points.popleft()
+
+    @property
+    def steps_per_s(self) -> float:
+        (then_s, then_step), (age_s, step) = self._points[0], self._points[-1]
+        return (step - then_step) / (age_s - then_s) if step > then_step else 0.0
+
+
+class Prospect:
+    def __init__(self, flow: Flow, context: Context, started_at: float) -> None:
+        self._flow = flow
+        self._context = context
+        self._trend = Trend(max(context.unix_s - started_at, 0.0), max(flow.saved_step, 0))
+        self._looked_s, self._due_s = context.now_s, context.now_s + _LOOK_S
+        self._lag_s = 0.0
+        self.paces: Paces = None, None
+
+    def tick(self) -> None:
+        """Not while the run is stalled or queued, so that this time does not count."""
+        flow, now_s = self._flow, self._context.now_s
+        if now_s < self._due_s:
+            return
+        elapsed_s, self._looked_s = min(now_s, self._due_s + _LATE_S) - self._looked_s, now_s
+        self._trend.extend(elapsed_s, max(flow.saved_step, 0))
+        self._due_s = now_s + max(_LOOK_S, _LOOK_SHARE * self._trend.span_s)
+        lag_s = max([n.copy.host.load.lag_s for n in flow.nodes if n.copy], default=0.0) + self._context.lag_s
+        self._lag_s += (lag_s - self._lag_s) * min(elapsed_s / _LAG_MEMORY_S, 1.0)
+        self.paces = self._paces()
+
+    def _paces(self) -> Paces:
+        if not (pace := self._trend.steps_per_s):
+            return None, None
+        crowded = self._lag_s > _CROWDED_S
+        grown = pace * math.pow(self._growth(), _CROWDED_GROWTH if crowded else 1.0)
+        pace = max(pace, min(grown, 1 / max(*map(_cost_s, self._flow.nodes), _LEAST_STEP_S)))
+        if not crowded:
+            return pace, None
+        return pace, max(pace, 1 / max(*map(_uncrowded_step_s, self._flow.stages), _LEAST_STEP_S))
+
+    def _growth(self) -> float:
+        """How many times faster the loop that holds the others back will become, as its window grows."""
+        loops = [(stage, stage.scouting) for stage in self._flow.stages if stage.scouting]
+        if not loops or not all(scouting.active for _, scouting in loops):
+            return 1.0
+        stage, scouting = min(loops, key=lambda loop: loop[1].held_share)
+        youth = _GROWING_TRIPS * _trip_s(stage) / self._trend.age_s
+        return max(min(youth, math.pow(scouting.window.headroom, _GROWTH)), 1.0)
+
+
+def _cost_s(node: Node) -> float:
+    return node.cpu_s / max(node.timed_steps, 1)
+
+
+def _trip_s(stage: Stage) -> float:
+    return max([node.copy.host.least_trip_s for node in stage.nodes if node.copy], default=0.0)
+
+
+def _uncrowded_step_s(stage: Stage) -> float:
+    cost_s = max(map(_cost_s, stage.nodes))
+    if stage.active_scouting:
+        return _trip_s(stage) / _UNCROWDED_GAIN + _UNCROWDED_WORK * cost_s
+    return stage.scouting.window.plain_step_s if stage.scouting else cost_s
