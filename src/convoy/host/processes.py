@@ -34,6 +34,7 @@ class Process(asyncio.Protocol):
         self._reader: Reader[FromWorker] = Reader(_DECODER)
         self._early: list[bytes] = []
         self._transport: asyncio.Transport | None = None
+        self._has_folder = False  # known once it has spoken or ended
         self.progress_fd = progress.create()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -45,6 +46,7 @@ class Process(asyncio.Protocol):
         self._early = []
 
     def data_received(self, data: bytes) -> None:
+        self._has_folder = True
         if (messages := self._reader.feed(data)) and self._events:
             self._events.answered(messages)
 
@@ -61,6 +63,8 @@ class Process(asyncio.Protocol):
         return progress.waits_s(self.progress_fd)
 
     def output(self) -> str:
+        if not (self._has_folder or self.progress().calls):
+            return ""  # it may be waiting for the disk to make its folder, and so would a look into that
         with suppress(OSError), (self.folder / OUTPUT).open("rb") as file:
             file.seek(max(file.seek(0, os.SEEK_END) - _TAIL_BYTES, 0))
             return file.read().decode(errors="replace")
@@ -84,6 +88,7 @@ class Process(asyncio.Protocol):
             events.ended(None)
 
     def ended(self, exit_code: int | None) -> None:
+        self._has_folder = True
         if self._events:
             self._events.ended(exit_code)
         self._events = None

@@ -1,4 +1,8 @@
-"""The host agent as a process: its connections, timers, workers and vault, around the logic in `agent`."""
+"""The host agent as a process: its connections, timers, workers and vault, around the logic in `agent`.
+
+The loop leaves files to threads. Even deleting one that is not there waits for its folder's lock, which a
+worker may hold while the disk is slow, and a host that sends no heartbeat for 4 s loses all its copies.
+"""
 
 import asyncio
 import fcntl
@@ -25,6 +29,7 @@ from convoy.host.library import Library
 from convoy.host.processes import Nursery, Process
 from convoy.host.shell import Transferred, WorkerEvents
 from convoy.host.snapshots import Snapshots
+from convoy.vault.access import discard, in_thread
 from convoy.wire.hosting import Brokers, Message
 from convoy.wire.identity import Credentials
 from convoy.wire.link import Dialer, Link, Route
@@ -53,7 +58,7 @@ class Service:
         self._files = count()
         self._tasks: set[asyncio.Task[None]] = set()
         self._fetches: dict[Path, asyncio.Task[None]] = {}
-        self._ready = False
+        self._ready = self._told_to_drain = False
 
     # What the agent asks of the machine.
 
@@ -79,7 +84,7 @@ class Service:
     def discard(self, file: Path) -> None:
         if fetch := self._fetches.pop(file, None):
             fetch.cancel()
-        file.unlink(missing_ok=True)
+        discard(file)
 
     def fetch(
         self, run: str, group: int, at_most_step: int, to: Path, origin: Path | None, done: Transferred
@@ -151,7 +156,7 @@ class Service:
     async def run(self) -> None:
         try:
             await self._library.refresh()
-            self._review_draining()
+            await self._read_drain_order()
             self._dial(self._config.brokers)
             gc.freeze()
             await asyncio.gather(self._beat(), self._do_chores(), self._watch_models())
@@ -163,11 +168,15 @@ class Service:
             self._library.close()
             self._audit.close()
 
+    async def _read_drain_order(self) -> None:
+        self._told_to_drain = await in_thread(report.drain_file(self._config).exists)
+        self._review_draining()
+
     def _review_draining(self) -> None:
         problem = self._audit.problem
         if problem and not self._agent.draining:
             logger.error("%s; this host takes no work until they are written", problem)
-        self._agent.draining = bool(problem) or report.drain_file(self._config).exists()
+        self._agent.draining = bool(problem) or self._told_to_drain
 
     async def _beat(self) -> None:
         while True:
@@ -179,11 +188,11 @@ class Service:
             self._agent.tick()
             if not self._ready and self._agent.heard_from(self._dialers):
                 self._ready = True
-                (self._config.data / "ready").touch()
+                in_thread((self._config.data / "ready").touch)
 
     async def _do_chores(self) -> None:
         while True:
-            # A slow or full disk must not hold up heartbeats.
+            await self._read_drain_order()
             await asyncio.to_thread(self._write, self._report(), list(self._nursery.processes.values()))
             await asyncio.sleep(_CHORES_S)
 

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from convoy.host.config import HostConfig
 from convoy.host.storage import Storage
 from convoy.vault import chunks
-from convoy.vault.access import in_thread
+from convoy.vault.access import discard, in_thread
 from convoy.vault.series import WHOLE_BYTES, Series, Version, series_name, sweep
 from convoy.vault.share import Share
 from convoy.vault.store import VaultDown
@@ -60,7 +60,7 @@ class Snapshots:
                 logger.warning("run %r: the snapshot of step %d is damaged", run, version.step)
         except (VaultDown, OSError) as error:
             self._complain(error)
-        to.unlink(missing_ok=True)
+        discard(to)
         return None
 
     async def newest_step(self, run: str, group: int, at_most_step: int) -> int | None:
@@ -97,7 +97,7 @@ class Snapshots:
                 return None
             return await in_thread(lambda: chunks.sealed_bytes(file, without=origin))
         finally:
-            file.unlink(missing_ok=True)
+            discard(file)
 
     def busy(self, run: str, group: int) -> bool:
         """Whether a snapshot of this group is still waiting or on its way to the vault."""
@@ -126,7 +126,7 @@ class Snapshots:
         return Series(share or self._storage.vault, KIND, series_name(f"{run}/{group}"))
 
     async def _upload(self, run: str, group: int, step: int, file: Path) -> None:
-        share, turn = self._small if file.stat().st_size <= WHOLE_BYTES else self._large
+        share, turn = self._small if (await in_thread(file.stat)).st_size <= WHOLE_BYTES else self._large
         series = self._series(run, group, share)  # for a small state, tidying up sends more than storing it
         async with turn:
             await series.write(step, file, share)

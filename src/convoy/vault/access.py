@@ -5,6 +5,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any, TypeVar
 
 from convoy.vault.store import Entry, Store, VaultDown
@@ -38,6 +39,11 @@ def in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
 
     _thread.start_new_thread(run, ())
     return future
+
+
+def discard(file: Path) -> None:
+    """Deletes it soon, if it is there. Its name must not be used again."""
+    asyncio.get_running_loop().run_in_executor(None, file.unlink, True)
 
 
 class Vault:

@@ -25,7 +25,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from convoy.vault import chunks
-from convoy.vault.access import Vault, in_thread
+from convoy.vault.access import Vault, discard, in_thread
 from convoy.vault.share import Share
 from convoy.vault.store import Entry
 
@@ -93,6 +93,16 @@ def _read_sealed(file: Path, cut: chunks.Cut) -> bytes:
         return chunks.seal(os.pread(stream.fileno(), cut.size_bytes, cut.offset))
 
 
+async def create_empty(file: Path) -> None:
+    """If this is cancelled, no file stays, even if the thread makes it only afterwards."""
+    created = asyncio.ensure_future(in_thread(partial(file.write_bytes, b"")))
+    try:
+        await asyncio.shield(created)
+    except asyncio.CancelledError:
+        created.add_done_callback(lambda _: discard(file))
+        raise
+
+
 def _write_at(file: Path, offsets: Iterable[int], data: bytes) -> None:
     with file.open("r+b") as stream:
         for offset in offsets:
@@ -147,7 +157,7 @@ class Series:
     async def write(self, step: int, file: Path, share: Share) -> None:
         upload = secrets.token_hex(8)
         stem = f"{self._folder}/{step:012d}-{upload}"
-        if file.stat().st_size <= WHOLE_BYTES:
+        if (await in_thread(file.stat)).st_size <= WHOLE_BYTES:
             await share.put(f"{stem}.whole", await in_thread(lambda: chunks.seal(file.read_bytes())))
             return
         cuts = await in_thread(partial(chunks.cut, file))
@@ -212,7 +222,7 @@ class Series:
             return False
 
         sealed = await get(version.key)
-        to.write_bytes(b"")  # not in a thread, which could bring the file back after a cancelled read
+        await create_empty(to)
         if version.key.endswith(".whole"):
             return await in_thread(partial(_write_whole, to, sealed))
         if (parts := _decode_parts(sealed)) is None:
