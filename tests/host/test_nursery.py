@@ -2,9 +2,11 @@
 
 import asyncio
 import os
+import signal
 
 import psutil
 
+from convoy.host import processes
 from convoy.host.processes import Nursery
 
 SECOND_FORK_FAILS = """
@@ -73,3 +75,31 @@ def test_a_workers_wait_for_a_core_is_known(tmp_path):
             nursery.close()
 
     assert all(0 <= wait_s < 600 for wait_s in asyncio.run(asyncio.wait_for(waits_s(), 120)))
+
+
+def test_no_worker_is_forked_while_too_many_killed_ones_have_not_ended(tmp_path, monkeypatch):
+    monkeypatch.setattr(processes, "_MOST_DYING", 1)
+
+    async def main():
+        nursery, first = Nursery(tmp_path, lambda: asyncio.sleep(0, True)), Events()
+        parent = psutil.Process(nursery._process.pid)
+        try:
+            folder = nursery.start(first).folder
+            while not folder.exists():
+                await asyncio.sleep(0.01)
+            parent.suspend()  # so the killed worker stays
+            nursery.kill(1)
+            unwanted, wanted = nursery.start(Events()), nursery.start(Events())
+            await asyncio.sleep(0.2)
+            assert wanted._transport is None
+            unwanted.stop()
+            parent.resume()
+            assert await first.exit_code == -signal.SIGKILL
+            while not wanted.folder.exists():
+                await asyncio.sleep(0.01)
+            assert list(nursery.processes.values()) == [wanted]
+            assert len(parent.children()) == 1
+        finally:
+            nursery.close()
+
+    asyncio.run(main())

@@ -23,6 +23,8 @@ _DECODER = msgspec.msgpack.Decoder(FromWorker)
 _GOODBYE_S = 5.0  # a model may take this long to terminate
 _OUTPUT_BYTES = 16 << 20  # a worker's output is emptied when it grows past this
 _TAIL_BYTES = 8000
+_MOST_DYING = 64  # a killed worker keeps its memory for as long as it waits for the disk
+_DYING_POLL_S = 0.1
 
 
 class Process(asyncio.Protocol):
@@ -36,6 +38,10 @@ class Process(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._has_folder = False  # known once it has spoken or ended
         self.progress_fd = progress.create()
+
+    @property
+    def wanted(self) -> bool:
+        return self._events is not None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = transport  # type: ignore[assignment]
@@ -81,14 +87,8 @@ class Process(asyncio.Protocol):
             self._transport.abort()
         asyncio.get_running_loop().call_later(_GOODBYE_S, self._nursery.kill, self._number)
 
-    def give_up(self) -> None:
-        """Reports it as one that could not be started."""
-        events, self._events = self._events, None
-        if events:
-            events.ended(None)
-
     def ended(self, exit_code: int | None) -> None:
-        self._has_folder = True
+        self._has_folder |= exit_code is not None
         if self._events:
             self._events.ended(exit_code)
         self._events = None
@@ -100,7 +100,7 @@ class Process(asyncio.Protocol):
 
 class Nursery:
     def __init__(self, folder: Path, cleared: Callable[[], Awaitable[bool]]) -> None:
-        """A new worker hears nothing, and so loads no model, unless `cleared` says so in a later turn."""
+        """A worker is forked only once `cleared` says so, which it is asked in a later turn."""
         self._cleared = cleared
         shutil.rmtree(folder, ignore_errors=True)  # what an earlier life left
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -108,6 +108,7 @@ class Nursery:
         self._loop = asyncio.get_running_loop()
         self._numbers = count(1)
         self.processes: dict[int, Process] = {}
+        self._dying: set[int] = set()
         self._orders: deque[tuple[bytes, socket.socket | None, int]] = deque()
         self._connecting: set[asyncio.Task[None]] = set()
         self._open()
@@ -124,22 +125,30 @@ class Nursery:
     def start(self, events: WorkerEvents) -> Process:
         number = next(self._numbers)
         process = self.processes[number] = Process(self, number, self._folder / str(number), events)
-        ours, theirs = socket.socketpair()
-        self._order((number, str(process.folder)), theirs, process.progress_fd)
-        task = self._loop.create_task(self._connect(process, ours))
+        task = self._loop.create_task(self._fork(number, process))
         self._connecting.add(task)
         task.add_done_callback(self._connecting.discard)
         return process
 
-    async def _connect(self, process: Process, ours: socket.socket) -> None:
-        if await self._cleared():
+    async def _fork(self, number: int, process: Process) -> None:
+        cleared = await self._cleared()
+        while cleared and process.wanted and len(self._dying) >= _MOST_DYING:
+            await asyncio.sleep(_DYING_POLL_S)
+        if cleared and process.wanted:
+            ours, theirs = socket.socketpair()
+            self._order((number, str(process.folder)), theirs, process.progress_fd)
             await self._loop.connect_accepted_socket(lambda: process, ours)
         else:
-            process.give_up()
-            ours.close()
+            self._end(number, None)
+
+    def _end(self, number: int, exit_code: int | None) -> None:
+        self._dying.discard(number)
+        if process := self.processes.pop(number, None):
+            process.ended(exit_code)
 
     def kill(self, number: int) -> None:
         if number in self.processes:
+            self._dying.add(number)
             self._order((number, None))
 
     def _order(
@@ -170,13 +179,12 @@ class Nursery:
             data = b""
         if data:
             number, exit_code = msgspec.msgpack.decode(data, type=tuple[int, int | None])
-            self.processes.pop(number).ended(exit_code)
+            self._end(number, exit_code)
             return
         self.close()
         self._open()
-        orphans, self.processes = self.processes, {}
-        for process in orphans.values():
-            process.ended(None)
+        for number in list(self.processes):
+            self._end(number, None)
 
     def close(self) -> None:
         self._loop.remove_reader(self._socket)
