@@ -9,15 +9,20 @@ from pathlib import Path
 import pytest
 from support.supplier import host_config
 
+from convoy.host import audit
 from convoy.host.agent import TICK_S
+from convoy.host.pipe import OUTPUT
 from convoy.host.service import Service
 from convoy.vault.series import create_empty
 from convoy.wire.identity import Authority, Identity
 
 
 class Events:
+    def __init__(self, service):
+        self._service = service
+
     def ended(self, exit_code):
-        pass
+        self._service.record("failed", log=self.worker.output())
 
 
 def note_calls_of_this_thread(monkeypatch, folder):
@@ -57,7 +62,15 @@ def test_the_loop_touches_no_file_for_heartbeats_workers_or_snapshots(tmp_path, 
         await service._library.refresh()  # at the start, before any heartbeat is due
         calls = note_calls_of_this_thread(monkeypatch, tmp_path)
         running = asyncio.create_task(service.run())
-        assert service.start_worker(Events()).output() == ""
+        events = Events(service)
+        events.worker = service.start_worker(events)
+        assert events.worker.output()() == ""
+        while not await asyncio.to_thread((events.worker.folder / OUTPUT).exists):
+            await asyncio.sleep(0.01)
+        await asyncio.to_thread((events.worker.folder / OUTPUT).write_text, "last words")
+        service._nursery.kill(1)
+        while await asyncio.to_thread(events.worker.folder.exists):
+            await asyncio.sleep(0.01)
         assert await outcome(service.store, "run", 0, 5, stored)
         assert await outcome(service.fetch, "run", 0, 5, fetched)
         assert await outcome(service.fetch, "run", 1, 5, missing) is None
@@ -68,6 +81,7 @@ def test_the_loop_touches_no_file_for_heartbeats_workers_or_snapshots(tmp_path, 
         return list(calls)
 
     assert asyncio.run(main()) == []
+    assert [entry["log"] for entry in audit.entries(config) if "log" in entry] == ["last words"]
     assert not list(config.data.glob("work/snapshot-*"))
 
 

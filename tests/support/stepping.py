@@ -109,7 +109,7 @@ class Worker:
         return {}
 
     def output(self):
-        return ""
+        return lambda: ""
 
     def stop(self):
         self.events = None

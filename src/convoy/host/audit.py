@@ -34,9 +34,19 @@ def folder(config: HostConfig) -> Path:
 
 class _Entry(NamedTuple):
     file_name: str
-    line: bytes
+    fields: dict[str, object]
     made_s: float
     written: Future[None]
+
+    def line(self, reading: bool = True) -> bytes:
+        fields = {}
+        for name, value in self.fields.items():
+            if callable(value):
+                value = value() if reading else ""
+            if isinstance(value, str):
+                value = value[-MAX_TEXT_CHARACTERS:].encode(errors="backslashreplace").decode()
+            fields[name] = value
+        return msgspec.json.encode(fields, enc_hook=str)
 
 
 class Audit:
@@ -59,7 +69,10 @@ class Audit:
         self._writer.start()
 
     def record(self, event: str, **fields: object) -> str:
-        """Returns a reference that says nothing by itself, for `convoy host audit REFERENCE`."""
+        """Returns a reference that says nothing by itself, for `convoy host audit REFERENCE`.
+
+        A field that must be read from a disk is given as a function, which the writing thread calls.
+        """
         now = datetime.now(UTC)
         reference = f"{self._host}-{secrets.token_hex(5)}"
         entry: dict[str, object] = {
@@ -68,16 +81,13 @@ class Audit:
             "event": event,
         }
         for name, value in fields.items():
-            if isinstance(value, str):
-                value = value[-MAX_TEXT_CHARACTERS:].encode(errors="backslashreplace").decode()
             entry.setdefault(name, value)
-        line = msgspec.json.encode(entry, enc_hook=str)
         with self._changed:
             if event == "refused" and len(self._queue) >= _STUCK_ENTRIES:
                 self._refusals_left_out += 1
             else:
                 name = f"{now:%Y-%m-%d}-{self._host}.jsonl"
-                self._queue.append(_Entry(name, line, time.monotonic(), Future()))
+                self._queue.append(_Entry(name, entry, time.monotonic(), Future()))
                 self._changed.notify()
         return reference
 
@@ -104,14 +114,14 @@ class Audit:
             self._changed.notify()
         self._writer.join(_CLOSING_S)
         with self._changed:
-            left = [entry.line.decode() for entry in self._queue]
+            left = [entry.line(reading=False).decode() for entry in self._queue]
         for line in left:
             logger.error("not in the audit log: %s", line)
 
     def _keep_writing(self) -> None:
         while batch := self._next_batch():
             try:
-                self._append(batch[0].file_name, b"".join(entry.line + b"\n" for entry in batch))
+                self._append(batch[0].file_name, b"".join(entry.line() + b"\n" for entry in batch))
             except OSError as error:
                 self._error = error.strerror or str(error)
                 time.sleep(_RETRY_S)

@@ -217,11 +217,8 @@ class Library:
         async with contextlib.aclosing(self._shelf.prepare(orders)) as answers:
             async for answer in answers:
                 version = next(versions)
-                prepared = (
-                    None
-                    if answer.problem
-                    else self._shelf.load(answer.sha256, self._text_bytes(version.name))
-                )
+                load = partial(self._shelf.load, answer.sha256, self._text_bytes(version.name))
+                prepared = None if answer.problem else await in_thread(load)
                 if prepared:
                     self._add(Version(version.name, answer.sha256, version.stamp, time.time()), prepared)
                 elif version.stamp:
@@ -317,7 +314,8 @@ class Library:
                 continue
             if (name, sha256) in self._unusable:
                 continue
-            with tempfile.TemporaryDirectory(prefix="adopted-", dir=self._config.data) as scratch:
+            scratch = await in_thread(partial(tempfile.mkdtemp, prefix="adopted-", dir=self._config.data))
+            try:
                 fmu = Path(scratch) / "model.fmu"
                 if await self._archive.fetch(name, sha256, fmu):
                     async with self._turn:
@@ -326,3 +324,5 @@ class Library:
                             await self._publish()
                         if (name, sha256) not in self._versions:
                             self._unusable.add((name, sha256))
+            finally:
+                await asyncio.to_thread(shutil.rmtree, scratch, True)

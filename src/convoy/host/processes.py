@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -68,9 +68,11 @@ class Process(asyncio.Protocol):
     def waits_s(self) -> dict[str, float]:
         return progress.waits_s(self.progress_fd)
 
-    def output(self) -> str:
-        if not (self._has_folder or self.progress().calls):
-            return ""  # it may be waiting for the disk to make its folder, and so would a look into that
+    def output(self) -> Callable[[], str]:
+        # It may be waiting for the disk to make its folder, and so would a look into that.
+        return self._read_output if self._has_folder or self.progress().calls else lambda: ""
+
+    def _read_output(self) -> str:
         with suppress(OSError), (self.folder / OUTPUT).open("rb") as file:
             file.seek(max(file.seek(0, os.SEEK_END) - _TAIL_BYTES, 0))
             return file.read().decode(errors="replace")
@@ -95,12 +97,11 @@ class Process(asyncio.Protocol):
         if self._transport:
             self._transport.abort()
         os.close(self.progress_fd)
-        asyncio.get_running_loop().run_in_executor(None, shutil.rmtree, self.folder, True)
 
 
 class Nursery:
     def __init__(self, folder: Path, cleared: Callable[[], Awaitable[bool]]) -> None:
-        """A worker is forked only once `cleared` says so, which it is asked in a later turn."""
+        """`cleared` is asked in a later turn. A worker is forked, and its folder removed, only after that."""
         self._cleared = cleared
         shutil.rmtree(folder, ignore_errors=True)  # what an earlier life left
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -110,7 +111,7 @@ class Nursery:
         self.processes: dict[int, Process] = {}
         self._dying: set[int] = set()
         self._orders: deque[tuple[bytes, socket.socket | None, int]] = deque()
-        self._connecting: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
         self._open()
 
     def _open(self) -> None:
@@ -125,10 +126,13 @@ class Nursery:
     def start(self, events: WorkerEvents) -> Process:
         number = next(self._numbers)
         process = self.processes[number] = Process(self, number, self._folder / str(number), events)
-        task = self._loop.create_task(self._fork(number, process))
-        self._connecting.add(task)
-        task.add_done_callback(self._connecting.discard)
+        self._spawn(self._fork(number, process))
         return process
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+        task = self._loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
 
     async def _fork(self, number: int, process: Process) -> None:
         cleared = await self._cleared()
@@ -145,6 +149,11 @@ class Nursery:
         self._dying.discard(number)
         if process := self.processes.pop(number, None):
             process.ended(exit_code)
+            self._spawn(self._remove(process.folder))
+
+    async def _remove(self, folder: Path) -> None:
+        await self._cleared()  # the audit log may want its output
+        await asyncio.to_thread(shutil.rmtree, folder, True)
 
     def kill(self, number: int) -> None:
         if number in self.processes:

@@ -27,8 +27,8 @@ class Worker(Protocol):
     def waits_s(self) -> dict[str, float]:
         """How long each of its threads has waited for a core in all."""
 
-    def output(self) -> str:
-        """The end of what its models have printed."""
+    def output(self) -> Callable[[], str]:
+        """Reads the end of what its models have printed. That takes the disk, so it is left to `record`."""
 
     def stop(self) -> None:
         """End it. No more events come."""
