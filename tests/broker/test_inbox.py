@@ -2,7 +2,7 @@
 
 import asyncio
 
-from convoy.broker.inbox import LONGEST_WAIT_S, SLICE_S, Inbox
+from convoy.broker.inbox import LONGEST_GATHERING_S, LONGEST_WAIT_S, SLICE_S, Inbox
 
 
 def turns(count, cost_s):
@@ -34,3 +34,19 @@ def test_a_turn_of_the_loop_takes_one_slice():
 
 def test_what_has_waited_too_long_is_taken_before_more_is_read():
     assert turns(100, LONGEST_WAIT_S / 9.5) == [1] * 9 + [91]
+
+
+def test_answers_gather_only_while_steps_wait_and_never_for_long():
+    gatherings_s = []
+
+    async def serve():
+        inbox = Inbox(lambda *_: gatherings_s.append(inbox.gathering_s), lambda: len(gatherings_s) * SLICE_S)
+        for item in range(200):
+            inbox.put(item)
+        while len(gatherings_s) < 200:
+            await asyncio.sleep(0)
+        assert inbox.gathering_s == 0
+
+    asyncio.run(serve())
+    assert gatherings_s == sorted(gatherings_s)
+    assert (gatherings_s[0], gatherings_s[-1]) == (0, LONGEST_GATHERING_S)

@@ -70,6 +70,21 @@ async def test_each_lane_keeps_its_order_and_bulk_overtakes_nothing(keys):
 
 
 @on_uvloop
+async def test_messages_of_several_turns_can_gather_in_one_frame(keys):
+    far = Recorder()
+    async with broker(keys, far) as server:
+        link = await connect(keys, server)
+        link.send(Note(1), gathering_s=0.5)
+        for _ in range(5):
+            await asyncio.sleep(0)
+        link.send(Note(2))
+        await asyncio.sleep(0)
+        assert link.backlog_bytes == sum(len(msgspec.msgpack.encode(Note(number))) for number in (1, 2))
+        await until(lambda: far.messages)
+    assert far.messages == [Note(1), Note(2)]
+
+
+@on_uvloop
 async def test_a_step_overtakes_a_64_mib_record_that_is_under_way(keys):
     far = Recorder()
     async with broker(keys, far) as server:

@@ -1,8 +1,8 @@
-"""Where hosts' messages wait for a busy broker.
+"""Where hosts' messages wait for a busy broker, so that nothing else queues behind steps.
 
 Taken as they come, the steps of a thousand runs would make each turn of the event loop last for most of a
-second. Heartbeats, saving and `status` each need several turns, and would run out of time. So steps get a
-slice of each turn, and wait here for the rest.
+second. A handshake, a `status` and the saving of a new run each take several turns of several brokers. So
+steps get a short slice of each turn, and wait here for the rest.
 """
 
 import asyncio
@@ -13,28 +13,25 @@ from typing import Generic, TypeVar
 
 T = TypeVar("T")
 
-SLICE_S = 0.03
-HURRIED_SLICE_S, HURRY_S = 0.001, 0.1
+SLICE_S = 0.002
 LONGEST_WAIT_S = 1.5  # then nothing more is read until it is taken, which bounds the memory
+LONGEST_GATHERING_S = 0.03
+_GATHERING_SHARE = 0.25  # of the wait
 
 
 class Inbox(Generic[T]):
     def __init__(self, take: Callable[[T, float], None], clock: Callable[[], float] = time.monotonic) -> None:
         """`take` is given each item in order, with the time. It must not raise."""
+        self.gathering_s = 0.0  # how long an answer may wait for others, since a frame for each slice is dear
         self._take = take
         self._clock = clock
         self._call_soon = asyncio.get_running_loop().call_soon
         self._waiting: deque[tuple[float, T]] = deque()
-        self._hurried_until_s = 0.0
 
     @property
     def wait_s(self) -> float:
         """How long the oldest has waited."""
         return self._clock() - self._waiting[0][0] if self._waiting else 0.0
-
-    def hurry(self) -> None:
-        """Keep turns short for a moment: somebody waits for a handshake or an answer, which take several."""
-        self._hurried_until_s = self._clock() + HURRY_S
 
     def put(self, item: T) -> None:
         if not self._waiting:
@@ -42,11 +39,12 @@ class Inbox(Generic[T]):
         self._waiting.append((self._clock(), item))
 
     def _serve(self) -> None:
-        waiting, now_s = self._waiting, self._clock()
-        until_s = now_s + (HURRIED_SLICE_S if now_s < self._hurried_until_s else SLICE_S)
+        waiting, until_s = self._waiting, self._clock() + SLICE_S
         while waiting:
             now_s = self._clock()
-            if now_s > until_s and now_s - waiting[0][0] < LONGEST_WAIT_S:
+            if now_s > until_s and (wait_s := now_s - waiting[0][0]) < LONGEST_WAIT_S:
+                self.gathering_s = min(_GATHERING_SHARE * wait_s, LONGEST_GATHERING_S)
                 self._call_soon(self._serve)
                 return
             self._take(waiting.popleft()[1], now_s)
+        self.gathering_s = 0.0

@@ -4,7 +4,6 @@ so a party that speaks out of its role only gets its link closed."""
 import logging
 import time
 from collections import deque
-from collections.abc import Callable
 
 from convoy.broker.core import Broker
 from convoy.broker.disk import Damaged
@@ -14,8 +13,8 @@ from convoy.log.messages import Envelope
 from convoy.wire.channel import PIECE_BYTES
 from convoy.wire.hosting import Load, Message
 from convoy.wire.link import Link
-from convoy.wire.peers import Ask, PeerMessage, Survey
-from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, GetRows, Reply, Rows
+from convoy.wire.peers import PeerMessage
+from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, Reply, Rows
 from convoy.wire.stepping import FromHost
 
 log = logging.getLogger(__name__)
@@ -30,8 +29,7 @@ class PeerLinks:
     message_type = Envelope | PeerMessage
     broker: Broker
 
-    def __init__(self, on_survey: Callable[[], None] = lambda: None) -> None:
-        self._on_survey = on_survey
+    def __init__(self) -> None:
         self._links: dict[str, list[Link]] = {}
         self._received_bytes: dict[Link, int] = {}  # by the last tick
 
@@ -44,13 +42,8 @@ class PeerLinks:
                 self.broker.cluster.logs.peer_arriving(link.peer.name)
 
     def send(self, peer: str, message: Envelope | PeerMessage, bulk: bool = False) -> None:
-        self._notice(message)
         if links := self._links.get(peer):
             (links[-1].send_bulk if bulk else links[-1].send)(message)
-
-    def _notice(self, message: Envelope | PeerMessage) -> None:
-        if type(message) is Ask and type(message.question) is Survey:
-            self._on_survey()
 
     def close_unwelcome(self) -> None:
         for link in [link for links in self._links.values() for link in links]:
@@ -65,7 +58,6 @@ class PeerLinks:
         if isinstance(message, Envelope):
             self.broker.cluster.logs.receive(link.peer.name, message)
             return
-        self._notice(message)
         try:
             self.broker.from_peer(link.peer.name, message)
         except Refused as error:
@@ -93,7 +85,7 @@ class HostLinks:
             if getattr(message, "bulk", False):
                 link.send_bulk(message)
             else:
-                link.send(message)
+                link.send(message, self.inbox.gathering_s)
 
     def close_all(self, reason: str) -> None:
         for link in list(self._links.values()):
@@ -144,9 +136,7 @@ class ClientLinks:
     message_type = AnyRequest
     broker: Broker
 
-    def __init__(self, on_question: Callable[[], None] = lambda: None) -> None:
-        """`on_question` is told of each request but those for rows, which go on for minutes."""
-        self._on_question = on_question
+    def __init__(self) -> None:
         self._clients: dict[Link, _Client] = {}
 
     def close_all(self, reason: str) -> None:
@@ -158,8 +148,6 @@ class ClientLinks:
 
     def received(self, link: Link, request: AnyRequest) -> None:
         client = self._clients[link]
-        if type(request) is not GetRows:
-            self._on_question()
         if len(client.waiting) + client.working >= MAX_OPEN_REQUESTS:
             link.send(
                 Failure(f"more than {MAX_OPEN_REQUESTS} requests are open", refused=False, id=request.id)

@@ -69,8 +69,7 @@ class Service:
         self._has_work = False
         self._dialers: dict[str, Dialer] = {}
         self._standing = Standing(config.name, self._credentials.write_offs)
-        self._hosts = HostLinks()
-        self._peers, self._clients = PeerLinks(self._hosts.inbox.hurry), ClientLinks(self._hosts.inbox.hurry)
+        self._peers, self._hosts, self._clients = PeerLinks(), HostLinks(), ClientLinks()
         self.to_peer, self.to_host = self._peers.send, self._hosts.send
         self._disk = DiskDriver(config.name, config.data, config.witness, self._peers.send, self)
         self.broker = broker = Broker(
@@ -99,7 +98,6 @@ class Service:
                 self._redeem,
                 self._config.tls,
             )
-            self._server.on_visitor = self._hosts.inbox.hurry
             self.directory_changed(self.broker.cluster.directory)
             log.info("listening", extra={"broker": self._config.name, "address": self._server.address})
             jobs += map(asyncio.create_task, (self._disk.run(), self._tick(), self._stop_on(stop)))

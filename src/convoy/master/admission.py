@@ -7,9 +7,8 @@ its start, so runs are let in a few at a time, and the rest stay queued.
 from collections.abc import Collection
 from heapq import nsmallest
 
-from convoy.master.context import Context
 from convoy.master.opening import Opening
-from convoy.master.run import Run
+from convoy.master.roster import Rank
 
 _FULL_S = 0.25  # a broker takes no more runs while steps wait this long for it
 _BURST_RUNS = 192
@@ -19,23 +18,20 @@ _FEWEST_ADMITTED = 8  # whatever delays a broker, it makes progress
 
 
 class Admission:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self) -> None:
         self._wait_s = 0.0
         self._credit = _BURST_RUNS
 
-    def tick(self, runs: Collection[Run], wait_s: float) -> None:
+    def tick(self, openings: Collection[tuple[Rank, Opening]], running: int, wait_s: float) -> None:
         """Let the first of the waiting runs ask the hosts for places. `wait_s` is what a step waits now."""
         self._wait_s += (wait_s - self._wait_s) / 8
         self._credit = 0 if self._wait_s > _FULL_S else min(self._credit + _RUNS_A_TICK, _BURST_RUNS)
-        openings = [(run, run.phase) for run in runs if isinstance(run.phase, Opening)]
-        ready = [(run.roster.rank, opening) for run, opening in openings if opening.wants_admission]
-        self._context.running = len(runs) - len(openings)
+        ready = [(rank, opening) for rank, opening in openings if opening.wants_admission]
         if not ready:
             return
         initialising = sum(opening.phase in ("exchanging", "leaving") for _, opening in openings)
         asking = sum(opening.phase == "reserving" for _, opening in openings)
-        admitted = self._context.running + initialising + asking
+        admitted = running + initialising + asking
         room = max(min(self._credit, _MOST_INITIALISING - initialising), _FEWEST_ADMITTED - admitted)
         for _, opening in nsmallest(room, ready, key=lambda pair: pair[0]):
             opening.reserve()

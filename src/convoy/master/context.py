@@ -25,7 +25,7 @@ class Context:
     copies: dict[str, tuple[Run, Copy]] = field(default_factory=dict)
     forecasts: Forecasts = field(default_factory=Forecasts)
     lag_s: float = 0.0  # how long events wait for this broker, beyond what they do when it has CPU to spare
-    running: int = 0  # runs that have begun
+    save_gap_s: float = 0.0  # between a run's records that are not full
     now_s: float = 0.0  # the monotonic time of the event in hand
     unix_offset_s: float = 0.0
 

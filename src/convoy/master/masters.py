@@ -1,12 +1,14 @@
 """All the runs that one broker is the master of."""
 
+import math
 from collections.abc import Callable, Collection
 from contextlib import suppress
 
-from convoy.master import moves, report
+from convoy.master import moves, report, saver
 from convoy.master.admission import Admission
 from convoy.master.context import Context
 from convoy.master.hosts import Host, Hosts
+from convoy.master.opening import Opening
 from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
 from convoy.wire.hosting import Load, Message, Offer
@@ -16,6 +18,7 @@ from convoy.wire.status import RunStatus
 from convoy.wire.stepping import ForCopy, FromHost, Release, Strays
 
 _SHIFTS = 4  # each run is tended at every fourth tick, which makes crew.TEND_S
+_SHIFT_RUNS = 128  # at most, or tending would make turns long and crowd out steps
 _PUNCTUAL_S, _LATE_S = 0.054, 0.1  # gaps between ticks: the longest that is no lag, and that is no pause
 _LONGEST_TURN_S = 1.0
 _PULSE_S = 1.0
@@ -28,7 +31,7 @@ class Masters:
         self.hosts = Hosts(seed)
         self.is_over: Callable[[str], bool] = lambda run_id: False
         self._context = Context(name, send, self.hosts)
-        self._admission = Admission(self._context)
+        self._admission = Admission()
         self._runs: dict[str, Run] = {}
         self._unreadable: dict[str, tuple[Job, int, RunLog]] = {}
         self._ticks = 0
@@ -43,7 +46,10 @@ class Masters:
         self.hosts.age(min(now_s - self._tick_s, _LONGEST_TICK_S))
         late_s = max(min(now_s - self._tick_s, _LATE_S) - _PUNCTUAL_S, 0.0)
         self._context.lag_s += (late_s + wait_s - self._context.lag_s) / 60
-        self._admission.tick(self._runs.values(), min(now_s - self._tick_s, _LONGEST_TURN_S) + wait_s)
+        opening = [(run.roster.rank, run.phase) for run in self._runs.values() if type(run.phase) is Opening]
+        running = len(self._runs) - len(opening)
+        self._admission.tick(opening, running, min(now_s - self._tick_s, _LONGEST_TURN_S) + wait_s)
+        self._context.save_gap_s = saver.gap_s(running)
         self._tick_s = now_s
         self._ticks += 1
         if now_s - self._pulse_s >= _PULSE_S:
@@ -58,8 +64,8 @@ class Masters:
                 self.lead(job, epoch, log, now_s)
         for host, tally in self._context.seating.review():
             self._context.send(host.name, tally)
-        bugs = []
-        for run in list(self._runs.values())[self._ticks % _SHIFTS :: _SHIFTS]:
+        shifts, bugs = max(_SHIFTS, math.ceil(len(self._runs) / _SHIFT_RUNS)), []
+        for run in list(self._runs.values())[self._ticks % shifts :: shifts]:
             try:
                 run.tick()
             except Exception as error:  # one run's trouble must not starve the others

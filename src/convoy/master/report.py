@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 def outline(job: Job, master: str) -> RunStatus:
     """What is known of a run without its log."""
     models = {u.name: f"{group.supplier}/{u.model}" for group in job.plan.groups for u in group.spec.units}
-    units = {name: UnitStatus(models[name]) for name in job.plan.units}
+    units = {name: UnitStatus(models[name], recovers_by=None) for name in job.plan.units}
     result = RunStatus(job.id, job.plan.name, "stalled", None, job.plan.steps, master, units)
     result.batch, result.priority, result.submitted_at = job.batch, job.priority, job.submitted_at
     return result
@@ -38,14 +38,14 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
     result.loops = [_loop(stage, end is not None) for stage in flow.stages if stage.scouting]
     for node in flow.nodes:
         copy = None if queued else node.copy
+        restorable = node.group.exact_state and node.index not in record.unfaithful_groups
         for name in node.units:
             unit = result.units[name]
             if copy:
                 unit.host = copy.host.name
                 unit.expected_recovery_s = expected_recovery_s(copy)
             unit.step_cost_s = node.cpu_s / node.timed_steps if node.timed_steps else None
-            if node.group.exact_state and node.index not in record.unfaithful_groups:
-                unit.recovers_by = "snapshot"
+            unit.recovers_by = "snapshot" if restorable else "replay"
     for node in flow.nodes if queued and not end else ():
         if node.copy and context.seating.lacks_seats(node.group.supplier, node.copy.name):
             result.notes.append(

@@ -15,6 +15,8 @@ from convoy.wire.stepping import Attach, Detach, Release, Reserve
 if TYPE_CHECKING:
     from convoy.master.run import Run
 
+Rank = tuple[int, float, str]
+
 _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
 
 

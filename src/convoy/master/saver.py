@@ -14,6 +14,11 @@ _RECORD_BYTES = 1 << 20
 _RECORD_STEPS = 8192
 
 
+def gap_s(running: int) -> float:
+    """How often each run saves, on a broker with so many under way."""
+    return max(_SAVE_S, running / _RECORDS_PER_S)
+
+
 class Saver:
     def __init__(self, flow: Flow, log: RunLog, context: Context, row_cells: int) -> None:
         self._flow = flow
@@ -27,8 +32,7 @@ class Saver:
 
     @property
     def due(self) -> bool:
-        context = self._context
-        return context.now_s - self._written_s >= max(_SAVE_S, context.running / _RECORDS_PER_S)
+        return self._context.now_s - self._written_s >= self._context.save_gap_s
 
     @property
     def steps_per_s(self) -> float:

@@ -136,13 +136,19 @@ class Link(WSListener):
         self._received_by_tick = 0
         self._sent_by_tick = 0
 
-    def send(self, message: object) -> None:
-        """Queues a message, encoded as it is now. Does nothing on a closed link."""
+    def send(self, message: object, gathering_s: float = 0.0) -> None:
+        """Queues a message, encoded as it is now. Does nothing on a closed link.
+
+        If it begins a frame, later ones have `gathering_s` to join it, or else this turn of the loop.
+        """
         if not self.closed:
             self._prompt.add(message)
             if not self._due:
                 self._due = True
-                self._loop.call_soon(self.flush)
+                if gathering_s:
+                    self._loop.call_later(gathering_s, self.flush)
+                else:
+                    self._loop.call_soon(self.flush)
 
     def send_bulk(self, message: object) -> None:
         """Like `send`, but later `send`s may overtake it. It overtakes nothing."""

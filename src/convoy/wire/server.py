@@ -109,7 +109,6 @@ class Server:
         self._public = public
         self.credentials = credentials
         self.address = ""  # with the real port, if 0 was asked for
-        self.on_visitor: Callable[[], None] = lambda: None  # told of each connection, before its handshake
         self._accept = accept
         self._authority = authority
         self._redeem = redeem
@@ -123,12 +122,7 @@ class Server:
     async def open(self, address: str, http: Http | None) -> None:
         host, port = split_address(address)
         self._load_certificate()
-
-        def greet(visitor: Visitor) -> Gate:
-            self.on_visitor()
-            return Gate(partial(self._websocket, visitor), http)
-
-        self._lobby = Lobby(self._tls, greet)
+        self._lobby = Lobby(self._tls, lambda visitor: Gate(partial(self._websocket, visitor), http))
         try:
             await self._lobby.open(host, port)
         except OSError as error:
