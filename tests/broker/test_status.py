@@ -1,5 +1,7 @@
 """Any broker tells of any run, and only ever of what is saved."""
 
+import hashlib
+
 import pytest
 from sim.disk import Image
 from support import toys
@@ -7,6 +9,7 @@ from support.front import OPERATOR, Cluster, batch_of, ring
 
 from convoy.broker import desk
 from convoy.wire import requests as rq
+from convoy.wire.blocks import unpack
 
 
 def test_a_broker_that_holds_no_replica_answers_for_a_run_at_once():
@@ -167,6 +170,26 @@ def test_cancelling_keeps_the_saved_rows_and_frees_the_hosts():
     assert cluster.rows(runs[1]) == toys.lockstep(ring(statuses[1].saved_step))
     cluster.run(1)
     assert not any(host.agent.units for host in cluster.hosts.values())
+
+
+def test_a_digest_is_of_the_rows_asked_for_and_a_page_stands_in_when_there_is_none(monkeypatch):
+    monkeypatch.setattr("convoy.broker.held._DIGEST_BYTES_A_TURN", 1)
+    cluster = Cluster(brokers=4)
+    [run] = cluster.submit([ring(60)])
+    cluster.finish([run])
+    blocks = [unpack(data) for data in cluster.demand(rq.GetRows(run)).blocks]
+    rows, row_bytes = b"".join(block.rows for block in blocks), 8 * blocks[0].cells
+    assert len(blocks) > 3 and len(rows) == 61 * row_bytes
+    ranges = [(0, 61), (60, 61), *(sorted(cluster.random.sample(range(62), 2)) for _ in range(9))]
+    for broker in cluster.live():
+        for first, end in ranges:
+            reply = cluster.demand(rq.GetRows(run, first, digest_steps=end - first), broker)
+            expected = hashlib.sha256(rows[first * row_bytes : end * row_bytes]).digest()
+            assert (reply.blocks, reply.sha256) == ([], expected)
+    monkeypatch.setattr("convoy.broker.held.MAX_DIGEST_BYTES", 20 * row_bytes)
+    for first, count in [(50, 12), (0, 21), (0, -1), (0, 1 << 62)]:
+        reply = cluster.demand(rq.GetRows(run, first, digest_steps=count))
+        assert reply.blocks and not reply.sha256
 
 
 def test_only_ended_runs_are_deleted_and_a_broker_that_was_down_follows():

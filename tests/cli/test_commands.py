@@ -15,6 +15,7 @@ from support.fleets import convoy, running
 from convoy.client.api import load_scenarios
 from convoy.errors import Refused, Unavailable
 from convoy.fleet.fleet import Fleet
+from convoy.scenario.definition import Series
 
 
 @pytest.fixture
@@ -70,6 +71,27 @@ def test_an_evening_and_a_morning(night, tmp_path):
 
     night.convoy("delete", first["batch"])
     night.convoy("status", first["batch"], expect=2)
+
+
+def test_equal_rows_are_compared_without_fetching_them_and_a_late_difference_is_found(night, monkeypatch):
+    monkeypatch.setattr("convoy.client.api._FIRST_DIGEST_STEPS", 3)
+    monkeypatch.setattr("convoy.client.result.BATCH_BYTES", 200)
+    client, (scenario,) = night.client, load_scenarios(night.scenarios[0])
+    steps = round(scenario.stop_s / scenario.step_s)
+
+    def fed(last_value):
+        """Its first connection comes from a table, whose last value reaches only the last step."""
+        times_s, values = numpy.array([0, (steps - 1.5) * scenario.step_s]), numpy.array([1.0, last_value])
+        table = Series(("v",), (None,), times_s.tobytes(), values.tobytes(), "hold", extend=True)
+        first, *others = scenario.connections
+        return replace(scenario, tables={"t": table}, connections=(replace(first, source="t.v"), *others))
+
+    one, same, other = client.wait(client.submit([fed(1.0), fed(1.0), fed(2.0)]))
+    (found,) = client.compare(one, other)
+    assert (found.verdict, found.differences[0].step) == ("different", steps)
+    monkeypatch.setattr("convoy.client.result.Result.cells", lambda *_: pytest.fail("rows were fetched"))
+    (found,) = client.compare(one, same)
+    assert (found.verdict, found.rows) == ("identical", steps + 1)
 
 
 def test_python_takes_numpys_values_and_its_own_answers(night):

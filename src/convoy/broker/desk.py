@@ -150,20 +150,24 @@ class Desk:
         if not 0 <= request.first_step <= limits.STEPS + 1:
             raise Refused(f"a run has no step {request.first_step}")
         limit_bytes = max(1, min(request.limit_bytes, rq.MAX_PAGE_BYTES))
-        rows: rq.Rows = await self._read(
-            customer, ReadRows(request.run, request.first_step, limit_bytes), rq.Rows
-        )
+        digest_steps = max(0, min(request.digest_steps, limits.STEPS + 1))
+        question = ReadRows(request.run, request.first_step, limit_bytes, digest_steps)
+        # A digest is work, which the runs' first members share evenly.
+        rows: rq.Rows = await self._read(customer, question, rq.Rows, here_first=not digest_steps)
         return rows
 
-    async def _read(self, customer: str | None, question: ReadJob | ReadRows, answer_type: Any) -> Any:
+    async def _read(
+        self, customer: str | None, question: ReadJob | ReadRows, answer_type: Any, here_first: bool = True
+    ) -> Any:
         """Ask the run's replicas in turn, and wait out a failover."""
         cluster, run = self._cluster, question.run
         deadline_s = cluster.tasks.now_s + RIDE_OUT_S
         while await self._existing(customer, run) == [run] and batches.split(run)[1] is not None:
             holds = cluster.logs.holds(run)
             members = cluster.logs.members(run) if holds else self._directory.slot(run)[1].members
+            own = [cluster.name] if holds and here_first else []
             # Any other broker may hold it by now, if a replica has been replaced.
-            for peer in dict.fromkeys([*([cluster.name] if holds else []), *members, *cluster.peers.beats]):
+            for peer in dict.fromkeys([*own, *members, *cluster.peers.beats]):
                 if (answer := await cluster.peers.ask(peer, question, answer_type, _READ_S)) is not None:
                     return answer
             if cluster.tasks.now_s >= deadline_s:

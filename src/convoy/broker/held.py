@@ -1,5 +1,6 @@
 """The runs whose logs this broker holds: storing their jobs, leading them, and answering for them."""
 
+import hashlib
 import itertools
 import logging
 from collections import deque
@@ -17,9 +18,11 @@ from convoy.errors import Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY
 from convoy.master.runlog import Unreadable
+from convoy.scenario.interface import CELL_BYTES
+from convoy.wire.blocks import unpack
 from convoy.wire.peers import Findings, ReadJob, ReadRows, Store, Survey
 from convoy.wire.records import Job, Kind
-from convoy.wire.requests import Rows
+from convoy.wire.requests import MAX_DIGEST_BYTES, Rows
 
 log = logging.getLogger(__name__)
 
@@ -28,6 +31,7 @@ ORPHAN_S = 120.0  # well beyond the time that a submission may take from its fir
 _LEADS_A_TURN = 64  # a busy broker has few turns a second, and a failover must not take many
 _REPORTS_A_TURN = 200
 _LOOKUPS_A_TURN = 2000
+_DIGEST_BYTES_A_TURN = 128 << 10  # packed
 _decode_job = msgspec.msgpack.Decoder(Job).decode
 
 
@@ -283,6 +287,8 @@ class Held:
     async def read_rows(self, question: ReadRows) -> Rows | None:
         """Any replica can give rows that it knows are saved. That there are none takes more proof."""
         run, first_step = question.run, question.first_step
+        if question.digest_steps and (sha256 := await self._digest(run, first_step, question.digest_steps)):
+            return Rows([], first_step + question.digest_steps, False, sha256)
         if not self._logs.holds(run):
             return None
         unsaved = self._logs.last_mark(run, Kind.ROWS) < first_step
@@ -296,3 +302,21 @@ class Held:
         if more and not records:
             return None  # being repaired
         return Rows([record.data for record in records], next_step, self._logs.ended(run) and not more)
+
+    async def _digest(self, run: str, step: int, count: int) -> bytes | None:
+        """Of so many rows, however they are cut into records. None if they are too many, or not all here."""
+        digest, end_step = hashlib.sha256(), step + count
+        while self._logs.holds(run) and self._logs.last_mark(run, Kind.ROWS) >= end_step - 1:
+            records = self._logs.read(run, Kind.ROWS, step, _DIGEST_BYTES_A_TURN)
+            for block in (unpack(record.data) for record in records):
+                row_bytes = block.cells * CELL_BYTES
+                if count * row_bytes > MAX_DIGEST_BYTES:
+                    return None
+                first, end = step - block.first_step, end_step - block.first_step
+                digest.update(memoryview(block.rows)[first * row_bytes : end * row_bytes])
+                if (step := block.first_step + block.count) >= end_step:
+                    return digest.digest()
+            if not records:
+                break  # being repaired
+            await self._tasks.pause()
+        return None

@@ -3,6 +3,7 @@
 import itertools
 import os
 import secrets
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -36,6 +37,8 @@ TIMEOUT_S = 20.0
 PATIENCE_S = 120.0
 _POLL_S = 0.2
 _RUNS_AT_ONCE = 4
+_DIGESTS_AT_ONCE = 16
+_FIRST_DIGEST_STEPS = 4096
 _JOBS_AT_ONCE = 32
 _BATCHES_SEARCHED = 100
 
@@ -261,12 +264,36 @@ class Client:
         """What changed between two runs, or between the like-named runs of two batches."""
         from convoy.client.comparison import Comparison, compare, paired
 
-        wanted = _patterns(signals)
+        wanted, streaming = _patterns(signals), threading.Semaphore(_RUNS_AT_ONCE)
 
         def of_pair(pair: tuple[RunStatus | None, RunStatus | None]) -> Comparison:
-            return compare(*pair, lambda run: self.result(run, partial=True), wanted)
+            old, new = pair
+            if old is None or new is None:
+                return compare(old, new, self.result)
+            results = {run.id: self.result(run, partial=True) for run in (old, new)}
+            same_rows = self._have_same_rows(results[old.id], results[new.id])
+            with streaming:
+                return compare(old, new, lambda run: results[run.id], wanted, same_rows)
 
-        return in_parallel(of_pair, paired(self.status(before), self.status(after)))
+        pairs = paired(self.status(before), self.status(after))
+        return in_parallel(of_pair, pairs, at_once=_DIGESTS_AT_ONCE)
+
+    def _have_same_rows(self, old: "Result", new: "Result") -> bool:
+        """Whether the brokers' digests show that, for all the steps of both. It spares fetching them."""
+        if (old.columns, old.plan.row_cells) != (new.columns, new.plan.row_cells):
+            return False
+
+        def sha256(result: "Result", first_step: int, count: int) -> bytes:
+            assert result.run
+            return self.session.ask(requests.GetRows(result.run, first_step, 1, count), requests.Rows).sha256
+
+        # The first range is short, since runs that differ mostly do so from the start.
+        steps, step, count = min(len(old.steps), len(new.steps)), 0, min(_FIRST_DIGEST_STEPS, old.batch_rows)
+        while count := min(count, steps - step):
+            if not (digest := sha256(old, step, count)) or digest != sha256(new, step, count):
+                return False
+            step, count = step + count, old.batch_rows
+        return True
 
     def result(
         self,

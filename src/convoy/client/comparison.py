@@ -74,8 +74,9 @@ def compare(
     after: RunStatus | None,
     result_of: Callable[[RunStatus], Result],
     signals: Sequence[str] = (),
+    same_rows: bool = False,
 ) -> Comparison:
-    """Compares bits, so 0.0 and -0.0 differ. Both results are streamed."""
+    """Compares bits, so 0.0 and -0.0 differ. Both results are streamed, unless they have the `same_rows`."""
     if before is None or after is None:
         run = before or after
         assert run is not None
@@ -104,7 +105,7 @@ def compare(
     if old.plan.step_s != new.plan.step_s or not common:
         return found
     found.rows = min(len(old.steps), len(new.steps))
-    found.differences = _differences(old, new, common)
+    found.differences = [] if same_rows else _differences(old, new, common)
     whole = before.state == after.state == "finished" and old.steps == new.steps and common == names
     found.verdict = "different" if found.differences else "identical" if whole else "incomplete"
     return found

@@ -76,6 +76,7 @@ class ReadRows(Part):
     run: str
     first_step: int
     limit_bytes: int
+    digest_steps: int = 0
 
 
 class AtRisk(Part):

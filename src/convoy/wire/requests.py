@@ -20,6 +20,7 @@ from convoy.wire.status import HostStatus, RunStatus
 
 MAX_BATCH_BYTES = 1 << 30  # of a batch's scenarios with their tables, before compression
 MAX_PAGE_BYTES = 8 << 20
+MAX_DIGEST_BYTES = 32 << 20  # of the rows in one digest
 MAX_OPEN_REQUESTS = 64  # on one connection
 
 
@@ -215,6 +216,7 @@ class GetRows(Request):
     run: str
     first_step: int = 0
     limit_bytes: int = 2 << 20  # packed; at most MAX_PAGE_BYTES, but a page holds at least one block
+    digest_steps: int = 0  # instead of a page, the digest of this many rows, if it is to be had
 
 
 class Rows(Reply):
@@ -227,6 +229,7 @@ class Rows(Reply):
     blocks: list[bytes]
     next_step: int
     ended: bool  # the run is over, and has no row from `next_step` on
+    sha256: bytes = b""  # in place of blocks: of the unpacked rows that `digest_steps` asked for
 
 
 # Ending
