@@ -26,7 +26,8 @@ from convoy.wire.route import Route
 
 R = TypeVar("R", bound=Reply)
 
-_DIAL_STAGGER_S = 0.15
+_DIAL_STAGGER_S = 0.04  # for each dial that is under way, before one more
+_MOST_STAGGERS = 4
 _QUIET_S = 0.75  # a live broker says something every 0.5 s
 _RETRY_S = 0.25
 _SECOND_OPINION_S = 0.75
@@ -158,7 +159,8 @@ class _Brokers:
                 broker.link.send(request)
                 broker.replies[request.id] = None
                 return
-        if any(broker.dialling and now_s - broker.dialled_s < _DIAL_STAGGER_S for broker in self._brokers):
+        dialled_s = [broker.dialled_s for broker in self._brokers if broker.dialling]
+        if dialled_s and now_s - max(dialled_s) < _DIAL_STAGGER_S * min(len(dialled_s), _MOST_STAGGERS):
             return
         if idle := [broker for broker in self._brokers if not (broker.link or broker.dialling)]:
             broker = min(idle, key=lambda each: each.dialled_s)
