@@ -4,6 +4,7 @@ import csv
 import json
 import struct
 import tracemalloc
+from pathlib import Path
 
 import duckdb
 import mdfreader
@@ -246,3 +247,8 @@ def test_names_become_distinct_files_inside_the_folder(tmp_path):
 def test_an_output_that_does_not_fit_is_refused(tmp_path, name, runs, format):
     with pytest.raises(Refused, match=name):
         destinations(tmp_path / name, ["run"] * runs, format)
+
+
+def test_a_dash_is_not_taken_for_a_folder():
+    with pytest.raises(Refused, match="standard output"):
+        destinations(Path("-"), ["run"], None)

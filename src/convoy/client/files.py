@@ -35,6 +35,8 @@ def format_of(path: Path) -> Format | None:
 
 def destinations(output: Path, names: Sequence[str], format: Format | None) -> list[Path]:
     """A file for each name: `output` itself if it names a result file, and otherwise files in that folder."""
+    if str(output) == "-":
+        raise Refused("results cannot go to standard output; give a file or a folder")
     named = None if output.is_dir() else format_of(output)
     if named and len(names) > 1:
         raise Refused(

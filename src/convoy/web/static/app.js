@@ -14,7 +14,8 @@ let leave = new AbortController();
 
 async function route() {
   if (location.hash.startsWith("#login=")) {
-    await spendLink(); // it may be another user's
+    const problem = await spendLink(); // it may be another user's
+    if (problem) alert(`That link was not used: ${problem}. You are still signed in as before.`);
     return location.reload();
   }
   leave.abort();

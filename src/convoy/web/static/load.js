@@ -55,7 +55,7 @@ export function loadSummary(hosts) {
 
 function hostCell(host) {
   const share = host.connected ? Math.min(host.busy_cores / (host.cores || 1), 1) : 0;
-  const load = `${rough(host.busy_cores)} of ${count(host.cores, "core")} busy, ${count(host.units, "unit")}`;
+  const load = `${rough(host.busy_cores)} of ${+host.cores.toFixed(2)} ${host.cores === 1 ? "core" : "cores"} busy, ${count(host.units, "unit")}`;
   const title = `${host.name}: ${host.connected ? load : "not connected"}${host.draining ? ", draining" : ""}`;
   const tone = !host.connected ? "failed" : host.draining ? "stalled" : "running";
   return h("span.host", { class: tone, title, role: "img", style: { "--share": percent(share) } });
