@@ -59,9 +59,11 @@ def check(client, fleet, batch, count):
         raise SystemExit("no run has saved a step")
     files = Random().sample(files, min(count, len(files)))
 
+    (folder := fleet.folder / "cut").mkdir()
+
     def check_one(file):
         os.sched_setaffinity(0, CORES)  # this thread, and what it starts
-        run, cut = saved[file.stem], file.with_name(f".{file.name}")
+        run, cut = saved[file.stem], folder / file.name
         stop = f"stop = {round(run.saved_step * STEP_S, 6)}"
         cut.write_text(re.sub(r"(?m)^stop = .*", stop, file.read_text(), count=1))
         fleet.check_saved(client, run, cut)
