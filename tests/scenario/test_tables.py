@@ -128,6 +128,17 @@ def test_no_letter_case_is_guessed_where_it_changes_the_unit(unit):
     assert measures.usual(unit) is None
 
 
+@pytest.mark.parametrize(
+    ("heading", "seconds"),
+    [("time_ms", 0.002), ("t/ms", 0.002), ("Time ms", 0.002), ("Zeit-min", 120), ("minutes", 120),
+     ("elapsed (hours)", 7200), ("Time msec", 0.002), ("elapsed time", 2), ("time_1", 2)],
+)  # fmt: skip
+def test_the_last_word_of_the_time_heading_may_be_its_unit(tmp_path, heading, seconds):
+    (tmp_path / "c.csv").write_text(f"{heading},x\n0,1\n2,3")
+    series = table_file.read(TableEntry(tmp_path / "c.csv", time=heading), ("x",))
+    assert floats(series.times_s) == [0, seconds]
+
+
 def test_a_headings_unit_is_checked_like_an_outputs(tmp_path):
     csv = "time,v [km/h]\n0,36\n1,72"
     assert 'c.v is in "km/h", but inverter.speed is in "m/s"' in refusal(

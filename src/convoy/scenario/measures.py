@@ -16,7 +16,8 @@ def _units(factors: dict[str, float], offset: float = 0.0, **powers: int) -> dic
 
 COMMON: dict[str, BaseUnit] = {
     **_units({"1 -": 1.0, "%": 0.01}),
-    **_units({"s sec seconds": 1.0, "ms": 1e-3, "us µs μs": 1e-6, "min": 60.0, "h": 3600.0}, s=1),
+    **_units({"s sec seconds": 1.0, "ms msec milliseconds": 1e-3, "us µs μs microseconds": 1e-6}, s=1),
+    **_units({"min minutes": 60.0, "h hours": 3600.0}, s=1),
     **_units({"Hz 1/s": 1.0, "kHz": 1e3}, s=-1),
     **_units({"m": 1.0, "mm": 1e-3, "cm": 1e-2, "km": 1e3}, m=1),
     **_units({"m/s": 1.0, "km/h kph": 1 / 3.6, "mph": 0.44704}, m=1, s=-1),

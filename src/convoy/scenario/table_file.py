@@ -150,8 +150,8 @@ class _Headings:
 
 def _times(sheet: Sheet, place: int, unit: str | None, mark: Mark) -> "array[float]":
     heading = sheet.header.cells[place]
-    suffix = heading.rpartition("_")[2].lower() if "_" in heading else ""  # as in time_ms
-    scale = _SECONDS.get(unit.lower()) if unit else _SECONDS.get(suffix, 1.0)
+    last_word = re.split(r"[\W_]", heading)[-1]  # as in time_ms or t/ms
+    scale = _SECONDS.get(unit.lower()) if unit else _SECONDS.get(last_word.lower(), 1.0)
     times_s = array("d")
     for row in sheet.rows:
         if clock := _CLOCK.fullmatch(row.cells[place]):
