@@ -52,6 +52,13 @@ def test_another_model_drops_the_vehicles_pin(folder):
     ]
 
 
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_cases_own_pin_holds_for_its_own_model(folder, order):
+    axes = ['pack.version = ["cdcdcd"]', 'pack.model = ["voltcell/cells_lfp"]'][::order]
+    text = vehicle("\n".join(["[sweep.grid]", *axes]), pack='version = "cdcdcd"')
+    assert "cdcdcd" in refusal(folder, text).rpartition("case ")[2].partition(": ")[2]
+
+
 def test_a_sheet_of_cases_sets_values_by_their_models_types(folder):
     (folder / "cases.csv").write_text(
         "Winter study;;;\n\n"

@@ -119,7 +119,10 @@ class _Vehicle:
         file = self._file
         times_s = {"step": file.step, "stop": file.stop}
         units, entries, constants = dict(self._units), dict(file.tables), dict(self.constants)
-        for (kind, owner, parameter), value, spelled in case.settings:
+        # Models come first, so that a case's own pin outlasts its change of model.
+        for (kind, owner, parameter), value, spelled in sorted(
+            case.settings, key=lambda setting: setting.key.kind != "model"
+        ):
             if kind in times_s:
                 times_s[kind] = value
             elif kind == "constant":
@@ -129,11 +132,8 @@ class _Vehicle:
             elif kind == "version":
                 units[owner] = replace(units[owner], version=value)
             elif kind == "model":
-                unit = units[owner]
-                # The vehicle's pin belongs to the vehicle's model.
-                if value != unit.model and unit.version == self._units[owner].version:
-                    unit = replace(unit, version=None)
-                units[owner] = replace(unit, model=value)
+                if value != units[owner].model:  # the vehicle's pin belongs to the vehicle's model
+                    units[owner] = replace(units[owner], model=value, version=None)
             else:
                 unit = units[owner]
                 units[owner] = replace(
