@@ -60,6 +60,20 @@ steps back to 19 when it has. That left no lower niceness for scouts, hence `SCH
 3 s, and is now 3.5 s for the median run and 7 to 11.5 s at worst. `expected_recovery_s` was 7.6, 9.6 and 12.9 s in the
 second, fourth and fifth rows, so it is still short on a crowded core.
 
+## What it broke
+
+Hangs were timed by the clock. A live worker that now gets a twentieth of a replay's share could outlast its timeout in one
+slow step, and a second time fails the run. With `hang_timeout_s = 1` and `--replay --after 20 --seed 3`:
+
+| A hang is timed by | Units lost, and rebuilt | Worst wait |
+| --- | --- | --- |
+| The clock | 80, 204 | 45 s |
+| The clock, less the wait for a core that `schedstat` shows | 82, 144 | 23 s |
+| **The clock while the worker is blocked, and its CPU time while it is runnable** | 78, 78 | 14 s |
+
+The kernel adds a wait to `schedstat` only when it ends, so the longest waits were the ones that it missed. The first two
+rows ran on a busier machine.
+
 ## Wrong guesses
 
 - That running replays first would be enough. No order beats the sum of the replays, so the snapshots had to change too.

@@ -61,22 +61,6 @@ def test_a_worker_that_is_not_cleared_counts_as_one_that_could_not_start(tmp_pat
     assert asyncio.run(exit_code()) is None
 
 
-def test_a_workers_wait_for_a_core_is_known(tmp_path):
-    async def waits_s():
-        nursery = Nursery(tmp_path / "work", lambda: asyncio.sleep(0, True))
-        try:
-            worker = nursery.start(Events())
-            assert worker.waits_s() == {}
-            while not (waits := worker.waits_s()):
-                await asyncio.sleep(0.01)
-            assert [psutil.Process(int(thread)).parent().ppid() for thread in waits] == [os.getpid()]
-            return waits.values()
-        finally:
-            nursery.close()
-
-    assert all(0 <= wait_s < 600 for wait_s in asyncio.run(asyncio.wait_for(waits_s(), 120)))
-
-
 def test_no_worker_is_forked_while_too_many_killed_ones_have_not_ended(tmp_path, monkeypatch):
     monkeypatch.setattr(processes, "_MOST_DYING", 1)
 

@@ -64,12 +64,13 @@ def test_a_step_that_takes_longer_than_a_hosts_silence_may_is_no_death(monkeypat
 
 
 @pytest.mark.parametrize("unit", [0, -1], ids=["in a call", "between calls"])
-@pytest.mark.parametrize(("waiting", "rebuilt"), [(0.99, []), (0.2, ["u1"])])
-def test_a_workers_wait_for_a_core_does_not_count_as_a_hang(monkeypatch, unit, waiting, rebuilt):
+@pytest.mark.parametrize(("cores", "rebuilt"), [(0, []), (0.1, []), (0.8, ["u1"])])
+def test_a_workers_wait_for_a_core_does_not_count_as_a_hang(monkeypatch, unit, cores, rebuilt):
     world, log, host, rows = running()
     (worker,) = host.workers
+    monkeypatch.setattr(host, "hang_timeout_s", lambda model: 60)
     monkeypatch.setattr(worker, "progress", lambda: Progress(unit, 200, 1))
-    monkeypatch.setattr(worker, "waits_s", lambda: {"7": 500 + waiting * host.now_s(), "8": 900.0})
+    monkeypatch.setattr(worker, "runnable_cpu_s", lambda: 500 + cores * host.now_s())
     monkeypatch.setattr(worker, "send", lambda message, send=worker.send: world.after(150, send, message))
     world.run(1)
     monkeypatch.delattr(worker, "send")

@@ -105,8 +105,8 @@ class Worker:
             return Progress(self.stuck.unit, self.stuck.step, 1)
         return Progress(-1, self.stepper.group.step if self.stepper else 0, 0)
 
-    def waits_s(self):
-        return {}
+    def runnable_cpu_s(self):
+        return None
 
     def output(self):
         return lambda: ""

@@ -42,15 +42,18 @@ def sign(fd: int) -> None:
     os.pwrite(fd, os.getpid().to_bytes(8), _LAYOUT.size)
 
 
-def waits_s(fd: int) -> dict[str, float]:
-    """How long each thread of the worker has been ready to run, and had no core."""
-    waits = {}
-    pid = int.from_bytes(os.pread(fd, 8, _LAYOUT.size))
+def runnable_cpu_s(fd: int) -> float | None:
+    """The CPU time of the worker that signed, if any of its threads has a core or waits for one."""
+    process = Path(f"/proc/{int.from_bytes(os.pread(fd, 8, _LAYOUT.size))}")
     with suppress(OSError):  # it may have ended, or not have signed yet
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            with suppress(OSError):
-                waits[thread.name] = int((thread / "schedstat").read_bytes().split()[1]) / 1e9
-    return waits
+        if any(_stat(thread)[0] == b"R" for thread in (process / "task").iterdir()):
+            return sum(map(int, _stat(process)[11:13])) / os.sysconf("SC_CLK_TCK")
+    return None
+
+
+def _stat(task: Path) -> list[bytes]:
+    """The fields of proc_pid_stat(5), from the state on."""
+    return (task / "stat").read_bytes().rpartition(b")")[2].split()
 
 
 def read_file(file: Path) -> Progress:

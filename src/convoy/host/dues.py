@@ -14,6 +14,10 @@ class Dues:
         self._broke = False  # its model has failed, so it takes no more steps
         self._silent_s = 0.0
 
+    @property
+    def owed(self) -> bool:
+        return self._since_s is not None
+
     def note_sent(self, message: ToWorker, now_s: float) -> None:
         """Call it for each message that has an answer."""
         if self._broke and type(message) in (Inputs, Guess, Exchange):
@@ -47,5 +51,5 @@ class Dues:
 
     def silent_s(self, elapsed_s: float, idle: bool) -> float:
         """Call it at each tick. Gives how long the worker has been idle while it owed an answer."""
-        self._silent_s = self._silent_s + elapsed_s if idle and self._since_s is not None else 0.0
+        self._silent_s = self._silent_s + elapsed_s if idle and self.owed else 0.0
         return self._silent_s

@@ -65,8 +65,8 @@ class Process(asyncio.Protocol):
     def progress(self) -> progress.Progress:
         return progress.read(self.progress_fd)
 
-    def waits_s(self) -> dict[str, float]:
-        return progress.waits_s(self.progress_fd)
+    def runnable_cpu_s(self) -> float | None:
+        return progress.runnable_cpu_s(self.progress_fd)
 
     def output(self) -> Callable[[], str]:
         # It may be waiting for the disk to make its folder, and so would a look into that.

@@ -24,8 +24,8 @@ class Worker(Protocol):
 
     def progress(self) -> Progress: ...
 
-    def waits_s(self) -> dict[str, float]:
-        """How long each of its threads has waited for a core in all."""
+    def runnable_cpu_s(self) -> float | None:
+        """The CPU time that it has had, if it has a core or waits for one."""
 
     def output(self) -> Callable[[], str]:
         """Reads the end of what its models have printed. That takes the disk, so it is left to `record`."""

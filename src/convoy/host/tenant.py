@@ -16,7 +16,6 @@ from convoy.host.meter import ANSWER_CPU_S
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Saved, ToWorker
 from convoy.host.second_chance import SecondChance
 from convoy.host.snapshotting import Snapshotting
-from convoy.host.stall import Stall
 from convoy.wire.hosting import Message
 from convoy.wire.stepping import (
     Attach,
@@ -54,12 +53,11 @@ class Tenant:
         self._worker = shell.start_worker(self)
         self._dues = Dues(agent.meter)
         self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
-        self._silence, self._call = Stall(self._worker), Stall(self._worker)
         self._held: list[ToWorker] | None = None  # while its snapshot is fetched
         self._restoring = self.has_snapshots and start.snapshot_step > 0
         self._start = start
         self._second_chance: SecondChance | None = None
-        self._calls, self._stuck_s = 0, 0.0
+        self._calls, self._stuck_s, self._stuck_cpu_s = 0, 0.0, 0.0
         self._guessed_s = 0.0  # when the latest guess came
         self._initialising_s = 0.0
         self._outlook_s, self._cpu_s = shell.now_s(), 0.0  # when its master last heard its cost, and since
@@ -181,13 +179,15 @@ class Tenant:
     def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:
         """Loses a worker that has been too long in one call of a model, or silent between calls."""
         still, self._calls = calls == self._calls, calls
+        if still and (unit >= 0 or self._dues.owed) and (cpu_s := self._worker.runnable_cpu_s()) is not None:
+            # Its wait for a core does not count, as a busy host is no hang.
+            elapsed_s, self._stuck_cpu_s = min(elapsed_s, max(cpu_s - self._stuck_cpu_s, 0.0)), cpu_s
         self._stuck_s = self._stuck_s + elapsed_s if still and unit >= 0 else 0.0
         units, library = self.place.spec.units, self._agent.library
-        limit_s = library.hang_timeout_s(units[unit % len(units)].model) if self._stuck_s else 0.0
-        if self._silence.exceeds(self._dues.silent_s(elapsed_s, idle=still and unit < 0), _SILENT_S):
+        if self._dues.silent_s(elapsed_s, idle=still and unit < 0) >= _SILENT_S:
             cause: Literal["hung", "unknown"] = "hung" if self.snapshotting.writing else "unknown"
             self._lose(cause, f"the worker did not answer within {_SILENT_S:.0f} s")
-        elif self._call.exceeds(self._stuck_s, limit_s):
+        elif self._stuck_s and self._stuck_s >= library.hang_timeout_s(units[unit % len(units)].model):
             self._lose("hung", f"a call did not return within {self._stuck_s:.0f} s")
         else:
             return False
