@@ -315,6 +315,11 @@ def test_a_bad_package_is_refused(tmp_path, data, message):
         import_ssp(tmp_path / "car.ssp", MODELS)
 
 
+def test_a_variant_of_a_plain_description_is_refused(tmp_path):
+    with pytest.raises(Refused, match=r'is not a package, so it has no variant "winter\.ssd"'):
+        imported(tmp_path, ssd(system(pack())), variant="winter.ssd")
+
+
 def test_libcosims_step_is_found_and_a_late_start_is_reported(tmp_path):
     step = '<Annotations><Annotation><A><Fixed baseStepSize="1e-1"/></A></Annotation></Annotations>'
     experiment = f'<DefaultExperiment startTime="5" stopTime="6">{step}</DefaultExperiment>'

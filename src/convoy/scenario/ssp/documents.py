@@ -111,6 +111,8 @@ class Documents(ExitStack):
                 with _unpacking(place):
                     self._packages[place] = self.enter_context(zipfile.ZipFile(self._open_package(place)))
             place = Place(self._packages[place], variant or _DEFAULT_SYSTEM, f"{place}: ")
+        elif variant:
+            raise Refused(f"{place}: is not a package, so it has no variant {quoted(variant)}")
         return self.read(place, "SystemStructureDescription")
 
     def read(self, place: Place, tag: str) -> Node:
