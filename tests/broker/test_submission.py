@@ -142,6 +142,15 @@ def test_a_run_that_no_host_could_ever_hold_is_refused():
     assert "could never start" in cluster.refusal(cluster.submission([toys.ring(["cedar", "cedar"], 5)]))
 
 
+def test_a_host_that_has_yet_to_dial_a_restarted_broker_is_not_called_absent():
+    cluster = Cluster()
+    cluster.hosts["ash-1"].blocked.add("b3")
+    cluster["b3"].kill()
+    cluster["b3"].boot()
+    cluster.run(1)
+    assert not cluster.demand(cluster.submission([ring()]), "b3").notes
+
+
 def test_a_scenario_for_a_supplier_that_is_cut_off_is_accepted_and_stalls():
     cluster = Cluster()
     cluster.hosts["ash-1"].cut = True

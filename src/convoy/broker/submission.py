@@ -176,7 +176,8 @@ class Submissions:
 
     def _warnings(self, models: set[str]) -> list[str]:
         cluster, said = self._cluster, []
-        if absent := sorted(model for model in models if not cluster.catalogue.hosts_offering(model)):
+        absent = sorted(model for model in models if not cluster.catalogue.hosts_offering(model))
+        if absent and not cluster.masters.hosts.awaited:
             said.append(f"no connected host offers {', '.join(absent)}; runs will wait until one does")
         if (machines := len(set(cluster.machines().values()))) < 3:
             said.append(

@@ -127,13 +127,17 @@ class Hosts:
             host.least_trip_s = min(sample_s, host.least_trip_s * 1.0001 or sample_s)
             host.late_s += (min(sample_s - host.round_trip_s, 0.25) - host.late_s) / 10
 
+    @property
+    def awaited(self) -> bool:
+        """Whether hosts that other brokers hear may still be dialling this one."""
+        return self._age_s < self._deaf_s + _DIALLING_S and self.heard < self.heard_elsewhere
+
     def age(self, elapsed_s: float) -> None:
         self._age_s += elapsed_s
         deaf = not self.heard
         if deaf:
             self._deaf_s = self._age_s
-        awaited = self._age_s < self._deaf_s + _DIALLING_S and self.heard < self.heard_elsewhere
-        self.heard = 0
+        awaited, self.heard = self.awaited, 0
         for host in self:
             host.quiet_s += elapsed_s
             reachable = host.reachable
