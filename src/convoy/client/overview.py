@@ -74,10 +74,10 @@ def _steps_left(runs: Sequence[RunStatus]) -> int:
     return sum(run.steps - max(run.saved_step or 0, 0) for run in runs if run.state not in ENDED)
 
 
-def overview(runs: Sequence[RunStatus]) -> Overview:
+def overview(runs: Sequence[RunStatus], now_s: float | None = None) -> Overview:
     counts = Counter(run.state for run in runs)
     open_runs = [run for run in runs if run.state not in ENDED]
-    queue_s = queue_remaining_s(runs, time.time())
+    queue_s = queue_remaining_s(runs, time.time() if now_s is None else now_s)
     left_s = [
         seconds
         for run, seconds in zip(open_runs, times_left_s(open_runs), strict=True)
