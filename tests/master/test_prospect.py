@@ -3,6 +3,7 @@
 import pytest
 from support import stepping, toys
 
+from convoy.host.meter import Meter
 from convoy.master import scouting
 from convoy.master.prospect import Trend
 
@@ -68,6 +69,17 @@ def test_a_steady_run_is_expected_to_go_on_as_it_has():
     assert status.uncrowded_steps_per_s is None
 
 
+def test_a_young_run_is_not_misjudged_between_two_saves():
+    world = World()
+    log = world.submit(toys.ring(SUPPLIERS, 10**6), scouts=False)
+    world.run(2.5)
+    paces = []
+    for _ in range(10):
+        world.run(0.13)
+        paces.append(log.status().expected_steps_per_s)
+    assert paces == pytest.approx([world.pace(log, 20)] * 10, rel=0.1)
+
+
 def test_a_stall_does_not_lower_the_expected_pace():
     world, log = lockstep_run()
     before = log.status().expected_steps_per_s
@@ -109,3 +121,21 @@ def test_a_young_run_is_expected_to_speed_up_only_if_its_window_has_room(monkeyp
     world.run(25)
     pace = world.pace(log, 10)
     assert log.status().expected_steps_per_s == pytest.approx(pace, rel=0.15)
+
+
+def test_a_crowd_that_forms_takes_the_expected_rise_away_by_degrees(monkeypatch):
+    monkeypatch.setattr("convoy.master.window._FIRST_STEPS", 16)
+    monkeypatch.setattr("convoy.master.window._GROWTH", 0.0)
+    rises = []
+    for lag_s in (0.0, 0.004, 0.0055, 0.0065, 0.03):
+        world = World()
+        log = world.submit(toys.ring(SUPPLIERS, 10**7))
+        world.run(3)
+        pace = world.pace(log, 5)
+        monkeypatch.setattr(Meter, "tick", lambda meter, _, lag_s=lag_s: setattr(meter, "lag_s", lag_s))
+        world.run(1.5)
+        rises.append(log.status().expected_steps_per_s / pace)
+        monkeypatch.setattr(Meter, "tick", lambda meter, _: None)
+    assert rises == sorted(rises, reverse=True)
+    assert (rises[0], rises[-1]) == pytest.approx((2, 1), rel=0.15)
+    assert rises[2] / rises[3] < 1.15

@@ -16,9 +16,9 @@ _SPAN_SHARE, _LONGEST_SPAN_S = 0.65, 120.0  # of a run's age: the latter part, o
 _INHERITED_S = 20.0  # what the mean pace under earlier masters counts for
 _GROWING_TRIPS = 500  # a window has found its size by about this many round trips
 _GROWTH = 1 / 3  # a young loop's pace rises by this power of the room that its window has left
+_MOST_GROWTH = 2.0
 
-_CROWDED_S, _LAG_MEMORY_S = 0.008, 5.0  # the wait for CPU from which a run counts as crowded
-_CROWDED_GROWTH = 0.2  # the power of that rise that is left in a crowd
+_CROWDED_S, _LAG_MEMORY_S = 0.006, 5.0  # the wait for CPU from which a run counts as crowded
 _UNCROWDED_GAIN, _UNCROWDED_WORK = 50, 21  # steps a round trip, and CPU in real steps: a tight loop's
 _LEAST_STEP_S = 1e-9
 
@@ -26,7 +26,7 @@ Paces = tuple[float | None, float | None]  # in steps a second: as things stand,
 
 
 class Trend:
-    """A run's saved steps against its age."""
+    """A run's steps against its age."""
 
     def __init__(self, age_s: float, step: int) -> None:
         """It begins at `age_s` if other masters have led the run so far."""
@@ -69,19 +69,19 @@ class Prospect:
         if now_s < self._due_s:
             return
         elapsed_s, self._looked_s = min(now_s, self._due_s + _LATE_S) - self._looked_s, now_s
-        self._trend.extend(elapsed_s, max(flow.saved_step, 0))
+        self._trend.extend(elapsed_s, max(flow.released(), 0))  # the saved step moves in jumps
         self._due_s = now_s + max(_LOOK_S, _LOOK_SHARE * self._trend.span_s)
         lag_s = max([n.copy.host.load.lag_s for n in flow.nodes if n.copy], default=0.0) + self._context.lag_s
         self._lag_s += (lag_s - self._lag_s) * min(elapsed_s / _LAG_MEMORY_S, 1.0)
-        self.paces = self._paces()
+        self.paces = self._paces(max(lag_s, self._lag_s))  # a crowd counts as soon as it forms
 
-    def _paces(self) -> Paces:
+    def _paces(self, lag_s: float) -> Paces:
         if not (pace := self._trend.steps_per_s):
             return None, None
-        crowded = self._lag_s > _CROWDED_S
-        grown = pace * math.pow(self._growth(), _CROWDED_GROWTH if crowded else 1.0)
+        crowding = lag_s / _CROWDED_S
+        grown = pace * math.pow(self._growth(), 1 / (1 + crowding**2))  # windows do not grow in a crowd
         pace = max(pace, min(grown, 1 / max(*map(_cost_s, self._flow.nodes), _LEAST_STEP_S)))
-        if not crowded:
+        if crowding <= 1:
             return pace, None
         return pace, max(pace, 1 / max(*map(_uncrowded_step_s, self._flow.stages), _LEAST_STEP_S))
 
@@ -92,7 +92,7 @@ class Prospect:
             return 1.0
         stage, scouting = min(loops, key=lambda loop: loop[1].held_share)
         youth = _GROWING_TRIPS * _trip_s(stage) / self._trend.age_s
-        return max(min(youth, math.pow(scouting.window.headroom, _GROWTH)), 1.0)
+        return max(min(youth, math.pow(scouting.window.headroom, _GROWTH), _MOST_GROWTH), 1.0)
 
 
 def _cost_s(node: Node) -> float:
