@@ -40,6 +40,13 @@ def test_pages_are_small_and_an_ended_run_is_asked_for_once(monkeypatch):
     assert {id for page in broker.pages for id in page} == {f"b-{n}" for n in range(0, 400, 4)}
 
 
+def test_only_a_run_that_waits_for_cpu_costs_a_look_at_its_batch():
+    runs = [run(0, "running"), run(1, "running", uncrowded_steps_per_s=9.0), run(2, "running")]
+    broker, nights = Broker(runs), Nights()
+    assert (nights.rivals(broker, runs[0]), broker.pages) == ([], [])
+    assert [each.id for each in nights.rivals(broker, runs[1])] == ["b-0", "b-2"]
+
+
 def test_slow_pages_do_not_wait_for_each_other():
     runs = [run(n, "stalled", waiting_for=["broker-2"]) for n in range(20 * PAGE_RUNS)]
     assert Nights().night(Broker(runs, together=20), "b").overview.waiting_for == {"broker-2": len(runs)}

@@ -115,7 +115,8 @@ class Api:
         if status.saved_step is not None:
             measured = all(unit.step_cost_s for unit in status.units.values())
             conditions = Conditions.of(client.hosts(), Models([], {}) if measured else client.models())
-            outlook = forecast([self._job(client, status)], [status], conditions).runs[0]
+            rivals = self._nights.rivals(client, status)
+            outlook = forecast([self._job(client, status)], [status], conditions, others=rivals).runs[0]
         return {"now": time.time(), "status": status, "forecast": outlook}
 
     def _series(self, client: Client, asked: _Plot) -> Struct:

@@ -73,8 +73,7 @@ class Nights:
         self._seen: Cache[str, _Seen] = Cache(_CACHE_BYTES)
 
     def night(self, client: Client, batch: str) -> Night:
-        ids = client.session.ask(GetRunIds(batch), RunIds).ids  # which also proves that they are the user's
-        seen = self._gather(client, ids)
+        seen = self._gather(client, batch)
         runs, now = [each.status for each in seen], time.time()
         ended = all(run.state in ENDED for run in runs)
         return Night(
@@ -87,7 +86,13 @@ class Nights:
             [_row(e.status, e.gain, left_s, now) for e, left_s in zip(seen, times_left_s(runs), strict=True)],
         )
 
-    def _gather(self, client: Client, ids: list[str]) -> list[_Seen]:
+    def rivals(self, client: Client, run: RunStatus) -> list[RunStatus]:
+        """The rest of its batch, if it waits for CPU: its forecast then depends on them."""
+        seen = self._gather(client, run.batch) if run.uncrowded_steps_per_s else []
+        return [each.status for each in seen if each.status.id != run.id]
+
+    def _gather(self, client: Client, batch: str) -> list[_Seen]:
+        ids = client.session.ask(GetRunIds(batch), RunIds).ids  # which also proves that they are the user's
         began_s = time.monotonic()
         seen = {id: each for id in ids if (each := self._seen.get(id)) and each.good_until_s > began_s}
         due = [id for id in ids if id not in seen]
