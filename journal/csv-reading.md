@@ -50,6 +50,13 @@ Sample files were saved again in about 60 ways each, as spreadsheets and people 
 Reading the code showed one more: Python's `csv` module, by default, lets an unclosed quote swallow the rest of
 the file. In an unconnected column of a held table, nothing else would have noticed. The reader is now strict.
 
+Later readings of the code found two silent misreads that no saved-again sample had shown. The samples had the wrong
+shape: their units stood in the headings, in brackets.
+
+- `1.700 kg` in a sheet with decimal commas ran as 1.7 kg, since a cell with a unit bypassed the sheet's mark.
+- A time column named `t/ms` or `Time ms` was read as seconds: only `_ms` and brackets counted. A table stretched a
+  thousandfold still covers the run, so no other check objected. The heading's last word now gives the unit.
+
 ## Times
 
 `3 * 0.3` is less than `0.9`, so a held value at 0.9 s would change one step late. Times within a millionth of a
