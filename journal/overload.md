@@ -57,6 +57,36 @@ costs about as much as several steps, so a broker now writes at most 400 a secon
   accepted in two minutes. After that try we lowered the wait at which a broker counts as full from 0.4 to 0.25 s.
 - **Hosts taken for dead.** An earlier try with 4,000 runs rebuilt 601 units with no fault made. Only heartbeats counted
   as a sign of life, and now any message does. The next try rebuilt none in its first 90 s, and the one after that 70. No
-  link had dropped, and 70 is about what one host holds, so we suspect one agent that stood still for 4 to 5 s. Agents wrote
-  their audit log from the event loop, which a slow disk would block; now a thread does. Neither cause is proven: the hosts'
-  logs were not kept, 195 hosts squeezed onto three cores rebuilt nothing, and the 4,000 were not run again.
+  link had dropped, and 70 is about what one host holds, so we suspected one agent that stood still for 4 to 5 s.
+
+## Hosts that wait for their disk
+
+We blamed the audit log, which agents then wrote from their event loop, and gave it a thread. At `fa8a59d` the 4,000
+ran twice with no unit rebuilt. That proved nothing, as the 70 had come only once. So we made the suspected cause worse, and
+capped the disk of each host machine, which 40 agents share, at 300 operations a second. Over 6,000 units were rebuilt.
+
+The guess had been half right: it was the disk, but not the audit log. The agent's loop was blocked in `unlink()`, deleting a
+snapshot file. That takes the work folder's lock, even for a file that is not there, and a new worker holds the lock while
+the disk makes its own folder. Each rebuild starts workers on an heir, which then falls silent too. Whether the first 70
+had this cause we cannot know: those hosts' logs were not kept.
+
+| Option | |
+| --- | --- |
+| Wait longer than 4 s for a host | Not built. Every real death would cost that much more, and a slower disk beats any limit. |
+| Heartbeats from a thread of their own | Not built. Steps pass through the same loop, so they would stand still on a host that looks alive. |
+| No file call on the loop | Chosen. A test notes each file call of the loop's thread while a worker starts and dies and snapshots come and go. |
+
+That uncovered a second fault. Workers were forked before their audit entry was synced. Their folders starved that sync, all
+were given back after 10 s, and their successors were forked while they still waited for the disk, until memory ran out. Now a
+worker is forked after the sync, and none while 64 killed ones have yet to end.
+
+| 4,000 runs of 600 steps on 560 hosts; one run each | Units rebuilt | The batch |
+| --- | --- | --- |
+| `fa8a59d`, disks capped | over 6,000 | not recorded |
+| `bca2bf1`, disks capped | 0 | 164 s |
+| `bca2bf1`, no cap | 0 | 146 s |
+
+At `bca2bf1` all results equalled the reference. The audit logs of two of the 14 machines held 6,478 failures after those two
+batches. They cost no rebuild, so we take them for new copies that were given back after waiting 10 s for the log, but did not read them.
+
+The loop still touches the disk to save a renewed certificate, to start a process, and to log if standard error is a file.
