@@ -3,6 +3,7 @@
 import hashlib
 
 import pytest
+from msgspec.structs import replace
 from sim.disk import Image
 from support import toys
 from support.front import OPERATOR, Cluster, batch_of, ring
@@ -170,6 +171,22 @@ def test_cancelling_keeps_the_saved_rows_and_frees_the_hosts():
     assert cluster.rows(runs[1]) == toys.lockstep(ring(statuses[1].saved_step))
     cluster.run(1)
     assert not any(host.agent.units for host in cluster.hosts.values())
+
+
+def test_a_brief_status_lacks_only_the_details_of_several_runs():
+    cluster = Cluster()
+    ended, *going = runs = cluster.submit([ring(2), ring(100_000), ring(100_000)])
+    cluster.finish([ended])
+    for broker in cluster.live():
+        for targets in ([], ["last"], runs):
+            brief = cluster.demand(rq.GetStatus(targets, brief=True), broker).runs
+            full = cluster.demand(rq.GetStatus(targets), broker).runs
+            assert all(run.units and run.loops for run in full)
+            assert brief[0] == replace(full[0], units={}, loops=[])
+            for short, long in zip(brief[1:], full[1:], strict=True):
+                assert (short.id, short.state, short.units, short.loops) == (long.id, "running", {}, [])
+                assert 0 <= short.saved_step <= long.saved_step
+        assert cluster.demand(rq.GetStatus(going[:1], brief=True), broker).runs[0].units
 
 
 def test_a_digest_is_of_the_rows_asked_for_and_a_page_stands_in_when_there_is_none(monkeypatch):

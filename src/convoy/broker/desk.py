@@ -64,26 +64,26 @@ class Desk:
 
     async def status(self, customer: str | None, request: rq.GetStatus) -> rq.Statuses:
         if request.targets in ([], ["last"]):
-            return await self._newest(customer, only_last=bool(request.targets))
+            return await self._newest(customer, bool(request.targets), request.brief)
         runs: dict[str, None] = {}
         for target in dict.fromkeys(request.targets):
             runs.update(dict.fromkeys(await self._existing(customer, target)))
             limits.require(len(runs), _MAX_STATUS_RUNS, "runs in one status")
         if len(request.targets) == 1:
-            return rq.Statuses(await self._surveyor.gather(list(runs)))
+            return rq.Statuses(await self._surveyor.gather(list(runs), brief=request.brief))
         order = {batch: number for number, batch in enumerate(self._directory.batches)}
 
         def submitted(run: str) -> tuple[int, int | None]:
             batch, index = batches.split(run)
             return order[batch], index
 
-        return rq.Statuses(await self._surveyor.gather(sorted(runs, key=submitted)))
+        return rq.Statuses(await self._surveyor.gather(sorted(runs, key=submitted), brief=request.brief))
 
-    async def _newest(self, customer: str | None, only_last: bool) -> rq.Statuses:
+    async def _newest(self, customer: str | None, only_last: bool, brief: bool) -> rq.Statuses:
         """The directory seldom has news, so the survey does not wait to hear that."""
         catching_up = self._cluster.tasks.spawn(self._cluster.directory_log.try_to_catch_up())
         known, _ = self._newest_runs(customer, only_last)
-        statuses = await self._surveyor.gather(known)
+        statuses = await self._surveyor.gather(known, brief=brief)
         current = await catching_up
         runs, older_runs = self._newest_runs(customer, only_last)
         if not (runs or current):
@@ -91,7 +91,7 @@ class Desk:
         if only_last and not runs:
             raise Refused('there is no batch yet for "last" to stand for')
         if runs != known:
-            statuses = await self._surveyor.gather(runs)
+            statuses = await self._surveyor.gather(runs, brief=brief)
         return rq.Statuses(statuses, older_runs, stale=not current)
 
     def _newest_runs(self, customer: str | None, only_last: bool) -> tuple[list[str], int]:

@@ -260,11 +260,13 @@ class Held:
             await self._cancel([run for run in runs if run in self.led])
         proven = await confirmed(self._logs, [run for run in runs if run in self.led])
         findings = Findings({}, {})
+        if question.cancel:
+            proven.clear()  # only an END will do
 
         def report(run: str) -> None:
             if self._logs.ended(run) and (end := self._logs.read(run, Kind.END, -1, 1)):
                 findings.statuses[run] = end[0].data
-            elif run in proven and not question.cancel and (status := self._masters.status(run)):
+            elif run in proven and (status := self._masters.status(run, question.brief)):
                 findings.statuses[run] = msgspec.msgpack.encode(status)
             elif self._logs.holds(run):
                 findings.unsure[run] = (self._logs.members(run), self._logs.waiting_for(run))

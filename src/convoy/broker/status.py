@@ -56,15 +56,15 @@ class Surveyor:
         self._tasks = cluster.tasks
         self._final: OrderedDict[str, bytes] = OrderedDict()  # spares the disks while a night is polled
 
-    async def gather(self, runs: list[str], cancel: bool = False) -> list[RunStatus]:
-        """The runs' statuses, in order, but for any that were deleted meanwhile."""
-        started_s = self._tasks.now_s
+    async def gather(self, runs: list[str], cancel: bool = False, brief: bool = False) -> list[RunStatus]:
+        """The runs' statuses, in order, but for any that were deleted meanwhile. `brief` is GetStatus's."""
+        started_s, brief = self._tasks.now_s, brief and len(runs) > 1
         found = {run: self._final[run] for run in runs if run in self._final}
         doubts: dict[str, RunStatus] = {}
         while lacking := [
             run for run in runs if run not in found and self._directory.fate(run) == "committed"
         ]:
-            latest = await self._survey(lacking, cancel, found)
+            latest = await self._survey(Survey(self._directory.version, lacking, cancel, brief), found)
             lacking = [
                 run for run in lacking if run not in found and self._directory.fate(run) == "committed"
             ]
@@ -84,14 +84,15 @@ class Surveyor:
                     self._remember(run, found[run])
             elif run in doubts:
                 statuses.append(doubts[run])
+            if brief and statuses:
+                statuses[-1].units, statuses[-1].loops, statuses[-1].moves = {}, [], []
 
         await self._tasks.sliced(runs, _DECODES_A_TURN, add)
         return statuses
 
-    async def _survey(self, runs: list[str], cancel: bool, found: dict[str, bytes]) -> _Round:
+    async def _survey(self, question: Survey, found: dict[str, bytes]) -> _Round:
         """Ask every live broker, but wait only until each run is accounted for."""
-        question = Survey(self._directory.version, runs, cancel)
-        this, progress = _Round(runs, len(self._peers.beats)), Signal(self._tasks)
+        this, progress = _Round(question.runs, len(self._peers.beats)), Signal(self._tasks)
 
         async def ask(peer: str) -> None:
             findings: Findings | None = await self._peers.ask(peer, question, Findings, _SURVEY_S)

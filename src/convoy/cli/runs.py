@@ -112,9 +112,9 @@ def status(
         if wait:
             runs = follow(client.watch(*targets or ()))
         elif targets:
-            runs = client.status(*targets)
+            runs = client.status(*targets, brief=not as_json)
         else:
-            newest = client.statuses()
+            newest = client.statuses(brief=not as_json)
             runs, older_runs = newest.runs, newest.older_runs
             if newest.stale:
                 complain("The broker that answered has no majority, so the newest batches may be missing.")

@@ -136,28 +136,32 @@ class Client:
         scenarios = [pinned(job.plan, current_models=current_models) for job in jobs]
         return self.submit(scenarios, priority=priority, scouts=scouts and all(job.scouts for job in jobs))
 
-    def status(self, *targets: Target) -> list[RunStatus]:
-        """The runs of the targets, or those of the newest batches."""
+    def status(self, *targets: Target, brief: bool = False) -> list[RunStatus]:
+        """The runs of the targets, or those of the newest batches.
+
+        `brief` is quicker for a large batch: several runs may then come without `units`, `loops` and `moves`.
+        """
         words = [_word(target) for target in targets]
         try:
-            return self.statuses(words).runs
+            return self.statuses(words, brief=brief).runs
         except Refused:
             ids = [self._id_of(word) for word in words]
             if ids == words:
                 raise
-        return self.statuses(ids).runs
+        return self.statuses(ids, brief=brief).runs
 
-    def statuses(self, ids: Sequence[str] = ()) -> requests.Statuses:
+    def statuses(self, ids: Sequence[str] = (), *, brief: bool = False) -> requests.Statuses:
         """Like `status`, for ids only, and with the number of older runs that were left out."""
         return self.session.ask(
-            requests.GetStatus(list(ids)),
+            requests.GetStatus(list(ids), brief),
             requests.Statuses,
             doubtful=lambda reply: reply.stale or any(run.saved_step is None for run in reply.runs),
         )
 
     def _id_of(self, target: str) -> str:
         if target != "last":
-            return next((run.id for run in reversed(self.statuses().runs) if run.name == target), target)
+            newest = self.statuses(brief=True).runs
+            return next((run.id for run in reversed(newest) if run.name == target), target)
         if not (batches := self.batches()):
             raise Refused('there is no batch yet for "last" to stand for')
         return batches[-1].id
@@ -248,11 +252,11 @@ class Client:
 
     def batch_before(self, batch: Target = "last") -> str:
         """The newest earlier batch with a run of the same name: last night's, whatever ran in between."""
-        runs = self.status(batch)
+        runs = self.status(batch, brief=True)
         names = {run.name for run in runs}
         earlier = list(itertools.takewhile(lambda each: each.id != runs[0].batch, self.batches()))
         for each in reversed(earlier[-_BATCHES_SEARCHED:]):
-            if any(run.name in names for run in self.status(each.id)):
+            if any(run.name in names for run in self.status(each.id, brief=True)):
                 return each.id
         raise Refused(
             f"no recent batch before {runs[0].batch} has a run of the same name; name one to compare"

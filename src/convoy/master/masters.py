@@ -143,8 +143,9 @@ class Masters:
         if run := self._runs.get(run_id):
             run.end("cancelled")
 
-    def status(self, run_id: str) -> RunStatus | None:
+    def status(self, run_id: str, brief: bool = False) -> RunStatus | None:
         if run_id in self._unreadable:
             return report.outline(self._unreadable[run_id][0], self._context.broker)
-        run = self._runs.get(run_id)
-        return run.status() if run else None
+        if (run := self._runs.get(run_id)) is None:
+            return None
+        return report.summary(run, self._context) if brief else run.status()

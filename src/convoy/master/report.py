@@ -16,29 +16,33 @@ if TYPE_CHECKING:
 
 def outline(job: Job, master: str) -> RunStatus:
     """What is known of a run without its log."""
-    models = {u.name: f"{group.supplier}/{u.model}" for group in job.plan.groups for u in group.spec.units}
-    units = {name: UnitStatus(models[name], recovers_by=None) for name in job.plan.units}
-    result = RunStatus(job.id, job.plan.name, "stalled", None, job.plan.steps, master, units)
+    result = _heading(job, master)
+    result.units = _units(job)
+    return result
+
+
+def _heading(job: Job, master: str) -> RunStatus:
+    result = RunStatus(job.id, job.plan.name, "stalled", None, job.plan.steps, master, {})
     result.batch, result.priority, result.submitted_at = job.batch, job.priority, job.submitted_at
     return result
 
 
+def _units(job: Job) -> dict[str, UnitStatus]:
+    models = {u.name: f"{group.supplier}/{u.model}" for group in job.plan.groups for u in group.spec.units}
+    return {name: UnitStatus(models[name], recovers_by=None) for name in job.plan.units}
+
+
+def _is_queued(run: Run) -> bool:
+    return not isinstance(run.phase, Crew) and run.phase.phase in ("waiting", "reserving")
+
+
 def status(run: Run, context: Context, end: State | None, error: str | None) -> RunStatus:
-    flow, phase, record = run.flow, run.phase, run.record
-    result = outline(run.job, context.broker)
-    queued = not isinstance(phase, Crew) and phase.phase in ("waiting", "reserving")
-    lacking = [] if end else phase.lacking()
-    result.state = end or ("stalled" if lacking else "queued" if queued else "running")
-    result.saved_step, result.error = flow.saved_step, error
-    result.waiting_for = sorted({node.group.supplier for node in lacking})
-    result.recoveries, result.moves, result.started_at = record.recoveries, record.moves, record.started_at
-    result.steps_per_s = round(run.saver.steps_per_s, 2)
-    if run.prospect and result.state == "running":
-        result.expected_steps_per_s, result.uncrowded_steps_per_s = run.prospect.paces
-    result.loops = [_loop(stage, end is not None) for stage in flow.stages if stage.scouting]
-    for node in flow.nodes:
+    result, queued = summary(run, context, end), _is_queued(run)
+    result.units, result.moves, result.error = _units(run.job), run.record.moves, error
+    result.loops = [_loop(stage, end is not None) for stage in run.flow.stages if stage.scouting]
+    for node in run.flow.nodes:
         copy = None if queued else node.copy
-        restorable = node.group.exact_state and node.index not in record.unfaithful_groups
+        restorable = node.group.exact_state and node.index not in run.record.unfaithful_groups
         for name in node.units:
             unit = result.units[name]
             if copy:
@@ -46,6 +50,21 @@ def status(run: Run, context: Context, end: State | None, error: str | None) -> 
                 unit.expected_recovery_s = expected_recovery_s(copy)
             unit.step_cost_s = node.cpu_s / node.timed_steps if node.timed_steps else None
             unit.recovers_by = "snapshot" if restorable else "replay"
+    return result
+
+
+def summary(run: Run, context: Context, end: State | None = None) -> RunStatus:
+    """Without units, loops and moves."""
+    flow, phase, record = run.flow, run.phase, run.record
+    result, queued = _heading(run.job, context.broker), _is_queued(run)
+    lacking = [] if end else phase.lacking()
+    result.state = end or ("stalled" if lacking else "queued" if queued else "running")
+    result.saved_step = flow.saved_step
+    result.waiting_for = sorted({node.group.supplier for node in lacking})
+    result.recoveries, result.started_at = record.recoveries, record.started_at
+    result.steps_per_s = round(run.saver.steps_per_s, 2)
+    if run.prospect and result.state == "running":
+        result.expected_steps_per_s, result.uncrowded_steps_per_s = run.prospect.paces
     for node in flow.nodes if queued and not end else ():
         if node.copy and context.seating.lacks_seats(node.group.supplier, node.copy.name):
             result.notes.append(

@@ -57,6 +57,7 @@ class Survey(Part):
     version: int  # of the directory, as the asker has it
     runs: list[str]
     cancel: bool
+    brief: bool = False  # the asker needs no units, loops or moves
 
 
 class Findings(Struct, array_like=True):

@@ -126,6 +126,7 @@ class GetStatus(Request):
     """Reply: Statuses. `targets` are ids of runs or batches; none means the newest batches."""
 
     targets: list[str] = []
+    brief: bool = False  # of several runs, leave out the units, loops and moves, which are most of the work
 
 
 class Statuses(Reply):
