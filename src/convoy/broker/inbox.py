@@ -14,7 +14,7 @@ from typing import Generic, TypeVar
 T = TypeVar("T")
 
 SLICE_S = 0.002
-LONGEST_WAIT_S = 1.5  # then nothing more is read until it is taken, which bounds the memory
+LONGEST_WAIT_S = 5.0  # then nothing is read, heartbeats included, until it is taken: that bounds the memory
 LONGEST_GATHERING_S = 0.03
 _GATHERING_SHARE = 0.25  # of the wait
 
