@@ -11,6 +11,9 @@ import signal
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
 from random import Random
 from statistics import mean, median
 
@@ -19,6 +22,7 @@ from support import Fleet, machine, running
 from convoy.client.api import Client
 from convoy.examples.layout import Connection, Example, Scenario, Supplier, Unit
 from convoy.fleet.fleet import Fleet as Nodes
+from convoy.wire.status import RunStatus
 
 PACKS = 5
 STEPS = 3000
@@ -86,16 +90,23 @@ def slow_a_host(fleet: Fleet, client: Client, batch: str) -> None:
         for _ in range(7):
             now = paces(client, batch, 5)
             shares = sorted(now[run] / usual[run] for run in hit)
+            others = min(now[run] / usual[run] for run in now if run not in hit)
             left = sum(run.units["pack0"].host == host for run in client.status(batch))
             print(
                 f"{time.monotonic() - began_s:.0f} s after slowing {host}:"
                 f" {left} of its {len(hit)} groups are left;"
-                f" their runs' pace is {median(shares):.0%} (median), {shares[0]:.0%} (worst)",
+                f" their runs' pace is {median(shares):.0%} (median), {shares[0]:.0%} (worst);"
+                f" the other runs' worst is {others:.0%}",
                 flush=True,
             )
     finally:
         over.set()
         thread.join()
+
+
+def check(fleet: Fleet, run: RunStatus, scenario: Path) -> None:
+    with Client(fleet.profile) as client:
+        fleet.check_saved(client, run, scenario)
 
 
 def main() -> None:
@@ -118,10 +129,10 @@ def main() -> None:
                 flush=True,
             )
         slow_a_host(fleet, client, batch)
-        for run, scenario in zip(client.cancel(batch), fleet.scenarios, strict=True):
-            if run.moves:
-                fleet.check_saved(client, run, scenario)
-    print("every run that moved equals the reference")
+        runs = client.cancel(batch)
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            list(pool.map(partial(check, fleet), runs, fleet.scenarios))
+    print(f"all {len(runs)} runs equal the reference, in {sum(run.saved_step + 1 for run in runs)} rows")
 
 
 if __name__ == "__main__":

@@ -14,6 +14,7 @@ from statistics import median
 import msgspec
 import scout_world
 from scout_world import Bench, prepared
+from support.loaded import Cores
 
 from convoy.examples import night
 from convoy.examples.write import make
@@ -42,37 +43,6 @@ RULES = {
     "none-last": none_last,
     "none-spare": lambda: setattr(window, "_SPARE", 0.0),
 }
-
-
-class Cores:
-    def __init__(self, world, count):
-        self.world, self.count, self.jobs, self.since_s, self.version = world, count, {}, 0.0, 0
-        self.busy_s = 0.0
-
-    def run(self, cpu_s, done):
-        self._settle()
-        self.jobs[done] = cpu_s
-        self.busy_s += cpu_s
-        self._plan()
-
-    def _speed(self):
-        return min(self.count / max(len(self.jobs), 1), 1.0)
-
-    def _settle(self):
-        spent_s, self.since_s = (self.world.now_s - self.since_s) * self._speed(), self.world.now_s
-        self.jobs = {done: left_s - spent_s for done, left_s in self.jobs.items()}
-
-    def _plan(self):
-        self.version += 1
-        if self.jobs:
-            self.world.after(max(min(self.jobs.values()), 0) / self._speed(), self._finish, self.version)
-
-    def _finish(self, version):
-        if version == self.version:
-            self._settle()
-            del self.jobs[done := min(self.jobs, key=self.jobs.get)]
-            self._plan()
-            done()
 
 
 class Worker(scout_world.Worker):
@@ -108,7 +78,9 @@ class Host(scout_world.Host):
 
     def __init__(self, world, name, supplier, cores, line):
         round_trip_s = night.SUPPLIERS[supplier].round_trip_ms / 1000
-        super().__init__(world, name, world.suppliers[supplier], round_trip_s, cores=8, memory_bytes=1 << 32)
+        super().__init__(
+            world, name, world.suppliers[supplier], round_trip_s, cores=cores, memory_bytes=1 << 32
+        )
         self.cores, self.line = world.pool or Cores(world, cores), line
 
     def carry(self, message, deliver):
@@ -183,7 +155,8 @@ def main() -> None:
         f" last: {', '.join(f'{name} {seconds[name]:.0f} s' for name in last)};"
         f" scouts {world.traffic['scout_s']:.0f} s of CPU, links {world.traffic['bytes'] / 1e6:.0f} MB;"
         f" {busiest.name} {busiest.cores.busy_s / busiest.cores.count / batch_s:.0%} busy;"
-        f" {sum(bool(loop.scouts_off) for run in runs for loop in run.loops)} loops ended without scouts"
+        f" {sum(bool(loop.scouts_off) for run in runs for loop in run.loops)} loops ended without scouts;"
+        f" {sum(len(run.moves) for run in runs)} units moved"
     )
 
 

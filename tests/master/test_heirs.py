@@ -107,3 +107,12 @@ def test_the_expected_recovery_counts_the_heirs_cores(hosts, runs):
     replays_s = [0.02 * status.saved_step for status in own]
     expected_s = max(status.units["u1"].expected_recovery_s for status in own)
     assert expected_s == pytest.approx(1.8 + max(sum(replays_s) / (hosts - 1), *replays_s), rel=0.1)
+
+
+def test_a_copy_that_only_moves_gives_way_from_the_start():
+    world, (log,), home = started(exact_state=False)
+    home.agent.draining = True
+    world.until(lambda: log.status().moves)
+    taker = world.hosts[log.status().units["u1"].host]
+    assert [worker.caught_up_step for worker in taker.workers] == [0]
+    check(world, log)

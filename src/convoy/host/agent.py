@@ -9,6 +9,7 @@ from convoy.host.library import Library
 from convoy.host.meter import Meter
 from convoy.host.places import Places
 from convoy.host.seats import Seats
+from convoy.host.shedding import Shedding
 from convoy.host.shell import Shell
 from convoy.host.snapshotting import take_due
 from convoy.host.tenant import Tenant
@@ -43,6 +44,7 @@ class Agent:
         self.meter = Meter(config.scout_cores)
         self.places = Places(config.cores, config.memory_bytes, self._refusal)
         self._seats = Seats(config, shell)
+        self._shedding = Shedding(config.cores)
         self.draining = False
         self.tenants: dict[str, Tenant] = {}
         self._by_run: dict[str, list[Tenant]] = {}
@@ -100,6 +102,8 @@ class Agent:
                 self._pulses[broker] = message.sent_s - self.shell.now_s()
                 self._heir_cores = message.heir_cores or self.config.cores
                 self._seats.note_pulse(broker)
+                if message.level:
+                    self._shedding.note_level(message.level, self.shell.now_s())
                 if first:
                     self._report(broker)
             case Tally():
@@ -241,6 +245,7 @@ class Agent:
         for tenant in list(self.tenants.values()):
             # Time that this host spent paused does not count against a model.
             tenant.tick(min(elapsed_s, 2 * TICK_S), crowd)
+        self._shed(elapsed_s, crowd)
         take_due([tenant.snapshotting for tenant in self.tenants.values()], crowd, self.config, now_s)
         if self.draining:
             for place, broker in list(self._reservations.values()):
@@ -255,6 +260,11 @@ class Agent:
             if strays:
                 self.shell.send(broker, Strays(strays))
 
+    def _shed(self, elapsed_s: float, crowd: Crowd) -> None:
+        tenants = {tenant.burden: tenant for tenant in self.tenants.values()}
+        for burden, taker in self._shedding.tick(tenants, elapsed_s, self.shell.now_s()):
+            tenants[burden].tell_outlook(crowd, taker)
+
     def _report(self, broker: str) -> None:
         offset_s, meter, started = self._pulses[broker], self.meter, self.places.started
         load = Load(0.0 if offset_s is None else self.shell.now_s() + offset_s)
@@ -263,7 +273,7 @@ class Agent:
             started.memory_bytes,
         )
         load.busy_cores, load.slowdown, load.lag_s = meter.busy_cores, meter.slowdown, meter.lag_s
-        load.wanted_cores = meter.wanted_cores
+        load.wanted_cores, load.steady_cores = meter.wanted_cores, self._shedding.steady_cores
         load.units, load.draining = self.units, self.draining
         load.step_cpu_s, load.scout_cpu_s = meter.step_cpu_s, meter.scout_cpu_s
         self.shell.send(broker, load)

@@ -43,7 +43,7 @@ class Stepper:
         cpu_s: Callable[[], float],
         caught_up: Callable[[], None] = lambda: None,
     ) -> None:
-        """`caught_up` is called once: when its next step is new to the master, and before any scout."""
+        """`caught_up` is called once: when no run waits for its replay any longer, and before any scout."""
         self._copy, self._turn, self._spec = create.start.copy, create.start.turn, create.spec
         self._send = send
         self._cpu_s = cpu_s
@@ -55,7 +55,7 @@ class Stepper:
         self._step_cost_s = 0.0
         self.close: Callable[[], None] = lambda: None
         self._caught_up: Callable[[], None] | None = caught_up
-        self._held_step = create.start.held_step
+        self._held_step = 0 if create.start.moving else create.start.held_step
         self._keep_from(1)
         self._note_progress()
         with self._loading():

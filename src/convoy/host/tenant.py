@@ -12,9 +12,11 @@ from convoy.fmi.model import Model
 from convoy.host.config import chosen
 from convoy.host.crowd import Crowd
 from convoy.host.dues import Dues
+from convoy.host.gauge import Gauge
 from convoy.host.meter import ANSWER_CPU_S
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Saved, ToWorker
 from convoy.host.second_chance import SecondChance
+from convoy.host.shedding import Burden
 from convoy.host.snapshotting import Snapshotting
 from convoy.wire.hosting import Message
 from convoy.wire.stepping import (
@@ -60,7 +62,8 @@ class Tenant:
         self._calls, self._stuck_s, self._stuck_cpu_s = 0, 0.0, 0.0
         self._guessed_s = 0.0  # when the latest guess came
         self._initialising_s = 0.0
-        self._outlook_s, self._cpu_s = shell.now_s(), 0.0  # when its master last heard its cost, and since
+        self._outlook_s = shell.now_s()  # when its master last heard its cost
+        self.burden = Burden(Gauge(start.cores), first=start.beginning is None)
         self._reference: str | None = None
         create = Create(start, place.spec, models, self._restoring)
         if self._restoring:
@@ -119,10 +122,12 @@ class Tenant:
             if type(message) is Outputs:
                 meter.step_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
+                self.burden.gauge.note_block(replay=message.first_step <= self._start.held_step)
                 if message.cpu_s:
                     self.snapshotting.note_steps(message.first_step, message.count, message.cpu_s)
             elif type(message) is Scouted:
                 message.held_s = now_s - self._guessed_s
+                self.burden.has_scouted = True
                 meter.scout_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
             elif type(message) is Saved:
@@ -140,7 +145,7 @@ class Tenant:
                 self._tell(replace(message.failed, reference=self._reference))
                 continue
             self._tell(message)
-        self._cpu_s += self._dues.note_answers(messages, cpu_s, now_s) + cpu_s + ANSWER_CPU_S
+        self.burden.gauge.note_answer(cpu_s + ANSWER_CPU_S, self._dues.note_answers(messages, cpu_s, now_s))
 
     def _record_failure(self, step: int, detail: str) -> str:
         return self.record("failed", step=step, detail=detail, log=self._worker.output())
@@ -169,12 +174,15 @@ class Tenant:
         if self._second_chance and self._second_chance.is_due(step, self._initialising_s):
             self._tell(Lost(self.place.copy))
             self._agent.evict(self)
-        elif step > 0 and (span_s := self._shell.now_s() - self._outlook_s) >= _OUTLOOK_S:
-            recovery_s = round(self._initialising_s + self.snapshotting.recovery_s, 2)
-            replay_s = self.snapshotting.replay_s
-            crowded_s = round(crowd.shared_s(replay_s) - replay_s, 2)
-            self._tell(Outlook(self.place.copy, recovery_s, self._cpu_s / span_s, crowded_s))
-            self._outlook_s, self._cpu_s = self._outlook_s + span_s, 0.0
+        elif step > 0:
+            self.burden.recovery_s = round(self._initialising_s + self.snapshotting.recovery_s, 2)
+            if self._shell.now_s() - self._outlook_s >= _OUTLOOK_S:
+                self.tell_outlook(crowd)
+
+    def tell_outlook(self, crowd: Crowd, move_to: str | None = None) -> None:
+        self._outlook_s, burden, replay_s = self._shell.now_s(), self.burden, self.snapshotting.replay_s
+        crowded_s = round(crowd.shared_s(replay_s) - replay_s, 2)
+        self._tell(Outlook(self.place.copy, burden.recovery_s, burden.gauge.cores, crowded_s, move_to))
 
     def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:
         """Loses a worker that has been too long in one call of a model, or silent between calls."""

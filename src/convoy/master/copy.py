@@ -25,9 +25,10 @@ class Copy:
     restored_step: int | None = None  # None until it has been created
     may_restore: bool = False
     standby: bool = False  # a successor that takes over only if the silent host proves dead
-    cores: float = 0.0  # that it uses, or would if its host had them
+    cores: float = 0.0  # that it wants at its run's pace
     recovery_s: float | None = None  # how long its host expects that rebuilding it would take
     crowded_s: float = 0.0  # and how much longer if that host died
+    move_to: str | None = None  # where its host has asked that it go
 
     @property
     def from_snapshot(self) -> bool:

@@ -116,7 +116,7 @@ class Crew:
                 self.changed = True
 
     def _tend(self, node: Node) -> None:
-        copy, now_s, random = node.copy, self._context.now_s, self._context.hosts.random
+        copy, now_s = node.copy, self._context.now_s
         if copy is None:
             if now_s >= self.histories[node].retry_s:
                 self._rebuild(node)
@@ -128,10 +128,8 @@ class Crew:
         elif copy.session != copy.host.session:
             if copy.host.connected:
                 self._roster.attach(copy)
-        elif node.successor is None and moves.is_due(copy, TEND_S, now_s, random):
-            node.successor = self._start(
-                node, moves.destinations(copy, self._candidates(node), now_s, random)
-            )
+        elif node.successor is None and moves.is_due(copy):
+            node.successor = self._start(node, moves.destinations(copy, self._candidates(node), now_s))
 
     def _start_standby(self, copy: Copy) -> None:
         node, quiet_s = copy.node, copy.host.quiet_s - _HEARD_S
@@ -172,9 +170,11 @@ class Crew:
         snapshot_step = max(self._flow.saved_step - SNAPSHOT_MARGIN_STEPS, 0)
         beginning = self.exchange.beginnings[node.index]
         start = Start(copy.name, copy.turn, copy.may_restore, beginning, snapshot_step, node.real)
-        moving = node.copy and node.copy is not copy and node.copy.host.quiet_s < _SUSPECT_S
+        if node.copy and node.copy is not copy:
+            start.cores = copy.cores = node.copy.cores
+            start.moving = node.copy.host.quiet_s < _SUSPECT_S
         # Only one, since the snapshot that the vault lists may be damaged.
-        start.second_chance = not moving and self.histories[node].lost_on.total() <= 1
+        start.second_chance = not start.moving and self.histories[node].lost_on.total() <= 1
         self._roster.send(copy, start)
         return copy
 

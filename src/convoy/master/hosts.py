@@ -7,7 +7,7 @@ from random import Random
 
 from convoy.master import packing
 from convoy.scenario.plan import Group, Plan, UnitSpec
-from convoy.wire.hosting import Load, Offer, Offered, Pulse
+from convoy.wire.hosting import Level, Load, Offer, Offered, Pulse
 from convoy.wire.status import HostStatus
 
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
@@ -47,8 +47,6 @@ class Host:
     # As `moves.review` last judged it:
     lagging_reviews: int = 0
     slow_until_s: float = float("-inf")
-    leaving_per_s: float = 0.0  # the share of its groups that should move away
-    spare_cores: float = 0.0  # how far it is below its supplier's mean load
 
     @property
     def reachable(self) -> bool:
@@ -63,6 +61,12 @@ class Host:
     def lag_s(self) -> float:
         """What it adds to each exchange, beyond the work itself."""
         return self.late_s + self.load.lag_s
+
+    @property
+    def steady_share(self) -> float:
+        """Of its cores, what its groups want. An agent of release 0.2 counts their replays in."""
+        load = self.load
+        return (load.wanted_cores if load.steady_cores is None else load.steady_cores) / self.offer.cores
 
     def runs(self, group: Group) -> bool:
         return self._seats([_version(unit) for unit in group.spec.units])
@@ -154,9 +158,9 @@ class Hosts:
         del self._by_name[host.name]
         self.by_supplier[host.supplier].remove(host)
 
-    def pulse(self, host: Host, now_s: float) -> Pulse:
+    def pulse(self, host: Host, now_s: float, level: Level | None = None) -> Pulse:
         others = (other for other in self.by_supplier[host.supplier] if other is not host)
-        return Pulse(now_s, sum(h.offer.cores for h in others if h.reachable and not h.load.draining))
+        return Pulse(now_s, sum(h.offer.cores for h in others if h.reachable and not h.load.draining), level)
 
     def candidates(self, group: Group, avoid: Container[str] = ()) -> list[Host]:
         """The hosts that would take the group now."""

@@ -54,11 +54,11 @@ class Masters:
         self._ticks += 1
         if now_s - self._pulse_s >= _PULSE_S:
             self._pulse_s = now_s
-            for host in self.hosts:
-                if host.connected:
-                    self._context.send(host.name, self.hosts.pulse(host, now_s))
             for hosts in self.hosts.by_supplier.values():
-                moves.review(hosts, now_s)
+                levels = moves.review(hosts, now_s)
+                for host in hosts:
+                    if host.connected:
+                        self._context.send(host.name, self.hosts.pulse(host, now_s, levels.get(host)))
             self.forget_hosts(self.hosts.long_gone())
             for job, epoch, log in list(self._unreadable.values()):
                 self.lead(job, epoch, log, now_s)

@@ -1,86 +1,112 @@
 """When groups should leave a host, and for which other.
 
-Masters share no view, so none of them picks "the" group to move. Each works out from the hosts' reports
-what share of a host's groups should leave each second, and lets each of its own go with that chance.
+Masters share no view but the hosts' reports. From those each can tell that a host is draining or slow, and
+move its own groups off it. A host that is only busy names those that should leave (host/shedding.py).
 """
 
-from random import Random
 from statistics import median
+from zlib import crc32
 
 from convoy.master.copy import Copy
 from convoy.master.hosts import Host
+from convoy.wire.hosting import Level, Taker
+from convoy.wire.stepping import Outlook
 
-_SETTLE_S = 10.0  # a copy stays at least this long
-_DEAREST_S = 10.0  # a group that would take longer to catch up is not moved just to even out load
+_MOST_TAKERS = 8
+_LEAST_LEFT_S = 10.0  # a run that will end sooner after a move gains nothing by it
 
 _BUSIER = 1.1  # than the supplier's mean, and...
 _BUSIER_SHARE = 0.03  # ...by this share of its cores
-_EVEN_OUT_S = 10.0  # the time over which the excess is moved
-
+_AS_BUSY = 0.9
 _SLOWER = 2.5  # times the lag of the supplier's other hosts, and...
 _SLOWER_ROUND_TRIPS = 0.1  # ...by this much
 _SLOWER_S = 0.003
-_SLOW_REVIEWS = 4  # in a row
-_FLEE_S = 3.0
+_DOUBT_REVIEWS = 3  # a host may lag in so many, and then...
+_FLIGHT_REVIEWS = 3  # ...loses all its groups over so many more
 _PROBATION_S = 120.0  # an emptied host cannot show that it is still slow
 
 
-def review(hosts: list[Host], now_s: float) -> None:
-    """Judge one supplier's hosts against each other. Call it every second."""
-    for host in hosts:
-        host.leaving_per_s = host.spare_cores = 0.0
+def review(hosts: list[Host], now_s: float) -> dict[Host, Level]:
+    """Judge one supplier's hosts against each other. Call it every second. Gives what to tell the busier."""
     hosts = [host for host in hosts if host.reachable and not host.load.draining]
     sound = [host for host in hosts if not host.slow_until_s > now_s]
-    if len(hosts) < 2 or not sound:
-        return
-    mean_share = sum(host.load.wanted_cores for host in sound) / sum(host.offer.cores for host in sound)
-    working = sorted((host for host in sound if host.load.units), key=lambda host: host.lag_s) or sound
+    _find_slow(hosts, sound, now_s)
+    return _levels([host for host in hosts if not _fleeing_share(host)], now_s)
+
+
+def _find_slow(hosts: list[Host], sound: list[Host], now_s: float) -> None:
+    cores = sum(host.offer.cores for host in sound) or 1.0
+    mean_wanted = sum(host.load.wanted_cores for host in sound) / cores
+    mean_busy = sum(host.load.busy_cores for host in sound) / cores
+    working = [host for host in sound if host.load.units]
     for host in hosts:
-        share = host.load.wanted_cores / host.offer.cores
-        busier = share > max(mean_share * _BUSIER, mean_share + _BUSIER_SHARE)
-        others = [other.lag_s for other in working if other is not host] or [0.0]
+        others = [other.lag_s for other in working if other is not host]
         margin_s = max(_SLOWER_S, _SLOWER_ROUND_TRIPS * host.round_trip_s)
-        # A host that lags because it has more than its share is not slow, and keeps the rest.
-        overloaded = busier and share / max(host.load.slowdown, 1.0) > mean_share * _BUSIER
-        lagging = host.lag_s > _SLOWER * median(others) + margin_s and not overloaded and len(working) > 1
-        host.lagging_reviews = host.lagging_reviews + 1 if lagging else 0
-        if host.lagging_reviews >= _SLOW_REVIEWS:
+        # Work piles up on a slow host too. One that lags because it has more than its share also does more.
+        worth = host.offer.cores * max(host.load.slowdown, 1.0)
+        wants_more = host.load.wanted_cores / worth > max(mean_wanted * _BUSIER, mean_wanted + _BUSIER_SHARE)
+        overloaded = wants_more and host.load.busy_cores / worth >= mean_busy * _AS_BUSY
+        if others and host.lag_s > _SLOWER * median(others) + margin_s and not overloaded:
+            host.lagging_reviews = min(host.lagging_reviews + 1, _DOUBT_REVIEWS + _FLIGHT_REVIEWS)
+        else:
+            host.lagging_reviews = host.lagging_reviews - 1 if _fleeing_share(host) else 0
+        if _fleeing_share(host):
             host.slow_until_s = now_s + _PROBATION_S
-            host.leaving_per_s = 1 / _FLEE_S
-        elif busier:
-            host.leaving_per_s = (1 - mean_share / share) / _EVEN_OUT_S
-        elif host in sound:
-            host.spare_cores = max(mean_share - share, 0.0) * host.offer.cores
 
 
-def is_due(copy: Copy, elapsed_s: float, now_s: float, random: Random) -> bool:
+def _fleeing_share(host: Host) -> float:
+    """Of its groups, those that should have left by now."""
+    return max(host.lagging_reviews - _DOUBT_REVIEWS, 0) / _FLIGHT_REVIEWS
+
+
+def _levels(hosts: list[Host], now_s: float) -> dict[Host, Level]:
+    """Deals each host below the mean to one above it, so that no two fill the same."""
+    shares = {host: host.steady_share for host in hosts}
+    sound = [host for host in hosts if not host.slow_until_s > now_s]
+    if not sound:
+        return {}
+    mean = sum(shares[host] * host.offer.cores for host in sound) / sum(host.offer.cores for host in sound)
+    excess = {host: share - mean for host, share in shares.items() if share > mean}
+    levels = {host: Level(mean, shares[host], []) for host in excess}
+    for taker in sorted((host for host in sound if shares[host] < mean), key=shares.__getitem__):
+        givers = (
+            host
+            for host, level in levels.items()
+            if len(level.takers) < _MOST_TAKERS and not host.models.keys().isdisjoint(taker.models)
+        )
+        if giver := max(givers, key=excess.__getitem__, default=None):
+            levels[giver].takers.append(Taker(taker.name, taker.offer.cores, shares[taker]))
+            excess[giver] -= (mean - shares[taker]) * taker.offer.cores / giver.offer.cores
+    return levels
+
+
+def note_outlook(copy: Copy, outlook: Outlook, steps_left: int, steps_per_s: float) -> None:
+    copy.recovery_s, copy.cores, copy.crowded_s = outlook.recovery_s, outlook.cores, outlook.crowded_s
+    if outlook.move_to and steps_left > steps_per_s * (outlook.recovery_s + _LEAST_LEFT_S):
+        copy.move_to = outlook.move_to
+
+
+def is_due(copy: Copy) -> bool:
     host = copy.host
     if not copy.attached or not host.reachable:
         return False
-    if host.load.draining:
-        return True
-    if not host.leaving_per_s or random.random() > host.leaving_per_s * elapsed_s:
-        return False
-    return host.slow_until_s > now_s or (
-        now_s - copy.placed_s > _SETTLE_S and copy.recovery_s is not None and copy.recovery_s < _DEAREST_S
-    )
+    place_in_line = crc32(copy.name.encode()) / 2**32
+    return host.load.draining or copy.move_to is not None or place_in_line < _fleeing_share(host)
 
 
-def destinations(copy: Copy, candidates: list[Host], now_s: float, random: Random) -> list[Host]:
-    here = copy.host
+def destinations(copy: Copy, candidates: list[Host], now_s: float) -> list[Host]:
+    """For a copy that `is_due`. Its host's wish gets one try."""
+    here, wish = copy.host, copy.move_to
+    copy.move_to = None
     others = [host for host in candidates if host is not here]
     if here.load.draining:
         return others
-    if here.slow_until_s > now_s:
-        return [host for host in others if host.slow_until_s <= now_s]
-    # Moving a group that nearly fills the gap would only turn the imbalance around.
-    share = here.load.wanted_cores / here.offer.cores
-    roomy = [
-        host
-        for host in others
-        if host.spare_cores and (host.load.wanted_cores + 1.5 * copy.cores) / host.offer.cores < share
-    ]
-    return random.choices(roomy, [host.spare_cores for host in roomy]) if roomy else []
+    sound = [host for host in others if host.slow_until_s <= now_s]
+    if wish is None:
+        return sound
+    # The host that it names may lack this group's models.
+    roomy = [h for h in sound if h.steady_share + copy.cores / h.offer.cores < here.steady_share]
+    return [host for host in roomy if host.name == wish] or roomy
 
 
 def takeover_steps(successor: Copy, steps_per_s: float) -> float:

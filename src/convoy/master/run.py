@@ -4,7 +4,7 @@ from collections import Counter
 
 import msgspec
 
-from convoy.master import report
+from convoy.master import moves, report
 from convoy.master.context import Context
 from convoy.master.copy import Copy
 from convoy.master.crew import Crew
@@ -193,8 +193,7 @@ class Run:
                 crew.shun(copy)
                 crew.replace(copy)
             case Outlook():
-                copy.recovery_s, copy.cores = message.recovery_s, message.cores
-                copy.crowded_s = message.crowded_s
+                moves.note_outlook(copy, message, self.flow.end_step - node.real, self.saver.steps_per_s)
 
     def _take_loss(self, crew: Crew, copy: Copy, lost: Lost) -> None:
         node = copy.node

@@ -50,6 +50,21 @@ class Load(Message):
     draining: bool = False
     step_cpu_s: Amount = 0.0
     scout_cpu_s: Amount = 0.0
+    steady_cores: Amount | None = None  # what its groups want at their runs' pace, without replays
+
+
+class Taker(Struct, array_like=True, frozen=True):
+    name: str
+    cores: float
+    share: float  # of those, that its groups want
+
+
+class Level(Struct, array_like=True):
+    """For a host above its supplier's mean load: that mean, and the emptier hosts that it may fill."""
+
+    mean_share: float
+    own_share: float  # at the same time
+    takers: list[Taker]
 
 
 class Pulse(Message):
@@ -57,6 +72,7 @@ class Pulse(Message):
 
     sent_s: float
     heir_cores: Amount = 0.0  # of the supplier's other hosts, which would take this one's groups
+    level: Level | None = None
 
 
 class Brokers(Message):

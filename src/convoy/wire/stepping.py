@@ -64,6 +64,8 @@ class Start(ForCopy):
     snapshot_step: int = 0  # the latest step whose snapshot may be restored
     held_step: int = 0  # the master holds the group's rows up to here, so the copy is catching up until then
     second_chance: bool = False  # if it gets no snapshot, it may answer with Lost once the vault has one
+    cores: Amount = 0.0  # that the group's other copy wants
+    moving: bool = False  # that one is at work, so no run waits for this one to catch up
 
 
 class Exchange(ForCopy):
@@ -186,11 +188,12 @@ class Lost(ForCopy):
 
 
 class Outlook(ForCopy):
-    """How long rebuilding this copy would take now, and the CPU that it has used lately."""
+    """How long rebuilding this copy would take now, and the CPU that it wants."""
 
     recovery_s: Amount
     cores: Amount
     crowded_s: Amount = 0.0  # how much longer, if all its host's copies were rebuilt at once
+    move_to: Remark | None = None  # its host asks to be rid of it, and names one that has room
 
 
 class Strays(Message):

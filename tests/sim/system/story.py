@@ -32,7 +32,6 @@ SMALL_LIMITS = {
     "convoy.master.sheet._READ_BYTES": 1,
     "convoy.master.window._FIRST_STEPS": 16,
     "convoy.master.window._LONG_REST": 32,
-    "convoy.master.moves._SETTLE_S": 1.0,
     "convoy.master.crew._MOVE_S": 3.0,
     "convoy.master.crew._STANDBY_FROM_S": 0.0,
     "convoy.host.snapshotting._ORIGIN_FROM_BYTES": 0,

@@ -1,0 +1,36 @@
+"""What one copy costs its host at its run's pace."""
+
+_SPAN_S = 8.0  # of the mean
+_TOLD_S = 2.0  # the weight of what an earlier copy cost
+_PAUSE_S = 2.0  # between two ticks: the host was stopped
+
+# A copy that has work for this share of the time takes whatever CPU is left, so its use says nothing. As a
+# whole core, it would drive all its neighbours away, only for them to return once it has caught up.
+_HUNGRY, _HUNGRY_CORES = 0.8, 0.5
+
+
+class Gauge:
+    """A replay says nothing about that, so a rebuilt copy goes by its predecessor's cost until it is live."""
+
+    def __init__(self, told_cores: float) -> None:
+        self.cores = told_cores
+        self.measured_s = 0.0
+        self._told_s = _TOLD_S if told_cores else 0.0
+        self._cpu_s = self._starved_s = 0.0  # since the last tick
+        self._live = self._whole = False  # at its latest block; and ever since the last tick
+
+    def note_block(self, replay: bool) -> None:
+        self._live = not replay
+        self._whole &= self._live
+
+    def note_answer(self, cpu_s: float, starved_s: float) -> None:
+        self._cpu_s += cpu_s
+        self._starved_s += starved_s
+
+    def tick(self, elapsed_s: float) -> None:
+        if self._whole and elapsed_s < _PAUSE_S:
+            self.measured_s += elapsed_s
+            weight = elapsed_s / min(self._told_s + self.measured_s, _SPAN_S)
+            hungry = self._cpu_s + self._starved_s > _HUNGRY * elapsed_s
+            self.cores += ((_HUNGRY_CORES if hungry else self._cpu_s / elapsed_s) - self.cores) * weight
+        self._cpu_s, self._starved_s, self._whole = 0.0, 0.0, self._live

@@ -1,0 +1,110 @@
+"""Which groups a host asks to have moved, when it has more than its share of its supplier's work.
+
+Only the host sees all its groups, whoever their masters are. Brokers tell it the supplier's mean load and
+which emptier hosts are its to fill, and it names the fewest groups that make up the difference.
+"""
+
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+
+from convoy.host.gauge import Gauge
+from convoy.wire.hosting import Level, Taker
+
+_KNOWN_S = 1.4  # a group is measured for so long before it leaves
+_NEW_S = 10.0  # so long a first placement is a guess, and next to free to undo
+_NEW_BUSIER = 1.03  # than the mean, and...
+_DOUBT = 0.5  # ...by this share of what groups with scouts cost, as their windows have not settled
+_BUSIER = 1.1  # for all other groups, which leave only once...
+_PATIENCE_S = 3.0  # ...the excess has added up to so much work for each core
+_DEAREST_S = 10.0  # a group that would take longer to catch up is not moved just to even out load
+_LEAST_SHARE = 0.005  # of its cores: a smaller excess is none
+_LEAST_CORES = 0.001  # of a group
+_OVERSHOOT = 1.5  # a group that nearly fills the gap between two hosts would only turn it around
+
+_LEVEL_S = 1.5  # a level that no broker has repeated for so long no longer holds
+_REST_S = 1.5  # until the levels show a move
+_AGAIN_S = 60.0  # a group that its master has left here is not named sooner
+
+
+@dataclass(slots=True, eq=False)
+class Burden:
+    """A copy, as far as shedding goes."""
+
+    gauge: Gauge
+    first: bool  # of its group
+    recovery_s: float = 0.0
+    has_scouted: bool = False
+    named_s: float = float("-inf")
+
+    @property
+    def is_new(self) -> bool:
+        return self.first and self.gauge.measured_s < _NEW_S
+
+    def is_leaving(self, now_s: float) -> bool:
+        return now_s < self.named_s + 2 * (_REST_S + self.recovery_s)
+
+    def may_leave(self, now_s: float) -> bool:
+        worthwhile = self.gauge.cores >= _LEAST_CORES and self.recovery_s < _DEAREST_S
+        return worthwhile and self.gauge.measured_s > 0 and now_s >= self.named_s + _AGAIN_S
+
+
+class Shedding:
+    def __init__(self, cores: float) -> None:
+        self._cores = cores
+        self.steady_cores = 0.0  # the sum of its copies' gauges
+        self._level: Level | None = None
+        self._level_s = self._rest_until_s = float("-inf")
+        self._excess_s = 0.0
+
+    def note_level(self, level: Level, now_s: float) -> None:
+        self._level, self._level_s = level, now_s
+
+    def tick(self, burdens: Collection[Burden], elapsed_s: float, now_s: float) -> list[tuple[Burden, str]]:
+        """Reads the gauges. Gives the copies that should leave now, each with the host to go to."""
+        for burden in burdens:
+            burden.gauge.tick(elapsed_s)
+        self.steady_cores = sum(burden.gauge.cores for burden in burdens)
+        level = self._level
+        if level is None or now_s > self._level_s + _LEVEL_S:
+            self._excess_s = 0.0
+            return []
+        # While all hosts fill up, each is ahead of the mean of a moment ago.
+        share = min(self.steady_cores / self._cores, level.own_share)
+        busier = share > level.mean_share * _BUSIER
+        self._excess_s = self._excess_s + (share - level.mean_share) * elapsed_s if busier else 0.0
+        if self._level_s < self._rest_until_s or any(burden.is_leaving(now_s) for burden in burdens):
+            return []
+        overdue = self._excess_s >= _PATIENCE_S
+        free = [burden for burden in burdens if (overdue or burden.is_new) and burden.may_leave(now_s)]
+        doubt = _DOUBT * sum(burden.gauge.cores for burden in burdens if burden.has_scouted) / self._cores
+        enough = level.mean_share * _BUSIER if overdue else level.mean_share * _NEW_BUSIER + doubt
+        leavers = list(self._pick(free, share, level, max(enough, level.mean_share + _LEAST_SHARE)))
+        if any(burden.gauge.measured_s < _KNOWN_S for burden, _ in leavers):
+            return []  # or several small groups would go in its stead
+        for burden, _ in leavers:
+            burden.named_s, self._rest_until_s, self._excess_s = now_s, now_s + _REST_S, 0.0
+        return leavers
+
+    def _pick(
+        self, free: list[Burden], share: float, level: Level, enough: float
+    ) -> Iterator[tuple[Burden, str]]:
+        """Each time, the move that most lowers the busier of its two hosts, and of equals the least."""
+        shares = {taker: taker.share for taker in level.takers}
+
+        def peak(move: tuple[Burden, Taker]) -> tuple[float, float]:
+            cores, taker = move[0].gauge.cores, move[1]
+            return max(
+                share - cores / self._cores, shares[taker] + cores / taker.cores, level.mean_share
+            ), cores
+
+        while shares and share > enough:
+            taker = min(shares, key=shares.__getitem__)
+            room_cores = (share - shares[taker]) * taker.cores / _OVERSHOOT
+            if moves := [(burden, taker) for burden in free if burden.gauge.cores < room_cores]:
+                burden, _ = min(moves, key=peak)
+                free.remove(burden)
+                share -= burden.gauge.cores / self._cores
+                shares[taker] += burden.gauge.cores / taker.cores
+                yield burden, taker.name
+            else:
+                del shares[taker]

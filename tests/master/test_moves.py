@@ -1,0 +1,218 @@
+"""Groups leave busy and slow hosts, under several masters, and stay where a move would gain nothing."""
+
+from random import Random
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from support.loaded import Loaded
+
+from convoy.host.gauge import Gauge
+from convoy.host.shedding import Burden, Shedding
+from convoy.master import moves
+from convoy.master.hosts import Host
+from convoy.wire.hosting import Level, Load, Offer, Taker
+
+ENDLESS = 10**6
+
+
+def loaded(runs=12, steps=ENDLESS, cost_s=0.002, **layout):
+    """Hosts whose groups cost the same, and are no longer new."""
+    world = Loaded(**layout)
+    for _ in range(runs):
+        world.loop(steps, cost_s)
+    world.run(12)
+    return world
+
+
+def runs_on(world, host):
+    return [log for log in world.logs if world.host_of(log) is host]
+
+
+def set_costs(world, logs, cost_s):
+    world.costs_s.update({log.job.id: cost_s for log in logs})
+
+
+@pytest.mark.parametrize(("seed", "masters"), [(0, 1), (1, 3), (2, 12)])
+def test_a_first_placement_that_proves_wrong_is_mended_at_once_by_a_few_costly_groups(seed, masters):
+    world, random = Loaded(seed, masters), Random(seed)
+    for _ in range(36):
+        world.loop(ENDLESS, random.uniform(0.0001, 0.0005))
+    world.run(0.5)
+    costly = runs_on(world, world.ash[0])[:3]
+    set_costs(world, costly, 0.008)
+    world.run(5)
+    assert world.spread(4) < 1.15
+    assert world.moves() <= 6 and len({world.host_of(log) for log in costly}) == 3
+    world.check_rows()
+
+
+def test_an_excess_that_passes_moves_nothing_and_one_that_lasts_does():
+    world = loaded()
+    before, logs = world.moves(), runs_on(world, world.ash[0])
+    set_costs(world, logs, 0.008)
+    world.run(4)
+    set_costs(world, logs, 0.002)
+    world.run(15)
+    assert world.moves() == before
+    set_costs(world, logs, 0.008)
+    assert world.until(lambda: world.moves() > before) < 30
+
+
+def test_groups_that_take_all_the_cpu_they_get_soon_have_a_core_each():
+    world = Loaded(hosts=1)
+    hungry = [world.reader(3000, 0.02, "elm") for _ in range(3)]
+    world.run(12)
+    world.add_host()
+    world.add_host()
+    assert world.until(lambda: len({world.host_of(log) for log in hungry}) == 3) < 10
+
+
+def test_a_host_that_joins_gets_its_share():
+    world = loaded(cost_s=0.008, hosts=2)
+    joiner = world.add_host()
+    world.until(lambda: len(runs_on(world, joiner)) >= 3, 30)
+    world.run(10)
+    assert len(runs_on(world, joiner)) <= 4
+    world.check_rows()
+
+
+@pytest.mark.parametrize(("steps", "moved"), [(240, False), (600, True)])
+def test_a_run_that_is_about_to_end_is_not_moved(steps, moved):
+    world = Loaded(hosts=1)
+    for _ in range(4):
+        world.loop(steps, 0.005)
+    world.run(5)
+    world.add_host()
+    world.finish()
+    assert bool(world.moves()) == moved
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_every_group_has_left_a_slow_host_by_a_deadline(seed):
+    world = loaded(runs=30, cost_s=0.0005, seed=seed)
+    host = world.ash[0]
+    host.slow("stopped")
+    assert world.until(lambda: not host.agent.tenants) < 14
+    world.run(5)
+    assert not host.agent.tenants and not any(log.status().recoveries for log in world.logs)
+    world.check_rows()
+
+
+def test_groups_go_to_another_host_if_the_emptiest_cannot_run_them():
+    world = loaded(cost_s=0.008, hosts=2)
+    full, joiner = world.add_host(), world.add_host()
+    full.seats = 0
+    world.until(lambda: runs_on(world, joiner), 30)
+    assert not full.agent.tenants
+
+
+# The parts
+
+
+def host(name, steady=0.5, lag_s=0.0, cores=1.0, models=("toy",), **load):
+    figures = {"steady_cores": steady, "wanted_cores": steady, "busy_cores": steady} | load
+    known = Host(name, "ash", connected=True, offer=Offer([], cores, 0), models=dict.fromkeys(models))
+    known.load = Load(0.0, lag_s=lag_s, units=1, **figures)
+    return known
+
+
+def is_found_slow(suspect):
+    hosts = [suspect, host("b"), host("c")]
+    for now_s in range(4):
+        moves.review(hosts, now_s)
+    return suspect.slow_until_s > 4
+
+
+def test_a_host_that_lags_is_slow_unless_it_wants_more_than_the_others_and_does_as_much():
+    assert is_found_slow(host("a", lag_s=0.05))
+    assert is_found_slow(host("a", 3.0, lag_s=0.05, busy_cores=0.2))
+    assert not is_found_slow(host("a", 3.0, lag_s=0.05, busy_cores=1.0))
+    assert not is_found_slow(host("a"))
+
+
+def test_a_host_that_lags_now_and_then_is_not_slow():
+    hosts = [host("a"), host("b"), host("c")]
+    for now_s in range(20):
+        hosts[0].load.lag_s = 0.05 if now_s % 4 else 0.0
+        moves.review(hosts, now_s)
+    assert hosts[0].slow_until_s < 0
+
+
+def test_each_emptier_host_is_dealt_to_one_busier_host_that_shares_a_model_with_it():
+    hosts = [host("a", 0.9), host("b", 0.7), host("c", 0.1), host("d", 0.3), host("e", 0.0, models=["other"])]
+    levels = moves.review(hosts, 0.0)
+    assert {h.name: [taker.name for taker in level.takers] for h, level in levels.items()} == {
+        "a": ["c"],
+        "b": ["d"],
+    }
+
+
+def test_an_agent_of_the_last_release_is_judged_by_the_load_that_it_reports():
+    old = host("old")
+    old.load = msgspec.msgpack.decode(
+        msgspec.msgpack.encode(["Load", 0.0, 0.0, 0, 0.9, 0.9, 1.0, 0.0, 1, False, 0.0, 0.0]), type=Load
+    )
+    assert list(moves.review([old, host("new")], 0.0)) == [old]
+
+
+def test_neither_a_replay_nor_a_pause_changes_what_a_group_counts_as():
+    gauge = Gauge(0.1)
+    for replay, cpu_s in (True, 0.5), (True, 0.5), (False, 0.4), (False, 0.05):
+        gauge.note_block(replay)
+        gauge.note_answer(cpu_s, 0.0)
+        gauge.tick(0.5)
+    gauge.tick(10.0)
+    assert gauge.cores == pytest.approx(0.1)
+
+
+@pytest.mark.parametrize(("starved_s", "cores"), [(0.1, 0.2), (0.4, 0.5)])
+def test_a_group_counts_as_what_it_uses_unless_it_cannot_keep_up(starved_s, cores):
+    gauge = Gauge(0.0)
+    for _ in range(3):
+        gauge.note_block(replay=False)
+        gauge.note_answer(0.1, starved_s)
+        gauge.tick(0.5)
+    assert gauge.cores == pytest.approx(cores)
+
+
+def new_burden(cores, recovery_s=0.0):
+    burden = Burden(Gauge(cores), first=True, recovery_s=recovery_s)
+    burden.gauge.measured_s = 2.0
+    return burden
+
+
+def test_a_group_that_would_take_long_to_catch_up_stays():
+    dear, cheap, shedding = new_burden(0.3, recovery_s=11.0), new_burden(0.2), Shedding(1.0)
+    shedding.note_level(Level(0.25, 0.5, [Taker("b", 1.0, 0.0)]), 0.0)
+    assert shedding.tick([dear, cheap], 0.5, 0.0) == [(cheap, "b")]
+
+
+@pytest.mark.parametrize(("has_scouted", "leavers"), [(False, 1), (True, 0)])
+def test_what_scouts_cost_at_first_is_no_reason_to_move(has_scouted, leavers):
+    burdens, shedding = [new_burden(0.1) for _ in range(5)], Shedding(1.0)
+    for burden in burdens:
+        burden.has_scouted = has_scouted
+    shedding.note_level(Level(0.4, 0.5, [Taker("b", 1.0, 0.3)]), 0.0)
+    assert len(shedding.tick(burdens, 0.5, 0.0)) == leavers
+
+
+@settings(derandomize=True, max_examples=200)
+@given(
+    st.lists(st.floats(0, 1), min_size=1, max_size=20),
+    st.sampled_from([1.0, 4.0, 32.0]),
+    st.lists(st.tuples(st.sampled_from([1.0, 4.0, 32.0]), st.floats(0, 1)), min_size=1, max_size=4),
+)
+def test_shedding_leaves_no_host_as_busy_as_this_one_was_and_then_waits(costs, cores, others):
+    burdens, shedding, share = [new_burden(cost) for cost in costs], Shedding(cores), sum(costs) / cores
+    takers = {str(n): Taker(str(n), size, part * share / 2) for n, (size, part) in enumerate(others)}
+    level = Level(share / 2, share, list(takers.values()))
+    shedding.note_level(level, 0.0)
+    leavers = shedding.tick(burdens, 0.5, 0.0)
+    assert len(dict(leavers)) == len(leavers)
+    for name, taker in takers.items():
+        gained = sum(burden.gauge.cores for burden, to in leavers if to == name)
+        assert not gained or taker.share + gained / taker.cores < share
+    shedding.note_level(level, 1.0)
+    assert shedding.tick(burdens, 0.5, 1.0) == []
