@@ -138,3 +138,36 @@ so that a crowded host does not look like a hang. Runs of 3 to 92 s then lose at
 
 Each worker tells its new master the length of its last guess, so the log holds nothing more. On the fake clock, in the 10 s after a change, a thermal run saved 13,700 steps instead of 7,700.
 A driver run gained nothing (4,300 against 4,700; one try each), probably because it must find its strong cycle and step responses again.
+
+## A busy machine taken for a short link
+
+The night of 1,000 steps had slowed from 33 s to 40 s since `2e9e678`, with half as much CPU again in brokers and agents. We suspected Newton's method and the new rules for giving way.
+We switched each change off in turn, on a quiet 32-core machine, and traced the windows. Seed 9306, one run each, at `9c3d78b`, results not checked:
+
+| | The batch | Median driver run | CPU: brokers, agents, machine | Samples with a short link | Median window |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 77 s | 39 s | 315, 373, 1,362 s | 50 to 70% | 54 to 87 |
+| Without Newton's method | 79 s | 33 s | 320, 374, 1,371 s | 40 to 70% | 53 to 74 |
+| With the old rules for giving way | 75 s | 35 s | 308, 333, 1,260 s | 70%, falling as the runs give way | 56 to 150 |
+| Without the measure of the link | 36 s | 27 s | 176, 191, 925 s | none | 170 to 310 |
+
+No link was capped. A machine with no core to spare holds messages up for 60 to 200 ms, and a loop that takes this for its link shrinks its window. That makes more exchanges, which are what the
+machine is short of. So the false alarms, which we had thought harmless and confined to the start, fed themselves. In each of the first three rows one run also lost its scouts, and ended 30 s after the rest.
+
+We guessed next that the agent's own loop was late, which nothing measures. Its timers were late by 1 ms. The waits fell on all suppliers alike, so they are in the relay or in front of the broker.
+
+Shorter turns in the broker (`ff8d813`) took most of the fault away by themselves, probably because more of the wait is now in the inbox, where it is measured. On top of those, one run each:
+
+| What is taken off a link's wait | 1,000 steps | 3,000 steps | Its CPU | 60 runs on 1 Mbit/s | 20 runs on it |
+| --- | --- | --- | --- | --- | --- |
+| Only the broker's lag | 33.8 s | 64.0 s | 1,841 s | 92 s | 36.7 s |
+| Also four times the host's lag (chosen) | 34.4 s | 60.3 s | 1,735 s | 67 s | 36.0 s |
+| The median wait of the loop's other suppliers | | 65.1 s | 1,891 s | 62 s | 36.5 s |
+| All of it, while any host lags by 12 ms | 33.2 s | | | | |
+| All of it | 35.3 s | | | | |
+
+The first row's 1,000 steps also had the agent's 1 ms taken off, and its 3,000 had the new rule for moves. Two plain runs of it took 55 and 115 s, but each was a fresh machine's first, which always seemed slow.
+The gain of 6% is thus within what single runs can show; the false alarms did fall from about a fifth of samples to 2 to 13%. The third design would miss a broker's own short link,
+and the fourth any short link to a host that is always busy. A lone run on idle hosts has no lag, so the rule leaves it as it was.
+
+Doubling the thrifty window as well gave 59.3 s and 1,665 s of CPU, too little to act on.

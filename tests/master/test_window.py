@@ -220,6 +220,17 @@ def test_the_window_follows_a_link_down_and_up_again(short_windows):
     assert window_of(log) > 0.9 * free
 
 
+def test_a_host_that_is_short_of_cpu_is_not_taken_for_a_short_link(short_windows, monkeypatch):
+    world = World()
+    log = world.submit(toys.ring(SUPPLIERS, 10**7))
+    world.run(4)
+    free, birch = window_of(log), world.hosts["birch"]
+    monkeypatch.setattr(birch.agent.meter, "tick", lambda elapsed_s: None)
+    birch.agent.meter.lag_s, birch.bytes_per_s = 0.5, 2000
+    world.run(6)
+    assert window_of(log) > 0.9 * free
+
+
 def test_a_new_master_goes_on_with_the_old_window(short_windows, monkeypatch):
     monkeypatch.setattr("convoy.master.window._FIRST_STEPS", 16)
     world = World()

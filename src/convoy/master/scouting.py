@@ -29,6 +29,7 @@ _PACE_S = 5.0  # the time over which the pace is averaged
 _SETTLE_S = 2.0  # until then, a new loop's pace says little of when it will end
 _LINK_ANSWERS = 3  # a link's wait is the least of so many in a row, which leaves out jitter and pauses
 _BROKER_WAITS = 3  # an exchange waits for a busy broker as it leaves and returns; one more is a margin
+_HOST_WAITS = 4  # a machine whose workers wait for a core is late in carrying their messages too
 _WAIT_PATIENCE = 4  # a scout also gets this many times what it last waited for a core
 
 
@@ -319,6 +320,7 @@ class Scouting:
     def _shortest_link(self) -> Link:
         member = max(self._members.values(), key=lambda member: member.link_wait_s)
         node = member.node
-        wait_s = max(member.link_wait_s - _BROKER_WAITS * self._context.lag_s, 0.0)
+        host_lag_s = node.copy.host.load.lag_s if node.copy else 0.0
+        wait_s = max(member.link_wait_s - _BROKER_WAITS * self._context.lag_s - _HOST_WAITS * host_lag_s, 0.0)
         scout_step_bytes = member.total_bytes / max(member.total_steps, 1)
         return Link(node.group.supplier, wait_s, node.step_bytes, scout_step_bytes, member.answers)
