@@ -123,6 +123,15 @@ def test_a_young_run_is_expected_to_speed_up_only_if_its_window_has_room(monkeyp
     assert log.status().expected_steps_per_s == pytest.approx(pace, rel=0.15)
 
 
+@pytest.mark.parametrize("runs", [1, 2])
+def test_lagging_hosts_are_a_crowd_only_if_they_hold_another_run(monkeypatch, runs):
+    monkeypatch.setattr(Meter, "tick", lambda meter, _: setattr(meter, "lag_s", 0.03))
+    world = World()
+    logs = [world.submit(toys.ring(SUPPLIERS, 10**6), scouts=False) for _ in range(runs)]
+    world.run(5)
+    assert (logs[0].status().uncrowded_steps_per_s is not None) == (runs > 1)
+
+
 def test_a_crowd_that_forms_takes_the_expected_rise_away_by_degrees(monkeypatch):
     monkeypatch.setattr("convoy.master.window._FIRST_STEPS", 16)
     monkeypatch.setattr("convoy.master.window._GROWTH", 0.0)
@@ -130,6 +139,7 @@ def test_a_crowd_that_forms_takes_the_expected_rise_away_by_degrees(monkeypatch)
     for lag_s in (0.0, 0.004, 0.0055, 0.0065, 0.03):
         world = World()
         log = world.submit(toys.ring(SUPPLIERS, 10**7))
+        world.submit(toys.ring(SUPPLIERS, 10**7), scouts=False)
         world.run(3)
         pace = world.pace(log, 5)
         monkeypatch.setattr(Meter, "tick", lambda meter, _, lag_s=lag_s: setattr(meter, "lag_s", lag_s))

@@ -5,10 +5,12 @@ The numbers are from recorded runs; see journal/forecast.md.
 
 import math
 from collections import deque
+from collections.abc import Sequence
 
 from convoy.master.context import Context
 from convoy.master.flow import Flow
 from convoy.master.graph import Node, Stage
+from convoy.master.hosts import Host
 
 _LOOK_S, _LOOK_SHARE = 0.25, 0.02  # between looks: at least so long, and that share of the span
 _LATE_S = 2.0  # a look that is later than this follows a break
@@ -71,7 +73,7 @@ class Prospect:
         elapsed_s, self._looked_s = min(now_s, self._due_s + _LATE_S) - self._looked_s, now_s
         self._trend.extend(elapsed_s, max(flow.released(), 0))  # the saved step moves in jumps
         self._due_s = now_s + max(_LOOK_S, _LOOK_SHARE * self._trend.span_s)
-        lag_s = max([n.copy.host.load.lag_s for n in flow.nodes if n.copy], default=0.0) + self._context.lag_s
+        lag_s = _shared_lag_s(flow.nodes) + self._context.lag_s
         self._lag_s += (lag_s - self._lag_s) * min(elapsed_s / _LAG_MEMORY_S, 1.0)
         self.paces = self._paces(max(lag_s, self._lag_s))  # a crowd counts as soon as it forms
 
@@ -93,6 +95,15 @@ class Prospect:
         stage, scouting = min(loops, key=lambda loop: loop[1].held_share)
         youth = _GROWING_TRIPS * _trip_s(stage) / self._trend.age_s
         return max(min(youth, math.pow(scouting.window.headroom, _GROWTH), _MOST_GROWTH), 1.0)
+
+
+def _shared_lag_s(nodes: Sequence[Node]) -> float:
+    """The worst lag among the hosts that also hold other runs. Waiting for its own scouts is no crowd."""
+    own_units: dict[Host, int] = {}
+    for node in nodes:
+        if node.copy:
+            own_units[node.copy.host] = own_units.get(node.copy.host, 0) + len(node.group.spec.units)
+    return max([host.load.lag_s for host, units in own_units.items() if host.load.units > units], default=0.0)
 
 
 def _cost_s(node: Node) -> float:
