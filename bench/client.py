@@ -85,7 +85,7 @@ def night(watch, fleet, settle_s):
     watch.time("explain last", ["explain", "last"], lambda: client.explain("last"))
     watch.time("cancel", ["cancel", batch], repeats=1)
     print(f"{sum(run.saved_step + 1 for run in client.status(batch)):,} rows saved")
-    watch.time("status, ended", ["status"], client.status, repeats=7)
+    watch.time("status, ended", ["status"], lambda: client.status(brief=True), repeats=7)
     watch.time(
         "results", ["results", batch, "-o", out, "--partial"], lambda: client.export(batch, out, partial=True)
     )

@@ -9,6 +9,7 @@ bench/client.py. The dashboard's have the seconds of a first request, then the m
 
 import argparse
 import json
+import math
 import statistics
 import sys
 import tempfile
@@ -16,10 +17,8 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from stopwatch import Stopwatch
+from stopwatch import Stopwatch, median_s
 from support import every, machine
-
-from convoy.client import profile as profiles
 
 sys.path.append(str(Path(__file__).parent.parent / "tests" / "support"))
 
@@ -41,8 +40,7 @@ def commands(watch, batch):
     watch.time("explain BATCH", ["explain", batch], lambda: client.explain(batch))
 
 
-def dashboard(profile, batch, run):
-    visitor = Visitor(profile, next(iter(profiles.load(profile).brokers))).sign_in()
+def dashboard(visitor, batch, run):
 
     def measure(label, path, rest_s=0.0, **query):
         seconds = []
@@ -75,6 +73,8 @@ def results(watch, batch, before, run):
         words = ["results", run.id, "-o", f"run.{suffix}"]
         watch.command(*words)
         watch.time(f"results RUN, {suffix}", words)
+        print(f"  {(watch.folder / words[-1]).stat().st_size / 1e6:.0f} MB")
+    print(f"{'dataframe':22} | {median_s(watch.client.result(run).dataframe, 3):.3f}")
     watch.command("compare", run.id, run.id)
     watch.time("compare RUN", ["compare", run.id, run.id])
     sizes_bytes = {}
@@ -106,8 +106,9 @@ def main():
             batch, states = runs[0].batch, Counter(run.state for run in runs)
             print(f"{batch}: {dict(states)}, {sum(run.saved_step + 1 for run in runs):,} rows saved")
             largest = max(runs, key=lambda run: (run.saved_step + 1) * len(run.units))
+            latest = max((run for run in runs if run.master), key=lambda run: run.ended_at or math.inf)
             commands(watch, batch)
-            dashboard(options.profile, batch, largest)
+            dashboard(Visitor(options.profile, latest.master).sign_in(), batch, largest)  # a live broker
             if set(states) == {"finished"}:
                 results(watch, batch, options.before or batch, largest)
 

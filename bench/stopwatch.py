@@ -46,9 +46,9 @@ class Stopwatch:
 
     def statuses(self, batch):
         client = self.client
-        self.time("status", ["status"], client.status, repeats=15)
-        self.time("status last", ["status", "last"], lambda: client.status("last"), repeats=7)
-        self.time("status --json", ["status", "--json"], repeats=7)
+        self.time("status", ["status"], lambda: client.status(brief=True), repeats=15)
+        self.time("status last", ["status", "last"], lambda: client.status("last", brief=True), repeats=7)
+        self.time("status --json", ["status", "--json"], client.status, repeats=7)
         self.time("status RUN", ["status", f"{batch}-1"], lambda: client.run(f"{batch}-1"), repeats=7)
 
 
