@@ -1,5 +1,9 @@
+import math
+
 import pytest
 from support.fmi import Bench
+
+from convoy.fmi import scouts
 
 
 @pytest.fixture(scope="session")
@@ -11,3 +15,8 @@ def bench(tmp_path_factory):
 def _in_a_scratch_folder(tmp_path, monkeypatch):
     """Models write to their working folder."""
     monkeypatch.chdir(tmp_path)
+
+
+@pytest.fixture(autouse=True)
+def _however_busy_the_machine(monkeypatch):
+    monkeypatch.setattr(scouts, "QUEUED_FORK_S", math.inf)

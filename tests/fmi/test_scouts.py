@@ -6,7 +6,9 @@ import random
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -14,6 +16,7 @@ from msgspec.structs import replace
 from support.fmi import floats, lag, pack, started, take, unit
 
 from convoy.fmi import scouts
+from convoy.fmi.scout_process import ScoutProcess
 from convoy.scenario.plan import Feed
 
 INPUTS = [math.cos(step) for step in range(40)]
@@ -72,6 +75,26 @@ def test_every_window_is_what_the_real_units_then_give(bench, quirk):
         take(group, [rng.random() for _ in range(rng.choice([0, 0, 1, 70]))])
         del guesses[:proven]
     assert group.scouts_off is None
+    group.close()
+
+
+def test_a_worker_whose_fork_had_to_queue_keeps_that_scout_but_forks_no_other_for_a_while(bench, monkeypatch):
+    clock = SimpleNamespace(late_s=0.0, thread_time=time.thread_time)
+    clock.monotonic = lambda: time.monotonic() + clock.late_s
+
+    def queued(*arguments):
+        clock.late_s += 100
+        return ScoutProcess(*arguments)
+
+    for name, value in ("time", clock), ("ScoutProcess", queued), ("QUEUED_FORK_S", 50):
+        monkeypatch.setattr(scouts, name, value)
+    group = bench.lag("plain")
+    assert scouted(group, INPUTS) == scouted(group, INPUTS) == lag(INPUTS)
+    group.end_scout()
+    clock.late_s += 500
+    assert (group.scout(pack(INPUTS), len(INPUTS), 60)[0], group.scouts_off) == (0, None)
+    clock.late_s += 1000
+    assert scouted(group, INPUTS) == lag(INPUTS)
     group.close()
 
 

@@ -79,6 +79,19 @@ def test_a_workers_wait_for_a_core_does_not_count_as_a_hang(monkeypatch, unit, c
     assert (log.rows(), [each.unit for each in log.status().recoveries]) == (rows, rebuilt)
 
 
+@pytest.mark.parametrize(("held_s", "rebuilt"), [(150, []), (650, ["u1"])])
+def test_a_worker_that_the_kernel_holds_up_gets_ten_times_as_long(monkeypatch, held_s, rebuilt):
+    world, log, host, rows = running()
+    (worker,) = host.workers
+    monkeypatch.setattr(worker, "is_held_up", lambda: True)
+    monkeypatch.setattr(worker, "send", lambda message, send=worker.send: world.after(held_s, send, message))
+    world.run(1)
+    monkeypatch.delattr(worker, "send")
+    world.run(held_s - 10)
+    world.finish()
+    assert (log.rows(), [each.unit for each in log.status().recoveries]) == (rows, rebuilt)
+
+
 def test_a_group_waits_for_a_host_of_its_pinned_platform_and_says_so():
     world, log, host, rows = running()
     (other,) = (world.hosts[name] for name in ("birch-1", "birch-2") if name != host.name)

@@ -108,6 +108,9 @@ class Worker:
     def runnable_cpu_s(self):
         return None
 
+    def is_held_up(self):
+        return False
+
     def output(self):
         return lambda: ""
 

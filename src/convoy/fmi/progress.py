@@ -44,11 +44,21 @@ def sign(fd: int) -> None:
 
 def runnable_cpu_s(fd: int) -> float | None:
     """The CPU time of the worker that signed, if any of its threads has a core or waits for one."""
-    process = Path(f"/proc/{int.from_bytes(os.pread(fd, 8, _LAYOUT.size))}")
     with suppress(OSError):  # it may have ended, or not have signed yet
-        if any(_stat(thread)[0] == b"R" for thread in (process / "task").iterdir()):
-            return sum(map(int, _stat(process)[11:13])) / os.sysconf("SC_CLK_TCK")
+        if any(_stat(thread)[0] == b"R" for thread in (_process(fd) / "task").iterdir()):
+            return sum(map(int, _stat(_process(fd))[11:13])) / os.sysconf("SC_CLK_TCK")
     return None
+
+
+def is_held_up(fd: int) -> bool:
+    """Whether that worker waits for one of the kernel's locks, or for a disk."""
+    with suppress(OSError):
+        return _stat(_process(fd))[0] == b"D"
+    return False
+
+
+def _process(fd: int) -> Path:
+    return Path(f"/proc/{int.from_bytes(os.pread(fd, 8, _LAYOUT.size))}")
 
 
 def _stat(task: Path) -> list[bytes]:

@@ -19,6 +19,11 @@ STRIKES = 3
 THREAD_GRACE_S = 0.25
 REWINDS_THAT_PAY = 8  # for the cost of setting a scout up to rewind
 
+# Every fork and exit on a machine locks the mappings of the same libraries. When CPU is short, they queue
+# behind each other, and real steps wait with them. So a worker that finds such a queue stays out of it.
+QUEUED_FORK_S = 1.0
+REST_AFTER_QUEUE = 10  # times its wait
+
 
 def thread_ids() -> set[str]:
     return set(os.listdir("/proc/self/task"))
@@ -45,6 +50,7 @@ class Scouts:
         self._rewinds = 0  # of this process
         self._failed_rewinders = 0  # that ended soon after their fork, in a row
         self._strikes = 0  # in a row
+        self._next_fork_s = 0.0
 
     def follow(self, inputs: bytes, steps: int, cost_s: float) -> None:
         """The real units have taken these steps. Legal while there is a process."""
@@ -125,16 +131,22 @@ class Scouts:
 
     def _fork(self, inputs: bytes, count: int, may_rewind: bool) -> None:
         self.drop()
+        if time.monotonic() < self._next_fork_s:
+            return
         if self._keeps_threads():
             self.off = "a model uses threads, which a copy of its process would lack"
             return
         rewinds = may_rewind and self._failed_rewinders < STRIKES and self._usually_behind_s < FORK_COST_S
         row_bytes = max(self._input_bytes + self._output_bytes, 1)
         capacity = max(min(max(4 * count, 16_384), MOST_TIMELINE_BYTES // row_bytes), count)
+        began_s, began_cpu_s = time.monotonic(), time.thread_time()
         try:
             self.process = ScoutProcess(self._loop, self._input_bytes, self._output_bytes, capacity, rewinds)
         except OSError:  # out of processes or memory just now: this window is empty
             return
+        now_s = time.monotonic()
+        if (waited_s := now_s - began_s - (time.thread_time() - began_cpu_s)) > QUEUED_FORK_S:
+            self._next_fork_s = now_s + REST_AFTER_QUEUE * waited_s
         self.process.put_inputs(0, inputs)
         self._done = self._rewinds = 0
 

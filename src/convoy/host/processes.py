@@ -68,6 +68,9 @@ class Process(asyncio.Protocol):
     def runnable_cpu_s(self) -> float | None:
         return progress.runnable_cpu_s(self.progress_fd)
 
+    def is_held_up(self) -> bool:
+        return progress.is_held_up(self.progress_fd)
+
     def output(self) -> Callable[[], str]:
         # It may be waiting for the disk to make its folder, and so would a look into that.
         return self._read_output if self._has_folder or self.progress().calls else lambda: ""

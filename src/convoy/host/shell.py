@@ -27,6 +27,9 @@ class Worker(Protocol):
     def runnable_cpu_s(self) -> float | None:
         """The CPU time that it has had, if it has a core or waits for one."""
 
+    def is_held_up(self) -> bool:
+        """Whether it waits for one of the kernel's locks, or for a disk."""
+
     def output(self) -> Callable[[], str]:
         """Reads the end of what its models have printed. That takes the disk, so it is left to `record`."""
 

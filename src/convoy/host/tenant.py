@@ -38,6 +38,7 @@ if TYPE_CHECKING:
 
 _LEAST_WINDOW_STEPS = 4
 _OUTLOOK_S = 5.0
+_HELD_UP_PATIENCE = 10  # times as long for a worker that the kernel keeps waiting
 _SILENT_S = 60.0  # a worker that owes an answer and calls no model for so long is stopped or blocked
 _FROM_OUTSIDE = (-signal.SIGKILL, -signal.SIGTERM)
 
@@ -187,9 +188,11 @@ class Tenant:
     def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:
         """Loses a worker that has been too long in one call of a model, or silent between calls."""
         still, self._calls = calls == self._calls, calls
-        if still and (unit >= 0 or self._dues.owed) and (cpu_s := self._worker.runnable_cpu_s()) is not None:
-            # Its wait for a core does not count, as a busy host is no hang.
-            elapsed_s, self._stuck_cpu_s = min(elapsed_s, max(cpu_s - self._stuck_cpu_s, 0.0)), cpu_s
+        if still and (unit >= 0 or self._dues.owed):  # a busy host is no hang
+            if (cpu_s := self._worker.runnable_cpu_s()) is not None:
+                elapsed_s, self._stuck_cpu_s = min(elapsed_s, max(cpu_s - self._stuck_cpu_s, 0.0)), cpu_s
+            elif self._worker.is_held_up():
+                elapsed_s /= _HELD_UP_PATIENCE
         self._stuck_s = self._stuck_s + elapsed_s if still and unit >= 0 else 0.0
         units, library = self.place.spec.units, self._agent.library
         if self._dues.silent_s(elapsed_s, idle=still and unit < 0) >= _SILENT_S:
