@@ -106,7 +106,7 @@ def test_one_process_serves_round_after_round(bench):
         pids.add(scout_pid(group))
         take(group, [value])
     (pid,) = pids
-    assert os.sched_getscheduler(pid) == os.SCHED_IDLE
+    assert psutil.Process(pid).nice() == 19
     group.close()
     assert not psutil.pid_exists(pid)
 

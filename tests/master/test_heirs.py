@@ -55,7 +55,7 @@ thread.start()
 worker._give_way()
 print(os.nice(0), os.getpriority(os.PRIO_PROCESS, thread.native_id))
 """
-    assert subprocess.check_output([sys.executable, "-c", code], text=True) == "19 19\n"
+    assert subprocess.check_output([sys.executable, "-c", code], text=True) == "14 14\n"
 
 
 def test_a_replay_from_step_0_starts_again_from_a_snapshot_once_the_vault_is_back(slow_replays):

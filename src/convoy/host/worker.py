@@ -15,7 +15,7 @@ from convoy.host.stepper import Stepper
 
 _DECODER = msgspec.msgpack.Decoder(ToWorker)
 _READ_BYTES = 64 << 10
-_LIVE_NICENESS = 19  # so a copy that is catching up gets 22 times the CPU, and scouts a fifth
+_LIVE_NICENESS = 14  # so a copy that is catching up gets 7 times the CPU, and scouts a third
 
 
 def _give_way() -> None:

@@ -2,7 +2,6 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <math.h>
-#include <sched.h>
 #include <signal.h>
 #include <sys/param.h>
 #include <sys/prctl.h>
@@ -13,6 +12,7 @@
 #include "scout.h"
 
 enum {
+    NICENESS = 19,
     SPANS = 16, /* checkpoints lie at least this share of a window apart... */
     THRIFT = 20, /* ...and the steps between two take this many times as long as one checkpoint does */
 };
@@ -130,7 +130,7 @@ static __attribute__((noinline, noreturn)) void live(Scout scout, pid_t worker) 
     board = scout.board;
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) || getppid() != worker) scout_end(NOT_SEALED, errno);
     prctl(PR_SET_NAME, "convoy-scout");
-    sched_setscheduler(0, SCHED_IDLE, &(struct sched_param){0}); /* its worker is as nice as can be already */
+    setpriority(PRIO_PROCESS, 0, NICENESS);
     replace_signal_handlers();
     scout.loop->progress = &scout.loop->unshared_progress;
     if (!seal_memory_and_files(&scout) || (scout.rewinds && !rewind_begin(&scout, __builtin_frame_address(0))) ||
