@@ -176,6 +176,27 @@ def test_a_queued_run_needs_all_its_time_though_a_place_beside_it_stays_empty():
     assert forecast([job()] * 3, runs, conditions(), now_s=60.0).remaining_s == pytest.approx(90 + 100)
 
 
+@pytest.mark.parametrize(("now_s", "left_s"), [(60.1, 20), (64.0, 40)], ids=["just now", "for good"])
+def test_a_place_that_a_run_has_left_counts_until_it_has_stayed_empty(now_s, left_s):
+    runs = [
+        status_of(started_at=50.0, ended_at=60.0),
+        status_of(state="running", saved_step=1000, started_at=now_s - 10, steps_per_s=100.0),
+        *[status_of(state="queued", saved_step=-1)] * 4,
+    ]
+    assert overview(runs, now_s).remaining_s == pytest.approx(left_s)
+
+
+@pytest.mark.parametrize(
+    ("started_at", "id", "left_s"),
+    [(61.0, "b1-1", 9.9), (50.0, "b1-1", 990), (61.0, "b2-0", 990)],
+    ids=["a latecomer", "a straggler", "another batch"],
+)
+def test_finished_runs_stand_in_for_one_that_has_only_just_started(started_at, id, left_s):
+    young = status_of(state="running", saved_step=10, id=id, started_at=started_at, steps_per_s=1.0)
+    runs = [status_of(started_at=50.0, ended_at=60.0), young]
+    assert overview(runs, 62.0).remaining_s == pytest.approx(left_s)
+
+
 def test_a_stalled_run_has_no_forecast():
     whole = forecast([job()], [status_of(state="stalled", waiting_for=["c-co"])], conditions())
     assert (whole.remaining_s, whole.reason) == (None, "stalled, waiting for c-co")

@@ -2,9 +2,10 @@
 
 import heapq
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
-from typing import get_args
+from itertools import accumulate
+from typing import NamedTuple, get_args
 
 from msgspec import Struct
 
@@ -12,6 +13,7 @@ from convoy.client.crowd import Crowded, ends_s
 from convoy.wire.status import ENDED, RunStatus, State
 
 _YOUNG_SHARE = 0.1
+_REFILL_S = 2.0  # a place that has been empty for less is about to be taken
 
 
 class Overview(Struct):
@@ -22,12 +24,33 @@ class Overview(Struct):
     remaining_s: float | None  # None while that cannot be told
 
 
+class _Forerunners(NamedTuple):
+    first_ended_at: float
+    steps_per_s: float
+
+
+def _forerunners(runs: Sequence[RunStatus]) -> dict[str, _Forerunners]:
+    """By batch, its finished runs. They stand in for a young run that started after the first of them."""
+    found: dict[str, list[tuple[float, float, int]]] = defaultdict(list)
+    for run in runs:
+        if run.state == "finished" and run.started_at and run.ended_at and run.ended_at > run.started_at:
+            found[run.batch].append((run.ended_at, run.ended_at - run.started_at, run.steps))
+    return {
+        batch: _Forerunners(min(ends), sum(steps) / sum(times_s))
+        for batch, rows in found.items()
+        for ends, times_s, steps in [zip(*rows, strict=True)]
+    }
+
+
 def times_left_s(runs: Sequence[RunStatus]) -> list[float | None]:
     """What each run still needs, if it is running and has a pace. Give whole batches where possible."""
     times_s: list[float | None] = [None] * len(runs)
     crowded: dict[int, Crowded] = {}
+    forerunners = _forerunners(runs)
     for index, run in enumerate(runs):
         pace = run.expected_steps_per_s or run.steps_per_s  # brokers before 0.3 give only the latter
+        if (earlier := forerunners.get(run.batch)) and is_young(run):
+            pace = earlier.steps_per_s if (run.started_at or 0) > earlier.first_ended_at else pace
         if run.state == "running" and run.saved_step is not None and pace:
             times_s[index] = (run.steps - run.saved_step) / pace
             if run.uncrowded_steps_per_s:
@@ -64,10 +87,19 @@ def queue_remaining_s(runs: Sequence[RunStatus], now_s: float) -> float | None:
         for run, left_s in zip(own, lefts_s, strict=True)
         if run.state == "running"
     )
+    frees_s[:0] = [0.0] * (_places(own, now_s) - len(frees_s))
     for run in own if frees_s else ():
         if run.state == "queued":
             heapq.heapreplace(frees_s, frees_s[0] + step_s * _steps_left([run]))
     return max(frees_s, default=None)
+
+
+def _places(runs: Sequence[RunStatus], now_s: float) -> int:
+    """The most runs that went on at once just before the latest ends."""
+    lately = [run for run in runs if run.started_at and (run.ended_at or now_s) > now_s - _REFILL_S]
+    starts = [(run.started_at, 1) for run in lately if run.state == "running" or run.ended_at]
+    ends = [(run.ended_at, -1) for run in lately if run.ended_at]
+    return max(accumulate(change for _, change in sorted(starts + ends)), default=0)
 
 
 def _steps_left(runs: Sequence[RunStatus]) -> int:
@@ -80,7 +112,7 @@ def overview(runs: Sequence[RunStatus], now_s: float | None = None) -> Overview:
     queue_s = queue_remaining_s(runs, time.time() if now_s is None else now_s)
     left_s = [
         seconds
-        for run, seconds in zip(open_runs, times_left_s(open_runs), strict=True)
+        for run, seconds in zip(runs, times_left_s(runs), strict=True)
         if seconds is not None and (queue_s is None or not is_young(run))
     ]
     if queue_s is not None:
