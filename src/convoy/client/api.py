@@ -233,7 +233,8 @@ class Client:
 
         runs = self.status(target)
         crowded = len(runs) == 1 and runs[0].uncrowded_steps_per_s
-        others = [run for run in self.status(runs[0].batch) if run.id != runs[0].id] if crowded else []
+        batch = self.status(runs[0].batch, brief=True) if crowded else []
+        others = [run for run in batch if run.id != runs[0].id]
         return forecast(self.jobs(runs), runs, self._conditions(runs), delay_steps, others=others)
 
     def forecast(
