@@ -34,10 +34,22 @@ equalled the reference. Rows marked * ran before the benchmark kept the relay an
 | That, with replays at niceness 5 and live workers at 14* | 18.3, 25.0, 18.1 | |
 | Live workers and scouts both at 19* | 13.9 | Lost: real steps must still come before scouts. |
 | Live workers at 19, scouts as `SCHED_IDLE` | 19.0*, 15.7 | |
-| **That, with a snapshot uploaded as soon as its step is saved** | 10.4, 15.0 | Chosen. |
+| That, with a snapshot uploaded as soon as its step is saved | 10.4, 15.0 | Chosen first, at `7e94349`. |
 
 An unprivileged process can raise its niceness but never lower it. So every worker starts at 5, as if it had to catch up, and
-steps back to 19 when it has. That left no lower niceness for scouts, hence `SCHED_IDLE`.
+steps back when it has. At 19 that left no lower niceness for scouts, hence `SCHED_IDLE`.
+
+Niceness 14 had lost before the upload was made earlier, and we did not try it again until a crowded machine made us doubt
+`SCHED_IDLE`: a starved scout that exits holds locks that every fork needs. With the same snapshots on both sides:
+
+| Live workers, scouts | Median recovery | Worst | The heir's own runs' longest pause: median, worst |
+| --- | --- | --- | --- |
+| 19, `SCHED_IDLE`; seeds 11 and 12 | 12.2, 13.3 | 13.9, 14.5 | 4.4 to 4.7, 8.6 to 10.7 |
+| **14, 19**; the same seeds, alternately | 10.3, 10.5 | 12.5, 14.6 | 2.0 to 2.2, 4.9 to 5.0 |
+| 19, `SCHED_IDLE`; four other seeds | 11.7 to 12.6 | 13.6 to 22.8 | median 2.6 to 5.0 |
+| **14, 19**; those four | 9.0 to 12.0 | 15.9 to 18.2 | median 1.5 to 2.0 |
+
+The milder one was chosen. More of its units came from snapshots (53 and 55, against 41 and 29), which we did not trace.
 
 | Not built | Why |
 | --- | --- |
@@ -48,6 +60,8 @@ steps back to 19 when it has. That left no lower niceness for scouts, hence `SCH
 
 ## Result
 
+At `7e94349`:
+
 | Median and worst, and the replays' CPU | Before | After |
 | --- | --- | --- |
 | The vault hangs for 8 s before the death | 23.0, 49.1; 9.9 | 8.9, 10.4; 5.7, and 11.3, 15.0; 7.7 |
@@ -57,12 +71,12 @@ steps back to 19 when it has. That left no lower niceness for scouts, hence `SCH
 | The same with 8 runs, 2 of them costly | 13.3, 17.3; 11.0 | 5.9, 13.1 |
 
 4 s of each figure is the wait for the silent host. The price is paid by the heir's own runs: their longest pause was about
-3 s, and is now 3.5 s for the median run and 7 to 11.5 s at worst. `expected_recovery_s` was 7.6, 9.6 and 12.9 s in the
+3 s, and became 3.5 s for the median run and 7 to 11.5 s at worst, which niceness 14 halves. `expected_recovery_s` was 7.6, 9.6 and 12.9 s in the
 second, fourth and fifth rows, so it is still short on a crowded core.
 
 ## What it broke
 
-Hangs were timed by the clock. A live worker that now gets a twentieth of a replay's share could outlast its timeout in one
+Hangs were timed by the clock. A live worker that got a twentieth of a replay's share could outlast its timeout in one
 slow step, and a second time fails the run. With `hang_timeout_s = 1` and `--replay --after 20 --seed 3`:
 
 | A hang is timed by | Units lost, and rebuilt | Worst wait |
@@ -77,6 +91,7 @@ rows ran on a busier machine.
 ## Wrong guesses
 
 - That running replays first would be enough. No order beats the sum of the replays, so the snapshots had to change too.
+- That the more CPU replays got, the better.
 - That the cause was the agent assuming four heirs. It was wrong, and now counts the supplier's real cores, but the
   threshold for a first snapshot and the late upload mattered more.
 
