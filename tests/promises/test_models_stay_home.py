@@ -15,13 +15,22 @@ from support.fleets import convoy
 
 from convoy.checker import machines
 from convoy.fleet.chaos import Options, stage
+from convoy.vault.series import series_name
+from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS
 
 LIBRARY, STATE = Random(1).randbytes(20_000), Random(2).randbytes(200)
 
 
+def has_restorable_snapshot(folder, run):
+    """One is in the vault as soon as its step is saved, and so some steps before it may be restored."""
+    names = [series_name(f"{run.id}/{group}") for group in range(len(run.units))]
+    files = [f for name in names for f in folder.glob(f"fleet/vaults/driveline/*/snapshots/{name}/*.whole")]
+    return any(int(file.name.split("-")[0]) + SNAPSHOT_MARGIN_STEPS <= run.saved_step for file in files)
+
+
 def test_a_recovery_from_a_snapshot_leaves_nothing_on_the_brokers(tmp_path):
     with stage(tmp_path, Options("demo", runs=1, steps=1500, open_runs=1, cancels=False)) as faults:
-        until(lambda: any(tmp_path.glob("fleet/vaults/driveline/*/snapshots/*/*.whole")))
+        until(lambda: any(has_restorable_snapshot(tmp_path, run) for run in faults.customers.running()))
         faults.outage(Random(1), 0.0, ["driveline-1", "driveline-2"], "kill")
     assert assert_promises_kept(tmp_path)["recoveries from snapshots"]
 
