@@ -46,16 +46,19 @@ def test_a_rebuilt_copy_gives_way_only_once_it_has_caught_up():
     check(world, log)
 
 
-def test_giving_way_lowers_the_priority_of_a_models_threads_too():
-    code = """
+@pytest.mark.parametrize("added", [0, 17])
+def test_giving_way_lowers_the_priority_of_all_threads_and_never_raises_it(added):
+    code = f"""
 import os, threading
 from convoy.host import worker
+print(os.nice({added}))
 thread = threading.Thread(target=threading.Event().wait, daemon=True)
 thread.start()
 worker._give_way()
 print(os.nice(0), os.getpriority(os.PRIO_PROCESS, thread.native_id))
 """
-    assert subprocess.check_output([sys.executable, "-c", code], text=True) == "14 14\n"
+    before, *after = map(int, subprocess.check_output([sys.executable, "-c", code]).split())
+    assert after == [max(before, 14)] * 2
 
 
 def test_a_replay_from_step_0_starts_again_from_a_snapshot_once_the_vault_is_back(slow_replays):

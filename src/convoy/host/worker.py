@@ -20,9 +20,10 @@ _LIVE_NICENESS = 14  # so a copy that is catching up gets 7 times the CPU, and s
 
 def _give_way() -> None:
     """A niceness can only be raised, so every worker starts as if it had to catch up."""
-    for thread in thread_ids():  # on Linux, each has its own
+    for thread in map(int, thread_ids()):  # on Linux, each has its own
         with suppress(ProcessLookupError):
-            os.setpriority(os.PRIO_PROCESS, int(thread), _LIVE_NICENESS)
+            if os.getpriority(os.PRIO_PROCESS, thread) < _LIVE_NICENESS:  # the agent may be nice already
+                os.setpriority(os.PRIO_PROCESS, thread, _LIVE_NICENESS)
 
 
 def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
