@@ -82,14 +82,19 @@ class Tap:
 
 class Night:
     def __init__(self, fleet: Fleet, client: Client, scouts: bool, crowded: bool) -> None:
-        self.nodes, self._client = Nodes(fleet.directory), client
+        self.nodes, self._fleet, self._client = Nodes(fleet.directory), fleet, client
         self.spare_hosts = [node.name for node in self.nodes.status(SUPPLIER)[1:]] if crowded else []
         if self.spare_hosts:
             self.nodes.kill(*self.spare_hosts)
         self.batch = client.submit(fleet.scenarios, scouts=scouts).batch
 
     def runs(self) -> list[RunStatus]:
-        return list(self._client.status(self.batch))
+        """A failed run ends the benchmark, which would otherwise wait for it for ever."""
+        runs = list(self._client.status(self.batch))
+        for run in runs:
+            if run.state == "failed":
+                raise SystemExit(f"{run.name} failed: {run.error}")
+        return runs
 
     def until(self, condition: Callable[[list[RunStatus]], bool]) -> list[RunStatus]:
         while not condition(runs := self.runs()):
@@ -106,16 +111,22 @@ class Night:
             time.sleep(POLL_S)
         return list(times.values())
 
+    def check(self) -> None:
+        """Waits for the end, and compares every result with the reference."""
+        runs = self.until(all_finished)
+        ended_s = time.monotonic()
+        self._fleet.check(Batch(self._fleet.scenarios, msgspec.to_builtins(runs), 0.0, Memory()))
+        check_s = time.monotonic() - ended_s
+        batch_s = max(run.ended_at or 0 for run in runs) - min(run.submitted_at or 0 for run in runs)
+        print(f"{len(runs)} runs took {batch_s:.0f} s, and equal the reference ({check_s:.0f} s)")
+
 
 def show(what: str, seconds: list[float]) -> None:
-    print(
-        f"{what}: median {median(seconds):.2f} s, worst {max(seconds):.2f} s, over {len(seconds)} runs",
-        flush=True,
-    )
+    print(f"{what}: median {median(seconds):.2f}, worst {max(seconds):.2f} s of {len(seconds)}", flush=True)
 
 
 def cut_supplier(night: Night) -> None:
-    runs = night.until(lambda runs: all((run.saved_step or 0) > 50 for run in runs))
+    runs = night.until(all_stepping)
     for outage_s in (6, 15):
         ids = {run.id for run in runs if run.state == "running"}
         began_s = time.monotonic()
@@ -146,10 +157,12 @@ def kill_host(night: Night) -> None:
     host, count = units.most_common(1)[0]
     hit = [run for run in runs if any(unit.host == host for unit in run.units.values())]
     before = {run.id: run.saved_step or 0 for run in hit}
-    print(f"{host} holds {count} units, at steps {min(before.values())} to {max(before.values())}")
     lost = [[unit for unit in run.units.values() if unit.host == host] for run in hit]
-    show("status expects", [max(unit.expected_recovery_s or 0 for unit in units) for units in lost])
-    print(f"a step costs up to {max(u.step_cost_s or 0 for units in lost for u in units) * 1e6:.0f} us")
+    cost_us = max(unit.step_cost_s or 0 for units in lost for unit in units) * 1e6
+    print(
+        f"{count} units of up to {cost_us:.0f} us die at steps {min(before.values())}-{max(before.values())}"
+    )
+    show("expected", [max(unit.expected_recovery_s or 0 for unit in units) for units in lost])
     if night.spare_hosts:
         night.nodes.start(*night.spare_hosts)
         night.nodes.wait_ready(*night.spare_hosts)
@@ -162,32 +175,34 @@ def kill_host(night: Night) -> None:
         left = all(unit.host != host for unit in run.units.values())
         return (left and (run.saved_step or 0) > max(rebuilt, default=run.steps)) or run.state == "finished"
 
-    show("until they save new steps", night.times_s(began_s, {run.id for run in hit}, saves))
+    show("saving again", night.times_s(began_s, {run.id for run in hit}, saves))
     replayed = [each.to_step - each.from_step for run in night.runs() for each in run.recoveries]
-    print(
-        f"{len(replayed)} units rebuilt; steps replayed: median {median(replayed):.0f}, most {max(replayed)}"
-    )
+    print(f"{len(replayed)} rebuilt, replaying {median(replayed):.0f} steps, at most {max(replayed)}")
 
 
 def watch_link(tap: Tap, night: Night) -> None:
-    """The supplier's uploads, to the vault and to the brokers, over each span."""
+    """The supplier's uploads, to the vault and to the brokers, as shares of its link over each span."""
     samples = []
-    while not all_ended(runs := night.runs()):
+    while not all_finished(runs := night.runs()):
         samples.append((time.monotonic(), sum(tap.sizes_bytes), night.nodes.traffic()[SUPPLIER].sent_bytes))
         time.sleep(0.5)
     times_s, vault_bytes, all_bytes = np.array(samples).T
     for what, sent_bytes in ("the vault", vault_bytes), ("the brokers", all_bytes - vault_bytes):
-        print(f"{sent_bytes[-1] / 1e6:.0f} MB to {what}; as shares of the link")
+        peaks = []
         for span_s in SPANS_S:
-            shares = np.interp(times_s + span_s, times_s, sent_bytes) - sent_bytes
-            shares /= span_s * LINK_BYTES_S
-            print(f"  over {span_s} s: median {np.median(shares):.2%}, most {shares.max():.2%}")
+            most_bytes = (np.interp(times_s + span_s, times_s, sent_bytes) - sent_bytes).max()
+            peaks.append(f"{most_bytes / span_s / LINK_BYTES_S:.1%} in {span_s} s")
+        print(f"{sent_bytes[-1] / 1e6:.0f} MB to {what}, at most {' and '.join(peaks)}")
     print(f"{sum(len(run.moves) for run in runs)} units moved")
-    show("from start to end", [(run.ended_at or 0) - (run.started_at or 0) for run in runs])
+    show("a run", [(run.ended_at or 0) - (run.started_at or 0) for run in runs])
 
 
-def all_ended(runs: list[RunStatus]) -> bool:
-    return all(run.state in ("finished", "failed") for run in runs)
+def all_stepping(runs: list[RunStatus]) -> bool:
+    return all((run.saved_step or 0) > 50 for run in runs)
+
+
+def all_finished(runs: list[RunStatus]) -> bool:
+    return all(run.state == "finished" for run in runs)
 
 
 def example_for(options: argparse.Namespace) -> Example:
@@ -239,8 +254,7 @@ def main() -> None:
         night = Night(fleet, client, not options.no_scouts, options.together or options.fault == "crowded")
         for fault in faults[options.fault]:
             fault(night)
-        fleet.check(Batch(fleet.scenarios, msgspec.to_builtins(night.until(all_ended)), 0.0, Memory()))
-    print("every result equals the reference")
+        night.check()
 
 
 if __name__ == "__main__":

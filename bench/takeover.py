@@ -1,6 +1,7 @@
 """Fails one broker after another during the night, and times each stage until its runs save again.
 
 python bench/takeover.py --steps 5000
+python bench/takeover.py --cut-supplier     # first, on the same fleet, what `recovery.py night` does
 
 Every time counts from the fault. The brokers note the stages up to `saved`, which is when a majority first
 holds a step that the old master had not saved. A client asks for the batch's status every 50 ms: `shown` is
@@ -15,13 +16,13 @@ import tempfile
 import time
 from collections import defaultdict
 from dataclasses import dataclass, field
-from itertools import cycle
+from itertools import cycle, islice
 from pathlib import Path
 from statistics import median
 from typing import NamedTuple
 
-import msgspec
-from support import Batch, Memory, machine, running
+from recovery import Night, all_finished, all_stepping, cut_supplier
+from support import machine, running
 
 from convoy.client.api import Client
 from convoy.examples.write import make
@@ -125,6 +126,7 @@ def main() -> None:
     parser.add_argument("--faults", type=int, default=6)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-scouts", action="store_true")
+    parser.add_argument("--cut-supplier", action="store_true")
     options = parser.parse_args()
     print(machine())
     with tempfile.TemporaryDirectory(dir="/dev/shm") as notes:
@@ -132,20 +134,18 @@ def main() -> None:
         os.environ.update(PYTHONPATH=os.pathsep.join(filter(None, paths)), CONVOY_TAKEOVER_NOTES=notes)
         example = make("night", options.runs, options.steps, options.seed)
         with running(example) as fleet, Client(fleet.profile) as client:
-            nodes = Nodes(fleet.directory)
-            brokers = cycle(node.name for node in nodes.status() if node.role == "broker")
-            batch = client.submit(fleet.scenarios, scouts=not options.no_scouts).batch
-            while not all((run.saved_step or 0) > 50 for run in client.status(batch)):
-                time.sleep(0.25)
-            kinds = cycle(CURES)
-            faults = [strike(nodes, client, batch, next(kinds), next(brokers)) for _ in range(options.faults)]
-            while not all(run.state in ENDED for run in client.status(batch)):
-                time.sleep(1.0)
+            brokers = cycle(node["name"] for node in fleet.nodes() if node["role"] == "broker")
+            night = Night(fleet, client, not options.no_scouts, crowded=False)
+            night.until(all_stepping)
+            if options.cut_supplier:
+                cut_supplier(night)
+            faults = [
+                strike(night.nodes, client, night.batch, kind, next(brokers))
+                for kind in islice(cycle(CURES), options.faults)
+            ]
+            night.until(all_finished)
             report(faults, Path(notes))
-            fleet.check(
-                Batch(fleet.scenarios, msgspec.to_builtins(list(client.status(batch))), 0.0, Memory())
-            )
-    print("every result equals the reference")
+            night.check()
 
 
 if __name__ == "__main__":
