@@ -2,6 +2,8 @@
 
 **The aim** was an error of at most 25% once a tenth of a run is done, and some answer before it starts.
 
+## Up to 0.2.0
+
 **Before a run, without scouts,** a loop steps at its maximum cycle ratio: the cycle with the most seconds of round trip
 for each step of declared delay. Listing cycles is exponential, so `client/cycles.py` looks for a slower cycle with
 Bellman and Ford's relaxation until there is none; a test compares it with listing them all. It was within 2% on four
@@ -29,8 +31,8 @@ too. It is capped at twice the latest, so that a run that has really slowed down
 flattered for long.
 
 On another seed, not used in choosing, it gave a median of 16% (worst +34%) for three thermal runs and 6% (worst -11%)
-for three with a driver; the mean alone gave 76% and 22%. So one run of those six missed the aim. `bench/forecast.py`
-still prints both plainer ways.
+for three with a driver; the mean alone gave 76% and 22%. So one run of those six missed the aim. `bench/forecast_score.py`
+still scores both plainer ways.
 
 **Faster scouts broke it.** Once a thermal run took 105 s, its first tenth ended at 19 s, with the window at 3,300 steps
 of an eventual 5,500, and the error there was +43 to +46%. Of ten recorded runs of five examples (seed 5), seven were over 40%
@@ -83,7 +85,83 @@ share of their time in which they were held back.
 **Queues.** Dividing the steps left by the running runs' paces counts each new run's slow start as if it would last. With 60
 `demo` runs of 1,500 steps and seats for six (24 s, one run each way), `status` was 69 to 186% too long from a fifth of the batch
 on, and `explain` 29 to 81%. With the batch's throughput since its start, and its finished runs standing in for young ones, both
-were within 9%. Throughput remembers an outage, so after one it errs on the long side.
+were within 9%. Throughput remembers an outage, so after one it errs on the long side. That was 0.2.0's way; the next is
+[below](#queues-place-by-place).
 
 **Savings.** The first version tried delays only in the limiting loop. In the tutorial's car, two loops in series are
 nearly as slow as each other, and it found nothing worth suggesting. It now also tries every loop at once.
+
+## The master forecasts, and a crowd is forecast together
+
+**The problem.** 0.2.0's worst runs were +52% and -35% off at a tenth, and no batch that was short of CPU had been measured. On
+such batches it turned out far worse: the finish of a quarter night on 58 machines was forecast 290% too late. One run that is starved
+now will have the hosts to itself later, and a forecast of each run alone cannot know that. And the client saw one instant of a run,
+so it had to infer the window's history from one mean, and knew nothing of the window's limits.
+
+**The design** has two halves. `master/prospect.py` has the run's history and the window's headroom, and reports two paces.
+`client/crowd.py` plays a batch's crowded runs forward together. [The manual](../docs/forecast.md#how-it-forecasts) has the rules.
+
+**The method.** A forecast changes nothing in a run, so one recording serves every design: `bench/forecast_trace.py` records
+statuses, and `bench/forecast_score.py` scores them. For tuning, the master also wrote its headroom and lag into the status, and a
+throwaway copy of its rule, with every constant free, was replayed on that. The traces were of seeds 101 to 115 (fleets on 4 cores of a
+busy machine) and 201 to 204 (fake clock), and one quarter night. That one had no such extras, so its headroom and lag were rebuilt from
+the statuses, and its column is approximate. Two traces were left out: one from a quarter of an hour in which the machine hung, and one
+fake-clock run from that time whose scouts did not start for 15,000 steps, probably as a model's cost was probed as zero.
+
+Each cell has the worst error at a tenth, and in brackets how many were within 25%. Rows below the chosen one change one thing in it.
+
+| Way | 8 runs alone | 17 in batches of 3 or 4 | 60 in batches of 8 to 16 | 100 of 23 to 55 s, on 58 machines | 16 of 10 to 26 s | 12 batches |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.2.0 | -41% (4) | -47% (9) | -57% (35) | -58% (78) | +26% (15) | +290% (5) |
+| The first version, `766afc4` | -17% (8) | -23% (17) | -43% (51) | -66% (54) | +75% (10) | +29% (11) |
+| **Chosen** | -16% (8) | -21% (17) | +61% (52) | +54% (71) | +32% (14) | -19% (12) |
+| The pace of saved steps, not released ones | -17% (8) | -21% (17) | +59% (54) | the same | +75% (11) | -19% (12) |
+| The pace of proven steps | -16% (8) | -21% (17) | +56% (53) | the same | +32% (14) | -19% (12) |
+| A least-squares slope, not two points | -17% (8) | -21% (17) | +60% (51) | -56% (73) | +38% (13) | -23% (12) |
+| Over the last 40% of its age, not 65% | -36% (6) | -21% (17) | +73% (52) | -58% (76) | +27% (15) | -20% (12) |
+| Over the last 90% | +26% (7) | +27% (16) | +68% (50) | +82% (38) | +55% (8) | +31% (11) |
+| Blended with the loop's own latest pace | -23% (8) | -21% (17) | +61% (53) | -54% (69) | +46% (11) | +18% (12) |
+| No rise for a young window | +46% (5) | -21% (17) | +63% (53) | +67% (63) | +57% (14) | +35% (11) |
+| The rise not limited to twofold | -16% (8) | -21% (17) | +61% (53) | -54% (71) | +32% (14) | -19% (12) |
+| The rise limited by the window's growth so far | -16% (8) | -21% (17) | +61% (52) | +58% (70) | +32% (14) | +20% (12) |
+| The rise all or nothing, at the crowd's threshold | -16% (8) | -21% (17) | +63% (53) | +67% (60) | +32% (14) | +25% (12) |
+| Lag on a run's own hosts counts as a crowd | +30% (7) | -21% (17) | +61% (52) | +54% (71) | +32% (14) | -19% (12) |
+| Each run forecast alone | -16% (8) | -21% (17) | +76% (41) | +124% (51) | +52% (13) | +321% (7) |
+| Paces in a crowd do not draw together | -16% (8) | -21% (17) | -52% (53) | +62% (66) | +32% (14) | +39% (11) |
+| They do so only in a run's first 10 s | -16% (8) | -19% (17) | +57% (53) | +54% (71) | +32% (14) | -17% (12) |
+| A pace without the crowd that is 30% higher | -16% (8) | -32% (15) | +61% (52) | -54% (78) | +32% (14) | -20% (12) |
+
+The batch's finish decided between them, as it is the number that people wait for. Drawing paces together only at first looks as good
+here, but from a quarter on it put all five crowded batches' finishes later, and four of them further from the truth. A search over nine
+constants at once gained little on the round values. 0.2.0 remains a little better for single runs of under a minute.
+
+**What the traces showed in the first version.**
+
+- **A cliff.** It expected a young run to speed up fully below 8 ms of lag, and hardly at all above. As a batch starts, runs cross that
+  line one by one. Those just below were forecast up to 66% too short, and those just above over 50% too long. The rise now fades with the
+  lag, and the latest lag counts as well as its mean.
+- **Saves come twice a second.** Over a span of two seconds, that alone moved a steady lockstep run's forecast from -16 to +28%. With
+  released steps the four runs were within 1%.
+- **A run waits for its own scouts.** One thermal run, alone on 4 cores, had 7 ms of lag, was denied its rise and was 31% off. Only hosts that
+  hold another run count now.
+
+**What is left.** In a crowd the worst errors are the quickest runs, forecast too long. They are assumed to give way, and some never do: their
+windows go on growing while the others' are held down. Whether a run gives way depends on which runs share its broker and hosts. Pulling only the
+slow runs towards the mean moved the worst error of one batch from +61 to +49%, and that of another from +33 to -43%. With a driver, the pace
+swings threefold along the route, so the first tenth may simply be unlike the rest. A chain advances in lumps of 65,536 steps, and its first
+tenth may hold only three of them.
+
+**Cost.** A master looks at a run four times a second at first, and every 2.4 s from the age of three minutes. A look at a ring of 14 groups takes
+3.5 µs. The client needs 1.7 ms for 400 crowded runs and 24 ms for 4,000, against 1.3 and 13 ms for 0.2.0's rule.
+
+## Queues, place by place
+
+Throughput says nothing until a run has finished, and takes the last wave for a full one. So the queue is played through: each queued run takes
+the place that is free first. With 12 `demo` runs of 30,000 steps and two seats, the error at a tenth was +1%, against -13%; with 60 runs of 1,500
+steps and six seats it was +12%, against +4%. From a fifth of the batch on, plain throughput is the steadier in both. Looking at every
+sample, and not just at a few shares, found two faults:
+
+| Fault | Error | Now | After |
+| --- | --- | --- | --- |
+| Between one run's end and the next one's start, their place counted as lost. | +31% | It counts until it has been empty for 2 s. | -2% |
+| A run that was a fraction of a second old set the finish: always in `explain`, and in `status` once the queue was empty. | +155% | The batch's finished runs stand in for one that started after them, until its tenth. | +2% |
