@@ -104,7 +104,7 @@ so it had to infer the window's history from one mean, and knew nothing of the w
 **The method.** A forecast changes nothing in a run, so one recording serves every design: `bench/forecast_trace.py` records
 statuses, and `bench/forecast_score.py` scores them. For tuning, the master also wrote its headroom and lag into the status, and a
 throwaway copy of its rule, with every constant free, was replayed on that. The traces were of seeds 101 to 115 (fleets on 4 cores of a
-busy machine) and 201 to 204 (fake clock), and one quarter night. That one had no such extras, so its headroom and lag were rebuilt from
+busy machine, whose stalls are in some of them) and 201 to 204 (fake clock), and one quarter night. That one had no such extras, so its headroom and lag were rebuilt from
 the statuses, and its column is approximate. Two traces were left out: one from a quarter of an hour in which the machine hung, and one
 fake-clock run from that time whose scouts did not start for 15,000 steps, probably as a model's cost was probed as zero.
 
@@ -158,10 +158,10 @@ tenth may hold only three of them.
 
 Throughput says nothing until a run has finished, and takes the last wave for a full one. So the queue is played through: each queued run takes
 the place that is free first. With 12 `demo` runs of 30,000 steps and two seats, the error at a tenth was +1%, against -13%; with 60 runs of 1,500
-steps and six seats it was +12%, against +4%. From a fifth of the batch on, plain throughput is the steadier in both. Looking at every
+steps and six seats it was -6%, against +4%. From a fifth of the batch on, plain throughput is the steadier in both. Looking at every
 sample, and not just at a few shares, found two faults:
 
 | Fault | Error | Now | After |
 | --- | --- | --- | --- |
 | Between one run's end and the next one's start, their place counted as lost. | +31% | It counts until it has been empty for 2 s. | -2% |
-| A run that was a fraction of a second old set the finish: always in `explain`, and in `status` once the queue was empty. | +155% | The batch's finished runs stand in for one that started after them, until its tenth. | +2% |
+| A run that was a fraction of a second old set the finish: in `explain`, and in `status` once the queue was empty. | +155% | The batch's finished runs stand in for one that started after them, until its tenth. | +2% |
