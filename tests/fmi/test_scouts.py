@@ -186,6 +186,20 @@ def test_a_hanging_scout_is_killed_and_its_rows_are_kept(bench, quirk):
     assert not psutil.pid_exists(pid)
 
 
+@pytest.mark.usefixtures("always_rewind")
+def test_a_scout_that_found_no_core_is_not_replaced_for_a_while(bench, monkeypatch):
+    monkeypatch.setattr(scouts, "REST_AFTER_QUEUE", 10_000)
+    group = bench.lag("plain")
+    scouted(group, INPUTS[:3])
+    os.kill(scout_pid(group), signal.SIGSTOP)
+    assert scouted(group, INPUTS, timeout_s=2) == lag(INPUTS[:3])
+    assert (group.scout(pack(INPUTS), len(INPUTS), 60)[0], group.scouts_off) == (0, None)
+    later = SimpleNamespace(thread_time=time.thread_time, monotonic=lambda: time.monotonic() + 20_001)
+    monkeypatch.setattr(scouts, "time", later)
+    assert scouted(group, INPUTS) == take(group, INPUTS)
+    group.close()
+
+
 def test_a_slow_scout_gives_what_it_has(bench):
     group = bench.lag("slow")
     rows = scouted(group, INPUTS * 100, timeout_s=0.1)

@@ -23,6 +23,8 @@ REWINDS_THAT_PAY = 8  # for the cost of setting a scout up to rewind
 # behind each other, and real steps wait with them. So a worker that finds such a queue stays out of it.
 QUEUED_FORK_S = 1.0
 REST_AFTER_QUEUE = 10  # times its wait
+# So does one whose scout had under this share of a core for so long. Replacing those would make the queue.
+STARVED_SHARE, STARVED_S = 0.1, 0.3
 
 
 def thread_ids() -> set[str]:
@@ -94,14 +96,17 @@ class Scouts:
             return 0, b"", 0.0, False
         self._taken.clear()
         self._front, self._taken_steps, end = front, 0, front + count
+        allowed_s = deadline_s - time.monotonic()
         if valid < end:
             steps = process.steps
             self._done = process.run(front, valid, end, deadline_s)
             self._cut_short = self._done < end
             self.steps += min(max(process.steps - steps, 0), end)
         done = max(min(self._done, end) - front, 0)
-        result = done, process.outputs(front, front + done), process.take_cpu_s()
+        result = done, process.outputs(front, front + done), (cpu_s := process.take_cpu_s())
         self._judge(process, done)
+        if process.ending is Ending.HUNG and allowed_s > STARVED_S and cpu_s < STARVED_SHARE * allowed_s:
+            self._next_fork_s = time.monotonic() + REST_AFTER_QUEUE * allowed_s
         if process.ending or (process.rewinds and done == 0):  # then it may not have reached the front
             self.drop()
         return *result, _rewinding_failed(process)
