@@ -1,6 +1,7 @@
 """Groups leave busy and slow hosts, under several masters, and stay where a move would gain nothing."""
 
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -181,6 +182,15 @@ def new_burden(cores, recovery_s=0.0):
     burden = Burden(Gauge(cores), first=True, recovery_s=recovery_s)
     burden.gauge.measured_s = 2.0
     return burden
+
+
+@pytest.mark.parametrize("steps_per_s", [8, 16, 100, 5000])
+def test_a_successor_takes_over_within_3_s_of_its_run_or_sooner_from_a_draining_host(steps_per_s):
+    host = Host("ash-1", "ash")
+    copy = SimpleNamespace(host=host, node=SimpleNamespace(copy=SimpleNamespace(host=host)))
+    assert 0.3 < moves.takeover_steps(copy, steps_per_s) / steps_per_s < 3
+    host.load = msgspec.structs.replace(host.load, draining=True)
+    assert moves.takeover_steps(copy, steps_per_s) > 64
 
 
 def test_a_group_that_would_take_long_to_catch_up_stays():

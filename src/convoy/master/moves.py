@@ -13,6 +13,7 @@ from convoy.wire.hosting import Level, Taker
 from convoy.wire.stepping import Outlook
 
 _MOST_TAKERS = 8
+_SLACK_STEPS = 64
 _LEAST_LEFT_S = 10.0  # a run that will end sooner after a move gains nothing by it
 
 _BUSIER = 1.1  # than the supplier's mean, and...
@@ -110,5 +111,10 @@ def destinations(copy: Copy, candidates: list[Host], now_s: float) -> list[Host]
 
 
 def takeover_steps(successor: Copy, steps_per_s: float) -> float:
-    """How far behind a successor may be when it takes over. Its rows are always a round trip old."""
-    return 64 + steps_per_s * (2 * successor.host.round_trip_s + 0.3)
+    """How far behind a successor may be when it takes over. Its rows are always a round trip old.
+
+    Its run stands until it has made up the rest. On a full host, that goes little faster than the run did.
+    """
+    old = successor.node.copy
+    slack = _SLACK_STEPS if old and old.host.load.draining else min(_SLACK_STEPS, 8 + steps_per_s)
+    return slack + steps_per_s * (2 * successor.host.round_trip_s + 0.3)
