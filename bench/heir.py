@@ -99,6 +99,19 @@ def kill_and_watch(fleet: Fleet, client: Client, ids: list[str], least_s: float)
     )
 
 
+def cancel_and_check(fleet: Fleet, client: Client, made: Example, batches: list[str]) -> None:
+    runs = {run.name: run for batch in batches for run in client.cancel(batch)}
+
+    def check(file: Path, scenario: Scenario) -> None:
+        file.write_text(scenario.text(runs[file.stem].saved_step))
+        with Client(fleet.profile) as own:
+            fleet.check_saved(own, runs[file.stem], file)
+
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        list(pool.map(check, fleet.scenarios, made.scenarios))
+    print("every saved row equals the reference")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=160)
@@ -132,16 +145,7 @@ def main() -> None:
         time.sleep(options.hang[0])
         kill_and_watch(fleet, client, batches, 15)
         os.sched_setaffinity(0, cores)
-        runs = {run.name: run for batch in batches for run in client.cancel(batch)}
-
-        def check(file: Path, scenario: Scenario) -> None:
-            file.write_text(scenario.text(runs[file.stem].saved_step))
-            with Client(fleet.profile) as own:
-                fleet.check_saved(own, runs[file.stem], file)
-
-        with ThreadPoolExecutor(len(cores)) as pool:
-            list(pool.map(check, fleet.scenarios, made.scenarios))
-    print("every saved row equals the reference")
+        cancel_and_check(fleet, client, made, batches)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,55 @@
+# Scouts on a host that has no core for them
+
+## The problem
+
+With 400 open runs on 28 small hosts, a seventh of the night's, the check broke "others go on" 374 times at `3d46aca`. Runs
+showed `running` and saved nothing for up to 21 s. Most of those pauses came after the brokers had lost power, when the new
+masters started all the loops' scouts at once. None of those was in a run without scouts.
+
+`bench/standstill.py` shows the same with no fault: 400 loops on two cores, 130 of them costly. Timing each of a worker's
+calls on its scout, over 50 s:
+
+| Call | Times | Median | Longest |
+| --- | --- | --- | --- |
+| A window that was answered | 29,450 | under 1 ms | 1.1 s |
+| A window whose scout was killed as hung | 8,812 | 0.62 s | 1.2 s |
+| A fork | 9,414 | 1 ms | 14.2 s |
+
+None of those scouts hung. Each had waited half a second for a core, was killed, and was replaced by one that needed more CPU
+still, to be forked and sealed. Forks and exits lock the mappings of the shared libraries, and a holder that loses its core
+keeps the lock, so they queued. A worker cannot take real steps while it forks.
+
+## Options
+
+One run each, with seed 1 unless there are two figures. Only the very last run's rows were checked, and they were right.
+
+| After a scout misses its deadline with under a tenth of a core | Worst pause | Costly runs with scouts: steps in 50 s |
+| --- | --- | --- |
+| Fork another, resting only once a fork has itself waited 1 s (`c97714f`; seed 1 twice) | 26.7, 14.5 s | 63, 74 |
+| Rest for ten times the wait | 3.0 s | 273 |
+| That, doubling each time | 2.5 s | 309 |
+| Rest only after two in a row | 5.0, 6.4 s | 222, 221 |
+| **Rest at once, if the deadline was over 0.3 s away** (seed 2 twice) | 3.9, 2.6 s | 255, 287 |
+
+Short deadlines are left out because a short run sets them to a few round trips, which a sound host can miss. Doubling gained
+too little for its state.
+
+| Not built | Why |
+| --- | --- |
+| Wait for a starved scout | Its run would stand for that wait, which is seconds. |
+| Leave it running, and answer empty windows until it is done | It saves the fork, but its inputs could not be changed meanwhile, and a slip there gives rows for the wrong guesses. |
+| Have the master stop the loop's scouts | It rests for a minute or more. That is too long for the crowd at a batch's start. |
+
+The check also found pauses of 7 to 10 s after a move between two full hosts. A successor took over 64 steps behind, which at
+8 steps a second is 8 s. It must now be within about a second of its run, unless its host is draining.
+
+## Wrong guesses
+
+- That `SCHED_IDLE` was the cause. Niceness 19 did the same.
+- That resting after a slow fork would do. By then the queue has formed.
+
+## What remains
+
+On such a host a cheap run with scouts makes about 470 steps where a plain one makes 760, and a costly one 255 against 360.
+Cheap runs give way on purpose. The costly ones still lose a quarter, so here scouts do slow the batch. We did not
+measure how soon their loops go back to plain steps.
