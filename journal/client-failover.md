@@ -9,12 +9,17 @@ exactly when people are looking. The target for `status` is 0.3 s.
 - In turn, with a short timeout. Not built: a handshake takes several round trips, so any timeout that is short enough
   fails a healthy broker 80 ms away.
 - Dial all at once. Not built: 32 TLS handshakes for every command, mostly thrown away.
-- Stagger: dial the next after 0.15 s without dropping the first, and send the request on the first link that opens.
+- Stagger: dial the next after a moment, without dropping the first, and send the request on the first link that opens.
   If that link then misses its keep-alive (0.75 s of silence), send the same request to the next broker too. Chosen.
   It is safe because every request is idempotent; a submission carries a random key.
 
-Measured with `bench/client.py`, the worst of 12 calls of `status`: 0.27 s with all brokers up, 0.39 s with one paused,
-0.40 s with one cut off, and 0.25 s with one dead.
+The moment was first 0.15 s, which is half the target. It is now about 0.05 s, and grows with each dial that is under way, so
+a distant client wastes one or two handshakes and no more. The worst of 12 `status` commands, by `bench/client.py faults`:
+
+| One of three brokers is | Paused | Cut off | Dead |
+| --- | --- | --- | --- |
+| 0.15 s (`9c3d78b`) | 0.33 s | 0.31 s | 0.18 s |
+| **0.05 s**, two runs (`bb3ba97`, `1575118`) | 0.27, 0.19 s | 0.22, 0.19 s | 0.21, 0.16 s |
 
 A broker that is cut off from its peers but not from the client answers promptly and truthfully that it does not know
 the saved step. Such an answer is kept while one more broker is asked, for at most 0.75 s.

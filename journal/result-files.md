@@ -31,3 +31,21 @@ reach the next scenario.
 **Comparing a night.** `compare` of 12 full runs took 3.1 s and 665 MB. It built Arrow columns and digests for rows that are nearly
 always equal, so it now compares saved rows first. Three fifths of what remained was unshuffling, which held the GIL and which `-O2`
 had not unrolled (0.86 GB/s, then 2.2). 40 runs now take 2.1 s and 171 MB.
+
+That still fetched both nights, 20 GB, to find that nothing differs.
+
+| Option | |
+| --- | --- |
+| Keep a digest in each run's END | Not built. A new master would have to read the whole log again to continue it, and stored runs have none. |
+| Compare the stored records' checksums | Not built. Where a record ends depends on timing, so equal runs have unequal records. |
+| **A broker hashes a range of unpacked rows on request** | Chosen. The first range is short, as runs that differ mostly do so at once. |
+
+A digest only ever shortens the way to "equal": SHA-256 of both sides, over the same steps, with the same columns in the same cells. If they
+differ, or a broker of 0.2.0 answers with a page, the rows are fetched as before.
+
+| Over loopback | Fetching | Digests |
+| --- | --- | --- |
+| 8 full night vehicles, 12 brokers, three runs each | 0.88 to 0.94 s, 221 MB received | 0.28 to 0.34 s, 0.9 MB |
+| 40 open loops that compress very well, 3 brokers, one run each | 1.25 s, 173 MB of memory | 1.85 s, 83 MB |
+
+So it loses where the link is free and the brokers are few, and it moves the unpacking onto brokers. They do it in slices, between steps.

@@ -49,11 +49,46 @@ loops, and steps get 30 ms of each turn.
 
 | Option | Outcome |
 | --- | --- |
-| **Short turns while somebody waits.** For 0.1 s after a connection, a request or a survey, steps get 1 ms a turn. | Built. The command went from 1.21 s to 0.76 and 0.90 s, and the call on an open client from 0.51 s to 0.29 and 0.33 s. Other changes lie between those commits too. |
-| **Fewer exchanges.** `last` took three requests, and the survey waited for the directory. | Built before that measurement: one request, and both at once. |
-| Short turns always | Not built: it would send smaller frames all night, for the sake of a question. |
-| Statuses without units | Not built: it would save some of those 30 ms, and `--json` needs them. |
+| Short turns while somebody waits: for 0.1 s after a connection, a request or a survey, steps got 1 ms a turn. | In 0.2.0. The command went from 1.21 s to 0.76 and 0.90 s, with other changes in between. It was wired in at three places, and a submission, which outlasts 0.1 s, still starved. |
+| **Fewer exchanges.** `last` took three requests, and the survey waited for the directory. | One request, and both at once. |
+| **Short turns always:** 2 ms. | First rejected, as it would send smaller frames all night. But a frame need not end with its turn: while steps wait, answers gather for a quarter of that wait, up to 30 ms. A tick also tends at most 128 runs. |
+| **A brief status**, without units, loops and moves, unless they will be shown. | First rejected, as building them seemed cheap. It is, but they are then decoded, encoded and encrypted on one broker. For 400 runs, most of them queued, on 12 brokers: 756 to 152 kB, and 52 to 34 ms (medians of 30, alternately). |
+| Lower the priority of a one-machine fleet's hosts, whose 195 sessions each weigh as much as a broker's | Built, and dropped. A night of 1,000 steps took 98 and 101 s with it, and once timed out, against 33 to 35 s. Agents lagged by 250 ms, and loops lost their scouts. |
 | Register only the command that was asked for | Built, and dropped: no gain could be measured. |
+| Dial while the command line's modules load; or parse `status` without typer | Not built. Of 118 ms of start, 102 are Python, asyncio, ssl, msgspec, picows and cryptography, all of which dialling needs. |
+| A resident process that holds the connection | Not built. It would hold a user's key, outlive upgrades, and need a socket of its own to be guarded. A `Client` does the same for a program. |
 
-What is left is the start of Python and its imports, 0.15 s or more, of which no library takes over 35 ms; and, on one machine, brokers that
-share their cores with the night's workers.
+### What short turns cost
+
+`9c3d78b` against the same with short turns, alternately, two seeds each, on 6 cores of a shared machine. The results were checked.
+
+| | Before | After |
+| --- | --- | --- |
+| `bench/brokers.py --runs 400`, three brokers on one core, steps a second | 5,270 to 5,940 | 5,090 to 6,410 |
+| `bench/takeover.py --runs 24`, median seconds until saved after a kill | 0.51, 0.58 | 0.52, 0.55 |
+| The same after a cut | 1.57, 1.54 | 1.53, 1.67 |
+| The same after a pause | 1.39, 1.47 | 1.43, 1.47 |
+
+No cost shows in that noise. One is certain, but was not measured: a broker with over 512 runs tends each less often than every
+0.2 s, so it starts their recoveries later by that much, and their moves more rarely.
+
+### Seconds of backlog
+
+In 0.2.0, three brokers with 8,000 running did not accept 4,000 more in two minutes. With short turns, three with 10,000 running accepted
+them in 8.2 s (`1821819`, separate machines, one run).
+
+To go deeper on one machine, `bench/saturated.py` makes each message from a host cost 3 or 6 ms, so that a step takes about 1.5 or 4.5 s.
+That showed a second fault. To bound its memory, the inbox took at once all that had waited 1.5 s, and meanwhile the broker read nothing. So just when
+short turns mattered most they ended, and in some tries the brokers took each other for dead. Seeds 91 and 92:
+
+| A message | Slice | Longest wait | 4,000 more are accepted in | Slowest `status` | `stalled` was shown |
+| --- | --- | --- | --- | --- | --- |
+| 3 ms | 30 ms | 1.5 s | 31, 29 s | 2.0, 2.5 s | no |
+| 3 ms | 2 ms | 1.5 s | 34, 16 s | 8.4, 2.1 s | once |
+| 3 ms | **2 ms** | **5 s** | 13, 9.1 s | 0.18, 0.06 s | no |
+| 6 ms | 2 ms | 1.5 s | 35, 30 s | 8.9, 3.8 s | no; but all 240 runs in an earlier try |
+| 6 ms | **2 ms** | **5 s** | 5.2, 5.7 s | 0.18, 0.20 s | no |
+
+That moves the cliff, and does not remove it. Admission stops at a wait of 0.25 s, so a broker now has to become twenty times slower to reach it, not six.
+The price is that a host that floods a broker can fill its memory for 5 s. Ceasing to read only the hosts' links would remove the cliff, but their
+heartbeats come on those links; it was not built.
