@@ -15,6 +15,10 @@ def test_seeds(first):
     assert [line for seed in range(first, first + 20) if (line := failure(Story, seed))] == []
 
 
+def test_an_override_lets_a_broker_that_was_only_joining_stand():
+    assert not failure(Story, 5043576)
+
+
 def test_a_seed_repeats_itself():
     first, second = (Story(7).run().cluster for _ in range(2))
     assert first.checker.truth == second.checker.truth

@@ -172,8 +172,10 @@ class Elections:
         node, head = self._node, replica.head
         # Until its removal is saved, a broker may have the only log that can win.
         being_removed = head.members[-1][0] > head.saved and node.name in head.involved
+        # So may one that was to join, once the members who had that log are written off.
+        stands_in = node.overridden(members) and node.name in head.involved and replica.position > START
         return (
-            (node.name in members.everyone or being_removed)
+            (node.name in members.everyone or being_removed or stands_in)
             and self._merge.recovered(members)
             and (replica.position >= head.known or node.overridden(members))
             and node.majority(members, node.present(replica))
