@@ -231,6 +231,19 @@ def test_a_host_that_is_short_of_cpu_is_not_taken_for_a_short_link(short_windows
     assert window_of(log) > 0.9 * free
 
 
+def test_inherited_loops_without_scouts_try_them_at_different_times():
+    now, rounds = Conditions(TRIP_S, 1, [3e-6] * 2, 0.0, 1.0, 10**5, Link()), []
+    for lot, resumed_steps in (0.1, 0), (0.9, 0), (0.9, 40):
+        window = Window(256, 10_000, 1.0, None)
+        window.inherit(lot)
+        window.resume(resumed_steps)
+        rounds.append(0)
+        while not window.steps:
+            window.observe(Sample(TRIP_S, 1, 1, 1, 0, [0.0] * 2, False), now)
+            rounds[-1] += 1
+    assert rounds == [26, 231, 1]
+
+
 def test_a_new_master_goes_on_with_the_old_window(short_windows, monkeypatch):
     monkeypatch.setattr("convoy.master.window._FIRST_STEPS", 16)
     world = World()

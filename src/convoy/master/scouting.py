@@ -5,6 +5,7 @@ Nothing here can change a result. That rests on proof.py alone.
 
 from collections import deque
 from dataclasses import dataclass, field
+from zlib import crc32
 
 from convoy.master.bounds import Bounds
 from convoy.master.context import Context
@@ -91,6 +92,8 @@ class Scouting:
         self.window = Window(
             _FIRST_BYTES // step_bytes, _WINDOW_BYTES // step_bytes, _plain_steps(stage.nodes), off
         )
+        if stage.released > 0:
+            self.window.inherit(crc32(job.id.encode()) / 2**32)
         self.active = False
         self._horizon, self._horizon_s, self._starved = 0, 0.0, False
         self._horizon_stale = True  # it may move even if no more is proven

@@ -17,6 +17,7 @@ _FIRST_COMPUTE, _MOST_COMPUTE = 0.25, 1.5  # a window's time in the costliest gr
 _WORTH = 1.4  # scouts must make the loop this much faster
 _ALLOWANCE, _MOST_CREDIT = 48, 512  # how far they may fall short of that, in plain rounds
 _SHORT_REST, _LONG_REST = 64, 1024  # plain rounds before the next try; the long rest doubles each time
+_INHERITED_REST = 256
 
 _EXCHANGE_CPU_S = 0.0007  # of broker, agent and worker together, for one group's round
 _THRIFT = 2.0  # a step costs least CPU when a window costs about this many times its exchanges
@@ -120,11 +121,21 @@ class Window:
         if self._stake < 0:
             self.back_off(_NO_GAIN)
 
+    def inherit(self, lot: float) -> None:
+        """Its run was under way. Unless it turns out to have scouts, it tries them at a time drawn by lot.
+
+        All of a dead master's loops that had given up theirs would otherwise fork them at once.
+        """
+        if self.off is None:
+            self._rest = lot * _INHERITED_REST
+
     def resume(self, steps: int) -> None:
         """A group's scout ran this far under the run's last master. It counts for the first window only."""
         if self.off is None and not self._size:
             self._resumed_steps = max(self._resumed_steps, steps)
             self._link_size = max(self._link_size, steps)
+            if steps:
+                self._rest = 0.0
 
     @property
     def at_own_pace(self) -> bool:
