@@ -22,6 +22,14 @@ recorded platform's name. Keys cannot be committed, so the fleet gets new ones; 
 The archive of 0.2.0 was recorded with `fa8a59d`, whose package still called itself 0.1.0: the version had been left until the
 release, and was then forgotten. So it is now raised as soon as a release is made.
 
+## Two versions at once
+
+An archive shows that stored data opens, but not that two releases can talk. `python bench/upgrade.py` starts a fleet
+with the old program, and replaces one node at a time while four vehicles of 150,000 steps run. From `fa8a59d` to
+`8c1959a`, on 2 cores, once with the brokers first (seed 91) and once with the hosts (92): no unit was rebuilt, neither
+client saw a saved step fall, and both fetched the reference's bits. It is not among the tests, as it needs the old
+release installed.
+
 ## A rule that was not enough
 
 "Only add fields with defaults" is wrong for `GroupSpec` and `UnitSpec`. A snapshot names its group by the encoded spec,
