@@ -48,7 +48,45 @@ had no such stragglers. `docs/performance-at-scale.md` has its figures.
   serves to compare one supplier's hosts, which share that jitter, but not to decide that CPU is short: used so, it
   switched off the scouts of half the slowest runs on hosts that were 40% busy.
 
+## Who picks the group
+
+Leaving by chance made the sum right only on average. At `393829d` one seed of `bench/balance.py` had its busiest host at
+1.27 times the mean, and in another the last group left a slowed host after 25 s. Both are the tail of a lottery: a group
+leaves at a rate, so there is no deadline, and the one costly group that makes up the excess is no likelier to go than
+fifty cheap ones. It also never came to rest. A night on separate machines moved about ten units a second, and 4,000 runs on
+equally saturated hosts moved 12,798, because waits for a core and the moves' own replays both read as load.
+
+`bench/move_world.py` runs the real masters and agents on a fake clock, and `bench/move_rules.py` holds the losers. With
+`uneven --seeds 1 2 3 4 5 6 7 8`, the mean and the worst:
+
+| Rule | Busiest host, 5 to 15 s | 15 to 25 s | Groups moved | A slowed host's last run is back after |
+| --- | --- | --- | --- | --- |
+| `never` move | 1.28, 1.43 | 1.28, 1.43 | 0 | not within 36 s |
+| `chance`, as in 0.2.0 | 1.27, 1.42 | 1.19, 1.28 | 5, 20 | 34 s at best; four not within 36 s |
+| `shares`: each master takes its part of the excess, costliest first | 1.06, 1.08 | 1.06, 1.08 | 7.9, 11 | 12, 16 s |
+| **The host names the groups** | 1.05, 1.06 | 1.05, 1.06 | 3.5, 7 | 11.5, 12 s |
+
+`shares` is nearly as even, and needs no new message. But no master sees the others' groups, so each rounds its own part, and
+together they move twice as many. Only the host sees them all. Brokers tell it the mean and which emptier hosts are its to fill.
+
+Three more things stop the churn:
+
+- A copy's cost leaves out its replay, and a successor starts from its predecessor's figure.
+- A first placement is a guess and cheap to undo, so it is mended at once. Later, an excess must add up to 3 s of work a core.
+- A move's replay gets no more CPU than live steps, as its run is not standing still.
+
+A slow host is emptied by a deadline: each group has a fixed place in line, from its name's hash.
+
+| On real processes, one run each | By chance | The host names them |
+| --- | --- | --- |
+| `bench/balance.py --seed 48613`: the busiest host, and the last run's return | 1.27, 25 s | 1.03, 15 s |
+| `--seed 48614` | 1.15, 20 s | 1.05, 15 s |
+| `bench/night.py --steps 3000 --seed 9306`: units moved, and the time | 194 to 288, 59 to 65 s (three builds) | 24, 64 s |
+| 4,000 runs on 560 hosts, on separate machines | 12,798, 146 s | 249, about 125 s |
+
+The first two rows' old figures are from `393829d`, on 20 cores and another day.
+
 ## What is still poor
 
-A night on separate machines makes about ten unit moves a second, far more than its load changes call for. They cost little
-with a shared vault, and we have not tried to damp them.
+- An agent of 0.2.0 names no groups, so until it is upgraded it loses them only by being slow or drained.
+- A host that is found slow gets nothing for two minutes, even if that overloads its supplier's only other one.

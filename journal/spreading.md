@@ -21,11 +21,39 @@ the other replicas. The price is that members cannot be computed from the id; th
 Handing each run back to its first master would be simplest. But it gives nothing to a broker that was down at
 submission, or was added later. Instead each broker compares its count with its peers' heartbeats, and gives
 runs away. A broker that is no replica of any is first made one, of the youngest run, which has the least to
-copy. The margin (2, plus a tenth of the mean) keeps runs from moving each time one ends. In
+copy. The margin is 2, plus a tenth of the mean. In
 `bench/handover.py`, 60 runs are even again 4.8 to 6.2 s after a restart, of which 3 s is deliberate.
 
 Runs are counted, not weighed. A run with scouts costs a broker more than one in lockstep, and a batch
 mixes them at random; whether weighing would gain anything has not been measured.
+
+## Not while runs end
+
+We thought that the margin would keep runs from moving each time one ends. It did not: a night's runs end unevenly, and it made
+about 300 hand-overs near its end, each delaying its run by about 3 s, when no broker was short of anything.
+
+| Option | |
+| --- | --- |
+| A wider margin | Only puts it off, and leaves a returning broker short of its share. Not built. |
+| Spread only after a broker has come or gone | Never relieves a broker whose runs turn out costly. Not built. |
+| **That, and also when a broker's steps wait over 12 ms and the taker's under half as long** | Chosen, in `2f9817a`. |
+
+## A master that a host has not dialled yet
+
+Hosts dial brokers, so a broker that has just come back hears them one by one. As a master it took the late ones for dead after
+4 s, and rebuilt their units. That breaks "only lost units are rebuilt". A host normally dials within a second, so it took
+`convoy fleet chaos` on a badly overloaded machine to show it.
+
+| Step | What it left |
+| --- | --- |
+| Hand runs only to a broker with as many hosts as any (`9c3d78b`). Before, 90% would do. | It can still win an election. |
+| Keep such a broker out of elections. Not built. | It may be the only replica that can win, and the log would have to know about hosts. |
+| A fixed grace after each start. Not built. | Every recovery from a really dead host would wait too. |
+| **Wait up to 20 s, but only while a peer's heartbeat counts more hosts** (`75f3c60`) | Chosen. A host that nobody hears is given up as soon as before. |
+
+The first draft counted the 20 s from the broker's start. But a broker that returns from a partition is in the same position, so
+they count from the last moment at which it heard no host at all. Peers compare counts, not names, which keeps the heartbeat small.
+A broker that misses one host while hearing another that all its peers miss is therefore not protected.
 
 ## What failed
 
