@@ -123,9 +123,10 @@ def main() -> None:
         time.sleep(5)
         for _ in range(5):
             ratio, moves = spread(client, 10), sum(len(run.moves) for run in client.status(batch)) // PACKS
+            units = sorted(host.units for host in client.hosts() if host.supplier == "voltcell")
             print(
                 f"{time.monotonic() - began_s:.0f} s: the busiest host has {ratio:.2f} times the mean;"
-                f" {moves} moves",
+                f" {moves} moves; the hosts hold {units} units",
                 flush=True,
             )
         slow_a_host(fleet, client, batch)
