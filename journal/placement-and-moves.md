@@ -81,12 +81,18 @@ A slow host is emptied by a deadline: each group has a fixed place in line, from
 | --- | --- | --- |
 | `bench/balance.py --seed 48613`: the busiest host, and the last run's return | 1.27, 25 s | 1.03, 15 s |
 | `--seed 48614` | 1.15, 20 s | 1.05, 15 s |
+| `--seed 48615` | 1.14, 35 s | 1.03, 15 s |
 | `bench/night.py --steps 3000 --seed 9306`: units moved, and the time | 194 to 288, 59 to 65 s (three builds) | 24, 64 s |
 | 4,000 runs on 560 hosts, on separate machines | 12,798, 146 s | 249, about 125 s |
 
-The first two rows' old figures are from `393829d`, on 20 cores and another day.
+The first three rows' old figures are from `393829d`, on 20 cores of another machine. A first try of 48615 shared its cores with
+a test run, and took 31 s. The last row's new figure also has the workers' niceness of `heirs.md`.
 
 ## What is still poor
 
 - An agent of 0.2.0 names no groups, so until it is upgraded it loses them only by being slow or drained.
 - A host that is found slow gets nothing for two minutes, even if that overloads its supplier's only other one.
+- The deadline makes a wrong verdict dearer: 6 s of lag now empty a host. One of eleven new seeds (59106) moved 49 groups at its
+  start and stayed at 1.30, about what four hosts of five give. We infer such a verdict; four more starts of that seed did not
+  repeat it. Ending the bar early would not be enough, as a lightly loaded host is refilled only once the others' excess has
+  added up. Not judging a host while it starts many workers is untried.

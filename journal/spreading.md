@@ -38,6 +38,8 @@ about 300 hand-overs near its end, each delaying its run by about 3 s, when no b
 | Spread only after a broker has come or gone | Never relieves a broker whose runs turn out costly. Not built. |
 | **That, and also when a broker's steps wait over 12 ms and the taker's under half as long** | Chosen, in `2f9817a`. |
 
+Scripted tests hold it to that. A whole night's hand-overs have not been counted again.
+
 ## A master that a host has not dialled yet
 
 Hosts dial brokers, so a broker that has just come back hears them one by one. As a master it took the late ones for dead after

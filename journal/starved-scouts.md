@@ -19,6 +19,20 @@ None of those scouts hung. Each had waited half a second for a core, was killed,
 still, to be forked and sealed. Forks and exits lock the mappings of the shared libraries, and a holder that loses its core
 keeps the lock, so they queued. A worker cannot take real steps while it forks.
 
+It had first shown as a broken "only lost units are rebuilt", in `convoy fleet chaos --example night --runs 40 --steps 1500
+--brokers 6 --open-runs 400 --gap 5 --seconds 150 --seed 96400` on six cores. We blamed moves between full hosts, and then
+niceness. But workers were given up as silent even on a nearly empty host, and `/proc/PID/wchan` showed stuck workers in
+`dup_mmap` and scouts in their exit. Time in that state now counts a tenth towards a hang (`7cbbb72`). Broken cases, one run each:
+
+| Build | Unit moves | "Only lost units are rebuilt" | "Others go on" |
+| --- | --- | --- | --- |
+| Groups leave by chance | 3,602 | 150 | 335 |
+| Hosts name them | 1,256 | 69 | 199 |
+| That, with scouts at niceness 19 | 704 | 127 | 487 |
+| Hosts name them, a tenth counts, and a rest after a slow fork | 637 | 0 | 170 |
+| `1575118`, with the rest chosen below | 779 | 0 | 139 |
+| `c97714f` with `--scoutless 1` | | 0 | 0 |
+
 ## Options
 
 One run each, with seed 1 unless there are two figures. Only the very last run's rows were checked, and they were right.
