@@ -28,13 +28,33 @@ Newton's correction (`scout-rounds.md`) doubled the pace of driver loops, and th
 A two-minute rehearsal the hour before, on other machines of the same kind and another seed, had a median of 380 steps a second
 where the night had 250 to 290. So machines matter as much as these changes, and the gain is not all theirs.
 
+## From 16.6 to 9.9 minutes
+
+Little of this is known to be the code's. Real steps took 1.9 CPU-hours where they had taken 2.9, so these machines were about
+1.5 times as fast, and their tunnels added 5 ms where the others had added 10 to 25. To tell code from machines we ran a quarter night,
+100 runs on 58 machines of one set, `fa8a59d` and `bca2bf1` alternately. All results equalled the reference.
+
+| Seconds for the batch | `fa8a59d` | `bca2bf1` | `cba7cb7`, afterwards |
+| --- | --- | --- | --- |
+| 20,000 steps | 67.6, 61.1 | 55.4, 61.9, 58.4 | 57.1 |
+| 1,000 steps | 13.7, 9.7 | 9.2, 10.8, 9.7 | 11.7 |
+
+That is a tenth at most, and within the scatter. We had feared a loss, from running live workers at a lower priority than replays, and
+there was none.
+
+What the code did change is the moves. A night made about 5,000, and we did not know how many of them paid. With 4,000 runs on evenly
+overloaded hosts it was plain that they did not: `bca2bf1` moved 12,798 units and took 146 s. With the rule that a busy host names the
+groups that should leave it (`placement-and-moves.md`), `cba7cb7` moved 249 and took 124 s on the same machines. The night now makes 700.
+
 ## What is left
 
-- **The tail is now one model.** The last runs all hold the 1 ms downstream model, in no loop. While the others ran it got
-  60 to 150 steps a second, an even share of its supplier's ten crowded cores. Giving the runs forecast last more of a
-  host's CPU for *real* steps is the next thing to try. Only scouts give way today.
-- **Hand-overs in the tail.** As runs end, brokers even out their masters: about 300 hand-overs in the minute or two in which the
-  first 150 runs ended. Each costs its run about 3 s, and one `status` took 5.9 s just then. Little is gained by that when
-  brokers have CPU to spare. We thought of spreading only after a broker has returned or while one lags, and did not build it.
-- **Moves.** A night makes about 5,000, and we do not know how many of them pay.
+- **The tail is now the hardest driver loops.** We had meant to give the 1 ms downstream model more CPU. Runs that hold it are still about
+  half of the last dozen, but the very last was each time a large vehicle whose loop proves about 25 steps a round trip, against 39
+  at the median. It ends on idle machines, so no share of CPU would help it. Better guesses would (`scout-rounds.md`).
+- **Masters can all choose the same heir.** In the night with faults, a supplier lost two of its 22 hosts. One survivor went from 18 units to 72,
+  which is about all that the two had held. None of the 33 motors was restored from a snapshot. Each alone replays in 0.3 s, but with their gearboxes they
+  need about 12 s of that one core, and took 19 to 24 s where `status` had expected 5. We suppose that the 20 masters each took the least busy
+  host in the same instant, before any could see the others' choice. Drawing among the nearly equal hosts is the next thing to try.
+- **Brokers scale to 3.2 or 3.4 times, not to 4.** With the same runs on twelve, each has a quarter as many messages to put in a frame, and more
+  peers. We have not profiled which matters. An earlier 5 to 6 times came from slower machines and unequal loads.
 - **Overload** has a page of its own, `overload.md`.
