@@ -175,9 +175,9 @@ meets it. These misses were traced, and none is mended:
 | Miss | Cause | A lead |
 | --- | --- | --- |
 | A batch short of CPU, +97% | For its first minute one run's window stood at about 30 steps, and it made 9 steps a second. Then it made 280. Its pace may be drawn up twofold at most, so it set the finish. Plain throughput was +3% there, but -25 to -29% on the nights. | Draw a young run's pace further towards the crowd's. |
-| The night's worst runs, about -50% | They made 1,100 to 1,600 steps a second until their tenth, at 15 to 25 s, and then gave way, to about 425. A run that ends before the rest is not held to the crowd's pace by the present rule. | Model the giving way itself: a run slows until it needs 70% of the last one's time. |
+| The night's worst runs, about -50% | They made 1,100 to 1,600 steps a second until their tenth, at 15 to 25 s, and then gave way, to about 425. The rule draws them only part of the way to the crowd's pace. | Model the giving way itself: a run slows until it needs 70% of the last one's time. |
 | The night's finish, -13% halfway | Its slowest runs kept about 300 steps a second, and were expected to reach 400 to 550 as the crowd thinned. That estimate is one formula for all loops. | Take it from the loop's own steps a round. |
 | `thermal`, -29% | Its pace swung between 900 and 2,000 steps a second from its twentieth second on, and never made the rise that was expected. | None. |
 | `chain`, +28%, worse than 0.2.0 | Its steps come in lumps of 65,536, and the span at a tenth holds two or three. The tuning trace showed +29%. Sampled twice a second, the replay of the chosen rule gave -10%, which was luck. | A least-squares slope over 75% of the age gave -4% in that replay. |
-| Runs of 6 to 22 s, up to +67%, worse than 0.2.0 | In the tuning trace their windows were at the limit by the tenth, so no rise was expected, but the span still held the climb. | Scaling by the window over its mean in the span cut the median from 11 to 5% there, and cost the quarter night as much. |
+| Runs of 6 to 22 s, up to +67%, worse than 0.2.0 | In the tuning trace their windows were at the limit by the tenth, so no rise was expected, but the span still held the climb. | Scaling by the window over its mean in the span cut the median from 11 to 5% there, but raised the quarter night's from 13 to 17%. |
 | `chain` before submission, -92% | The model knows round trips in loops and step costs, but not the limit on steps in flight. A chain had never been measured. | Add a path's latency over that limit. |
