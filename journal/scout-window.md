@@ -171,3 +171,6 @@ The gain of 6% is thus within what single runs can show; the false alarms did fa
 and the fourth any short link to a host that is always busy. A lone run on idle hosts has no lag, so the rule leaves it as it was.
 
 Doubling the thrifty window as well gave 59.3 s and 1,665 s of CPU, too little to act on.
+
+On the same seed and kind of machine, `fa8a59d` took 57 s. With both changes, a fresh seed took 33.7 s at `8c1959a`, and nights of 5,000 steps took 91 to 102 s at `1575118`,
+against 98 to 115 s at `393829d` with another seed. We did not time the old and the new rule on a longer night than 3,000 steps.

@@ -35,6 +35,12 @@ Median and worst, in seconds, until a new step is saved. One run each, of 400 ru
 | `46052c6` with a turn for each member | 9963 | 1.53, 2.16 | 1.92, 3.68 | 1.71, 7.63 | 0, 0 |
 | The same | 4417 | 1.29, 2.00 | 1.66, 3.46 | 1.72, 2.62 | 0, 0 |
 | `393829d`, where a candidate gives way | 6203 | 1.21, 2.01 | 1.57, 3.00 | 1.49, 2.30 | 0, 0 |
+| `3d46aca`, with short slices, six faults | 70102 | 1.15, 2.60 | 1.65, 2.61 | 1.79, 3.83 | 0, 0 |
+| `c97714f` | 80505 | 1.35, 2.80 | 1.76, 5.76 | 1.70, 6.22 | 0, 0 |
+| `8c1959a` | 80513 | 1.49, 3.56 | 1.75, 5.47 | 1.73, 4.79 | 0, 0 |
+
+The last two rows miss the 5 s, and not through elections, which ended within 2.4 s. The last runs were attached after 4 to 5 s. We suspect that
+the hosts' answers wait in a busy heir's inbox, but did not trace it, and a smaller fleet did not show it (status.md).
 
 A kill takes 0.25 to 0.6 s longer than at `e37d0de`, though it is noticed as soon. That was not traced. Brokers now do more
 for scouts, and a survey shortens the inbox's slices.
