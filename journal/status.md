@@ -58,6 +58,13 @@ loops, and steps get 30 ms of each turn.
 | Dial while the command line's modules load; or parse `status` without typer | Not built. Of 118 ms of start, 102 are Python, asyncio, ssl, msgspec, picows and cryptography, all of which dialling needs. |
 | A resident process that holds the connection | Not built. It would hold a user's key, outlive upgrades, and need a socket of its own to be guarded. A `Client` does the same for a program. |
 
+With short turns and the brief answer, `status` of the live night on separate machines went from 0.5 s to medians of 0.28 and 0.30 s (`c97714f`), and
+0.26 to 0.27 s (`1575118`). About 0.05 s of that is the brokers', so the next gain must come from the client's start.
+
+On one saturated machine they gained next to nothing: 0.90 s at `9b72e1e`, and 0.85 s at `8c1959a`. `explain` of the night went from 3.1 to 4.1 s there, and `cancel` from
+2.6 to 4.2 s; each is one run, with other changes between. We take it that brokers there mostly wait for a core, whatever the length of a turn. Lowering
+the hosts' priority was the try at that. Raising the brokers' needs root, and reserving cores for them was not tried as a default.
+
 ### What short turns cost
 
 `9c3d78b` against the same with short turns, alternately, two seeds each, on 6 cores of a shared machine. The results were checked.
@@ -69,7 +76,17 @@ loops, and steps get 30 ms of each turn.
 | The same after a cut | 1.57, 1.54 | 1.53, 1.67 |
 | The same after a pause | 1.39, 1.47 | 1.43, 1.47 |
 
-No cost shows in that noise. One is certain, but was not measured: a broker with over 512 runs tends each less often than every
+No cost shows in that noise. Later, one takeover of the 400-run night on one machine took 6.2 s, mostly until hosts had attached, and the inbox
+was suspected. So `8c1959a` ran against itself with slices of 30 ms, a longest wait of 1.5 s and no gathering: `bench/takeover.py --runs 75`, which
+saturates 6 cores, with seeds 83 to 85. Attaching does take longer in short slices, but saving does not. The 6.2 s did not recur at that size, and is not explained.
+
+| Seconds | 30 ms | 2 ms |
+| --- | --- | --- |
+| From opening a run until its hosts have attached, between the medians | 0.11 to 0.28 | 0.26 to 0.51 |
+| From the fault until saved, the worst for each seed | 3.0, 2.7, 3.1 | 2.7, 2.6, 2.6 |
+| Until a client is shown that, likewise | 5.8, 5.9, 3.4 | 3.5, 3.4, 3.7 |
+
+One cost is certain, but was not measured: a broker with over 512 runs tends each less often than every
 0.2 s, so it starts their recoveries later by that much, and their moves more rarely.
 
 ### Seconds of backlog
