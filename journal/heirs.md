@@ -88,6 +88,23 @@ slow step, and a second time fails the run. With `hang_timeout_s = 1` and `--rep
 The kernel adds a wait to `schedstat` only when it ends, so the longest waits were the ones that it missed. The first two
 rows ran on a busier machine.
 
+## All masters picked the same heir
+
+In the full night with ten hosts killed, at `1575118`, one supplier lost two hosts. All their 54 units went to one of its 20
+others, and took up to 24 s. Each master counts only its own promises, and placed its two or three groups on the emptiest host.
+The 5% of chance in that choice was too little.
+
+An orphaned group now gets the better of two hosts drawn by lot, among those that are not full, slow or losing its workers. On one
+machine, with 130 runs, 10 brokers and 2 of 11 hosts killed, on two seeds, and all rows equal to the reference:
+
+| | Units lost | The most on one heir | Heirs used, of 9 |
+| --- | --- | --- | --- |
+| The emptiest | 31, 28 | 18, 17 | 4, 4 |
+| **The better of two** | 30, 30 | 8, 7 | 8, 9 |
+
+With one or two survivors nothing changes. The night was not run again with it. A drained host's groups still go to the emptiest,
+as their runs do not wait for them.
+
 ## Wrong guesses
 
 - That running replays first would be enough. No order beats the sum of the replays, so the snapshots had to change too.

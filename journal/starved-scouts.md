@@ -57,6 +57,18 @@ too little for its state.
 The check also found pauses of 7 to 10 s after a move between two full hosts. A successor took over 64 steps behind, which at
 8 steps a second is 8 s. It must now be within about a second of its run, unless its host is draining.
 
+A new master also tried scouts at once in every loop, including those that had given them up, and so made the queue before any
+worker could rest. Each such loop now tries within 256 rounds, by lot. How often "others go on" broke, in one record each:
+
+| 400 open runs | Before | With the rest, at `1575118` | And the lot, at `8c1959a` |
+| --- | --- | --- | --- |
+| 28 small hosts on separate machines, seed 8402 | 374 | | 30 |
+| Everything on 6 cores, seed 96400 | 164, 170 | 139 | 56 |
+| Everything on 8 cores, seed 98400 | | 3 | 0 |
+
+So it is better, and not solved. Of the 30, 13 were [347 units on one core](heirs.md). The other pauses were in runs with scouts. A
+worker that did not fork its scouts itself, or did so off the path of its real steps, would be the next thing to try.
+
 ## Wrong guesses
 
 - That `SCHED_IDLE` was the cause. Niceness 19 did the same.

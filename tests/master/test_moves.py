@@ -1,5 +1,6 @@
 """Groups leave busy and slow hosts, under several masters, and stay where a move would gain nothing."""
 
+from collections import Counter
 from random import Random
 from types import SimpleNamespace
 
@@ -12,7 +13,7 @@ from support.loaded import Loaded
 from convoy.host.gauge import Gauge
 from convoy.host.shedding import Burden, Shedding
 from convoy.master import moves
-from convoy.master.hosts import Host
+from convoy.master.hosts import Host, Hosts
 from convoy.wire.hosting import Level, Load, Offer, Taker
 
 ENDLESS = 10**6
@@ -68,6 +69,22 @@ def test_groups_that_take_all_the_cpu_they_get_soon_have_a_core_each():
     world.add_host()
     world.add_host()
     assert world.until(lambda: len({world.host_of(log) for log in hungry}) == 3) < 10
+
+
+def test_many_masters_do_not_give_all_of_a_dead_hosts_groups_to_the_emptiest():
+    world = loaded(runs=32, cost_s=0.0002, masters=1, hosts=8)
+    emptiest, (masters,) = world.add_host().name, world.masters.by_name.values()
+    world.run(1)
+    hosts, slow = masters.hosts.by_supplier["ash"], masters.hosts["ash-1"]
+    slow.slow_until_s = float("inf")
+    (group,) = (group for group in world.logs[0].job.plan.groups if group.supplier == "ash")
+
+    def choices(orphan):
+        return Counter(Hosts(seed).choose(group, hosts, Counter(), 0.0, orphan).name for seed in range(200))
+
+    assert choices(False) == {emptiest: 200}
+    assert 30 < choices(True)[emptiest] == max(choices(True).values()) < 80
+    assert slow.name not in choices(True)
 
 
 def test_a_host_that_joins_gets_its_share():

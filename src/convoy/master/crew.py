@@ -161,7 +161,8 @@ class Crew:
         if not candidates:
             return None
         lost_on = self.histories[node].lost_on
-        host = self._context.hosts.choose(node.group, candidates, lost_on, self._context.now_s)
+        orphan = node.copy is None or node.copy.host.quiet_s >= _SUSPECT_S
+        host = self._context.hosts.choose(node.group, candidates, lost_on, self._context.now_s, orphan)
         return self._launch(self._roster.reserve(node, host, urgent=True))
 
     def _launch(self, copy: Copy) -> Copy:

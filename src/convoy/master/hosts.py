@@ -173,10 +173,13 @@ class Hosts:
         hosts = self.by_supplier[group.supplier]
         return (host for host in hosts if host.reachable and not host.load.draining and host.runs(group))
 
-    def choose(self, group: Group, candidates: list[Host], losses: Counter[Host], now_s: float) -> Host:
+    def choose(
+        self, group: Group, candidates: list[Host], losses: Counter[Host], now_s: float, orphan: bool = False
+    ) -> Host:
         """The one that would be least crowded. A little chance keeps masters from all picking the same.
 
         The group's recent `losses` count first, since a host whose workers die is always the emptiest.
+        All masters place a dead host's groups in the same instant, so an `orphan` gets the better of two.
         """
         # Places are sized from a short probe. What they turn out to use, scouts included, says by how much.
         reserved_cores = sum(host.load.reserved_cores for host in candidates)
@@ -190,7 +193,12 @@ class Hosts:
             crowding = (used_cores + scale * (host.promised_cores + cores)) / host.offer.cores
             return full, losses[host], host.slow_until_s > now_s, crowding * self.random.uniform(1.0, 1.05)
 
-        return min([host for host in candidates if host.could_hold(group)] or candidates, key=cost)
+        costs = {host: cost(host) for host in [h for h in candidates if h.could_hold(group)] or candidates}
+        best = min(costs, key=costs.__getitem__)
+        as_fit = [host for host in costs if costs[host][:-1] == costs[best][:-1]]
+        if orphan and len(as_fit) > 2:
+            return min(self.random.sample(as_fit, 2), key=costs.__getitem__)
+        return best
 
     def reachable(self, supplier: str) -> bool:
         return any(host.reachable for host in self.by_supplier[supplier])
