@@ -151,7 +151,7 @@ The tests now doctor a true record in 36 ways. No bug was planted in the product
 | --- | --- | --- |
 | A run went on saving through a 19 s cut of a supplier, whose feed-forward unit had already delivered every row. The rows were exact, and the guarantees' table allowed it, but promise 3 does not. | Seed 31107, on 100b383 | The rule stayed. 931ada7 pauses such a run, with a test. |
 | The same if that unit's host had been drained before the cut. The fix had exempted it. | Staged by hand, on 56e5a40 | Fixed in 5eec24e. Staged again on 46052c6, and with a change of master: both held. |
-| "Others go on": a run showed `running` and saved nothing from a host's death until a customer cancelled it 18 s later. | Separate machines, 5eec24e, and again on 393829d | Not fixed; see below. |
+| "Others go on": a run showed `running` and saved nothing from a host's death until a customer cancelled it 18 s later. | Separate machines, 5eec24e, and again on 393829d | Not fixed then; see below. |
 
 In the last, the dead host's 83 motors all went to its supplier's one other host, which had one core, while the vault was
 coming out of an 8 s hang. 25 of them were the costly ones, at about 1.6 ms a step, and 12 such were there already. The
@@ -163,8 +163,7 @@ its motor, which confirms the cause. No other order of replays and live steps wa
 
 ### Counts
 
-On one machine, each with 75 s of faults and a seed of its own. Later commits are fixes that came from elsewhere; the last,
-393829d, is in [docs/chaos.md](../docs/chaos.md#results).
+On one machine, each with 75 s of faults and a seed of its own. Later commits are fixes that came from elsewhere.
 
 | Code | Seeds | Chaos runs | With a broken rule | Faults | Runs finished | Rows compared |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -173,8 +172,9 @@ On one machine, each with 75 s of faults and a seed of its own. Later commits ar
 | 5eec24e | 52003-52007, 52108-52112, 52213-52217 | 15 | 0 | 325 | 826 | 6.6 million |
 | 46052c6 | 63002-63005, 63110-63113, 63218-63220 | 11 | 0 | 228 | 371 | 3.9 million |
 | 3ce0d0d | 74004-74006, 74111-74112, 74218-74219 | 7 | 0 | 112 | 286 | 3.1 million |
+| 393829d | 74007-74022, 74113-74128, 74220-74221, 85002-85005 | 38 | 0 | 755 | 2,047 | 15.1 million |
 
-On separate machines, with all 21 rules. The 3-replica records have nearly the same plan of faults as the one in the docs.
+On separate machines, with all 21 rules. The 3-replica records have nearly the same faults as those in the docs.
 The 5-replica ones add two brokers that lack data at once, and partitions of 2 and 3, and of 2, 2 and 1.
 
 | Code | Replicas | Seed | Open runs | Broken | Faults | Runs finished | Rows compared | Recoveries (from snapshots) | Moves |
@@ -183,5 +183,78 @@ The 5-replica ones add two brokers that lack data at once, and partitions of 2 a
 | 11eeb42 | 5 | 8102 | 60 | none | 21 | 303 | 1.0 million | 199 (21) | 144 |
 | 5eec24e | 3 | 8201 | 100 | others go on, for one run | 44 | 518 | 1.5 million | 619 (7) | 314 |
 | 5eec24e | 5 | 8202 | 60 | none | 22 | 253 | 0.9 million | 164 (27) | 90 |
+| 393829d | 3 | 8301 | 100 | others go on, for five runs | 44 | 392 | 1.3 million | 819 (21) | 321 |
 
-Five replicas were not checked on separate machines after the two changes to elections, 3ce0d0d and 393829d.
+## A fourth check, for 0.3.0
+
+It was again made by a model that had written none of the product. It went through the promises once more, and through
+the rules themselves.
+
+| Gap | Now |
+| --- | --- |
+| No rule for seats or for the queue's order | Two rules, so 23 in all. |
+| A founding broker was never the one removed | A fault of the chaos. |
+| "Others go on" compared only the first and last status between two faults, so a long fault excused a long pause | It holds for any 5 s, as the docs had said. |
+| Batches were too small ever to reach 400 open runs, which is the night's load | They grow with `--open-runs`. Nearly all that follows was found at 400. |
+| The audit log names all that ran, through a power cut | No rule, as an emptied disk takes its log along. A script compared the logs of the other hosts with the statuses: in each record that it read, none of 11,000 to 23,000 placed units lacked its entry. |
+
+### What it found
+
+Every failure was one of time, or a needless rebuild. No row was wrong, and no saved step was lost.
+
+| Failure | Where | Cause | Outcome |
+| --- | --- | --- | --- |
+| Runs saved nothing for up to 45 s after a host's death | Separate machines, seed 8301, at 393829d and again at fa8a59d | One core inherited 80 motors, and replayed them beside its live steps. | [Fixed](heirs.md) in 7e94349, at that load. |
+| Units on sound hosts were rebuilt | Seed 96400, at 584a5fe | A restarted broker mastered runs before their host had dialled it. | Fixed in 9c3d78b and 75f3c60. |
+| 48 runs stood still while their groups went back and forth | The same record | Moves between hosts that were all full. | [A new rule](placement-and-moves.md) in 7639eda. That ended most moves, and not the pauses. |
+| Units on sound hosts were rebuilt, 69 to 150 in a record | Seed 96400, at 7095d1b | Workers waited over 60 s in `fork()`, and were taken for silent. | Fixed in 7cbbb72. |
+| Runs saved nothing for up to 17 s after the brokers had lost power | Separate machines, seed 8402, at 3d46aca | New masters started all loops' scouts at once, and a [starved scout](starved-scouts.md) was killed and forked anew. | Mostly fixed in 6d7a305 and 8c1959a: 259 such pauses became 17, and none when only the brokers lost power. |
+| Pauses of 7 to 10 s after a move, with no fault | The same record | The successor took over 64 steps behind. | Fixed in 1575118: 18 became none. |
+| Pauses of up to 21 s after a host's death | The same record | One core inherited 302 motors, 80 of them costly. | Not fixed. 8c1959a had 13 such pauses in place of 97, but up to 25 s for 347 motors. |
+| An override did not end a stall | The log's simulator, seed 5,043,576, and 0.2.0 has it too | The directory was changing members. A joining broker had the best log that was left: it refused every candidate, and was not allowed to stand. | Fixed in e21e28a. |
+
+### One crowded machine
+
+`convoy fleet chaos --example night --runs 40 --steps 1500 --brokers 6 --open-runs 400 --gap 5 --seconds 150 --seed 96400`
+puts up to 10,000 processes on 6 cores, at a load of 500 to 1,500. Each row had an 8-core EPYC virtual machine to itself.
+
+| Code | Moves | "Others go on" broken | Needless rebuilds |
+| --- | --- | --- | --- |
+| 584a5fe | 2,206 | 150 | 52 |
+| 7095d1b: workers and scouts give way to replays | 3,602 | 335 | 150 |
+| That with the new rule for moves | 1,256 | 199 | 69 |
+| That, with milder niceness | 704 | 487 | 127 |
+| The new rule, and a rest after a queued fork; twice | 637, 1,298 | 170, 164 | 0, 0 |
+| c97714f with `--scoutless 1` | 1,086 | **0** | 0 |
+| 1575118: a rest after a starved scout | 779 | 139 | 0 |
+| 8c1959a: a new master spreads its tries of scouts | 721 | 56 | 0 |
+
+A broker also left requests unanswered for 9 and 30 s, in the second row and in the fifth. A further try, with the rest and the
+milder niceness, gave no verdict: a killed process had not ended after 60 s, and the chaos gave up. Seed 98400, on all 8 cores, broke the rule 3
+times at 1575118 and never at 8c1959a. Two records of one commit can differ twofold in moves, so trust only the large steps.
+
+### Wrong guesses
+
+- That niceness had made this case worse, since 584a5fe had broken the rule only 48 times on another machine. On like
+  machines it broke it 150 times, and the rebuilds were there too. The run with no scouts is what showed the cause.
+- That the rest after a starved scout would end these pauses. It acts only once a scout has failed, and a new master started
+  all its loops' scouts in the same second.
+- That a 3-minute chaos on a shared machine says something about time. Seed 97001 broke two rules, but five brokers that had
+  been started over 9 s all began to listen within 32 ms, 11 s after the last: most likely they had waited for the disk
+  that other work was using. Seed 97002 gave no verdict, at a load of 2,900. Large records then got machines of their own.
+
+### Counts
+
+Before 8c1959a, whose figures are in [docs/chaos.md](../docs/chaos.md#results). On one machine, with up to 40 open
+runs, 25 records from f5616a0 to 1575118 had a verdict, and only 97001 broke a rule. Records that were stopped
+for a newer commit are not counted. On separate machines:
+
+| Code | Replicas | Seed | Open runs | Broken | Faults | Runs finished | Rows compared | Recoveries (from snapshots) | Moves |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9c3d78b | 3 | 8301 | 100 | none | 11 | 825 | 2.1 million | 237 (85) | 398 |
+| 6c9276f | 3 | 8401 | 100 | none | 40 | 819 | 2.3 million | 1,032 (83) | 359 |
+| 3d46aca | 5 | 8402 | 400 | others go on, 374 times | 46 | 928 | 2.3 million | 4,407 (248) | 2,492 |
+
+The first had only the heir's case, three times: 53 to 80 motors, whose runs paused for 6.8, 11.6 and 6.6 s at worst. These
+machines finished twice as many runs as those on which fa8a59d had failed, and fa8a59d was not run on them. So the measure
+of that fix is `bench/heir.py`, which had both on one machine.

@@ -54,6 +54,8 @@ set finds the change. It also swaps a dead member in one step.
 | 8,000 | After an override, the emptied founders of a log that had moved elected an empty master: a lost record. An override now gives up saved records only if every survivor that was ever a member agrees. |
 | 100,100 | No safety failure. In three, a replica went on trusting a master that sent no news to peers it took for dead. |
 | 56,000, after that fix | Nothing. |
+| 100,000 from seed 5,000,000, at c97714f | No safety failure. In one, an override did not end a stall: a joining broker had the best log, and could not stand. |
+| The same, at 8c1959a, after that fix | Nothing. |
 
 Seeds out of 300 in which a planted bug broke safety: no fsync 296, acknowledging before the fsync 297, voting for
 any log 144, no fencing 24, no merge at start 22, a witness that passes any disk 12.

@@ -39,6 +39,8 @@ the faults and rules.
 | 53978bb, from seed 800,000 | 5,000 | 0 | |
 | cb357cf, from seed 1,000,000 | 48,000 | 2 | The checker's own, both closed in 1339616 |
 | 393829d, from seeds 2,012,000 and 3,000,000 | 41,250 | 1 | The checker's own: see below |
+| 8c1959a, from seed 5,000,000 | 100,000 | 0 | |
+| df5bf20, from seed 5,100,000 | 6,000 | 0 | |
 
 The first version passing was no good news. Line coverage of 60 seeds showed that no replay had ever diverged, and
 only 3 of 853 recoveries had used a snapshot. Runs ended too soon, and faults fell between exchanges.
@@ -93,5 +95,4 @@ replay of all its units.
 
 ## Not done
 
-100,000 seeds have not been run on one commit. The stall that was not traced had a run waiting for two brokers after
-healing. Its seed is lost; it may have been 16.
+The stall that was not traced had a run waiting for two brokers after healing. Its seed is lost; it may have been 16.
