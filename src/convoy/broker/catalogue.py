@@ -56,10 +56,15 @@ class Catalogue:
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
         self._decoded: dict[Version, Interface] = {}
+        self._unrecorded: dict[str, tuple[Version, ...]] = {}  # its hosts left before the directory had it
 
     def offer(self, host: str, models: list[Offered]) -> None:
         """Replace what a host offers. A lost host offers nothing."""
-        self._count(self._offers.pop(host, []), -1)
+        before = self._offers.pop(host, [])
+        for model, _, current in () if models else before:
+            if current and model not in self._directory.models:
+                self._unrecorded[model] = self.versions(model)
+        self._count(before, -1)
         if models:
             self._offers[host] = [
                 (m.interface.model, msgspec.msgpack.encode(m.interface), m.current) for m in models
@@ -86,13 +91,13 @@ class Catalogue:
         known = self._directory.models.get(model, ())
         votes = self._current.get(model)
         if not votes:
-            return known
+            return known or self._unrecorded.get(model, ())
         current = known[0] if known and known[0] in votes else max(votes, key=lambda v: (votes[v], v))
         return (current, *sorted(version for version in self._offered[model] if version != current))
 
     def news(self) -> Iterator[ModelKnown]:
         """What the directory lacks. A version that merely went out of reach is no news."""
-        for model in sorted(self._current):
+        for model in sorted(self._current.keys() | self._unrecorded.keys()):
             known = self._directory.models.get(model, ())
             versions = self.versions(model)[:_REMEMBERED_VERSIONS]
             if known[:1] != versions[:1] or not set(versions) <= set(known):
@@ -101,7 +106,7 @@ class Catalogue:
     def visible(self, customer: str | None) -> dict[str, list[Interface]]:
         """By model, the versions that a customer may see, the current one first. None sees all."""
         visible = {}
-        for model in sorted(self._directory.models.keys() | self._current.keys()):
+        for model in sorted(self._directory.models.keys() | self._current.keys() | self._unrecorded.keys()):
             versions = [self._decode(version) for version in self.versions(model)]
             shared = [
                 v for v in versions if customer is None or v.customers is None or customer in v.customers
