@@ -39,11 +39,45 @@ Median and worst, in seconds, until a new step is saved. One run each, of 400 ru
 | `c97714f` | 80505 | 1.35, 2.80 | 1.76, 5.76 | 1.70, 6.22 | 0, 0 |
 | `8c1959a` | 80513 | 1.49, 3.56 | 1.75, 5.47 | 1.73, 4.79 | 0, 0 |
 
-The last two rows miss the 5 s, and not through elections, which ended within 2.4 s. The last runs were attached after 4 to 5 s. We suspect that
-the hosts' answers wait in a busy heir's inbox, but did not trace it, and a smaller fleet did not show it (status.md).
+The last two rows miss the 5 s, and not through elections, which ended within 2.4 s. The last runs were attached after 4 to 5 s. The hosts'
+answers wait in one heir's inbox: see below. A smaller fleet did not show it (status.md).
 
 A kill takes 0.25 to 0.6 s longer than at `e37d0de`, though it is noticed as soon. That was not traced. Brokers now do more
 for scouts, and a survey shortens the inbox's slices.
+
+## Where the last attachments wait
+
+There were two suspects: the heir's inbox, and a worker that cannot answer `Attach` while it waits for a scout or a fork.
+A throwaway patch on `65f35bf` had `Attached` carry the time of each hop. A second one added a fix: for 2 s from its
+`Attached`, a copy's messages go to a second inbox with slices of its own, so they do not queue behind other runs' steps.
+
+Each ran three times, in turn, on 32 cores: `--steps 6000 --faults 6 --seed 80505`, with cuts and pauses only. They were stopped
+after the faults, and no fault began after 95 s, so **results were not compared with the reference**. Times are in seconds.
+
+| Code | Faults | Copies | Agent to worker, worst | And back, worst | `Attached` in the inbox: median, 99%, worst | Until saved, worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| As it is, contended host | 5 | 2,366 | 0.08 | 0.03 | 0.11, 1.83, 1.87 | 5.08 |
+| As it is, disturbed | 4 | 1,838 | 0.13 | 0.10 | 0.11, 2.81, 3.70 | 5.53 |
+| As it is | 6 | 2,753 | 0.10 | 0.02 | 0.06, 1.20, 1.24 | 4.19 |
+| Second inbox, contended host | 6 | 2,806 | 0.05 | 0.04 | 0.02, 2.30, 2.55 | 5.35 |
+| Second inbox | 6 | 2,812 | 0.07 | 0.03 | 0.02, 2.07, 2.36 | 4.88 |
+| Second inbox | 6 | 2,880 | 0.04 | 0.02 | 0.03, 1.22, 1.24 | 3.24 |
+
+In the disturbed run, brokers' ticks came up to 16 s apart and 59 masters were deposed with no fault. We do not know why.
+
+**It is the inbox, and not the worker.** No `Attach` waited as much as 0.01 s for a scout, and neither way between broker and
+agent took over 0.5 s. In the 5.08 s takeover, the last copy's `Attach` was sent at 2.67 s and spent 0.29 s on the way there and
+back, under 0.01 s on the host, and 1.79 s in the inbox.
+
+**It is one heir of about eleven.** In 26 of the 27 faults after a fleet's first, the worst heir's inbox was 0.6 to 3.7 s behind.
+The next worst was at most 0.4 s behind, except in three faults (0.6 to 0.9 s). In the six first faults, none was over 0.3 s behind.
+
+**The second inbox is no fix,** and was dropped. It shortened the median wait, but the tail stayed, and the worst takeovers overlap.
+So queueing behind other runs' steps is not the whole cause.
+
+**Why that heir is slow is still open.** As first faults are spared, our guess is the previous victim, which had been up for only
+about 2 s and may spend its turns catching up on logs, leaving the inbox 2 ms of each. The summary did not name the heir. Next: name it,
+and if so, try slices that grow with the length of the turn, or electing a broker that is catching up last.
 
 ## What failed
 
