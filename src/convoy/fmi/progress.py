@@ -45,8 +45,9 @@ def sign(fd: int) -> None:
 def runnable_cpu_s(fd: int) -> float | None:
     """The CPU time of the worker that signed, if any of its threads has a core or waits for one."""
     with suppress(OSError):  # it may have ended, or not have signed yet
-        if any(_stat(thread)[0] == b"R" for thread in (_process(fd) / "task").iterdir()):
-            return sum(map(int, _stat(_process(fd))[11:13])) / os.sysconf("SC_CLK_TCK")
+        process = _process(fd)
+        if any(_stat(thread)[0] == b"R" for thread in (process / "task").iterdir()):
+            return sum(map(int, _stat(process)[11:13])) / os.sysconf("SC_CLK_TCK")
     return None
 
 

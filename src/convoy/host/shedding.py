@@ -6,6 +6,7 @@ which emptier hosts are its to fill, and it names the fewest groups that make up
 
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from functools import partial
 
 from convoy.host.gauge import Gauge
 from convoy.wire.hosting import Level, Taker
@@ -91,8 +92,8 @@ class Shedding:
         """Each time, the move that most lowers the busier of its two hosts, and of equals the least."""
         shares = {taker: taker.share for taker in level.takers}
 
-        def peak(move: tuple[Burden, Taker]) -> tuple[float, float]:
-            cores, taker = move[0].gauge.cores, move[1]
+        def peak(taker: Taker, burden: Burden) -> tuple[float, float]:
+            cores = burden.gauge.cores
             return max(
                 share - cores / self._cores, shares[taker] + cores / taker.cores, level.mean_share
             ), cores
@@ -100,8 +101,8 @@ class Shedding:
         while shares and share > enough:
             taker = min(shares, key=shares.__getitem__)
             room_cores = (share - shares[taker]) * taker.cores / _OVERSHOOT
-            if moves := [(burden, taker) for burden in free if burden.gauge.cores < room_cores]:
-                burden, _ = min(moves, key=peak)
+            if fitting := [burden for burden in free if burden.gauge.cores < room_cores]:
+                burden = min(fitting, key=partial(peak, taker))
                 free.remove(burden)
                 share -= burden.gauge.cores / self._cores
                 shares[taker] += burden.gauge.cores / taker.cores

@@ -57,6 +57,11 @@ class Node:
     timed_steps: int = 0
 
     @property
+    def step_cost_s(self) -> float:
+        """Of its real units, or 0 until they have been timed."""
+        return self.cpu_s / max(self.timed_steps, 1)
+
+    @property
     def units(self) -> list[str]:
         return [unit.name for unit in self.group.spec.units]
 

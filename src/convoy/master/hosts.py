@@ -195,8 +195,8 @@ class Hosts:
 
         costs = {host: cost(host) for host in [h for h in candidates if h.could_hold(group)] or candidates}
         best = min(costs, key=costs.__getitem__)
-        as_fit = [host for host in costs if costs[host][:-1] == costs[best][:-1]]
-        if orphan and len(as_fit) > 2:
+        as_fit = [host for host in costs if costs[host][:-1] == costs[best][:-1]] if orphan else []
+        if len(as_fit) > 2:
             return min(self.random.sample(as_fit, 2), key=costs.__getitem__)
         return best
 

@@ -82,7 +82,8 @@ class Prospect:
             return None, None
         crowding = lag_s / _CROWDED_S
         grown = pace * math.pow(self._growth(), 1 / (1 + crowding**2))  # windows do not grow in a crowd
-        pace = max(pace, min(grown, 1 / max(*map(_cost_s, self._flow.nodes), _LEAST_STEP_S)))
+        costliest_s = max(node.step_cost_s for node in self._flow.nodes)
+        pace = max(pace, min(grown, 1 / max(costliest_s, _LEAST_STEP_S)))
         if crowding <= 1:
             return pace, None
         return pace, max(pace, 1 / max(*map(_uncrowded_step_s, self._flow.stages), _LEAST_STEP_S))
@@ -106,16 +107,12 @@ def _shared_lag_s(nodes: Sequence[Node]) -> float:
     return max([host.load.lag_s for host, units in own_units.items() if host.load.units > units], default=0.0)
 
 
-def _cost_s(node: Node) -> float:
-    return node.cpu_s / max(node.timed_steps, 1)
-
-
 def _trip_s(stage: Stage) -> float:
     return max([node.copy.host.least_trip_s for node in stage.nodes if node.copy], default=0.0)
 
 
 def _uncrowded_step_s(stage: Stage) -> float:
-    cost_s = max(map(_cost_s, stage.nodes))
+    cost_s = max(node.step_cost_s for node in stage.nodes)
     if stage.active_scouting:
         return _trip_s(stage) / _UNCROWDED_GAIN + _UNCROWDED_WORK * cost_s
     return stage.scouting.window.plain_step_s if stage.scouting else cost_s

@@ -61,7 +61,7 @@ class _Member:
     @property
     def step_cost_s(self) -> float:
         """Both measures include overheads: that of short blocks, or that of a fork."""
-        real_s = self.node.cpu_s / max(self.node.timed_steps, 1)
+        real_s = self.node.step_cost_s
         return min(real_s, self.total_cpu_s / self.total_steps) if self.total_steps else real_s
 
 
