@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/scout_world.py.
 """One run of real FMUs and real scouts under the real master, agents and steppers, on the tests' fake clock.
 
 Round trips are those of the example's fleet. A step takes what the models' probes measured, and

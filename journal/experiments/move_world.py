@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/move_world.py.
 """Ways of moving groups between one supplier's hosts, on a fake clock, under several masters.
 
 python bench/move_world.py uneven --rules chance --seeds 1 2 3     # the load of bench/balance.py

@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/chunking.py.
 """Fixed-size against content-defined chunks: how much of a second snapshot must be uploaded.
 
 python bench/chunking.py

@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/grouping.py.
 """What three ways of grouping units would make of the example night: workers, crossings and false loops.
 
 Run it on the folder that `convoy example night` wrote.

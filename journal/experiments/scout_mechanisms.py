@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/scout_mechanisms.py.
 """What a round of scouting costs by each mechanism, and what the native loop costs: prints two tables.
 
 Every measurement runs in a fresh, lean process, as a worker is. Each window's proven rows are compared with

@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/scout_path.py.
 """Where the time of a scout's round goes, beyond its round trip, for one vehicle on a real fleet.
 
 python bench/scout_path.py [--steps N] [--seed S] CASE...        the cases are those of scout_runs.py

@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/move_rules.py.
 """The ways of moving groups that lost, as patches of the package. See journal/placement-and-moves.md."""
 
 from collections import defaultdict

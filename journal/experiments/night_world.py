@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/night_world.py.
 """A batch of real FMUs on a fake clock, on hosts whose cores and links are finite.
 
 python bench/night_world.py --runs 20 --steps 12000 --slowdown 2     # CPU is short

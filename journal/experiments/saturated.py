@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/saturated.py.
 """Whether brokers with a deep backlog of steps still answer, accept a batch, and keep their runs going.
 
     python bench/saturated.py [--message-ms 3] [--slice-ms 30] [--longest-wait-s 1.5]

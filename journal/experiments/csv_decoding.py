@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/csv_decoding.py.
 """How often each way of decoding gets a small sheet's text back. Needs `pip install charset-normalizer`."""
 
 import random

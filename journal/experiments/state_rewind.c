@@ -1,3 +1,4 @@
+/* Runs at commit 572dd92, where it is bench/state_rewind.c. */
 /* A design that lost: a scout that rewinds with FMI's get and set state. See journal/scout-mechanisms.md.
  *
  * scout_mechanisms.py builds it in place of src/convoy/fmi/native/rewind.c.

@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/scout_runs.py.
 """One vehicle on a real fleet, with scouts, checked against `convoy reference`, beside HELICS on a ring.
 
     python bench/scout_runs.py [--steps N] [--seed S] [--lockstep] CASE...    needs `pip install -e .[bench]`

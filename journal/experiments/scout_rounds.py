@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/scout_rounds.py.
 """Ways to schedule and guess, on a fake clock, winners and losers. See journal/scout-rounds.md.
 
 python bench/scout_rounds.py [--seed S] [--jobs N] [OPTION...]
