@@ -68,7 +68,7 @@ def test_a_table_reads_the_same_however_it_was_saved(tmp_path, data):
         ("time,xx\n0,1", 'c.csv: line 1: has no column "x"; did you mean "xx"?'),
         ("when,x\n0,1", 'has no column called time among when, x; name it with time = "HEADING"'),
         ("time,x (front),x (rear)\n0,1,2", '"x" fits several columns'),
-        ("time [d],x\n0,1", '"d" is no unit of time'),
+        ("time [m],x\n0,1", '"m" is no unit of time'),
         ("time;x\n0;1,234\n1;2", 'line 2: "1,234" may have decimals or thousands'),
         ("time;x\n0;1.234\n1;2", 'add decimal = "." or decimal = ","'),
         (

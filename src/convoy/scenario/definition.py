@@ -45,6 +45,7 @@ class Series(Struct, frozen=True):
     values: bytes  # Float64, row-major
     interpolation: Literal["linear", "hold"] = "linear"
     extend: bool = False  # the first and last values hold outside the table's times
+    headings: tuple[str, ...] = ()  # as the file has them; their words may hold a unit
 
 
 class Scenario(Struct, frozen=True, omit_defaults=True):

@@ -1,6 +1,8 @@
 """Units of measure: whether two are the same, and how to get from one to the other."""
 
 import math
+import re
+import unicodedata
 
 from convoy.errors import Refused
 from convoy.scenario.interface import BaseUnit, Variable
@@ -15,30 +17,39 @@ def _units(factors: dict[str, float], offset: float = 0.0, **powers: int) -> dic
 
 
 COMMON: dict[str, BaseUnit] = {
-    **_units({"1 -": 1.0, "%": 0.01}),
-    **_units({"s sec seconds": 1.0, "ms msec milliseconds": 1e-3, "us µs μs microseconds": 1e-6}, s=1),
-    **_units({"min minutes": 60.0, "h hours": 3600.0}, s=1),
+    **_units({"1 -": 1.0, "% pct percent": 0.01}),
+    **_units({"s sec secs second seconds Sek Sekunden": 1.0, "ns nsec nanoseconds": 1e-9}, s=1),
+    **_units({"ms msec msecs millis millisecond milliseconds Millisekunden": 1e-3}, s=1),
+    **_units({"us µs μs usec usecs micros microsecond microseconds": 1e-6}, s=1),
+    **_units({"min mins minute minutes Minuten": 60.0, "h hr hrs hour hours Stunden": 3600.0}, s=1),
+    **_units({"day days": 86400.0, "week weeks": 604800.0}, s=1),
     **_units({"Hz 1/s": 1.0, "kHz": 1e3}, s=-1),
-    **_units({"m": 1.0, "mm": 1e-3, "cm": 1e-2, "km": 1e3}, m=1),
-    **_units({"m/s": 1.0, "km/h kph": 1 / 3.6, "mph": 0.44704}, m=1, s=-1),
+    **_units({"m metres meters": 1.0, "mm": 1e-3, "cm": 1e-2, "km kilometres kilometers": 1e3}, m=1),
+    **_units({"inch inches": 0.0254, "ft feet": 0.3048, "mi mile miles": 1609.344}, m=1),
+    **_units({"m/s m/sec mps metres/second meters/second": 1.0, "mm/s": 1e-3, "cm/s": 1e-2}, m=1, s=-1),
+    **_units({"km/h km/hr kph kmph kilometres/hour kilometers/hour": 1 / 3.6, "m/min": 1 / 60}, m=1, s=-1),
+    **_units({"mph mi/h mi/hr miles/hour": 0.44704, "ft/s": 0.3048, "kt kts knots": 1852 / 3600}, m=1, s=-1),
     **_units({"m/s2 m/s^2 m/s²": 1.0}, m=1, s=-2),
-    **_units({"rad": 1.0, "deg °": math.pi / 180}, rad=1),
-    **_units({"rad/s": 1.0, "rpm rev/min": math.pi / 30, "deg/s °/s": math.pi / 180}, rad=1, s=-1),
-    **_units({"kg": 1.0, "g": 1e-3}, kg=1),
+    **_units({"rad": 1.0, "deg ° degrees": math.pi / 180}, rad=1),
+    **_units(
+        {"rad/s": 1.0, "rpm rev/min r/min U/min": math.pi / 30, "deg/s °/s": math.pi / 180}, rad=1, s=-1
+    ),
+    **_units({"kg": 1.0, "g": 1e-3, "tonnes": 1e3, "lb lbs": 0.45359237}, kg=1),
     **_units({"kg/s": 1.0, "g/s": 1e-3, "kg/h": 1 / 3600}, kg=1, s=-1),
     **_units({"m3/s m³/s": 1.0, "l/s L/s": 1e-3, "l/min L/min": 1e-3 / 60}, m=3, s=-1),
-    **_units({"N": 1.0, "kN": 1e3}, kg=1, m=1, s=-2),
+    **_units({"N": 1.0, "kN": 1e3, "lbf": 4.4482216152605}, kg=1, m=1, s=-2),
     **_units({"J N.m Nm N·m": 1.0, "kJ": 1e3, "Wh W.h": 3600.0, "kWh kW.h": 3.6e6}, kg=1, m=2, s=-2),
-    **_units({"W": 1.0, "kW": 1e3, "MW": 1e6}, kg=1, m=2, s=-3),
+    **_units({"W watts": 1.0, "kW": 1e3, "MW": 1e6}, kg=1, m=2, s=-3),
     **_units({"W/m2 W/m²": 1.0}, kg=1, s=-3),
     **_units({"Pa": 1.0, "hPa mbar": 100.0, "kPa": 1e3, "bar": 1e5, "MPa": 1e6}, kg=1, m=-1, s=-2),
-    **_units({"A": 1.0, "mA": 1e-3, "kA": 1e3}, A=1),
+    **_units({"psi": 6894.757293168362, "atm": 101325.0}, kg=1, m=-1, s=-2),
+    **_units({"A amps": 1.0, "mA": 1e-3, "kA": 1e3}, A=1),
     **_units({"A.s As": 1.0, "Ah A.h": 3600.0}, A=1, s=1),
-    **_units({"V": 1.0, "mV": 1e-3, "kV": 1e3}, kg=1, m=2, s=-3, A=-1),
+    **_units({"V volts": 1.0, "mV": 1e-3, "kV": 1e3}, kg=1, m=2, s=-3, A=-1),
     **_units({"Ohm Ω": 1.0, "mOhm mΩ": 1e-3}, kg=1, m=2, s=-3, A=-2),
-    **_units({"K": 1.0}, K=1),
-    **_units({"degC °C": 1.0}, offset=273.15, K=1),
-    **_units({"degF °F": 5 / 9}, offset=459.67 * 5 / 9, K=1),
+    **_units({"K kelvin": 1.0}, K=1),
+    **_units({"degC °C celsius": 1.0}, offset=273.15, K=1),
+    **_units({"degF °F fahrenheit": 5 / 9}, offset=459.67 * 5 / 9, K=1),
 }
 """What the usual spellings mean, where no model defines them: in CSV headers and beside parameters."""
 
@@ -46,8 +57,38 @@ COMMON: dict[str, BaseUnit] = {
 _ANY_CASE = {
     name.casefold(): base
     for name, base in COMMON.items()
-    if len(name) > 1 and not (name[0] in "mM" and name[1:] in COMMON)
+    if len(name) > 1 and not (name[0] in "mM" and name[1:] in COMMON) and name not in ("ns", "kN", "kt")
 }
+
+# Beside an input of the right quantity these are units. Elsewhere C is a coulomb, and F a farad.
+_SHORT = {"C": "degC", "F": "degF", "t": "tonnes", "d": "day", "in": "inch", "kn": "kt", "1/min": "rpm"}
+
+
+def _squashed(spelling: str) -> str:
+    """What is left of a unit in a name that can hold no slash: `km/h`, `km_h` and `km per h` are `kmh`."""
+    text = re.sub(r"(?i)\bper\b", "", unicodedata.normalize("NFKC", spelling))
+    return re.sub(r"[\s/.·^_]", "", re.sub(r"(?i)^deg(?:rees?)? ?(?=[ckf])|^° ?(?=[ckf])", "", text))
+
+
+_SPELLINGS: dict[str, list[tuple[str, str]]] = {}
+for _spelling, _name in (*zip(COMMON, COMMON, strict=True), *_SHORT.items()):
+    _SPELLINGS.setdefault(_squashed(_spelling).casefold(), []).append((_squashed(_spelling), _name))
+
+
+def is_spelling(text: str) -> bool:
+    """Whether the text could be a usual unit of any quantity."""
+    return _squashed(text).casefold() in _SPELLINGS
+
+
+def spelled_as(text: str, target: Variable) -> str | None:
+    """The unit of the target's quantity that the text spells, however loosely: for a speed, `ms` is m/s."""
+    wanted, squashed = target.base_unit or usual(target.unit or ""), _squashed(text)
+    for exact, name in _SPELLINGS.get(squashed.casefold(), ()):
+        milli_or_mega = name[0] in "mM" and name[1:] in COMMON and name not in ("ms", "mm", "mbar")
+        same_quantity = wanted and COMMON[name].exponents == wanted.exponents
+        if same_quantity and (squashed[0] == exact[0] or not milli_or_mega):
+            return name
+    return None
 
 
 def bare(unit: str) -> str:

@@ -5,19 +5,20 @@ import csv
 import io
 import itertools
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario import limits, toml_file
+from convoy.scenario import limits, measures, toml_file
 from convoy.scenario.wording import quoted
 
 # The comma comes last: where one column leaves a tie, a comma in a value is a decimal mark.
 _SEPARATORS = ";\t|,"
 _HEADER_SEARCH_ROWS = 100
 _ENCODINGS = ["utf-8", "cp1252"]  # tried in this order on a file with no byte-order mark
-_WITH_UNIT = re.compile(r"(.+?)(?: ?\[([^\[\]]*)\]| ?\(([^()]*)\)| / (\S+)| in (\S+))")
+_WITH_UNIT = re.compile(r"(.+?)(?: ?\[([^\[\]]*)\]| ?\(([^()]*)\)| / (\S+)| in (\S+)|, ([^\s,\[\]()]+))")
+COMMENT = re.compile(r"#+( |$)")  # "#DIV/0!" is no comment
 
 
 class Row(NamedTuple):
@@ -29,6 +30,7 @@ class Sheet(NamedTuple):
     separator: str
     header: Row
     rows: list[Row]  # those that are not empty, each at least as wide as the header
+    above: Row | None = None  # the last row before the header
 
 
 def read(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
@@ -42,8 +44,12 @@ def read(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
     candidates = []
     for separator in _SEPARATORS:
         with contextlib.suppress(Refused):  # a wrong separator can make an endless cell
+            previous = None
             for row in itertools.islice(_rows(text, separator, path), _HEADER_SEARCH_ROWS):
+                if previous and (spaced := _spaced_headings(previous, len(row.cells), is_heading)):
+                    candidates.append((separator, spaced))
                 candidates.append((separator, row))
+                previous = row
     if not candidates:
         raise Refused(f"{path}: has no header and no rows")
 
@@ -56,9 +62,10 @@ def read(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
         header.cells.pop()
     width = len(header.cells)
     most_rows = min(limits.TABLE_CELLS, limits.CSV_CELLS // width)
-    rows = []
+    rows, above = [], None
     for row in _rows(text, separator, path):
         if row.line <= header.line:
+            above = row if row.line < header.line else above
             continue
         if any(row.cells[width:]):
             raise Refused(
@@ -71,11 +78,62 @@ def read(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
             raise Refused(f"{path}: has more than the limit of {most_rows:,} rows of {width:,} columns")
     if not rows:
         raise Refused(f"{path}: has no rows under the header in line {header.line}")
-    return Sheet(separator, header, rows)
+    if separator == "," and not any(row.cells[-1] for row in rows):
+        _refuse_split_headings(header, path)
+    return Sheet(separator, header, rows, above)
+
+
+def _spaced_headings(row: Row, count: int, is_heading: Callable[[str], bool]) -> Row | None:
+    """A line that is `count` expected headings with only spaces between them, as in the EPA's schedules."""
+    if len(row.cells) != 1 or count < 2 or len(row.cells[0]) > 1000:
+        return None
+    words, cells = row.cells[0].split(), []
+    while words:
+        length = next((n for n in range(len(words), 0, -1) if is_heading(" ".join(words[:n]))), 0)
+        if not length:
+            return None
+        cells.append(" ".join(words[:length]))
+        del words[:length]
+    return Row(row.line, cells) if len(cells) == count else None
+
+
+def _refuse_split_headings(header: Row, path: Path) -> None:
+    """An unquoted `speed, mph` makes two headings, and leaves the last column without values."""
+    for before, cell in itertools.pairwise(header.cells):
+        if measures.usual(cell):
+            raise Refused(
+                f"{path}: line {header.line}: has more headings than values; if {quoted(cell)} is the unit "
+                f"of {quoted(before)}, write {quoted(f'{before} [{measures.bare(cell)}]')}"
+            )
+
+
+def units_beside(row: Row | None, places: Collection[int]) -> dict[int, str]:
+    """The units in a title row or a comment that lies next to the header, if it is a row of units."""
+    if row is None or (len(list(filter(None, row.cells))) == 1 and not measures.usual(row.cells[0] or "s")):
+        return {}
+    cells = {p: row.cells[p].lstrip("# ") for p in places if p < len(row.cells)}
+    if any(re.fullmatch(r"[-+\d.,]*\d[.,\d]*", cell) and cell != "1" for cell in cells.values()):
+        return {}  # such as "min,0"
+    labelled = {p: unit for p, cell in cells.items() if measures.usual(unit := split_unit(cell)[1] or "")}
+    if any(cell != measures.bare(cell) or (measures.usual(cell) and cell[1:]) for cell in cells.values()):
+        alone = {p: measures.bare(cell) for p, cell in cells.items() if not re.match(r"(?i)units?\b|$", cell)}
+        return alone | labelled
+    return labelled
+
+
+def one_unit(heading: str, *units: str | None) -> str | None:
+    """A column's unit, where several places may state it."""
+    stated = [unit for unit in units if unit and unit != "-"] or [unit for unit in units if unit]
+    for other in stated[1:]:
+        if other != stated[0] and (measures.usual(other) or other) != measures.usual(stated[0]):
+            both = f"{quoted(stated[0])} and {quoted(other)}"
+            raise Refused(f"column {quoted(heading)} is said to be in both {both}; keep one")
+    return stated[0] if stated else None
 
 
 def split_unit(heading: str) -> tuple[str, str | None]:
     """`speed [km/h]` as its name and its unit. The `[2]` of `force[2]` is part of the name."""
+    heading = " ".join(heading.split())  # a heading may wrap within its cell
     found = _WITH_UNIT.fullmatch(heading) if len(heading) <= 1000 else None
     if not found:
         return heading, None

@@ -187,9 +187,13 @@ def _rows(path: Path, decimal: Mark | None, keys: Keys, name: str) -> list[Case]
         limits.require(len(sheet.rows), limits.SCENARIOS, "cases")
         with at(f"line {sheet.header.line}"):
             name_place, columns = _columns(sheet, keys)
+        beside = [spreadsheet.units_beside(sheet.above, columns)]
         if name_place is not None and len(sheet.rows) > 1 and _is_units(sheet.rows[0], name_place, columns):
-            stated = sheet.rows.pop(0).cells
-            columns = {p: (key, unit or measures.bare(stated[p])) for p, (key, unit) in columns.items()}
+            beside.append(dict(enumerate(map(measures.bare, sheet.rows.pop(0).cells))))
+        columns = {
+            p: (key, spreadsheet.one_unit(sheet.header.cells[p], unit, *(row.get(p) for row in beside)))
+            for p, (key, unit) in columns.items()
+        }
         numeric = [place for place, (key, _) in columns.items() if key.kind not in _TEXT_KINDS]
         unitless = [row._replace(cells=list(map(_without_usual_unit, row.cells))) for row in sheet.rows]
         mark = decimal or numerals.decimal_mark(sheet._replace(rows=unitless), numeric)
@@ -224,7 +228,7 @@ def _is_units(row: spreadsheet.Row, name_place: int, places: Collection[int]) ->
 
 def _split(heading: str) -> tuple[str, str | None]:
     """Parameters' names hold brackets of their own, so here a unit must follow a space."""
-    return spreadsheet.split_unit(heading) if " " in heading else (heading, None)
+    return spreadsheet.split_unit(heading) if re.search(r"\s", heading) else (heading, None)
 
 
 def _columns(sheet: spreadsheet.Sheet, keys: Keys) -> tuple[int | None, dict[int, tuple[Key, str | None]]]:

@@ -9,22 +9,16 @@ from typing import Literal
 from msgspec import Struct
 
 from convoy.errors import Refused
-from convoy.scenario import limits, measures, numerals, spreadsheet
+from convoy.scenario import headings, limits, measures, numerals, spreadsheet
 from convoy.scenario.definition import Series, at
 from convoy.scenario.interface import Value
 from convoy.scenario.numerals import Mark
 from convoy.scenario.parameters import QUANTITY
-from convoy.scenario.spreadsheet import Row, Sheet
+from convoy.scenario.spreadsheet import COMMENT, Row, Sheet
 from convoy.scenario.wording import listed, quoted, suggestion
 
 _TIME_NAMES = ("time", "time_s", "zeit", "t")
-_SECONDS = {
-    name: base.factor
-    for name, base in measures.COMMON.items()
-    if base.exponents == measures.COMMON["s"].exponents
-}
 _CLOCK = re.compile(r"(\d{1,6}):([0-5]\d):([0-5]\d(?:[.,]\d+)?)", re.ASCII)
-_COMMENT = re.compile(r"#+( |$)")  # "#DIV/0!" is no comment
 _TRUTH = {"true": 1.0, "false": 0.0}
 
 
@@ -35,6 +29,7 @@ class TableEntry(Struct, frozen=True):
     interpolation: Literal["linear", "hold"] = "linear"
     extend: bool = False
     time: str | None = None  # the time column's heading
+    time_unit: str | None = None
     decimal: Mark | None = None
 
 
@@ -47,33 +42,31 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         lambda cell: not expected.isdisjoint(map(_folded, (cell, spreadsheet.split_unit(cell)[0]))),
     )
     with at(str(entry.file)):
-        headings = _Headings(sheet.header)
-        places = [headings.column(name) for name in columns]
-        places.insert(0, headings.column(entry.time) if entry.time else headings.time_column(places))
+        header = _Headings(sheet.header)
+        places = [header.column(name) for name in columns]
+        places.insert(0, header.column(entry.time) if entry.time else header.time_column(places))
         rows = [
-            row
-            for row in sheet.rows
-            if any(row.cells[p] for p in places) and not _COMMENT.match(row.cells[0])
+            row for row in sheet.rows if any(row.cells[p] for p in places) and not COMMENT.match(row.cells[0])
         ]
         limits.require(len(rows) * len(places), limits.TABLE_CELLS, "numbers", "use fewer rows")
-        units = [spreadsheet.split_unit(sheet.header.cells[place])[1] for place in places]
-        units[1:] = [
-            unit if unit in measures.COMMON or _folded(name) != _folded(sheet.header.cells[place]) else None
-            for unit, name, place in zip(units[1:], columns, places[1:], strict=True)
-        ]  # in a connection from "speed (front)", the bracket is no unit
-        if rows and measures.bare(rows[0].cells[places[0]]).lower() in _SECONDS:
-            stated = rows.pop(0).cells  # a row of units under the headings
-            units = [unit or measures.bare(stated[p]) or None for p, unit in zip(places, units, strict=True)]
+        has_unit_row = rows and measures.spelled_as(measures.bare(rows[0].cells[places[0]]), headings.SECONDS)
+        units = _stated_units(sheet, rows.pop(0) if has_unit_row else None, places, ("", *columns))
         if not rows:
             raise Refused("has no values in the connected columns")
         found = {p: _strip_unit(rows, p, unit) for p, unit in dict(zip(places, units, strict=True)).items()}
         units = [unit or found[place] for place, unit in zip(places, units, strict=True)]
         sheet = sheet._replace(rows=rows)
         mark = entry.decimal or numerals.decimal_mark(sheet, places)
-        times_s = _times(sheet, places[0], units[0], mark)
+        times_s = _times(sheet, places[0], units[0], entry.time_unit, mark)
         values = array("d", (_value(sheet, row, place, mark) for row in rows for place in places[1:]))
     return Series(
-        columns, (*units[1:],), times_s.tobytes(), values.tobytes(), entry.interpolation, entry.extend
+        columns,
+        (*units[1:],),
+        times_s.tobytes(),
+        values.tobytes(),
+        entry.interpolation,
+        entry.extend,
+        tuple(sheet.header.cells[place] for place in places[1:]),
     )
 
 
@@ -95,6 +88,24 @@ def constants(values: dict[str, Value]) -> Series:
 
 def _folded(name: str) -> str:
     return "_".join(unicodedata.normalize("NFC", name).casefold().split())
+
+
+def _stated_units(
+    sheet: Sheet, unit_row: Row | None, places: list[int], names: tuple[str, ...]
+) -> list[str | None]:
+    """The units that stand apart from the columns' names: in the headings, or in a row next to them."""
+    comment = sheet.rows[0] if COMMENT.match(sheet.rows[0].cells[0]) else None
+    beside = [spreadsheet.units_beside(row, places) for row in (sheet.above, comment)]
+    if unit_row:
+        beside.append({place: measures.bare(unit_row.cells[place]) for place in places})
+    units = []
+    for name, place in zip(names, places, strict=True):
+        heading = sheet.header.cells[place]
+        unit = spreadsheet.split_unit(heading)[1]
+        if unit not in measures.COMMON and _folded(name) == _folded(heading):
+            unit = None  # the bracket of "speed (front)" is judged with the heading's other words
+        units.append(spreadsheet.one_unit(heading, unit, *(row.get(place) for row in beside)))
+    return units
 
 
 def _strip_unit(rows: list[Row], place: int, stated: str | None) -> str | None:
@@ -148,16 +159,33 @@ class _Headings:
         return found[0]
 
 
-def _times(sheet: Sheet, place: int, unit: str | None, mark: Mark) -> "array[float]":
-    heading = sheet.header.cells[place]
-    last_word = re.split(r"[\W_]", heading)[-1]  # as in time_ms or t/ms
-    scale = _SECONDS.get(unit.lower()) if unit else _SECONDS.get(last_word.lower(), 1.0)
+def _seconds(heading: str, stated: str | None, chosen: str | None) -> float:
+    """What one unit of the time column lasts. `chosen` is the scenario's `time_unit`."""
+    try:
+        shown = measures.spelled_as(stated, headings.SECONDS) if stated else headings.time_unit(heading)
+        if not shown:
+            raise Refused(f"{quoted(stated)} is no unit of time")
+    except Refused as doubt:
+        if not chosen:
+            raise Refused(
+                f'column {quoted(heading)}: {doubt}; add time_unit = "s", "ms", "min" or "h"'
+            ) from None
+        shown = None
+    if chosen:
+        if not (name := measures.spelled_as(chosen, headings.SECONDS)):
+            raise Refused(f"time_unit: {quoted(chosen)} is no unit of time; use s, ms, min or h")
+        is_stated = shown and (stated or headings.unit(heading, headings.SECONDS))
+        shown = spreadsheet.one_unit(heading, name, shown if is_stated else None)
+    return measures.COMMON[shown or "s"].factor
+
+
+def _times(sheet: Sheet, place: int, stated: str | None, chosen: str | None, mark: Mark) -> "array[float]":
+    all_clocks = all(_CLOCK.fullmatch(row.cells[place]) for row in sheet.rows)
+    scale = 1.0 if all_clocks else _seconds(sheet.header.cells[place], stated, chosen)
     times_s = array("d")
     for row in sheet.rows:
         if clock := _CLOCK.fullmatch(row.cells[place]):
             time_s = int(clock[1]) * 3600 + int(clock[2]) * 60 + float(clock[3].replace(",", "."))
-        elif scale is None:
-            raise Refused(f"column {quoted(heading)}: {quoted(unit)} is no unit of time; use s, ms, min or h")
         else:
             time_s = _value(sheet, row, place, mark) * scale
         if times_s and time_s < times_s[-1]:

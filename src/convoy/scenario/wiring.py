@@ -1,11 +1,12 @@
 """Checking connections against the models: both ends exist, and their types and units agree."""
 
+from itertools import zip_longest
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario import measures
+from convoy.scenario import headings, measures
 from convoy.scenario.catalogue import Entry
-from convoy.scenario.definition import Scenario, Wire, placed
+from convoy.scenario.definition import Scenario, Series, Wire, placed
 from convoy.scenario.interface import Variable
 from convoy.scenario.wording import listed, quoted, suggestion
 
@@ -28,12 +29,14 @@ class Coupling(NamedTuple):
         return self.conversion if self.input.type in _FLOATS else None
 
 
+class _Column(NamedTuple):
+    unit: str | None  # one that is set apart, as in "speed [km/h]"
+    heading: str | None
+
+
 def couple(scenario: Scenario, entries: dict[str, Entry]) -> dict[str, Coupling]:
     """The connections in the file's order, by the UNIT.INPUT that each feeds."""
-    table_units = {
-        name: dict(zip(table.columns, table.column_units, strict=False))
-        for name, table in scenario.tables.items()
-    }
+    columns = {name: _columns(table) for name, table in scenario.tables.items()}
     couplings: dict[str, Coupling] = {}
     for number, wire in enumerate(scenario.connections, 1):
         try:
@@ -42,13 +45,36 @@ def couple(scenario: Scenario, entries: dict[str, Entry]) -> dict[str, Coupling]
                     f"{wire.target} is wired twice: connection {list(couplings).index(wire.target) + 1} "
                     f"already feeds it from {earlier.wire.source}"
                 )
-            couplings[wire.target] = _couple(wire, entries, table_units)
+            couplings[wire.target] = _couple(wire, entries, columns)
         except Refused as error:
             raise placed(f"connection {number}", error) from None
     return couplings
 
 
-def _couple(wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, str | None]]) -> Coupling:
+def _columns(table: Series) -> dict[str, _Column]:
+    return {
+        name: _Column(unit, heading)
+        for name, unit, heading in zip_longest(table.columns, table.column_units, table.headings)
+        if name is not None
+    }
+
+
+def _column_unit(wire: Wire, column: _Column, target: Variable) -> str | None:
+    if not target.unit or wire.factor is not None or wire.offset is not None:
+        return column.unit
+    if column.unit:
+        is_known = column.unit == target.unit or measures.usual(column.unit)
+        return column.unit if is_known else measures.spelled_as(column.unit, target) or column.unit
+    try:
+        return headings.unit(column.heading, target) if column.heading else None
+    except Refused as doubt:
+        raise Refused(
+            f"{wire.source}: {doubt}, and {wire.target} is in {quoted(target.unit)}; end the heading with "
+            f"its unit in brackets, or add factor = 1 if the values are in {quoted(target.unit)}"
+        ) from None
+
+
+def _couple(wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, _Column]]) -> Coupling:
     producer, _, output_name = wire.source.partition(".")
     consumer, _, input_name = wire.target.partition(".")
     if producer not in entries and producer not in tables:
@@ -67,7 +93,8 @@ def _couple(wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, s
     if producer in tables:
         # A column has no type of its own: it takes that of the input, if numbers can be of that type.
         kind = "Float64" if target.type in ("String", "Binary") else target.type
-        source = Variable(output_name, kind, unit=tables[producer][output_name], items=target.items)
+        unit = _column_unit(wire, tables[producer][output_name], target)
+        source = Variable(output_name, kind, unit=unit, items=target.items)
     _check_types(wire, source, target)
     return Coupling(wire, producer, source, consumer, target, _conversion(wire, source, target))
 
