@@ -34,13 +34,17 @@ class Instance:
     def variables(self, causality):
         return [v for v in self.description.modelVariables if v.causality == causality]
 
+    def access(self, verb, variable):
+        return getattr(self.fmu, verb + variable.type)
+
     def run(self, first, last):
         rows = []
         for k in range(first, last):
             for v in self.variables("input"):
-                self.set([v.valueReference], [float(v.start) + k % 7 / 7])
+                wander = k % 7 // 5 if v.type.startswith("Int") else k % 7 / 7
+                self.access("set", v)([v.valueReference], [type(wander)(v.start) + wander])
             self.fmu.doStep(k * STEP_S, STEP_S)
-            rows.append(self.get([v.valueReference for v in self.variables("output")]))
+            rows.append([self.access("get", v)([v.valueReference])[0] for v in self.variables("output")])
         return np.array(rows).tobytes()
 
     def save(self):

@@ -65,3 +65,17 @@ def test_a_vehicle_stays_plausible_at_full_length_and_its_thermostats_switch(nam
         assert np.count_nonzero(np.diff(result[switch])) >= 3, switch
     if name == "driver":
         assert np.abs(result["body.speed"] - result["route.speed"]).max() < 3
+
+
+def test_each_kind_of_hard_vehicle_follows_its_route_and_does_what_makes_it_hard(tmp_path):
+    example = make("hard", runs=8, steps=30_000)
+    for scenario, result in zip(example.scenarios, reference(save(example, tmp_path), tmp_path), strict=True):
+        for signal, (low, high) in PLAUSIBLE.items():
+            assert signal not in result or low <= result[signal].min() < result[signal].max() < high, signal
+        assert np.median(np.abs(result["body.speed"] - result["route.speed"])) < 1.5
+        if scenario.units["route"].model == "commute":
+            assert np.count_nonzero(result["body.speed"] == 0) > 300
+            assert result["friction.force"].max() > 1000
+        for signal in {"shifter.gear", "power_limit.allowed_kw", "pedal_sensor.counts"} & set(result):
+            assert result[signal].dtype == np.int32
+            assert np.count_nonzero(np.diff(result[signal])) > 10, signal

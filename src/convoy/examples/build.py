@@ -57,7 +57,7 @@ def _build_fmu(name: str, work: Path) -> bytes:
     recipe = RECIPES[name]
     variables = recipe.variables
     token = str(uuid.UUID(bytes=hashlib.sha256(model_description(name, recipe, "")).digest()[:16]))
-    kinds = "".join(variable.kind[0] for variable in variables)
+    kinds = "".join(v.kind[0].lower() if v.integer else v.kind[0] for v in variables)
     starts = ", ".join(float(variable.start).hex() for variable in variables)
     lines = [f"#define {macro}" for macro in recipe.macros]
     lines.append(f'#include "{recipe.source}.c"')

@@ -11,8 +11,8 @@ from xml.etree.ElementTree import Element, SubElement, indent, tostring
 SOURCES = Path(__file__).parent / "models"
 
 _DECLARATION = re.compile(
-    r'^ +(?P<kind>INPUT|PARAMETER|COUNT|OUTPUT)\((?P<name>\w+), (?:"(?P<unit>[^"]*)", )?'
-    r'(?:(?P<start>[-+.\de]+), )?"(?P<description>[^"]*)"\);$',
+    r'^ +(?P<macro>\w+)\((?P<name>\w+), (?:"(?P<unit>[^"]*)", )?'
+    r'(?:(?P<start>[-+.\de]+), )?"(?P<text>[^"]*)"\);$',
     re.MULTILINE,
 )
 
@@ -39,20 +39,24 @@ _BASE_UNITS: dict[str, dict[str, int]] = {
 class Declaration:
     """One variable of a model. Its value reference is its place among them."""
 
-    kind: str  # INPUT, PARAMETER, COUNT or OUTPUT
+    kind: str  # INPUT, PARAMETER or OUTPUT
     name: str
     unit: str
     start: float
     description: str
+    integer: bool = False
 
 
 @cache
 def _read(source: str) -> tuple[str, list[Declaration]]:
     text = (SOURCES / f"{source}.c").read_text(encoding="utf-8")
-    return text[len("/* ") : text.index(" */")], [
-        Declaration(d["kind"], d["name"], d["unit"] or "", float(d["start"] or 0), d["description"])
-        for d in _DECLARATION.finditer(text)
-    ]
+    return text[len("/* ") : text.index(" */")], list(map(_declaration, _DECLARATION.finditer(text)))
+
+
+def _declaration(line: re.Match[str]) -> Declaration:
+    kind = "PARAMETER" if line["macro"] == "COUNT" else line["macro"].removeprefix("INTEGER_")
+    start = float(line["start"] or 0)
+    return Declaration(kind, line["name"], line["unit"] or "", start, line["text"], kind != line["macro"])
 
 
 @dataclass(frozen=True)
@@ -117,13 +121,15 @@ def _add_variable(listing: Element, reference: int, variable: Declaration, fmi2:
     common = {"name": variable.name, "valueReference": str(reference), "description": variable.description}
     if variable.kind in ("INPUT", "OUTPUT"):
         common["causality"] = variable.kind.lower()
+        common |= {"variability": "discrete"} if variable.integer else {}
     else:
         common |= {"causality": "parameter", "variability": "fixed"}
 
     typed = {"unit": variable.unit} if variable.unit else {}
-    if variable.kind == "COUNT":
+    if variable.integer:
         tag = "Integer" if fmi2 else "Int32"
-        typed |= {"start": str(int(variable.start)), "min": "1"}
+        typed |= {} if variable.kind == "OUTPUT" else {"start": str(int(variable.start))}
+        typed |= {"min": "1"} if variable.kind == "PARAMETER" else {}
     else:
         tag = "Real" if fmi2 else "Float64"
         typed |= {} if variable.kind == "OUTPUT" else {"start": repr(float(variable.start))}

@@ -40,11 +40,11 @@ _DEMO_SUPPLIERS = {
 
 
 def night(runs: int, seed: int) -> Example:
-    return _sized("night", [_night_vehicle(seed, run) for run in range(runs)])
+    return sized("night", [_night_vehicle(seed, run) for run in range(runs)])
 
 
 def heavy(runs: int, seed: int) -> Example:
-    example = _sized("heavy", [_night_vehicle(seed, run) for run in range(runs)])
+    example = sized("heavy", [_night_vehicle(seed, run) for run in range(runs)])
     for scenario in example.scenarios:
         scenario.units["pack"].model = "cells_heavy"
     hosts = max(2, math.ceil(runs / 4))  # four packs a host
@@ -63,7 +63,7 @@ def demo(runs: int, seed: int) -> Example:
 
 def standard(kind: Kind, runs: int, seed: int) -> Example:
     """Vehicles of one kind and 16 units, with every supplier 60 ms away: the measure of one run's speed."""
-    example = _sized(kind, [vehicle(Dice.for_run(seed, run), kind, STANDARD_UNITS) for run in range(runs)])
+    example = sized(kind, [vehicle(Dice.for_run(seed, run), kind, STANDARD_UNITS) for run in range(runs)])
     example.suppliers = {name: replace(s, round_trip_ms=60) for name, s in example.suppliers.items()}
     return example
 
@@ -89,7 +89,7 @@ def delayed(runs: int, seed: int) -> Example:
             else:
                 connection.delay_steps, connection.sample_steps = 100, dice.choice((10, 50, 100))
         scenarios.append(scenario)
-    return _sized("delayed", scenarios)
+    return sized("delayed", scenarios)
 
 
 def _kind(run: int) -> Kind:
@@ -104,7 +104,7 @@ def _night_vehicle(seed: int, run: int) -> Scenario:
     return vehicle(dice, _kind(run), 8 + int(18 * dice.betavariate(1.5, 1.7)), cells, extras)
 
 
-def _sized(name: str, scenarios: list[Scenario]) -> Example:
+def sized(name: str, scenarios: list[Scenario]) -> Example:
     """Gives the scenarios the night's fleet, in proportion to their number."""
     share = len(scenarios) / NIGHT_RUNS
     suppliers = {

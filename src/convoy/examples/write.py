@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.examples import exact, lags, night
+from convoy.examples import exact, hard, lags, night
 from convoy.examples.build import build
 from convoy.examples.layout import Example
 from convoy.scenario import limits
@@ -23,6 +23,8 @@ EXAMPLES = {
     "night": Entry(night.night, night.NIGHT_RUNS, "a night's batch of whole vehicles, from 14 suppliers"),
     "demo": Entry(night.demo, 6, "a short night that fits on 2 cores"),
     "heavy": Entry(night.heavy, 24, "the night's vehicles, with 50 MB of state in each pack"),
+    "hard": Entry(hard.hard, hard.HARD_RUNS, "a night of long control cycles, stops, buses and integers"),
+    "costly": Entry(hard.costly, hard.COSTLY_RUNS, "hard vehicles with packs of 50 µs to 1 ms a step"),
     "driver": Entry(partial(night.standard, "driver"), 1, "one vehicle with its driver in the loop"),
     "thermal": Entry(partial(night.standard, "thermal"), 1, "one vehicle that follows a speed trace"),
     "delayed": Entry(night.delayed, 1, "loops with hose delays and bus periods"),

@@ -2,6 +2,8 @@
 
 #include <stdlib.h>
 
+static bool is_integer(char kind) { return kind >= 'a'; }
+
 size_t state_bytes(void) { return sizeof(State) + description.size_bytes; }
 
 State *state_new(void) {
@@ -42,7 +44,7 @@ const char *state_get(State *s, const unsigned *references, size_t n, bool integ
     if (n && s->mode == INITIALISING) initialise(s);
     for (size_t i = 0; i < n; i++) {
         unsigned r = references[i]; /* the one after the last variable is time */
-        if (r > variables || (description.kinds[r] == 'C') != integer) return "no such variable";
+        if (r > variables || is_integer(description.kinds[r]) != integer) return "no such variable";
         if (integer) ((int32_t *)values)[i] = (int32_t)s->model[r];
         else ((double *)values)[i] = r == variables ? s->time : s->model[r];
     }
@@ -53,11 +55,12 @@ const char *state_set(State *s, const unsigned *references, size_t n, bool integ
     size_t variables = strlen(description.kinds);
     for (size_t i = 0; i < n; i++) {
         unsigned r = references[i];
-        if (r >= variables || (description.kinds[r] == 'C') != integer) return "no such variable";
-        if (description.kinds[r] == 'O') return "an output cannot be set";
-        if (description.kinds[r] != 'I' && s->mode > INITIALISING) return "parameters are fixed by now";
+        if (r >= variables || is_integer(description.kinds[r]) != integer) return "no such variable";
+        char kind = description.kinds[r];
+        if (kind == 'O' || kind == 'o') return "an output cannot be set";
+        if (kind != 'I' && kind != 'i' && s->mode > INITIALISING) return "parameters are fixed by now";
         double value = integer ? ((const int32_t *)values)[i] : ((const double *)values)[i];
-        if (integer && value < 1) return "a count must be at least 1";
+        if (kind == 'p' && value < 1) return "a count must be at least 1";
         s->model[r] = value;
     }
     return NULL;

@@ -15,6 +15,8 @@
 #define PARAMETER(name, unit, start, description) double name
 #define COUNT(name, start, description) double name /* an integer parameter, at least 1 */
 #define OUTPUT(name, unit, description) double name
+#define INTEGER_INPUT(name, start, description) double name
+#define INTEGER_OUTPUT(name, description) double name /* the model keeps it whole */
 
 typedef struct Model Model;
 
@@ -26,7 +28,7 @@ void model_outputs(Model *m, double t);        /* sets the outputs, and changes 
 typedef struct {
     const char *token;
     size_t size_bytes;
-    const char *kinds; /* a letter for each variable: Input, Parameter, Count or Output */
+    const char *kinds; /* a letter for each variable: Input, Parameter or Output, in lower case for an integer */
     const double *starts;
     int saves_state;
 } Description;
