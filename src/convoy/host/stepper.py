@@ -114,7 +114,8 @@ class Stepper:
 
     def _fail(self, error: ModelError, inputs: bytes) -> None:
         unit = [unit.name for unit in self._spec.units].index(error.unit)
-        failed = Failed(self._copy, unit, error.step, error.kind, "", digest(error.step, inputs))
+        consumed = digest(error.step, inputs)
+        failed = Failed(self._copy, unit, error.step, error.kind, "", consumed, self._restored_step > 0)
         self._broke = Broke(failed, error.detail)
         self._queue.clear()
         self._send(self._broke)

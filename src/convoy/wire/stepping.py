@@ -176,6 +176,7 @@ class Failed(ForCopy):
     kind: str
     reference: str
     digest: int  # of that step's input row
+    restored: bool = False  # the copy had been given a snapshot
 
 
 class Lost(ForCopy):
@@ -194,6 +195,7 @@ class Outlook(ForCopy):
     cores: Amount
     crowded_s: Amount = 0.0  # how much longer, if all its host's copies were rebuilt at once
     move_to: Remark | None = None  # its host asks to be rid of it, and names one that has room
+    move_s: Amount = 0.0  # how long a copy from step 0 would take to catch up
 
 
 class Strays(Message):
