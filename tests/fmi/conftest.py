@@ -2,6 +2,7 @@ import math
 
 import pytest
 from support.fmi import Bench
+from support.tiny import Lab
 
 from convoy.fmi import scouts
 
@@ -20,3 +21,8 @@ def _in_a_scratch_folder(tmp_path, monkeypatch):
 @pytest.fixture(autouse=True)
 def _however_busy_the_machine(monkeypatch):
     monkeypatch.setattr(scouts, "QUEUED_FORK_S", math.inf)
+
+
+@pytest.fixture
+def lab(tmp_path):
+    return Lab(tmp_path)

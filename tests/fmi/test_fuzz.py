@@ -101,14 +101,16 @@ def test_a_random_spec_runs_or_is_refused(bench, version):
 )
 def test_the_native_loop_checks_a_batch_itself(bench, batch):
     model = bench.model("echo", 3)
-    loop = _native.Loop(0.01, 4, 4, 4, 4, -1)
+    loop = _native.Loop(4, 4, 4, 4, -1)
     library = f"{model.folder}/{model.binary.path}".encode()
-    loop.add_unit(library, False, "", 3, "a", model.guid, f"{model.folder}/resources/", False, False)
+    loop.add_unit(
+        library, False, "", 3, "a", model.guid, f"{model.folder}/resources/", False, False, model.pace(0.01)
+    )
     for gets in (False, True):
         with pytest.raises(ValueError, match=r"wrong type or size|outside its row"):
-            loop.add_batch(0, batch, gets, False)
+            loop.add_batch(0, batch, gets, False, False)
     with pytest.raises(ValueError, match=r"wrong type or size|outside its row"):
         loop.assign(0, batch, bytes(32), False)
     with pytest.raises(ValueError, match="no such unit"):
-        loop.add_batch(1, Batch(0, bytes(4), bytes(4), 1), True, False)
+        loop.add_batch(1, Batch(0, bytes(4), bytes(4), 1), True, False, False)
     loop.close()

@@ -70,6 +70,7 @@ def interface(model: Model, supplier: str) -> Interface:
         model.inputs,
         model.outputs,
         model.parameters,
+        timing=model.timing,
     )
 
 

@@ -39,6 +39,7 @@ def reference(
 
     On the same platform, a cluster's result has the same bits and the same digest.
     """
+    from convoy.cli.output import show_notes
     from convoy.cli.results import report_written
     from convoy.client.api import in_parallel, load_scenarios
     from convoy.client.files import Written, destinations
@@ -58,6 +59,7 @@ def reference(
             return Written(result.plan.name, None, error=str(error))
 
     with reference_results(scenarios, models or _models_near(files[0]), selection, hang_timeout_s) as results:
+        show_notes([*dict.fromkeys(said for result in results for said in result.plan.stated.remarks)])
         written = in_parallel(write, results, paths, at_once=jobs or len(os.sched_getaffinity(0)))
     report_written(written, output, as_json)
 

@@ -3,6 +3,7 @@
 from mmap import mmap
 
 from convoy.fmi.layout import Batch
+from convoy.fmi.model import Pace
 
 class Failure(Exception):
     """A model failed. The arguments are those that `Loop.failure` gives."""
@@ -10,7 +11,6 @@ class Failure(Exception):
 class Loop:
     def __new__(
         cls,
-        step_s: float,
         input_cells: int,
         output_cells: int,
         reading_cells: int,
@@ -31,9 +31,10 @@ class Loop:
         resources: str | None,
         uses_events: bool,
         draws_random: bool,
+        pace: Pace,
         /,
     ) -> None: ...
-    def add_batch(self, unit: int, batch: Batch, gets: bool, guarded: bool, /) -> None: ...
+    def add_batch(self, unit: int, batch: Batch, gets: bool, guarded: bool, discrete: bool, /) -> None: ...
     def add_feed(
         self,
         inside: bool,

@@ -26,18 +26,15 @@ def assemble(spec: GroupSpec, models: Sequence[Model], work_dir: Path, progress_
     others, reading_cells = _place_each((_not_kept(u, m) for u, m in members), output_cells)
     inputs, staged_cells = _place_each(_connected(u, m) for u, m in members)
 
-    loop = Loop(spec.step_s, spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd)
+    loop = Loop(spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd)
     for (unit, model), placed in zip(members, inputs, strict=True):
         _add_feeds(loop, unit, model, placed)
     for index, (unit, model) in enumerate(members):
-        _instantiate(loop, unit, model, work_dir)
+        _instantiate(loop, unit, model, work_dir, spec.step_s)
         _set_parameters(loop, index, unit, model)
-        for guarded in (False, True):
-            placed = [entry for entry in inputs[index] if (entry[0].name in model.guarded_text) == guarded]
-            for batch in layout.batches(model, placed):
-                loop.add_batch(index, batch, False, guarded)
+        _add_inputs(loop, index, model, inputs[index])
         for batch in _output_batches(model, kept[index], others[index]):
-            loop.add_batch(index, batch, True, False)
+            loop.add_batch(index, batch, True, False, False)
     loop.initialise()
     return loop
 
@@ -74,6 +71,16 @@ def _place_each(units: Iterable[list[Variable]], cell: int = 0) -> tuple[list[li
     return placements, cell
 
 
+def _add_inputs(loop: Loop, index: int, model: Model, inputs: list[Placed]) -> None:
+    guarded, discrete = set(model.guarded_text), set(model.discrete)
+    kinds: dict[tuple[bool, bool], list[Placed]] = {}
+    for variable, cell in inputs:
+        kinds.setdefault((variable.name in guarded, variable.name in discrete), []).append((variable, cell))
+    for kind in sorted(kinds):
+        for batch in layout.batches(model, kinds[kind]):
+            loop.add_batch(index, batch, False, *kind)
+
+
 def _output_batches(model: Model, kept: list[Placed], others: list[Placed]) -> list[layout.Batch]:
     """Texts that are not kept are read apart, because only those may be too long for their cells."""
     texts = [placed for placed in others if placed[0].type in layout.TEXT_TYPES]
@@ -91,18 +98,16 @@ def _add_feeds(loop: Loop, unit: UnitSpec, model: Model, inputs: list[Placed]) -
         )  # fmt: skip
 
 
-def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path) -> None:
+def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, step_s: float) -> None:
     folder = Path(model.folder, "resources")
     resources: str | None = folder.as_uri()
     if model.major_version == 3:
         resources = f"{folder}/" if folder.is_dir() else None
-    # Exporters build file names from the instance's name, and the customer chose it.
-    name = "".join(c if c.isascii() and c.isalnum() else "_" for c in unit.name[:64]) or "unit"
     python_modules.prepare(folder)
     library, own_namespace = private_library(model, work_dir)
     loop.add_unit(
-        os.fsencode(library), own_namespace, model.binary.prefix, model.major_version, name, model.guid,
-        resources, model.uses_events, model.binary.draws_random,
+        os.fsencode(library), own_namespace, model.binary.prefix, model.major_version, unit.instance_name,
+        model.guid, resources, model.uses_events, model.binary.draws_random, model.pace(step_s),
     )  # fmt: skip
 
 

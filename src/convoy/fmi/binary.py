@@ -1,17 +1,13 @@
 """Finds or builds a model's library, and inspects it without loading it. Problems raise ValueError."""
 
 import os
-import shlex
 import struct
-import subprocess
 from collections.abc import Iterator
-from importlib.resources import files
 from pathlib import Path
-from typing import Any
 
+from convoy.fmi import sources
+from convoy.fmi.description import Description
 from convoy.fmi.model import Binary
-
-BUILD_TIMEOUT_S = 600
 
 _MACHINE = os.uname().machine
 _FOLDERS = [f"{_MACHINE}-linux", "linux64"]
@@ -24,16 +20,15 @@ _RANDOM = {b"rand", b"srand", b"random", b"srandom"}
 _RANDOM48 = {b"drand48", b"lrand48", b"mrand48", b"srand48"}
 
 
-def find(folder: Path, identifier: str, configurations: list[Any]) -> Binary:
-    """`configurations` are FMPy's build configurations, used if there is no library for this machine."""
+def find(folder: Path, description: Description) -> Binary:
+    identifier = description.identifier
     paths = [folder / "binaries" / name / f"{identifier}.so" for name in _FOLDERS]
     for path in paths:
         if path.is_file() and _runs_here(path):
             return _inspect(folder, path)
-    for configuration in configurations:
-        if configuration.modelIdentifier == identifier and (folder / "sources").is_dir():
-            _build(folder / "sources", configuration, paths[0])
-            return _inspect(folder, paths[0])
+    if (configuration := sources.configuration(folder, description)) is not None:
+        sources.build(folder, configuration, paths[0])
+        return _inspect(folder, paths[0])
     for path in paths:
         if misnamed := sorted(other.name for other in path.parent.glob("*.so") if _runs_here(other)):
             raise ValueError(
@@ -82,36 +77,3 @@ def _symbols(elf: bytes) -> Iterator[tuple[bytes, int, int, bool]]:
                 name, info, section = _SYMBOL.unpack_from(elf, offset)
                 name += sections[link][1]
                 yield elf[name : elf.index(0, name)], offset + 4, info >> 4, section != 0
-
-
-def _build(sources: Path, configuration: Any, library: Path) -> None:
-    def inside(name: str) -> str:
-        path = (sources / name).resolve()
-        if not path.is_relative_to(sources.resolve()):
-            raise ValueError(f"its source {name!r} lies outside its sources folder; export it again")
-        return os.path.join(".", os.path.relpath(path, sources.resolve()))
-
-    # No tuning for this CPU: every host must build a library that gives the same bits.
-    command = [*shlex.split(os.environ.get("CC", "cc")), "-shared", "-fPIC", "-O2", "-ffp-contract=off"]
-    command += ["-DFMI2_OVERRIDE_FUNCTION_PREFIX", "-DFMI3_OVERRIDE_FUNCTION_PREFIX"]
-    command += ["-I.", f"-I{files('fmpy') / 'c-code'}"]
-    names = []
-    for part in configuration.sourceFileSets:
-        command += [f"-I{inside(name)}" for name in part.includeDirectories]
-        command += [
-            f"-D{macro.name}" if macro.value is None else f"-D{macro.name}={macro.value}"
-            for macro in part.preprocessorDefinitions
-        ]
-        names += [inside(name) for name in part.sourceFiles if not name.endswith(".h")]
-    command += [*names, "-o", str(library), "-lm"]
-    if not all(name.endswith(".c") for name in names):
-        command.append("-lstdc++")
-    library.parent.mkdir(parents=True, exist_ok=True)
-    advice = f"install a C compiler, or export it with a binary for {_MACHINE} Linux"
-    try:
-        result = subprocess.run(command, cwd=sources, capture_output=True, timeout=BUILD_TIMEOUT_S)
-    except (OSError, subprocess.TimeoutExpired) as error:
-        raise ValueError(f"it has only sources, which could not be built ({error}); {advice}") from error
-    if result.returncode:
-        said = result.stderr.decode(errors="replace").strip()[-1000:]
-        raise ValueError(f"its sources do not compile; export it with a binary for {_MACHINE} Linux\n{said}")

@@ -4,15 +4,16 @@ import hashlib
 import math
 import shutil
 from pathlib import Path
-from typing import Any
-from xml.etree import ElementTree
 
 from convoy.errors import Refused
 from convoy.fmi import archive, binary, variables
+from convoy.fmi.description import Declared, Description
 from convoy.fmi.model import Model
-from convoy.scenario.interface import Variable
+from convoy.scenario import measures
+from convoy.scenario.interface import BaseUnit, Timing, Variable
 
 _ROLES = {"input": "input", "output": "output", "parameter": "parameter", "structuralParameter": "parameter"}
+_SECOND = tuple(int(dimension == "s") for dimension in measures.DIMENSIONS)
 
 
 def unpack(fmu: Path, folder: Path, text_bytes: int = 256) -> Model:
@@ -36,103 +37,93 @@ def unpack(fmu: Path, folder: Path, text_bytes: int = 256) -> Model:
 
 
 def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
-    description, root = _read(folder)
-    interface = description.coSimulation
+    description = Description(folder / "modelDescription.xml")
+    root = description.root
+    has_clocks = _check_clocks(description)
     public = _public(description)
-    converted = _convert(description, root, public, text_bytes)
+    converted, references = {}, {}
+    for source in public:
+        with source.blamed():
+            if source.name in converted:
+                raise ValueError("another variable has the same name")
+            references[source.name] = source.reference
+            converted[source.name] = variables.convert(source, description, text_bytes)
 
     def role(wanted: str) -> tuple[Variable, ...]:
         return tuple(converted[source.name] for source in public if _ROLES[source.causality] == wanted)
 
+    unit_s = _time_unit_s(description)
+    timing = Timing(
+        start_s=description.time("DefaultExperiment", "startTime") * unit_s,
+        internal_step_s=max(description.time("CoSimulation", "fixedInternalStepSize"), 0.0) * unit_s,
+    )
+    default_step_s = max(description.time("DefaultExperiment", "stepSize"), 0.0) * unit_s
+    uses_events = has_clocks and description.can("hasEventMode")
     return Model(
         name=name,
         folder=str(folder),
         sha256=sha256,
-        fmi_version=description.fmiVersion,
-        identifier=interface.modelIdentifier,
-        guid=description.guid or "",
-        binary=binary.find(folder, interface.modelIdentifier, description.buildConfigurations),
+        fmi_version=description.fmi_version,
+        identifier=description.identifier,
+        guid=root.get("instantiationToken", root.get("guid", "")),
+        binary=binary.find(folder, description),
         inputs=role("input"),
         outputs=role("output"),
         parameters=role("parameter"),
-        references={source.name: source.valueReference for source in public},
+        references=references,
         structural=tuple(source.name for source in public if source.causality == "structuralParameter"),
-        default_step_s=_default_step_s(description),
-        can_serialize=bool(interface.canGetAndSetFMUstate and interface.canSerializeFMUstate),
-        needs_tool=bool(interface.needsExecutionTool),
-        uses_events=bool(_clocks(description) and interface.hasEventMode),
-        version=description.version or "",
-        description=description.description or "",
-        tool=description.generationTool or "",
+        default_step_s=max(default_step_s, timing.internal_step_s) or 0.01,
+        timing=timing,
+        time_unit_s=unit_s,
+        varies_steps=description.can("canHandleVariableCommunicationStepSize"),
+        can_serialize=description.can("canGetAndSetFMUState") and description.can("canSerializeFMUState"),
+        needs_tool=description.can("needsExecutionTool"),
+        uses_events=uses_events,
+        discrete=tuple(source.name for source in public if uses_events and not source.is_continuous),
+        version=root.get("version", ""),
+        description=root.get("description", ""),
+        tool=root.get("generationTool", ""),
     )
 
 
-def _read(folder: Path) -> tuple[Any, ElementTree.Element]:
-    from fmpy import read_model_description
-
-    try:
-        root = ElementTree.parse(folder / "modelDescription.xml").getroot()
-        # Working FMUs of well-known exporters break the schema, so it is not enforced.
-        is_first = root.get("fmiVersion") == "1.0"
-        description = None if is_first else read_model_description(folder, validate=False)
-    except Exception as error:  # FMPy raises whatever a malformed file leads it to
-        raise ValueError(f"its modelDescription.xml cannot be read ({error}); export it again") from error
-    advice = "export it as an FMI 2.0 or 3.0 co-simulation FMU"
-    if description is None:
-        raise ValueError(f"it is an FMI 1.0 model; {advice}")
-    if description.coSimulation is None:
-        kind = "scheduled execution" if description.scheduledExecution else "model exchange"
-        raise ValueError(f"it supports only {kind}; {advice}, which includes a solver")
-    identifier = description.coSimulation.modelIdentifier
-    if not identifier or "/" in identifier:
-        raise ValueError(f"its modelIdentifier {identifier!r} is not a file name; export it again")
-    for clock in _clocks(description):
-        if clock.causality == "input" and clock.intervalVariability != "triggered":
+def _check_clocks(description: Description) -> bool:
+    """Whether it has any."""
+    clocks = [source for source in description.variables if source.type == "Clock"]
+    for clock in clocks:
+        if clock.causality == "input" and clock.get("intervalVariability") != "triggered":
             raise ValueError(
                 f'its input clock "{clock.name}" must be ticked by the importer, which Convoy does not do; '
                 "export it with its clocks inside"
             )
-    return description, root
+    return bool(clocks)
 
 
-def _default_step_s(description: Any) -> float:
-    step_s = float(getattr(description.defaultExperiment, "stepSize", None) or 0)
-    return step_s if 0 < step_s < math.inf else 0.01
+def _time_unit_s(description: Description) -> float:
+    """Every time in a call, and in the description, is in the unit of the independent variable."""
+    time = next((source for source in description.variables if source.causality == "independent"), None)
+    if not time or not (unit := time.get("unit")):
+        return 1.0
+    with time.blamed():
+        base = description.base_unit(unit)
+    if not base or not any(base.exponents):  # exporters leave BaseUnit empty for a name they do not know
+        base = measures.usual(unit)
+    if not base or base != BaseUnit(_SECOND, base.factor) or not 0 < base.factor < math.inf:
+        raise ValueError(
+            f'it advances over "{time.name}" in "{unit}", which is not known to be a unit of time; '
+            "export it over time, in seconds"
+        )
+    return base.factor
 
 
-def _clocks(description: Any) -> list[Any]:
-    return [source for source in description.modelVariables if source.type == "Clock"]
-
-
-def _public(description: Any) -> list[Any]:
+def _public(description: Description) -> list[Declared]:
     """Clocked variables are off limits between steps, and the size of a published array is fixed."""
     public = [
         source
-        for source in description.modelVariables
-        if source.causality in _ROLES and source.type != "Clock" and not source.clocks
+        for source in description.variables
+        if source.causality in _ROLES and source.type != "Clock" and not source.get("clocks")
     ]
-    sizes = {dimension.valueReference for source in public for dimension in source.dimensions}
-    return [source for source in public if source.valueReference not in sizes]
-
-
-def _convert(
-    description: Any, root: ElementTree.Element, public: list[Any], text_bytes: int
-) -> dict[str, Variable]:
-    elements = {element.get("name"): element for element in root.iterfind("ModelVariables/*")}
-    units = {unit.name: unit for unit in description.unitDefinitions}
-    converted = {}
+    holders = set()
     for source in public:
-        element = elements[(source.alias or source).name]
-        typed = element.find(source.type) if description.fmiVersion == "2.0" else element
-        try:
-            if source.name in converted:
-                raise ValueError("another variable has the same name")
-            if not 0 <= source.valueReference < 1 << 32:
-                raise ValueError("its valueReference is out of range")
-            converted[source.name] = variables.convert(source, typed, units, text_bytes)
-        except (ValueError, TypeError, AttributeError) as error:
-            raise ValueError(
-                f'modelDescription.xml, line {source.sourceline}: variable "{source.name}": {error}; '
-                "export it again"
-            ) from error
-    return converted
+        with source.blamed():
+            holders |= {size.element for size in description.sizes(source) if isinstance(size, Declared)}
+    return [source for source in public if source.element not in holders]

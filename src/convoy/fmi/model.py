@@ -1,8 +1,10 @@
 """An unpacked FMU, as a worker needs it. It never leaves its owner's host."""
 
-from msgspec import Struct
+from typing import NamedTuple
 
-from convoy.scenario.interface import Variable
+from msgspec import Struct, field
+
+from convoy.scenario.interface import Timing, Variable
 
 
 class Binary(Struct, frozen=True, omit_defaults=True):
@@ -13,6 +15,14 @@ class Binary(Struct, frozen=True, omit_defaults=True):
     exclusive: tuple[str, ...] = ()  # what a copy would still share: libraries that it brings, and rand48
     draws_random: bool = False  # it calls rand() or random()
     unique_symbols: tuple[int, ...] = ()  # file offsets of C++ symbols that the loader merges across copies
+
+
+class Pace(NamedTuple):
+    """How an instance is stepped, in its model's unit of time."""
+
+    step: float
+    internal_step: float  # 0 unless it is fixed
+    varies: bool
 
 
 class Model(Struct, frozen=True, omit_defaults=True):
@@ -30,9 +40,13 @@ class Model(Struct, frozen=True, omit_defaults=True):
     structural: tuple[str, ...] = ()  # the parameters that are set in configuration mode
     guarded_text: tuple[str, ...] = ()  # the String inputs that may not name a path
     default_step_s: float = 0.01
+    timing: Timing = field(default_factory=Timing)
+    time_unit_s: float = 1.0  # of the times in its calls
+    varies_steps: bool = False  # it can take a step in parts
     can_serialize: bool = False  # as declared; see qualify
     needs_tool: bool = False
     uses_events: bool = False
+    discrete: tuple[str, ...] = ()  # with `uses_events`, the variables that change only in event mode
     version: str = ""
     description: str = ""
     tool: str = ""  # the exporter
@@ -40,3 +54,10 @@ class Model(Struct, frozen=True, omit_defaults=True):
     @property
     def major_version(self) -> int:
         return int(self.fmi_version[0])
+
+    def pace(self, step_s: float) -> Pace:
+        return Pace(self.own_time(step_s), self.own_time(self.timing.internal_step_s), self.varies_steps)
+
+    def own_time(self, time_s: float) -> float:
+        """Rounded to 15 digits, so that 0.7 s is 700 ms and not 699.9999999999999."""
+        return time_s if self.time_unit_s == 1 else float(f"{time_s / self.time_unit_s:.15g}")

@@ -31,6 +31,8 @@ def restore(loop: Loop, spec: GroupSpec, path: Path) -> None:
         if file.read(len(_MAGIC)) != _MAGIC or _read(file, path) != _identity(spec):
             raise Refused(f"{path}: this is not a saved state of this group")
         own, *units = (_read(file, path) for _ in range(1 + len(spec.units)))
+    if len(own) != len(loop.get_state()):
+        raise Refused(f"{path}: this state was saved by a release that kept less of it")
     for index, state in enumerate(units):
         loop.deserialize(index, state)
     loop.set_state(own)

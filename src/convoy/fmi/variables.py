@@ -1,58 +1,50 @@
-"""Turns the variables of FMPy's model description into Convoy's."""
+"""Turns the variables of a model description into Convoy's."""
 
 import math
 from typing import Any
 
+from convoy.fmi.description import Declared, Description, is_true
 from convoy.fmi.layout import TEXT_TYPES, text_cells
-from convoy.scenario.interface import BaseUnit, Value, Variable
-from convoy.scenario.measures import DIMENSIONS
+from convoy.scenario.interface import Value, Variable
 
 MOST_CELLS = 1 << 22
 
-_FMI2_TYPES = {"Real": "Float64", "Integer": "Int32"}
-_TRUE = ("true", "1")
 
-
-def convert(source: Any, element: Any, units: dict[str, Any], text_bytes: int) -> Variable:
-    """`element` is its XML, for what FMPy drops: relativeQuantity, unsigned limits and arrays of texts."""
-    kind: Any = _FMI2_TYPES.get(source.type, source.type)
-    declared = source.declaredType
-
-    def attribute(name: str) -> Any:
-        return element.get(name, getattr(declared, name, None))
+def convert(source: Declared, description: Description, text_bytes: int) -> Variable:
+    kind: Any = source.type
 
     def limit(name: str) -> Any:
-        text = attribute(name)
-        value = None if text is None else _parse(kind, text)
+        value = _parse(kind, text) if (text := source.get(name)) else None
         return None if isinstance(value, float) and not math.isfinite(value) else value
 
-    shape = tuple(source.shape or ())
+    shape = tuple(
+        size if isinstance(size, int) else int(size.get("start")) for size in description.sizes(source)
+    )
     cells = math.prod(shape) * (text_cells(text_bytes) if kind in TEXT_TYPES else 1)
     if min(shape, default=0) < 0 or cells > MOST_CELLS:
         raise ValueError(f"its size is negative or over {MOST_CELLS:,} cells")
-    base = getattr(units.get(attribute("unit")), "baseUnit", None)
+    items = () if source.declared_type is None else source.declared_type.iterchildren("Item")
     return Variable(
         name=source.name,
         type=kind,
         shape=shape,
         cells=cells,
-        unit=attribute("unit") or None,
-        base_unit=base
-        and BaseUnit(tuple(getattr(base, name) for name in DIMENSIONS), base.factor, base.offset),
-        relative=attribute("relativeQuantity") in (True, *_TRUE),
-        start=_start(kind, shape, element),
+        unit=source.get("unit") or None,
+        base_unit=description.base_unit(source.get("unit")),
+        relative=is_true(source.get("relativeQuantity")),
+        start=_start(source, shape),
         minimum=limit("min"),
         maximum=limit("max"),
-        items=tuple((item.name, int(item.value)) for item in getattr(declared, "items", ())),
-        description=source.description or "",
+        items=tuple((item.get("name", ""), int(item.get("value", ""))) for item in items),
+        description=source.description,
     )
 
 
-def _start(kind: str, shape: tuple[int, ...], element: Any) -> Value:
-    texts = [start.get("value") for start in element.findall("Start")]
-    if (text := element.get("start")) is not None:
-        texts = [text] if kind in TEXT_TYPES else text.split()
-    values = [_parse(kind, text) for text in texts]
+def _start(source: Declared, shape: tuple[int, ...]) -> Value:
+    texts = [start.get("value", "") for start in source.typed.iterchildren("Start")]
+    if (text := source.typed.get("start")) is not None:
+        texts = [text] if source.type in TEXT_TYPES else text.split()
+    values = [_parse(source.type, text) for text in texts]
     if not values or not shape:
         return values[0] if values else None
     return values * math.prod(shape) if len(values) == 1 else values
@@ -63,4 +55,4 @@ def _parse(kind: str, text: str) -> Value:
         return float(text)
     if kind in TEXT_TYPES:
         return text if kind == "String" else bytes.fromhex(text)
-    return text in _TRUE if kind == "Boolean" else int(text)
+    return is_true(text) if kind == "Boolean" else int(text)

@@ -276,6 +276,7 @@ class Library:
             parameters=policy.published_parameters(model.parameters, rules),
             version=model.version,
             description=model.description,
+            timing=model.timing,
             scouts=chosen(config.scouts, name),
             exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
             repeatable=prepared.repeatable,

@@ -54,5 +54,6 @@ def _interface(name: str, model: Model) -> Interface:
     supplier, _, own_name = name.partition("/")
     variables = model.inputs, model.outputs, model.parameters
     return Interface(
-        supplier, own_name, model.sha256, platform_id(), model.fmi_version, *variables, model.version
-    )
+        supplier, own_name, model.sha256, platform_id(), model.fmi_version, *variables, model.version,
+        timing=model.timing,
+    )  # fmt: skip

@@ -8,7 +8,7 @@ then its bytes, padded with zeros to a fixed number of cells. An array is its el
 
 from typing import Any, Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 CELL_BYTES = 8
 
@@ -46,6 +46,13 @@ class Variable(Struct, frozen=True, omit_defaults=True):
     description: str = ""
 
 
+class Timing(Struct, frozen=True, omit_defaults=True):
+    """What a model declares about time."""
+
+    start_s: float = 0.0  # of its default experiment
+    internal_step_s: float = 0.0  # 0 unless it is fixed
+
+
 class Interface(Struct, frozen=True, omit_defaults=True):
     """One version of a model on one platform. Nothing else about a model leaves its owner."""
 
@@ -63,6 +70,7 @@ class Interface(Struct, frozen=True, omit_defaults=True):
     exact_state: bool = False  # it recovers from snapshots, not by replay from step 0
     repeatable: bool = True
     customers: tuple[str, ...] | None = None  # who may see and run it; None is everyone
+    timing: Timing = field(default_factory=Timing)
 
     @property
     def model(self) -> str:

@@ -1,11 +1,12 @@
 """Dividing checked units into groups, and giving every signal its cells."""
 
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from convoy.scenario import graph, limits
 from convoy.scenario.interface import Interface, Value
-from convoy.scenario.plan import Column, Feed, Group, GroupSpec, Source, Table, UnitSpec
+from convoy.scenario.plan import Column, Feed, Group, GroupSpec, Source, Table, UnitSpec, plain_name
 from convoy.scenario.wiring import Coupling
 
 
@@ -31,6 +32,7 @@ class Layout:
         self._couplings = couplings
         self._places: dict[str, tuple[int, int]] = {}  # signal: its producer, and its cell in that one's row
         self._outputs: dict[str, tuple[str, ...]] = {}
+        self._namesakes = _namesakes(members)
         partition = _partition(members, couplings)
         in_rows = None if kept is None else kept | {each.wire.source for each in couplings.values()}
         columns: dict[str, list[Column]] = {member.name: [] for member in members}
@@ -85,7 +87,8 @@ class Layout:
                     sources.extend(Source(producer, cell + i, delay, sample) for i in range(variable.cells))
                 feeds.append(Feed(variable.name, input_cells[key], conversion=coupling.arithmetic))
             pin = (interface.name, interface.sha256, interface.platform)
-            units.append(UnitSpec(name, *pin, parameters, tuple(feeds), self._outputs[name]))
+            outputs, namesakes = self._outputs[name], self._namesakes[name]
+            units.append(UnitSpec(name, *pin, parameters, tuple(feeds), outputs, namesakes))
         without_scouts = tuple(member.name for member in members if not member.interface.scouts)
         return Group(
             supplier=members[0].interface.supplier,
@@ -96,6 +99,15 @@ class Layout:
             exact_state=all(member.interface.exact_state for member in members),
             without_scouts=without_scouts,
         )
+
+
+def _namesakes(members: Sequence[Member]) -> dict[str, int]:
+    seen: Counter[str] = Counter()
+    earlier = {}
+    for member in members:
+        earlier[member.name] = seen[plain := plain_name(member.name)]
+        seen[plain] += 1
+    return earlier
 
 
 def _partition(members: Sequence[Member], couplings: dict[str, Coupling]) -> list[tuple[int, list[Member]]]:

@@ -27,7 +27,7 @@ class Feed(Struct, frozen=True, omit_defaults=True):
     conversion: tuple[float, float] | None = None  # factor, offset
 
 
-class UnitSpec(Struct, frozen=True):
+class UnitSpec(Struct, frozen=True, omit_defaults=True):
     """One FMU instance, as its owner's host is told of it."""
 
     name: str
@@ -37,6 +37,17 @@ class UnitSpec(Struct, frozen=True):
     parameters: dict[str, Value]
     feeds: tuple[Feed, ...]  # in the order of the model's inputs
     outputs: tuple[str, ...]  # those that are connected or kept, in the model's order
+    namesakes: int = 0  # the run's earlier units with the same `plain_name`
+
+    @property
+    def instance_name(self) -> str:
+        """What the model is told. FMI wants it unique."""
+        return plain_name(self.name) + (f"-{self.namesakes + 1}" if self.namesakes else "")
+
+
+def plain_name(unit: str) -> str:
+    """Exporters build file names from an instance's name, and the customer chose it."""
+    return "".join(c if c.isascii() and c.isalnum() else "_" for c in unit[:64]) or "unit"
 
 
 class GroupSpec(Struct, frozen=True):
@@ -114,6 +125,7 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     column_units: dict[str, str] = {}  # by TABLE.COLUMN
     quantities: dict[str, dict[str, Value]] = {}  # parameters such as "20 degC", by unit
     versions: dict[str, str] = {}  # what suppliers call their models' builds, by unit
+    remarks: tuple[str, ...] = ()  # where the run departs from what a model's description suggests
 
 
 class Plan(Struct, frozen=True):

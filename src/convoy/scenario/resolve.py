@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from convoy.errors import Refused
-from convoy.scenario import form, limits, parameters, patterns, wiring
+from convoy.scenario import form, limits, parameters, patterns, timing, wiring
 from convoy.scenario.catalogue import Catalogue, Entry
 from convoy.scenario.definition import Scenario, Unit, at, placed
 from convoy.scenario.interface import Interface, Value, Variable
@@ -30,7 +30,7 @@ def resolve_all(scenarios: Sequence[Scenario], models: Sequence[Interface]) -> l
 
 def notes(plan: Plan) -> list[str]:
     """What the engineer should know on submitting: what recovers slowly, and what holds a loop back."""
-    said = []
+    said = [*plan.stated.remarks]
     if replayed := [unit.name for group in plan.groups if not group.exact_state for unit in group.spec.units]:
         said.append(f"if a host is lost, these units recover by replay from step 0: {', '.join(replayed)}")
     stages: dict[int, list[Group]] = {}
@@ -54,6 +54,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
     for name, unit in scenario.units.items():
         try:
             entry = entries[name] = catalogue.find(unit)
+            timing.check(scenario.step_s, entry.interface)
             values, measured = _parameters(name, unit, entry)
         except Refused as error:
             raise placed(f"units.{name}", error) from None
@@ -84,6 +85,9 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
             for each in members
             if each.interface.version
         },
+        tuple(
+            said for each in members for said in timing.remarks(scenario.step_s, each.name, each.interface)
+        ),
     )
     return Plan(
         scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns,

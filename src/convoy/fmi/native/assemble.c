@@ -19,18 +19,16 @@ static bool share_progress(Loop *loop, int fd) {
 }
 
 PyObject *assemble_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
-    double step_s;
     Py_ssize_t input, output, reading, staged;
     int progress_fd;
-    if (!PyArg_ParseTuple(args, "dnnnni", &step_s, &input, &output, &reading, &staged, &progress_fd)) return NULL;
-    if (!(isfinite(step_s) && step_s > 0)) return invalid("the step must be a positive time");
+    if (!PyArg_ParseTuple(args, "nnnni", &input, &output, &reading, &staged, &progress_fd)) return NULL;
     if (!within(0, input, MOST_ROW_CELLS) || !within(0, reading, MOST_ROW_CELLS) ||
         !within(0, staged, MOST_ROW_CELLS) || !within(0, output, (size_t)reading))
         return invalid("a row's width is out of range");
     LoopObject *self = (LoopObject *)type->tp_alloc(type, 0);
     if (!self) return NULL;
     Loop *loop = &self->loop;
-    *loop = (Loop){.step_s = step_s, .input_cells = input, .output_cells = output, .reading_cells = reading,
+    *loop = (Loop){.input_cells = input, .output_cells = output, .reading_cells = reading,
                    .staged_cells = staged, .reading = calloc(reading + 1, sizeof(Cell)),
                    .staged = calloc(staged + 1, sizeof(Cell)), .progress = &loop->unshared_progress};
     if (!loop->reading || !loop->staged) PyErr_NoMemory();
@@ -62,6 +60,7 @@ void assemble_free(LoopObject *self) {
     free(loop->feeds);
     free(loop->reading);
     free(loop->staged);
+    free(loop->applied);
     free(loop->history);
     Py_TYPE(self)->tp_free(self);
 }
@@ -69,12 +68,16 @@ void assemble_free(LoopObject *self) {
 PyObject *add_unit(LoopObject *self, PyObject *args) {
     Loop *loop = &self->loop;
     const char *library, *prefix, *name, *token, *resources;
-    int version, own_namespace, uses_events, draws_random;
-    if (!PyArg_ParseTuple(args, "ypsisszpp", &library, &own_namespace, &prefix, &version, &name, &token, &resources,
-                          &uses_events, &draws_random) ||
+    int version, own_namespace, uses_events, draws_random, varies_steps;
+    double step, internal_step;
+    if (!PyArg_ParseTuple(args, "ypsisszpp(ddp)", &library, &own_namespace, &prefix, &version, &name, &token, &resources,
+                          &uses_events, &draws_random, &step, &internal_step, &varies_steps) ||
         !ready(self, ASSEMBLING))
         return NULL;
     if (version != 2 && version != 3) return invalid("the FMI version must be 2 or 3");
+    if (!(isfinite(step) && step > 0)) return invalid("the step must be a positive time");
+    if (uses_events && !loop->applied && !(loop->applied = calloc(loop->staged_cells + 1, sizeof(Cell))))
+        return PyErr_NoMemory();
     Unit **units = realloc(loop->units, (loop->unit_count + 1) * sizeof *units);
     if (!units) return PyErr_NoMemory();
     loop->units = units;
@@ -82,7 +85,8 @@ PyObject *add_unit(LoopObject *self, PyObject *args) {
     if (!unit) return PyErr_NoMemory();
     *unit = (Unit){.index = (int)loop->unit_count, .version = version, .uses_events = uses_events && version == 3,
                    .draws_random = draws_random, .prefix = strdup(prefix), .name = strdup(name),
-                   .token = strdup(token),
+                   .token = strdup(token), .step = step, .internal_step = internal_step,
+                   .varies_steps = varies_steps, .events.next_time = INFINITY,
                    .resources = resources ? strdup(resources) : NULL};
     units[loop->unit_count++] = unit;
     return outcome(self, unit_instantiate(loop, unit, library, own_namespace));
@@ -114,16 +118,17 @@ static Batch *parse_batch(PyObject *fields, size_t row_cells) {
 PyObject *add_batch(LoopObject *self, PyObject *args) {
     Loop *loop = &self->loop;
     Py_ssize_t index;
-    int gets, guarded;
+    int gets, guarded, discrete;
     PyObject *fields;
     Unit *unit;
     Batch *batch;
-    if (!PyArg_ParseTuple(args, "nOpp", &index, &fields, &gets, &guarded) || !ready(self, ASSEMBLING) ||
+    if (!PyArg_ParseTuple(args, "nOppp", &index, &fields, &gets, &guarded, &discrete) || !ready(self, ASSEMBLING) ||
         !(unit = unit_at(self, index)) ||
         !(batch = parse_batch(fields, gets ? loop->reading_cells : loop->staged_cells)))
         return NULL;
     batch->kept = batch->cells[0] < loop->output_cells;
     batch->guarded = guarded;
+    batch->discrete = discrete;
     Batch **end = gets ? &unit->outputs : &unit->inputs;
     while (*end) end = &(*end)->next;
     *end = batch;

@@ -105,6 +105,12 @@ static bool texts_to_cells(Loop *loop, Unit *unit, Batch *batch, Cell *row) {
     return true;
 }
 
+bool batch_differs(const Batch *batch, const Cell *row, const Cell *other_row) {
+    for (const uint32_t *cell = batch->cells; cell < batch->cells + batch->value_count; cell++)
+        if (memcmp(row + *cell, other_row + *cell, batch->value_cells * sizeof(Cell))) return true;
+    return false;
+}
+
 #define EACH for (size_t i = 0; i < count; i++)
 #define VALUE(T) ((T *)batch->values)[i]
 #define CELL row[batch->cells[i]]

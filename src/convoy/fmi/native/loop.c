@@ -28,6 +28,7 @@ static void convert(const Feed *feed, Cell *cell) {
 
 /* Gathers every unit's inputs for a step before any unit takes it. Step 0 is initialisation. */
 static void stage(Loop *loop, const char *input_row, int64_t step) {
+    if (loop->applied) memcpy(loop->applied, loop->staged, loop->staged_cells * sizeof(Cell));
     for (const Feed *feed = loop->feeds; feed < loop->feeds + loop->feed_count; feed++) {
         const void *from;
         if (!feed->inside) from = input_row + feed->from_cell * sizeof(Cell);
@@ -51,6 +52,17 @@ static void remember(Loop *loop) {
 static bool set_inputs(Loop *loop, Unit *unit) {
     for (Batch *batch = unit->inputs; batch; batch = batch->next)
         if (!batch_set(loop, unit, batch, loop->staged)) return false;
+    unit->events.has_inputs = true;
+    return true;
+}
+
+/* A discrete input is set only when it changes, and then in event mode. */
+static bool set_inputs_with_events(Loop *loop, Unit *unit) {
+    for (Batch *batch = unit->inputs; batch; batch = batch->next)
+        if (batch->discrete && (!unit->events.has_inputs || batch_differs(batch, loop->staged, loop->applied)))
+            return unit_call(loop, unit, "EnterEventMode") && set_inputs(loop, unit) && unit_settle_events(loop, unit);
+    for (Batch *batch = unit->inputs; batch; batch = batch->next)
+        if (!batch->discrete && !batch_set(loop, unit, batch, loop->staged)) return false;
     return true;
 }
 
@@ -88,13 +100,14 @@ bool loop_start(Loop *loop) {
 }
 
 bool loop_step(Loop *loop, const char *input_row, char *output_row) {
-    volatile double time_s = (double)loop->step * loop->step_s; /* rounded here, not in a unit's modes */
     loop->progress->step = loop->step + 1;
     stage(loop, input_row, loop->step + 1);
     for (size_t i = 0; i < loop->unit_count; i++) {
         Unit *unit = loop->units[i];
+        volatile double time = (double)loop->step * unit->step; /* rounded here, not in the unit's modes */
         unit_enter(loop, unit);
-        bool ok = set_inputs(loop, unit) && unit_step(loop, unit, time_s) && get_outputs(loop, unit);
+        bool ok = (unit->uses_events ? set_inputs_with_events(loop, unit) : set_inputs(loop, unit)) &&
+                  unit_step(loop, unit, time) && get_outputs(loop, unit);
         unit_leave(loop, unit);
         if (!ok) return false;
     }

@@ -35,6 +35,7 @@ typedef struct Batch {
     uint32_t *cells; /* each value's place in the row */
     bool kept;       /* its outputs are in the output row, so they must fit */
     bool guarded;    /* its String inputs may not name a path */
+    bool discrete;   /* its inputs change only in event mode */
     void *values;    /* as the FMI call wants them */
     size_t *sizes;   /* of Binary values */
     char *texts;     /* room to end each String with a NUL */
@@ -46,9 +47,18 @@ typedef struct {
     int32_t random_state[32];
 } Surroundings;
 
+/* What the importer must remember for a unit that uses event mode. */
+typedef struct {
+    double next_time; /* of its next time event, or infinity */
+    int64_t has_inputs; /* they have been set before, so a change can be seen */
+} Events;
+
+/* A unit's times are in its model's own unit of time. */
 typedef struct {
     int index, version;
-    bool uses_events, draws_random;
+    bool uses_events, draws_random, varies_steps;
+    double step, internal_step; /* the second is 0 unless it is fixed */
+    Events events;
     void *library, *instance, *do_step;
     void *callbacks[5];
     char *prefix, *name, *token, *resources;
@@ -83,11 +93,11 @@ typedef struct {
 
 typedef struct {
     Phase phase;
-    double step_s;
     int64_t step; /* the last finished one */
     size_t input_cells, output_cells, reading_cells, staged_cells, history_cells;
     Cell *reading; /* the output row, then the outputs that are not kept */
     Cell *staged;  /* every connected input's value */
+    Cell *applied; /* the same for the step before; NULL unless a unit uses event mode */
     Cell *history;
     Unit **units;
     Feed *feeds;
@@ -109,7 +119,8 @@ bool unit_call(Loop *, Unit *, const char *name); /* one that takes only the ins
 bool unit_set_up(Loop *, Unit *); /* FMI 2.0 only */
 bool unit_initialise(Loop *, Unit *);
 bool unit_start(Loop *, Unit *);
-bool unit_step(Loop *, Unit *, double time_s);
+bool unit_settle_events(Loop *, Unit *); /* from event mode to step mode */
+bool unit_step(Loop *, Unit *, double time);
 bool unit_serialize(Loop *, Unit *, char **bytes, size_t *size); /* the caller frees *bytes */
 bool unit_deserialize(Loop *, Unit *, const char *bytes, size_t size);
 void unit_close(Loop *, Unit *);
@@ -118,6 +129,7 @@ void unit_close(Loop *, Unit *);
 Batch *batch_new(Type, size_t reference_count, size_t value_count, size_t value_cells);
 void batch_free(Batch *); /* and those after it */
 bool batch_bind(Loop *, Unit *, Batch *, const char *verb);
+bool batch_differs(const Batch *, const Cell *row, const Cell *other_row);
 bool batch_set(Loop *, Unit *, Batch *, const Cell *row);
 bool batch_get(Loop *, Unit *, Batch *, Cell *row, bool refuse_nan);
 

@@ -135,6 +135,10 @@ static size_t transfer(Loop *loop, char *bytes, bool restores) {
     at = transfer_part(loop->history, loop->history_cells * sizeof(Cell), bytes, at, restores);
     for (size_t i = 0; i < loop->unit_count; i++)
         at = transfer_part(&loop->units[i]->own, sizeof(Surroundings), bytes, at, restores);
+    if (!loop->applied) return at;
+    at = transfer_part(loop->staged, loop->staged_cells * sizeof(Cell), bytes, at, restores);
+    for (size_t i = 0; i < loop->unit_count; i++)
+        at = transfer_part(&loop->units[i]->events, sizeof(Events), bytes, at, restores);
     return at;
 }
 

@@ -1,6 +1,8 @@
 /* One FMU instance: its library, its surroundings, and the FMI 2.0 and 3.0 calls on it. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <float.h>
+#include <math.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -146,14 +148,14 @@ static bool asked_to_end(Loop *loop, Unit *unit) {
     return unit_fail(loop, unit, "terminate", "the model asked to end the simulation");
 }
 
-/* From event mode to step mode. */
-static bool settle_events(Loop *loop, Unit *unit) {
+bool unit_settle_events(Loop *loop, Unit *unit) {
     for (int round = 0; round < MOST_ROUNDS; round++) {
-        bool again = false, ends = false, unused[3];
-        double next_event_s;
+        bool again = false, ends = false, has_next = false, unused[2];
+        double next_time = INFINITY;
         if (!CALL("UpdateDiscreteStates", (void *, bool *, bool *, bool *, bool *, bool *, double *), &again, &ends,
-                  unused, unused + 1, unused + 2, &next_event_s))
+                  unused, unused + 1, &has_next, &next_time))
             return false;
+        unit->events.next_time = has_next ? next_time : INFINITY;
         if (ends) return asked_to_end(loop, unit);
         if (!again) return unit_call(loop, unit, "EnterStepMode");
     }
@@ -161,16 +163,16 @@ static bool settle_events(Loop *loop, Unit *unit) {
 }
 
 bool unit_start(Loop *loop, Unit *unit) {
-    return unit_call(loop, unit, "ExitInitializationMode") && (!unit->uses_events || settle_events(loop, unit));
+    return unit_call(loop, unit, "ExitInitializationMode") && (!unit->uses_events || unit_settle_events(loop, unit));
 }
 
 /* DoStep's last input, as FMPy passes it. It holds: a state is only ever restored into a new instance, and a
  * scout rewinds its memory. Told otherwise, some models undo every step, with no error. */
 enum { NO_EARLIER_STATE = 1 };
 
-static bool step2(Loop *loop, Unit *unit, double time_s) {
+static bool step2(Loop *loop, Unit *unit, double time) {
     typedef Status DoStep(void *, double, double, int);
-    Status status = ((DoStep *)unit->do_step)(unit->instance, time_s, loop->step_s, NO_EARLIER_STATE);
+    Status status = ((DoStep *)unit->do_step)(unit->instance, time, unit->step, NO_EARLIER_STATE);
     if (status == DISCARD) {
         Status (*query)(void *, int, int *) = unit_function(loop, unit, "GetBooleanStatus");
         int ends = 0;
@@ -179,29 +181,41 @@ static bool step2(Loop *loop, Unit *unit, double time_s) {
     return unit_check(loop, unit, status, "DoStep");
 }
 
-/* Early return is never allowed. A model that returns early all the same is given the rest of its step. */
-static bool step3(Loop *loop, Unit *unit, double time_s) {
-    typedef Status DoStep(void *, double, double, bool, bool *, bool *, bool *, double *);
-    double from_s = time_s, length_s = loop->step_s;
-    for (int round = 0; round < MOST_ROUNDS; round++) {
-        bool event = false, ends = false, early = false;
-        double reached_s = from_s;
-        Status status = ((DoStep *)unit->do_step)(unit->instance, from_s, length_s, NO_EARLIER_STATE, &event, &ends,
-                                                  &early, &reached_s);
-        if (ends && status <= DISCARD) return asked_to_end(loop, unit);
-        if (!unit_check(loop, unit, status, "DoStep")) return false;
-        if (event && unit->uses_events && !(unit_call(loop, unit, "EnterEventMode") && settle_events(loop, unit)))
-            return false;
-        if (!early) return true;
-        from_s = reached_s;
-        length_s = time_s + loop->step_s - reached_s;
-        if (length_s <= 0) return true;
-    }
-    return unit_fail(loop, unit, "discard", "DoStep returned early %d times in one step", MOST_ROUNDS);
+/* A length that reaches `to` however the model's sum is rounded. */
+static double length_to(double from, double to) {
+    double length = to - from;
+    return from + length < to ? length + fabs(length) * DBL_EPSILON : length;
 }
 
-bool unit_step(Loop *loop, Unit *unit, double time_s) {
-    return unit->version == 2 ? step2(loop, unit, time_s) : step3(loop, unit, time_s);
+/* A step ends early at a time event if the model can take it in parts; otherwise the event waits for its end.
+ * Early return is never allowed. A model that returns early all the same is given the rest of its step. */
+static bool step3(Loop *loop, Unit *unit, double time) {
+    typedef Status DoStep(void *, double, double, bool, bool *, bool *, bool *, double *);
+    double from = time, length = unit->step, end = time + length;
+    double slack = 1e-9 * length + 4 * DBL_EPSILON * fabs(end); /* times that are closer are the same */
+    for (int round = 0; round < MOST_ROUNDS; round++) {
+        double next = unit->events.next_time;
+        bool cuts = unit->varies_steps && next > from + slack && next < end - slack;
+        if (cuts || (unit->varies_steps && next > from + length && next <= end + slack)) length = length_to(from, next);
+        bool event = false, ends = false, early = false;
+        double to = cuts ? next : end, reached = to;
+        Status status = ((DoStep *)unit->do_step)(unit->instance, from, length, NO_EARLIER_STATE, &event, &ends,
+                                                  &early, &reached);
+        if (ends && status <= DISCARD) return asked_to_end(loop, unit);
+        if (!unit_check(loop, unit, status, "DoStep")) return false;
+        if (unit->internal_step > unit->step + slack && reached > to + unit->internal_step + slack)
+            return unit_fail(loop, unit, "ahead", "it reached the time %g, and was asked for %g", reached, to);
+        from = early ? reached : to;
+        if (unit->uses_events && (event || next <= from + slack) &&
+            !(unit_call(loop, unit, "EnterEventMode") && unit_settle_events(loop, unit)))
+            return false;
+        if ((length = end - from) <= 0) return true;
+    }
+    return unit_fail(loop, unit, "discard", "one step was cut short %d times", MOST_ROUNDS);
+}
+
+bool unit_step(Loop *loop, Unit *unit, double time) {
+    return unit->version == 2 ? step2(loop, unit, time) : step3(loop, unit, time);
 }
 
 bool unit_serialize(Loop *loop, Unit *unit, char **bytes, size_t *size) {

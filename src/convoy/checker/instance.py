@@ -1,0 +1,115 @@
+"""One FMU instance over FMPy's calls, written from docs/fmus.md."""
+
+import math
+import sys
+from pathlib import Path
+from typing import Any
+
+import fmpy
+from fmpy.fmi2 import FMU2Slave
+from fmpy.fmi3 import FMU3Slave
+from lxml import etree
+
+_EPSILON = sys.float_info.epsilon
+
+
+class Instance:
+    def __init__(self, name: str, fmu: Path, folder: Path, step_s: float) -> None:
+        fmpy.extract(fmu, folder)  # a library of its own, so no globals are shared
+        xml = folder / "modelDescription.xml"
+        etree.parse(xml, etree.XMLParser(remove_comments=True, remove_pis=True)).write(
+            xml
+        )  # FMPy trips on them
+        description = fmpy.read_model_description(folder, validate=False)
+        interface, variables = description.coSimulation, description.modelVariables
+        self.variables = {variable.name: variable for variable in variables}
+        self.outputs = [
+            v for v in variables if v.causality == "output" and v.type != "Clock" and not v.clocks
+        ]
+        self._version_2 = description.fmiVersion == "2.0"
+        self._has_events = any(v.type == "Clock" for v in variables) and interface.hasEventMode
+        self._cuts_steps = interface.canHandleVariableCommunicationStepSize
+        unit_s = _time_unit_s(description)
+        self._step = step_s if unit_s == 1 else float(f"{step_s / unit_s:.15g}")
+        self._next_event = math.inf
+        self._inputs: dict[str, Any] = {}
+        self._started = False
+        self._slave = (FMU2Slave if self._version_2 else FMU3Slave)(
+            guid=description.guid,
+            modelIdentifier=interface.modelIdentifier,
+            unzipDirectory=str(folder),
+            instanceName=name,
+        )
+        self._slave.instantiate(**({"eventModeUsed": True} if self._has_events else {}))
+
+    def access(self, verb: str, variable: Any) -> tuple[Any, list[int]]:
+        kind = variable.type
+        if kind == "Enumeration":
+            kind = "Integer" if self._version_2 else "Int64"
+        return getattr(self._slave, verb + kind), [variable.valueReference]
+
+    def initialise(self, parameters: dict[str, Any]) -> None:
+        if self._version_2:
+            self._slave.setupExperiment(startTime=0.0)  # first, since it resets some FMUs' parameters
+        self._set(parameters)
+        self._slave.enterInitializationMode()
+
+    def set_inputs(self, inputs: dict[str, Any]) -> None:
+        before, self._inputs = self._inputs, inputs
+        if not (self._started and self._has_events):
+            self._set(inputs)
+            return
+        discrete = [name for name in inputs if self.variables[name].variability != "continuous"]
+        if any(repr(inputs[name]) != repr(before[name]) for name in discrete):
+            self._slave.enterEventMode()
+            self._set(inputs)
+            self._settle()
+        else:
+            self._set({name: value for name, value in inputs.items() if name not in discrete})
+
+    def start(self) -> None:
+        self._slave.exitInitializationMode()
+        self._started = True
+        if self._has_events:
+            self._settle()
+
+    def step(self, k: int) -> None:
+        time, length = (k - 1) * self._step, self._step
+        if self._version_2:
+            self._slave.doStep(time, length)
+            return
+        end = time + length
+        slack = 1e-9 * length + 4 * _EPSILON * end
+        while length > 0:
+            due = self._next_event
+            cuts = self._cuts_steps and time + slack < due < end - slack
+            if cuts or (self._cuts_steps and time + length < due <= end + slack):
+                length = due - time
+                length += length * _EPSILON * (time + length < due)
+            event, _, early, reached = self._slave.doStep(time, length)
+            time = reached if early else due if cuts else end
+            if self._has_events and (event or due <= time + slack):
+                self._slave.enterEventMode()
+                self._settle()
+            length = end - time
+
+    def _set(self, values: dict[str, Any]) -> None:
+        for name, value in values.items():
+            setter, reference = self.access("set", self.variables[name])
+            setter(reference, [value])
+
+    def _settle(self) -> None:
+        again = True
+        while again:
+            again, *_, has_next, due = self._slave.updateDiscreteStates()
+            self._next_event = due if has_next else math.inf
+        self._slave.enterStepMode()
+
+
+def _time_unit_s(description: Any) -> float:
+    time = next((v for v in description.modelVariables if v.causality == "independent"), None)
+    name = time and (time.unit or getattr(time.declaredType, "unit", None))
+    for unit in description.unitDefinitions:
+        if unit.name == name and unit.baseUnit and unit.baseUnit.s:
+            return float(unit.baseUnit.factor)
+    return {"ms": 1e-3, "us": 1e-6, "min": 60.0, "h": 3600.0, "s": 1.0}[name or "s"]
