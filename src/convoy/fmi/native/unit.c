@@ -121,7 +121,7 @@ static bool instantiate(Loop *loop, Unit *unit) {
         unit->instance = ((Instantiate *)function)(unit->name, unit->token, unit->resources, false, false,
                                                    unit->uses_events, false, NULL, 0, unit, log3, NULL);
     }
-    return unit->instance || unit_fail(loop, unit, "error", "Instantiate returned no instance");
+    return unit->instance || unit_fail(loop, unit, "load", "Instantiate returned no instance");
 }
 
 bool unit_instantiate(Loop *loop, Unit *unit, const char *library, bool own_namespace) {
