@@ -25,6 +25,7 @@ class Scripted(Recorder):
     def __init__(self, credentials, answer):
         super().__init__()
         self.answer = answer
+        self.tickets = 0
         self.thaw = threading.Event()
         self._loop = asyncio.new_event_loop()
         starting = listen("127.0.0.1:0", credentials, lambda peer: (self, requests.AnyRequest))
@@ -33,6 +34,10 @@ class Scripted(Recorder):
         self._thread.start()
 
     def received(self, link, message):
+        if isinstance(message, requests.GetTicket):
+            self.tickets += 1
+            link.send(requests.Issued(requests.Ticket(f"{id(self)}-{self.tickets}", 0), id=message.id))
+            return
         super().received(link, message)
         if reply := self.answer(self, link, message):
             reply.id = message.id
@@ -105,13 +110,27 @@ def test_dead_and_silent_brokers_are_passed_without_waiting_for_them(cluster, mo
     ],
     ids=["dies", "freezes", "fails"],
 )
-def test_a_submission_goes_to_the_next_broker_with_the_same_key(cluster, monkeypatch, mishap):
+def test_a_submission_goes_to_the_next_broker_with_the_same_key_and_ticket(cluster, monkeypatch, mishap):
     monkeypatch.setattr("convoy.wire.dialer.SILENCE_LIMIT_S", 3600)
     monkeypatch.setattr("convoy.client.session._DIAL_STAGGER_S", 60)
     first = cluster.broker(mishap)
     second = cluster.broker(lambda *_: requests.Submitted("b1", [], []))
     assert cluster.client().submit(SCENARIO).batch == "b1"
     assert {request.key for request in first.messages} == {second.messages[0].key}
+    assert {request.ticket for request in first.messages} == {second.messages[0].ticket} != {None}
+
+
+def test_a_void_ticket_is_replaced(cluster):
+    replies = [requests.Void(), requests.Done("deleted")]
+    broker = cluster.broker(lambda *_: replies.pop(0))
+    assert cluster.client().delete("b1") == "deleted"
+    assert len({request.ticket for request in broker.messages}) == 2
+
+
+def test_an_unanswered_change_is_not_called_undone(cluster):
+    cluster.broker(lambda *_: requests.Failure("no majority", refused=False))
+    with pytest.raises(Unavailable, match="may have taken effect"):
+        cluster.client(timeout_s=0.5).delete("b1")
 
 
 def test_a_refusal_is_final(cluster):

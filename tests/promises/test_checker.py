@@ -20,6 +20,7 @@ from convoy.checker.events import (
     Fault,
     Hosts,
     Inspection,
+    Late,
     Loop,
     Rebuild,
     Rows,
@@ -356,6 +357,15 @@ def a_batch_goes_although_its_deletion_was_refused(record, _):
     an_accepted_batch_is_gone(record, _)
 
 
+def a_late_copy_is_granted(record, _):
+    afterwards(record, Late, target=finished(record).batch)
+
+
+def a_refused_batch_is_accepted_later(record, _):
+    for submit in record.all(Submit):
+        submit.refused = True
+
+
 def one_broker_lacks_a_run(record, _):
     next(status for status in record.all(Status) if status.alone).runs.pop()
 
@@ -414,6 +424,8 @@ def a_host_listens(record, _):
         (a_scout_disagrees, "scouts keep in bounds"),
         (a_deleted_batch_comes_back, "deletions hold"),
         (a_batch_goes_although_its_deletion_was_refused, "acknowledgements hold"),
+        (a_late_copy_is_granted, "refusals hold"),
+        (a_refused_batch_is_accepted_later, "refusals hold"),
         (one_broker_lacks_a_run, "brokers agree in the end"),
         (a_host_keeps_a_unit, "hosts end empty"),
         (a_host_stays_away, "hosts end empty"),

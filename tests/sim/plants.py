@@ -1,5 +1,10 @@
 """Bugs that the simulators must catch. Each takes pytest's `monkeypatch`."""
 
+import itertools
+
+from msgspec import structs
+
+from convoy.broker.tickets import Tickets
 from convoy.host.agent import Agent
 from convoy.log.engine import Engine
 from convoy.log.follow import on_append
@@ -11,6 +16,7 @@ from convoy.log.replica import Replica
 from convoy.master.flow import Flow
 from convoy.master.proof import Proof
 from convoy.master.sheet import Sheet
+from convoy.wire.requests import Ticket
 from sim.disk import FakeDisk
 
 
@@ -66,6 +72,17 @@ def an_input_one_step_late(patch):
             feed(flow, copy, limit)
 
     patch.setattr(Flow, "feed_copy", feed_late)
+
+
+def every_copy_is_decided_afresh(patch):
+    """As if requests had no tickets."""
+    decide, copies = Tickets.decide, itertools.count()
+
+    def afresh(tickets, who, request, prepare):
+        ticket = Ticket(str(next(copies)), 1 << 60)
+        return decide(tickets, who, structs.replace(request, ticket=ticket), prepare)
+
+    patch.setattr(Tickets, "decide", afresh)
 
 
 def no_digest_check(patch):

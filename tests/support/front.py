@@ -10,7 +10,7 @@ import struct
 from collections import Counter
 from random import Random
 
-from msgspec import msgpack
+from msgspec import msgpack, structs
 from sim.broker import SimBroker
 from sim.disk import Image
 from sim.world import Clock, Network
@@ -18,6 +18,7 @@ from support import stepping, toys
 
 from convoy.broker.core import TICK_S, Broker
 from convoy.broker.directory import Site
+from convoy.broker.tasks import Future
 from convoy.log.messages import Envelope
 from convoy.log.model import DIRECTORY
 from convoy.wire import blocks
@@ -230,7 +231,26 @@ class Cluster:
     # A client
 
     def begin(self, request, at, who=CUSTOMER):
-        return self[at].broker.ask(who, msgpack.decode(msgpack.encode(request), type=rq.AnyRequest))
+        """As a session does, it gets a ticket for a change that has none."""
+        broker, reply = self[at].broker, Future()
+
+        def send(request):
+            return broker.ask(who, msgpack.decode(msgpack.encode(request), type=rq.AnyRequest))
+
+        def get_ticket():
+            send(rq.GetTicket(isinstance(request, rq.Override))).then(use_ticket)
+
+        def use_ticket(issued):
+            if isinstance(issued, rq.Failure):
+                reply.set(issued)
+            else:
+                sent = send(structs.replace(request, ticket=issued.ticket))
+                sent.then(lambda answer: get_ticket() if isinstance(answer, rq.Void) else reply.set(answer))
+
+        if not isinstance(request, rq.Change) or request.ticket:
+            return send(request)
+        get_ticket()
+        return reply
 
     def ask(self, request, at=None, who=CUSTOMER):
         reply = self.begin(request, at or self.random.choice(self.live()), who)

@@ -31,11 +31,13 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
     id: str
     customer: str
     key: str
-    digest: bytes  # of the scenarios as they were sent
+    digest: bytes  # of the scenarios, without the paths of their files
     submitted_at: float
     priority: int
     runs: int
     packed: bytes  # Details. They stay packed in memory too, where a night takes a few kB.
+    submitted_by: str | None = None
+    scouts: bool = True
 
     @property
     def details(self) -> Details:

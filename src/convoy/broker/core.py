@@ -12,8 +12,8 @@ from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
 from convoy.broker.catalogue import Catalogue, check_offer
 from convoy.broker.cluster import Cluster
-from convoy.broker.desk import Desk
-from convoy.broker.directory import AnyEntry, Directory, Site
+from convoy.broker.desk import Desk, customer_of
+from convoy.broker.directory import Directory, Effect, Site
 from convoy.broker.directory_log import DirectoryLog
 from convoy.broker.held import Held
 from convoy.broker.office import Office
@@ -21,6 +21,7 @@ from convoy.broker.peers import Peers
 from convoy.broker.placement import fill
 from convoy.broker.submission import Submissions
 from convoy.broker.tasks import Future, Tasks
+from convoy.broker.tickets import Overtaken, Tickets
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY
@@ -101,8 +102,9 @@ class Broker:
         self.held = held = Held(cluster, self._beat)
         self._balancer = Balancer(cluster, held)
         self._submissions = Submissions(cluster, random)
+        self._tickets = Tickets(cluster, random)
         self._desk = Desk(cluster)
-        self._office = Office(cluster)
+        self._office = Office(cluster, self._tickets)
         masters.is_over = held.is_over
 
     def start(self) -> None:
@@ -192,13 +194,17 @@ class Broker:
         else:
             self.held.saved(log, index)
 
-    def _applied(self, applied: list[AnyEntry]) -> None:
+    def _applied(self, applied: list[Effect]) -> None:
         directory = self._directory
         for entry in applied:
             if isinstance(entry, Batch) and entry.id in directory.batches:
                 self.held.committed(entry.id)
             elif isinstance(entry, Batch):
                 self.held.discard(entry.run_ids())
+            elif isinstance(entry, entries.Abandoned) and entry.batch not in directory.batches:
+                self.held.discard([run for run in self._logs.names() if run.startswith(entry.batch)])
+            elif isinstance(entry, entries.Cancelled):
+                self.held.cancel_soon(entry.batch)
             elif isinstance(entry, entries.Deleted) and entry.index is not None:
                 self.held.discard([batches.run_id(entry.batch, entry.index)])
             elif isinstance(entry, entries.Deleted) and entry.batch in directory.batches:
@@ -295,7 +301,9 @@ class Broker:
 
     def ask(self, who: Identity, request: rq.AnyRequest) -> Future[rq.Reply]:
         def replied(reply: rq.Reply | ConvoyError) -> None:
-            if isinstance(reply, ConvoyError):
+            if isinstance(reply, Overtaken):
+                reply = rq.Void()
+            elif isinstance(reply, ConvoyError):
                 reply = rq.Failure(str(reply), refused=isinstance(reply, Refused))
             result.set(msgspec.structs.replace(reply, id=request.id))
 
@@ -323,14 +331,18 @@ class Broker:
             raise Refused(f"{who} may make no requests")
         if self._stopping and isinstance(request, rq.Submit):
             raise Unavailable("it is stopping")
-        customer, desk = None if who.role == "operator" else who.company, self._desk
+        customer, desk = customer_of(who), self._desk
+        tickets = self._tickets
         match request:
+            case rq.GetTicket():
+                return await tickets.issue(request)
             case rq.Submit():
-                return await self._submissions.submit(who.company, request)
+                await tickets.decide(who, request, lambda: self._submissions.prepare(who, request))
+                return self._submissions.accepted(who.company, request.key)
             case rq.Check():
                 return await self._submissions.check(who.company, request)
             case rq.GetStatus():
-                return await desk.status(customer, request)
+                return await desk.status(who, request)
             case rq.GetRows():
                 return await desk.rows(customer, request)
             case rq.GetJob():
@@ -338,7 +350,7 @@ class Broker:
             case rq.GetRunIds():
                 return await desk.run_ids(customer, request)
             case rq.GetBatches():
-                return await desk.batches(customer)
+                return await desk.batches(customer, request)
             case rq.GetModels():
                 return await desk.models(customer)
             case rq.GetHosts():
@@ -346,9 +358,10 @@ class Broker:
             case rq.GetBrokers():
                 return await self._office.brokers()
             case rq.Cancel():
-                return await desk.cancel(customer, request)
+                await tickets.decide(who, request, lambda: desk.prepare_cancel(who, request))
+                return await desk.cancelled(customer, request)
             case rq.Delete():
-                return await desk.delete(customer, request)
+                return rq.Done(await tickets.decide(who, request, lambda: desk.prepare_delete(who, request)))
         if who.role != "operator":
             raise Refused(f"only an operator may do that, and these are the credentials of {who}")
         return await self._office.administer(who, request)

@@ -5,6 +5,7 @@ refused in the same words as one that does not exist.
 """
 
 import statistics
+import time
 from typing import Any
 
 import msgspec
@@ -12,21 +13,27 @@ import msgspec
 from convoy.broker import batches
 from convoy.broker.batches import Batch
 from convoy.broker.cluster import Cluster
-from convoy.broker.directory import Deleted
+from convoy.broker.directory import Cancelled, Deleted
 from convoy.broker.status import RIDE_OUT_S, Surveyor
+from convoy.broker.tickets import Proposal
 from convoy.errors import Refused, Unavailable
 from convoy.scenario import limits
 from convoy.scenario.wording import listed, quoted
 from convoy.wire import requests as rq
+from convoy.wire.identity import Identity
 from convoy.wire.peers import ReadJob, ReadRows
 from convoy.wire.records import Job
-from convoy.wire.status import ENDED
+from convoy.wire.status import ENDED, RunStatus
 
 LISTED_RUNS = 5000  # by a status without targets, unless the newest batch alone has more
 _MAX_STATUS_RUNS = 5 * limits.SCENARIOS
 _READ_S = 5.0
 _RETRY_S = 0.1
 _DAY_S = 86_400
+
+
+def customer_of(who: Identity) -> str | None:
+    return None if who.role == "operator" else who.company
 
 
 class Desk:
@@ -58,47 +65,68 @@ class Desk:
     async def _existing(self, customer: str | None, target: str) -> list[str]:
         if runs := await self._find(customer, target):
             return runs
+        if act := self._directory.deletion(target):
+            moment = time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(act.at))
+            raise Refused(f"{target} was deleted by {act.by}, at {moment}")
         raise Refused(f"{target} was deleted")
 
     # Status
 
-    async def status(self, customer: str | None, request: rq.GetStatus) -> rq.Statuses:
+    async def _gather(self, runs: list[str], cancel: bool = False, brief: bool = False) -> list[RunStatus]:
+        """The runs' statuses, with who submitted and who cancelled them."""
+
+        def add_names(status: RunStatus) -> None:
+            if batch := self._directory.batches.get(status.batch):
+                status.submitted_by = batch.submitted_by
+            if status.state == "cancelled" and (act := self._directory.cancellation(status.id)):
+                status.cancelled_by, status.cancelled_at = act.by, act.at
+
+        statuses = await self._surveyor.gather(runs, cancel, brief)
+        await self._cluster.tasks.sliced(statuses, 2000, add_names)
+        return statuses
+
+    async def status(self, who: Identity, request: rq.GetStatus) -> rq.Statuses:
+        customer = customer_of(who)
         if request.targets in ([], ["last"]):
-            return await self._newest(customer, bool(request.targets), request.brief)
+            return await self._newest(who, bool(request.targets), request.brief)
         runs: dict[str, None] = {}
         for target in dict.fromkeys(request.targets):
             runs.update(dict.fromkeys(await self._existing(customer, target)))
             limits.require(len(runs), _MAX_STATUS_RUNS, "runs in one status")
         if len(request.targets) == 1:
-            return rq.Statuses(await self._surveyor.gather(list(runs), brief=request.brief))
+            return rq.Statuses(await self._gather(list(runs), brief=request.brief))
         order = {batch: number for number, batch in enumerate(self._directory.batches)}
 
         def submitted(run: str) -> tuple[int, int | None]:
             batch, index = batches.split(run)
             return order[batch], index
 
-        return rq.Statuses(await self._surveyor.gather(sorted(runs, key=submitted), brief=request.brief))
+        return rq.Statuses(await self._gather(sorted(runs, key=submitted), brief=request.brief))
 
-    async def _newest(self, customer: str | None, only_last: bool, brief: bool) -> rq.Statuses:
+    async def _newest(self, who: Identity, only_last: bool, brief: bool) -> rq.Statuses:
         """The directory seldom has news, so the survey does not wait to hear that."""
         catching_up = self._cluster.tasks.spawn(self._cluster.directory_log.try_to_catch_up())
-        known, _ = self._newest_runs(customer, only_last)
-        statuses = await self._surveyor.gather(known, brief=brief)
+        known, _ = self._newest_runs(who, only_last)
+        statuses = await self._gather(known, brief=brief)
         current = await catching_up
-        runs, older_runs = self._newest_runs(customer, only_last)
+        runs, older_runs = self._newest_runs(who, only_last)
+        if only_last and not current:
+            raise Unavailable("it cannot reach a majority of the brokers, so it cannot tell the last batch")
         if not (runs or current):
             raise Unavailable("it cannot reach a majority of the brokers, and knows of no runs")
         if only_last and not runs:
-            raise Refused('there is no batch yet for "last" to stand for')
+            raise Refused(
+                f'there is no batch yet of {who.name} for "last" to stand for; `convoy batches` lists all'
+            )
         if runs != known:
-            statuses = await self._surveyor.gather(runs, brief=brief)
-        return rq.Statuses(statuses, older_runs, stale=not current)
+            statuses = await self._gather(runs, brief=brief)
+        return rq.Statuses(statuses, older_runs, stale=not current, asker=who.name)
 
-    def _newest_runs(self, customer: str | None, only_last: bool) -> tuple[list[str], int]:
+    def _newest_runs(self, who: Identity, only_last: bool) -> tuple[list[str], int]:
         """With the number of older runs."""
-        older, runs = self._batches(customer), list[str]()
+        older, runs = self._batches(customer_of(who)), list[str]()
         if only_last:
-            del older[:-1]
+            older = [b for b in older if (b.customer, b.submitted_by) == (who.company, who.name)][-1:]
         while older and (not runs or len(runs) + self._directory.count_runs(older[-1]) <= LISTED_RUNS):
             runs[:0] = self._directory.runs_of(older.pop())
         return runs, sum(map(self._directory.count_runs, older))
@@ -106,15 +134,20 @@ class Desk:
     async def run_ids(self, customer: str | None, request: rq.GetRunIds) -> rq.RunIds:
         return rq.RunIds(await self._existing(customer, request.target))
 
-    async def batches(self, customer: str | None) -> rq.Batches:
+    async def batches(self, customer: str | None, request: rq.GetBatches) -> rq.Batches:
         if not (await self._cluster.directory_log.try_to_catch_up() or self._batches(customer)):
             raise Unavailable("it cannot reach a majority of the brokers, and knows of no batches")
-        return rq.Batches(
-            [
-                rq.BatchStatus(b.id, b.customer, self._directory.count_runs(b), b.submitted_at, b.priority)
-                for b in self._batches(customer)
-            ]
-        )
+        directory = self._directory
+
+        def describe(batch: Batch) -> rq.BatchStatus:
+            return rq.BatchStatus(
+                batch.id, batch.customer, directory.count_runs(batch), batch.submitted_at, batch.priority,
+                batch.submitted_by, next(iter(directory.cancellations.get(batch.id, {}).values()), None),
+                directory.last_deletion(batch.id),
+            )  # fmt: skip
+
+        own = (batch for batch in directory.batches.values() if customer in (None, batch.customer))
+        return rq.Batches([describe(batch) for batch in own if batch.packed or request.deleted])
 
     async def models(self, customer: str | None) -> rq.Models:
         await self._cluster.directory_log.try_to_catch_up()
@@ -178,14 +211,21 @@ class Desk:
 
     # Ending
 
-    async def cancel(self, customer: str | None, request: rq.Cancel) -> rq.Statuses:
-        runs = await self._existing(customer, request.target)
-        return rq.Statuses(await self._surveyor.gather(runs, cancel=True))
+    def _act(self, who: Identity) -> rq.Act:
+        return rq.Act(f"operator {who.name}" if who.role == "operator" else who.name, self._cluster.unix_s())
 
-    async def delete(self, customer: str | None, request: rq.Delete) -> rq.Done:
-        statuses = await self._surveyor.gather(await self._find(customer, request.target))
+    async def prepare_cancel(self, who: Identity, request: rq.Cancel) -> Proposal:
+        await self._existing(customer_of(who), request.target)
+        return Proposal(Cancelled(*batches.split(request.target), self._act(who)))
+
+    async def cancelled(self, customer: str | None, request: rq.Cancel) -> rq.Statuses:
+        """The reply, once the request has been granted."""
+        return rq.Statuses(await self._gather(await self._find(customer, request.target), cancel=True))
+
+    async def prepare_delete(self, who: Identity, request: rq.Delete) -> Proposal:
+        statuses = await self._surveyor.gather(await self._find(customer_of(who), request.target))
         if not statuses:
-            return rq.Done(f"{request.target} is deleted")
+            return Proposal(None, f"{request.target} is deleted")
         if going := [s.id for s in statuses if s.state not in ENDED and s.saved_step is not None]:
             raise Refused(
                 f"nothing was deleted, as some runs have not ended: {listed(going)}; cancel them first"
@@ -196,8 +236,8 @@ class Desk:
             raise Unavailable(
                 f"nothing was deleted; {unknown[0].id} waits for {listed(unknown[0].waiting_for)}"
             )
-        await self._cluster.directory_log.propose(Deleted(*batches.split(request.target)))
-        return rq.Done(f"deleted {len(statuses):,} run{'s' * (len(statuses) != 1)}")
+        text = f"deleted {len(statuses):,} run{'s' * (len(statuses) != 1)}"
+        return Proposal(Deleted(*batches.split(request.target), self._act(who)), text)
 
     async def expire(self) -> None:
         """Apply the retention setting. Only the directory's master does."""
@@ -207,7 +247,9 @@ class Desk:
             statuses = await self._surveyor.gather(self._directory.runs_of(batch))
             limit = self._expiry_unix_s()  # the operator may have thought again meanwhile
             if limit is not None and all(s.state in ENDED and (s.ended_at or 0.0) <= limit for s in statuses):
-                await self._cluster.directory_log.propose(Deleted(batch.id, None))
+                act = rq.Act("the retention setting", self._cluster.unix_s())
+                entry = Deleted(batch.id, None, act, self._directory.retention_days)
+                await self._cluster.directory_log.propose(entry)
 
     def _expiry_unix_s(self) -> float | None:
         days = self._directory.retention_days

@@ -11,6 +11,8 @@ from msgspec import Struct, structs
 
 from convoy.broker import batches
 from convoy.broker.batches import Batch, Slot
+from convoy.broker.decisions import Claim, Decisions, Outcome
+from convoy.wire.requests import Act
 
 
 class Site(Struct, frozen=True):
@@ -52,6 +54,16 @@ class Abandoned(Entry, frozen=True):
 class Deleted(Entry, frozen=True):
     batch: str
     index: int | None  # None: all its runs
+    act: Act | None = None
+    retention_days: float | None = None  # if that is why: the entry is void under another setting
+
+
+class Cancelled(Entry, frozen=True):
+    """Whichever broker leads these runs, now or later, ends them."""
+
+    batch: str
+    index: int | None  # None: all its runs
+    act: Act
 
 
 class Retention(Entry, frozen=True):
@@ -83,12 +95,29 @@ class MetricsToken(Entry, frozen=True):
     token_sha256: str
 
 
-AnyEntry = (
-    Batch | Abandoned | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved | ModelKnown
-    | Invited | Enrolled | Revoked | MetricsToken
+Effect = (
+    Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
+    | ModelKnown | Invited | Enrolled | Revoked | MetricsToken
 )  # fmt: skip
 
+
+class Decided(Entry, frozen=True):
+    """What one broker made of a client's request. See `tickets`."""
+
+    claim: Claim
+    outcome: Outcome
+    effect: Effect | None
+
+
+AnyEntry = Effect | Decided
+
 Fate = Literal["committed", "gone", "undecided"]
+
+
+def _first_act(acts: dict[str, dict[int | None, Act]], target: str) -> Act | None:
+    batch, index = batches.split(target)
+    of_batch = acts.get(batch, {})
+    return min(filter(None, [of_batch.get(index), of_batch.get(None)]), key=lambda act: act.at, default=None)
 
 
 class Directory:
@@ -109,6 +138,9 @@ class Directory:
         self.invitations: dict[str, Invited] = {}
         self.revocations: list[Revoked] = []
         self.metrics_token_sha256: str | None = None
+        self.decisions = Decisions()
+        self.cancellations: dict[str, dict[int | None, Act]] = {}  # by batch and run; None for all its runs
+        self.deletions: dict[str, dict[int | None, Act]] = {}
         self._by_key: dict[tuple[str, str], str] = {}
         self._abandoned: set[str] = set()
         self._deleted: dict[str, set[int]] = {}  # of batches that still have other runs
@@ -116,13 +148,30 @@ class Directory:
         self._host_keys: dict[str, tuple[str, str]] = {}  # by host: its supplier and key
         self._void: set[Enrolled | str] = set()  # enrolments and tokens that a revocation has ended
 
-    def apply(self, index: int, entry: AnyEntry) -> None:
+    def apply(self, index: int, entry: AnyEntry) -> Effect | None:
+        """Returns what took effect, for the broker to act on."""
         self.version = index
+        effect: Effect | None
+        if not isinstance(entry, Decided):
+            effect = entry
+        elif self.decisions.decide(index, entry.claim, entry.outcome):
+            effect = entry.effect
+        else:
+            effect = Abandoned(entry.effect.id) if isinstance(entry.effect, Batch) else None
+        if isinstance(effect, Deleted) and effect.retention_days not in (None, self.retention_days):
+            return None
+        if effect is not None:
+            self._take_effect(effect)
+        return effect
+
+    def _take_effect(self, entry: Effect) -> None:
         match entry:
             case Batch():
                 self._commit(entry)
             case Abandoned() if entry.batch not in self.batches:
                 self._abandoned.add(entry.batch)
+            case Cancelled():
+                self.cancellations.setdefault(entry.batch, {}).setdefault(entry.index, entry.act)
             case Deleted():
                 self._delete(entry)
             case Retention():
@@ -152,6 +201,16 @@ class Directory:
             return "gone" if batch_id in self._abandoned else "undecided"
         return "committed" if batch.packed and index not in self._deleted.get(batch_id, ()) else "gone"
 
+    def cancellation(self, run: str) -> Act | None:
+        return _first_act(self.cancellations, run)
+
+    def deletion(self, target: str) -> Act | None:
+        """Of a deleted run or batch. None if that was before names were recorded."""
+        return _first_act(self.deletions, target) or self.last_deletion(target)
+
+    def last_deletion(self, batch: str) -> Act | None:
+        return next(reversed(self.deletions.get(batch, {}).values()), None)
+
     def runs_of(self, batch: Batch) -> list[str]:
         """Those that are not deleted."""
         deleted = self._deleted.get(batch.id, ())
@@ -180,6 +239,8 @@ class Directory:
         batch = self.batches.get(entry.batch)
         if batch is None or not batch.packed:
             return
+        if entry.act:
+            self.deletions.setdefault(batch.id, {}).setdefault(entry.index, entry.act)
         deleted = self._deleted.setdefault(batch.id, set())
         if entry.index is not None:
             deleted.add(entry.index)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from convoy.broker.directory import AnyEntry, Directory
+from convoy.broker.directory import AnyEntry, Directory, Effect
 from convoy.broker.peers import Peers
 from convoy.broker.placement import majority
 from convoy.broker.tasks import Future, Signal, Tasks
@@ -41,7 +41,7 @@ class DirectoryLog:
         logs: Logs,
         peers: Peers,
         tasks: Tasks,
-        applied: Callable[[list[AnyEntry]], None],
+        applied: Callable[[list[Effect]], None],
     ) -> None:
         self.epoch: int | None = None  # while this broker is the directory's master
         self._directory = directory
@@ -57,14 +57,14 @@ class DirectoryLog:
         if self._logs.written_off() and self._is_rewritten():
             log.warning("an override has undone entries of the directory; reading it again")
             self._directory.clear()
-        entries = []
+        effects, before = [], self._directory.version
         while records := self._logs.read_from(DIRECTORY, self._directory.version + 1, _READ_BYTES):
             for record in records:
-                entries.append(_decode(record.data))
-                self._directory.apply(record.index, entries[-1])
+                if effect := self._directory.apply(record.index, _decode(record.data)):
+                    effects.append(effect)
                 self._applied_epoch = record.epoch
-        if entries:
-            self._applied(entries)
+        if self._directory.version != before:
+            self._applied(effects)
             self._changed.fire()
 
     def _is_rewritten(self) -> bool:

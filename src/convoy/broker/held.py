@@ -120,6 +120,11 @@ class Held:
         if len(self._new_batches) == 1:
             self._tasks.spawn(self._take_in())
 
+    def cancel_soon(self, batch: str) -> None:
+        """End those of the batch's runs that are led here, and that the directory has as cancelled."""
+        if runs := [run for run in self.led if run.startswith(batch) and self._directory.cancellation(run)]:
+            self._tasks.spawn(self._cancel(runs))
+
     async def _take_in(self) -> None:
         """A few runs at a time, as a broker that starts goes through every batch that there is."""
 
@@ -207,6 +212,8 @@ class Held:
                 self.led[run] = self._tasks.now_s
                 job = _decode_job(record.data)
                 self._masters.lead(job, self.epochs[run], _RunLog(self._logs, run), self._tasks.now_s)
+                if self._directory.cancellation(run):
+                    self._masters.cancel(run, self._tasks.now_s)
         elif run in self.epochs and run not in self._appended:
             if run in self._arriving:
                 self._logs.append(run, Kind.JOB, 0, self._arriving[run][0])

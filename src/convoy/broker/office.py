@@ -3,11 +3,13 @@
 import logging
 import math
 import re
+from collections.abc import Callable
 
 from convoy.broker import directory as entries
 from convoy.broker.cluster import Cluster
 from convoy.broker.config import check_site
 from convoy.broker.directory import Site
+from convoy.broker.tickets import Proposal, Tickets
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY
 from convoy.scenario.wording import listed, quoted, suggestion
@@ -22,7 +24,8 @@ _MAX_USES = 10_000
 
 
 class Office:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, tickets: Tickets) -> None:
+        self._tickets = tickets
         self._cluster = cluster
         self._directory = cluster.directory
         self._propose = cluster.directory_log.propose
@@ -41,46 +44,48 @@ class Office:
 
     async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Done:
         log.info("operator request", extra={"operator": operator.name, "request": repr(request)[:500]})
+        if isinstance(request, rq.Override):
+            return rq.Done(await self._tickets.decide_here(request, lambda: self._override(request)))
+        return rq.Done(
+            await self._tickets.decide(operator, request, lambda: self._prepare(operator, request))
+        )
+
+    async def _prepare(self, operator: Identity, request: rq.Change) -> Proposal:
         match request:
             case rq.AddBroker():
-                return await self._add(request)
+                return self._add(request)
             case rq.RemoveBroker():
-                return await self._remove(request.name)
-            case rq.Override():
-                return await self._override(request)
+                return self._remove(request.name)
             case rq.SetRetention():
-                return await self._set_retention(request.days)
+                return self._set_retention(request.days)
             case rq.Invite():
-                return await self._invite(request)
+                return self._invite(request)
             case rq.Revoke():
-                return await self._revoke(operator, request)
-            case rq.SetMetricsToken():
-                await self._propose(entries.MetricsToken(_digest(request.token_sha256)))
-                return rq.Done()
+                return self._revoke(operator, request)
+        assert isinstance(request, rq.SetMetricsToken)
+        return Proposal(entries.MetricsToken(_digest(request.token_sha256)))
 
     # Brokers
 
-    async def _add(self, request: rq.AddBroker) -> rq.Done:
+    def _add(self, request: rq.AddBroker) -> Proposal:
         name, site = request.name, Site(request.address, request.machine, request.public_address)
         check_site(name, site)
-        await self._cluster.directory_log.catch_up()
         if name in self._directory.removed | self._directory.leaving | self._cluster.logs.written_off():
             raise Refused(f"{name} was removed, and a broker's name is never used again; choose a new one")
         for other, known in self._directory.brokers.items():
             if other != name and known.address == site.address and other not in self._directory.leaving:
                 raise Refused(f"{other} has the address {site.address}; remove it first, or choose another")
         known_before = name in self._directory.brokers
-        await self._propose(entries.BrokerAdded(name, site))
-        return rq.Done(f"{name} is {'now' if known_before else 'added,'} at {site.address}")
+        text = f"{name} is {'now' if known_before else 'added,'} at {site.address}"
+        return Proposal(entries.BrokerAdded(name, site), text)
 
     def _require_broker(self, name: str) -> None:
         if name not in self._directory.brokers:
             raise Refused(f"there is no broker {quoted(name)}{suggestion(name, self._directory.brokers)}")
 
-    async def _remove(self, name: str) -> rq.Done:
-        await self._cluster.directory_log.catch_up()
+    def _remove(self, name: str) -> Proposal:
         if name in self._directory.removed:
-            return rq.Done(f"{name} is removed")
+            return Proposal(None, f"{name} is removed")
         self._require_broker(name)
         before = self._directory.machines()
         after = {other: machine for other, machine in before.items() if other != name}
@@ -91,20 +96,19 @@ class Office:
                 f"without {name}, too few brokers or machines are left for {replicas} replicas of each log; "
                 "add another first, with `convoy broker add`"
             )
-        await self._propose(entries.BrokerLeaving(name))
-        return rq.Done(f"the logs of {name} are moving; `convoy broker list` drops it when all have moved")
+        text = f"the logs of {name} are moving; `convoy broker list` drops it when all have moved"
+        return Proposal(entries.BrokerLeaving(name), text)
 
     def at_risk(self, question: AtRisk) -> list[str]:
         return self._cluster.logs.at_risk(question.lost)
 
-    async def _override(self, request: rq.Override) -> rq.Done:
+    async def _override(self, request: rq.Override) -> Callable[[], str]:
+        """Changes nothing itself, but gives the action that does."""
         cluster, lost = self._cluster, sorted(set(request.lost))
         if not lost:
             raise Refused("name the brokers that are gone for good")
-        if cluster.name not in self._directory.brokers and len(cluster.peers.beats) > 1:
-            raise Unavailable("it has not been added yet, so the others may not hear of an override")
         if cluster.logs.written_off().issuperset(lost):
-            return rq.Done(f"{listed(lost)}: written off")
+            return lambda: f"{listed(lost)}: written off"
         for name in lost:
             self._require_broker(name)
             if name in cluster.peers.beats:
@@ -122,10 +126,14 @@ class Office:
             at_risk.update(names)
         statement = self._statement(lost, at_risk)
         if not request.accept_loss:
-            return rq.Done(f"{statement}\nNothing was changed. To go ahead, repeat with --accept-loss.")
-        cluster.logs.override(lost)
-        log.warning("brokers written off", extra={"lost": lost, "logs_at_risk": len(at_risk)})
-        return rq.Done(f"{statement}\nDone. Never start {listed(lost)} again; add new brokers instead.")
+            return lambda: f"{statement}\nNothing was changed. To go ahead, repeat with --accept-loss."
+
+        def write_off() -> str:
+            cluster.logs.override(lost)
+            log.warning("brokers written off", extra={"lost": lost, "logs_at_risk": len(at_risk)})
+            return f"{statement}\nDone. Never start {listed(lost)} again; add new brokers instead."
+
+        return write_off
 
     def _statement(self, lost: list[str], at_risk: set[str]) -> str:
         directory, who = self._directory, listed(lost)
@@ -161,29 +169,25 @@ class Office:
             lines.append("No log is at risk; `convoy broker remove` would do as well.")
         return "\n".join(lines)
 
-    async def _set_retention(self, days: float | None) -> rq.Done:
+    def _set_retention(self, days: float | None) -> Proposal:
         if days is not None and not (math.isfinite(days) and days > 0):
             raise Refused("the retention must be a positive number of days")
-        await self._propose(entries.Retention(days))
         if days is None:
-            return rq.Done("batches are kept until they are deleted")
-        return rq.Done(f"a batch is deleted {days:g} days after its last run ended")
+            return Proposal(entries.Retention(None), "batches are kept until they are deleted")
+        return Proposal(entries.Retention(days), f"a batch is deleted {days:g} days after its last run ended")
 
     # Credentials
 
-    async def _invite(self, request: rq.Invite) -> rq.Done:
+    def _invite(self, request: rq.Invite) -> Proposal:
         company = check_name(request.company, "company")
         if not 1 <= request.uses <= _MAX_USES:
             raise Refused(f"an invitation has 1 to {_MAX_USES:,} uses")
         if not self._cluster.unix_s() < request.expires_unix_s < math.inf:
             raise Refused("an invitation must expire, and in the future; check the clocks")
         token = _digest(request.token_sha256)
-        await self._propose(
-            entries.Invited(token, request.role, company, request.expires_unix_s, request.uses)
-        )
-        return rq.Done()
+        return Proposal(entries.Invited(token, request.role, company, request.expires_unix_s, request.uses))
 
-    async def _revoke(self, operator: Identity, request: rq.Revoke) -> rq.Done:
+    def _revoke(self, operator: Identity, request: rq.Revoke) -> Proposal:
         company, name = check_name(request.company, "company"), request.name
         if name is not None:
             check_name(name, "name")
@@ -191,7 +195,6 @@ class Office:
             raise Refused("an operator cannot revoke its own credentials; have another operator do it")
         if name in self._directory.brokers:
             raise Refused(f"{name} is a broker; take it out with `convoy broker remove`")
-        await self._cluster.directory_log.catch_up()
         doubt = None
         known = self._directory.parties() | {
             (host.supplier, host.name) for host in self._cluster.masters.hosts
@@ -206,9 +209,9 @@ class Office:
                 f"nothing was revoked, as {doubt}\n"
                 "They do not list the credentials that `convoy deploy` made; for those, add --force."
             )
-        await self._propose(entries.Revoked(company, name, self._cluster.unix_s()))
+        entry = entries.Revoked(company, name, self._cluster.unix_s())
         text = f"revoked {name or 'all hosts and customers'} of {company}"
-        return rq.Done(f"{text}\nBut {doubt}" if doubt else text)
+        return Proposal(entry, f"{text}\nBut {doubt}" if doubt else text)
 
     async def redeem(self, token_sha256: str, name: str, key_sha256: str) -> Identity:
         """Spend an invitation on a newcomer's name and key. The same newcomer may ask again."""

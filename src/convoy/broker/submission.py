@@ -2,7 +2,7 @@
 
 1. Resolve every scenario, under a new random batch id.
 2. Save each job as the first record of its own log. Nothing runs yet, and no customer can see it.
-3. Commit the batch with one directory entry. The first entry for a customer's key wins.
+3. Commit the batch with the directory entry that decides the request: see `tickets`.
 
 A try that never gets to 3 leaves logs that belong to no batch; `Held.sweep` frees them.
 """
@@ -21,12 +21,14 @@ from convoy.broker.cluster import Cluster
 from convoy.broker.directory import Abandoned
 from convoy.broker.held import ORPHAN_S, STORE_S
 from convoy.broker.placement import Placer
+from convoy.broker.tickets import Overtaken, Proposal
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import MAX_RECORD_BYTES
 from convoy.scenario.definition import Scenario, at
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.plan import Plan
 from convoy.scenario.resolve import notes, resolve_all
+from convoy.wire.identity import Identity
 from convoy.wire.peers import NewRun, Store
 from convoy.wire.records import Job
 from convoy.wire.requests import (
@@ -90,29 +92,49 @@ class Submissions:
         )
         return Checked(said, sum(run.result_bytes for run in runs), jobs)
 
-    async def submit(self, customer: str, request: Submit) -> Submitted:
+    async def prepare(self, who: Identity, request: Submit) -> Proposal:
         if not 0 < len(request.key) <= _MAX_KEY_LENGTH:
             raise Refused(f"a submission's key has 1 to {_MAX_KEY_LENGTH} characters")
         if abs(request.priority) > MAX_PRIORITY:
             raise Refused(f"the priority must lie between -{MAX_PRIORITY} and {MAX_PRIORITY}")
-        directory = self._cluster.directory
-        digest = hashlib.sha256(request.scenarios).digest()[:16]
-        await self._cluster.directory_log.catch_up()
-        if directory.batch_of_key(customer, request.key) is None:
-            await self._accept(customer, request, digest)
-        batch = directory.batch_of_key(customer, request.key)
+        digest = await self._digest(request.scenarios)
+        batch = self._cluster.directory.batch_of_key(who.company, request.key)
         if batch is None:
-            raise Unavailable("the batch was given up before it could be committed")
+            return Proposal(await self._store_batch(who, request, digest))
+        whose = f"batch {batch.id}" + (f" of {batch.submitted_by}" if batch.submitted_by else "")
         if batch.digest != digest:
-            raise Refused(f"this key was used for other scenarios, in batch {batch.id}; choose a new key")
+            raise Refused(f"this key was used for other scenarios, in {whose}; choose a new key")
+        if (batch.priority, batch.scouts) != (request.priority, request.scouts):
+            options = f"priority {batch.priority}, {'with' if batch.scouts else 'no'} scouts"
+            raise Refused(f"this key was used with other options ({options}), in {whose}; choose a new key")
         if not batch.packed:
-            raise Refused(f"this key was used for batch {batch.id}, which is deleted; choose a new key")
+            raise Refused(f"this key was used for {whose}, which is deleted; choose a new key")
+        return Proposal(None)
+
+    def accepted(self, customer: str, key: str) -> Submitted:
+        """The reply, once the request has been granted."""
+        batch = self._cluster.directory.batch_of_key(customer, key)
+        if batch is None:  # its logs were swept while this broker was held up
+            raise Overtaken
+        if not batch.packed:
+            return Submitted(batch.id, [], [f"batch {batch.id} was accepted, and has been deleted since"])
         details = batch.details
         runs = [Accepted(run, slot.name) for run, slot in zip(batch.run_ids(), details.slots, strict=True)]
         return Submitted(batch.id, runs, details.notes)
 
-    async def _accept(self, customer: str, request: Submit, digest: bytes) -> None:
-        cluster = self._cluster
+    async def _digest(self, packed: bytes) -> bytes:
+        """Of what is submitted, and not of where the files lay or how their paths were spelt."""
+        digest, encoded = hashlib.sha256(), unpack_scenarios(packed)
+        for first, end in _parts([len(each) for each in encoded], 8 * _TURN_SCENARIOS, _TURN_BYTES):
+            if first:
+                await self._cluster.tasks.pause()
+            for number in range(first, end):
+                scenario = msgspec.structs.replace(_decode(number, encoded[number]), origin="")
+                digest.update(msgspec.msgpack.encode(scenario))
+        return digest.digest()[:16]
+
+    async def _store_batch(self, who: Identity, request: Submit, digest: bytes) -> Batch:
+        cluster, customer = self._cluster, who.company
         batch_id, submitted_at = batches.batch_id(self._random.getrandbits(64)), cluster.unix_s()
         if cluster.directory.fate(batch_id) != "undecided":
             raise Unavailable("the batch's random id was taken")
@@ -128,11 +150,11 @@ class Submissions:
             await cluster.directory_log.propose(Abandoned(batch_id))
             raise Unavailable("the brokers could not store the batch in time; nothing was accepted")
         packed = batches.pack(Details(tuple(slots), said))
-        batch = Batch(
-            batch_id, customer, request.key, digest, submitted_at, request.priority, len(runs), packed
-        )
-        await cluster.directory_log.propose(batch)
-        log.info("batch submitted", extra={"batch": batch_id, "customer": customer, "runs": len(runs)})
+        log.info("batch stored", extra={"batch": batch_id, "by": str(who), "runs": len(runs)})
+        return Batch(
+            batch_id, customer, request.key, digest, submitted_at, request.priority, len(runs), packed,
+            who.name, request.scouts,
+        )  # fmt: skip
 
     # Resolving
 

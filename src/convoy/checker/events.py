@@ -113,6 +113,12 @@ class Delete(Call, kw_only=True):
     target: str  # a batch
 
 
+class Late(Call, kw_only=True):
+    """A copy of a refused deletion, with the same ticket, that reaches a broker long after the refusal."""
+
+    target: str
+
+
 class Hosts(Call, kw_only=True):
     """After the last run has ended."""
 
@@ -171,7 +177,7 @@ class Exit(Event, kw_only=True):
 
 
 decoder = msgspec.json.Decoder(
-    Setup | End | Submit | Status | Cancel | Delete | Hosts | Rows | Fault | Inspection | Start | Exit
+    Setup | End | Submit | Status | Cancel | Delete | Late | Hosts | Rows | Fault | Inspection | Start | Exit
 )
 
 

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
-from convoy.checker.events import ENDED, Call, Cancel, Rows, Status, Submit, told
+from convoy.checker.events import ENDED, Call, Cancel, Late, Rows, Status, Submit, told
 from convoy.checker.record import Record
 
 T = TypeVar("T")
@@ -106,6 +106,21 @@ def acknowledgements_hold(record: Record) -> Iterator[str]:
         for run in cancel.runs:
             if run.is_under_way:
                 yield f"{run.id} is {run.state} in the answer to its cancellation, from {told(cancel)}"
+
+
+def refusals_hold(record: Record) -> Iterator[str]:
+    """What was refused does not happen later. A batch that goes all the same breaks the rule above."""
+    for late in record.all(Late):
+        if not late.error:
+            yield f"the deletion of {late.target} was refused, and a late copy was granted by {told(late)}"
+    shown = {run.name for seen in record.sightings().values() for _, run in seen}
+    tries: dict[str, list[Submit]] = {}
+    for submit in record.all(Submit):
+        for name in shown.intersection(submit.scenarios):
+            tries.setdefault(name, []).append(submit)
+    for name, submits in tries.items():
+        if all(submit.refused for submit in submits):
+            yield f"{name} exists, though every submission of it was refused, last by {told(submits[-1])}"
 
 
 def _must_be_granted(call: Call) -> list[str] | None:

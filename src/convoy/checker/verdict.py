@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from convoy.checker import aftermath, bits, history, lockstep, outages, queues, statuses
-from convoy.checker.events import Cancel, Delete, Fault, Hosts, Inspection, Rows, Start, Status, Submit
+from convoy.checker.events import Cancel, Delete, Fault, Hosts, Inspection, Late, Rows, Start, Status, Submit
 from convoy.checker.record import Record
 
 _AMOUNTS = {
@@ -37,6 +37,7 @@ def judge(record: Record, expected: dict[Path, lockstep.Columns] | None = None) 
         "ends are final": history.ends_are_final(record),
         "batches are whole and single": history.batches_are_whole_and_single(record),
         "acknowledgements hold": history.acknowledgements_hold(record),
+        "refusals hold": history.refusals_hold(record),
         "runs finish": history.runs_finish(record),
         "results say what they are": bits.results_say_what_they_are(record),
         "scouts keep in bounds": statuses.scouts_keep_in_bounds(record),
@@ -87,6 +88,7 @@ def _seen(record: Record) -> dict[str, int]:
         "submissions": len(record.all(Submit)),
         "cancellations": len(record.all(Cancel)),
         "deletions": sum(not call.error for call in record.all(Delete)),
+        "late copies of requests": len(record.all(Late)),
         **{f"runs {state}": count for state, count in sorted(Counter(run.state for run in runs).items())},
         "statuses": len(shown),
         "statuses without a majority": sum(run.saved_step is None for run in shown),

@@ -13,7 +13,7 @@ from convoy.client.wording import count, duration, moment
 from convoy.errors import Refused
 from convoy.scenario.interface import Interface, Variable
 from convoy.scenario.wording import quoted, suggestion
-from convoy.wire.requests import Models
+from convoy.wire.requests import Act, Models
 from convoy.wire.status import HostStatus
 
 
@@ -156,14 +156,28 @@ def _load(name: str, members: list[HostStatus]) -> list[object]:
     ]
 
 
-def batches(as_json: options.Json = False, profile: options.Profile = None) -> None:
-    """List your batches, the newest last."""
+def batches(
+    deleted: Annotated[bool, typer.Option("--deleted", help="Also list deleted batches.")] = False,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
+    """List your company's batches, the newest last, with who submitted, cancelled and deleted them."""
+
+    def act(done: Act | None) -> str | None:
+        return f"{moment(done.at)} by {done.by}" if done else None
+
     with Client(profile) as client:
-        found = client.batches()
+        found = client.batches(deleted=deleted)
     if as_json:
         print_json({"batches": found})
     elif not found:
         say("There are no batches. Start one with: convoy submit FILE...")
     else:
-        rows = ([b.id, moment(b.submitted_at), b.runs, b.priority or None, b.customer] for b in found)
-        table(["batch", "submitted", ">runs", ">priority", "customer"], rows)
+        rows = (
+            [
+                *(b.id, moment(b.submitted_at), b.submitted_by, b.runs, b.priority or None, b.customer),
+                *(act(b.cancelled), act(b.deleted)),
+            ]
+            for b in found
+        )
+        table(["batch", "submitted", "by", ">runs", ">priority", "customer", "cancelled", "deleted"], rows)

@@ -3,6 +3,7 @@
 import asyncio
 import getpass
 import re
+import secrets
 import shlex
 import sys
 import time
@@ -19,7 +20,7 @@ from convoy.client.api import Client
 from convoy.errors import Refused
 from convoy.wire import joining, requests
 from convoy.wire.handshake import token_sha256
-from convoy.wire.identity import Credentials, check_name
+from convoy.wire.identity import CERTIFICATE_FILE, Credentials, check_name, write_secret
 from convoy.wire.route import Route
 
 _MAX_HOURS = 90 * 24
@@ -62,7 +63,7 @@ def join(
         "profile.toml"
     ),
     name: Annotated[
-        str | None, typer.Option(help="Your name in the cluster [default: USER-HOSTNAME].")
+        str | None, typer.Option(help="Your name in the cluster [default: USER-HOSTNAME-RANDOM].")
     ] = None,
     proxy: Annotated[str | None, typer.Option(help="A proxy's URL [default: $HTTPS_PROXY].")] = None,
     ca_file: Annotated[Path | None, typer.Option(help="The authority of a proxy that inspects TLS.")] = None,
@@ -80,11 +81,25 @@ def join(
         if earlier.credentials != folder:
             raise Refused(f"{path}: is another profile; choose a new file with --output")
         route = Route(earlier.proxy if proxy is None else proxy, route.ca_file or earlier.ca_file)
-    name = name or re.sub(r"[^A-Za-z0-9]", "_", getpass.getuser())[:30] + "-" + joining.machine_name()[:30]
+    name = name or _default_name(folder)
     credentials = asyncio.run(joining.join(invitation, name, folder, route))
     configs.write_profile(path, invitation.brokers, {"proxy": route.proxy, "ca_file": route.ca_file})
     say(f"Joined as {credentials.identity}. To use it:")
     say(f"  export CONVOY_PROFILE={shlex.quote(str(path))}")
+
+
+def _default_name(folder: Path) -> str:
+    """Two people may well be `root` on `localhost`, hence the random part. A repeated join keeps it."""
+    if (folder / CERTIFICATE_FILE).exists():
+        return Credentials.load(folder).identity.name
+    user, kept = re.sub(r"[^A-Za-z0-9]", "_", getpass.getuser()), folder / "name"
+    try:
+        if not kept.exists():
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            write_secret(kept, f"{user[:26]}-{joining.machine_name()[:26]}-{secrets.token_hex(4)}".encode())
+        return kept.read_text()
+    except OSError as error:
+        raise Refused(f"{folder}: cannot write a key there: {error.strerror}") from None
 
 
 def revoke(

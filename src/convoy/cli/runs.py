@@ -95,7 +95,7 @@ def status(
     targets: Annotated[
         list[str] | None,
         typer.Argument(
-            metavar="[RUN|BATCH]...", help="Ids, runs' names, or `last` [default: the newest batches]."
+            metavar="[RUN|BATCH]...", help="Ids, runs' names, or your `last` [default: the newest batches]."
         ),
     ] = None,
     everything: Annotated[bool, typer.Option("--all", help="List every run of a large batch.")] = False,
@@ -141,7 +141,7 @@ def cancel(target: options.Id, as_json: options.Json = False, profile: options.P
     else:
         say(f"{target}: {headline(runs)}")
     if left := sum(run.state not in ENDED for run in runs):
-        say(f"{count(left, 'run')} could not be cancelled for lack of brokers; ask again later", err=True)
+        say(f"{count(left, 'run')} will be cancelled once enough brokers are back", err=True)
         raise typer.Exit(1)
 
 

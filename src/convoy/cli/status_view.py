@@ -39,6 +39,8 @@ def remark(run: RunStatus) -> str:
     """The one thing that most needs saying about a run."""
     if run.error:
         return run.error
+    if run.cancelled_by:
+        return _cancelled(run)
     if run.waiting_for:
         return f"waiting for {', '.join(run.waiting_for)}"
     if run.state == "stalled" and run.notes:
@@ -89,13 +91,20 @@ def _took_s(run: RunStatus) -> float | None:
 
 
 def _submitted(run: RunStatus) -> str:
-    return f", submitted {moment(run.submitted_at)}" if run.submitted_at else ""
+    by = f" by {run.submitted_by}" if run.submitted_by else ""
+    return f", submitted {moment(run.submitted_at)}{by}" if run.submitted_at else ""
+
+
+def _cancelled(run: RunStatus) -> str:
+    return f"cancelled {moment(run.cancelled_at)} by {run.cancelled_by}" if run.cancelled_at else ""
 
 
 def show_run(run: RunStatus) -> None:
     say(f"{run.name} ({run.id}): {run.state}", bold=True)
     say(f"  batch {run.batch}{_submitted(run)}" + (f", master {run.master}" if run.master else ""))
     say(f"  {_progress(run)}")
+    if run.cancelled_by:
+        say(f"  {_cancelled(run)}")
     if run.error:
         say(f"  {run.error}", colour="red")
     if run.waiting_for:

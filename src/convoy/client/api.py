@@ -68,9 +68,9 @@ def _files(path: Path) -> list[Path]:
 class Client:
     """A customer's or an operator's way to the brokers that a profile names.
 
-    A *target* is the id of a run or a batch. Calls that only read also take `last` for the newest batch, and
-    a run's name for the newest run so named. Calls raise `Refused` for bad input, and `Unavailable` when no
-    broker has answered for `timeout_s`.
+    A *target* is the id of a run or a batch. Calls that only read also take `last` for your own newest batch,
+    and a run's name for your newest run so named, or a colleague's if you have none. Calls raise `Refused`
+    for bad input, and `Unavailable` when no broker has answered for `timeout_s`.
     """
 
     def __init__(self, profile: str | PathLike[str] | None = None, timeout_s: float = TIMEOUT_S) -> None:
@@ -96,9 +96,9 @@ class Client:
     def hosts(self) -> list[HostStatus]:
         return self.session.ask(requests.GetHosts(), requests.Hosts).hosts
 
-    def batches(self) -> list[requests.BatchStatus]:
-        """This customer's batches, oldest first."""
-        return self.session.ask(requests.GetBatches(), requests.Batches).batches
+    def batches(self, *, deleted: bool = False) -> list[requests.BatchStatus]:
+        """This customer's batches, oldest first; with `deleted`, those too."""
+        return self.session.ask(requests.GetBatches(deleted), requests.Batches).batches
 
     def check(self, scenarios: Source | Iterable[Source], *, scouts: bool = True) -> requests.Checked:
         """All that `submit` checks, with nothing stored or run. The reply has each scenario as resolved."""
@@ -159,12 +159,12 @@ class Client:
         )
 
     def _id_of(self, target: str) -> str:
-        if target != "last":
-            newest = self.statuses(brief=True).runs
-            return next((run.id for run in reversed(newest) if run.name == target), target)
-        if not (batches := self.batches()):
-            raise Refused('there is no batch yet for "last" to stand for')
-        return batches[-1].id
+        if target == "last":
+            return self.statuses([target], brief=True).runs[0].batch
+        newest = self.statuses(brief=True)
+        named = [run for run in newest.runs if run.name == target]
+        own = [run for run in named if run.submitted_by == newest.asker]
+        return (own or named)[-1].id if named else target
 
     def _ask_by_id(self, request: requests.Cancel | requests.Delete, reply: type[R]) -> R:
         """What cannot be undone takes no name, whose meaning a colleague's submission could change."""
@@ -213,7 +213,7 @@ class Client:
         return runs
 
     def cancel(self, target: Target) -> list[RunStatus]:
-        """End the target's runs and keep their saved rows. One that lacks its brokers stays stalled."""
+        """End the target's runs and keep their saved rows. One that lacks its brokers ends later."""
         return self._ask_by_id(requests.Cancel(_word(target)), requests.Statuses).runs
 
     def delete(self, target: Target) -> str:
@@ -252,15 +252,17 @@ class Client:
         return Conditions.of(self.hosts(), self.models(), earlier)
 
     def batch_before(self, batch: Target = "last") -> str:
-        """The newest earlier batch with a run of the same name: last night's, whatever ran in between."""
+        """Its submitter's newest earlier batch with a run of the same name: last night's."""
         runs = self.status(batch, brief=True)
         names = {run.name for run in runs}
         earlier = list(itertools.takewhile(lambda each: each.id != runs[0].batch, self.batches()))
+        earlier = [each for each in earlier if each.submitted_by in (None, runs[0].submitted_by)]
         for each in reversed(earlier[-_BATCHES_SEARCHED:]):
             if any(run.name in names for run in self.status(each.id, brief=True)):
                 return each.id
         raise Refused(
-            f"no recent batch before {runs[0].batch} has a run of the same name; name one to compare"
+            f"no recent batch before {runs[0].batch} has the same submitter and a run of the same name; "
+            "name one to compare"
         )
 
     def compare(

@@ -1,7 +1,8 @@
 """Getting a request answered by whichever broker can, from ordinary blocking code.
 
 Every request is safe to repeat, so the session never waits to learn that a broker is dead: as soon as one
-is slow to connect or goes quiet, it turns to the next as well, and the first answer counts.
+is slow to connect or goes quiet, it turns to the next as well, and the first answer counts. A request
+for a change first gets a ticket, by which all its copies have one outcome.
 """
 
 import asyncio
@@ -20,8 +21,8 @@ from convoy.client.profile import Profile
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.channel import MESSAGE_LIMIT_BYTES, Link
 from convoy.wire.dialer import dial
-from convoy.wire.identity import Credentials
-from convoy.wire.requests import AnyReply, Failure, Reply, Request
+from convoy.wire.identity import Credentials, Denied
+from convoy.wire.requests import AnyReply, Change, Failure, GetTicket, Issued, Override, Reply, Request, Void
 from convoy.wire.route import Route
 
 R = TypeVar("R", bound=Reply)
@@ -108,6 +109,25 @@ class _Brokers:
                 broker.link.close()
 
     async def ask(self, request: Request, timeout_s: float, doubtful: Callable[[Any], bool] | None) -> Reply:
+        if not isinstance(request, Change) or request.ticket:
+            return await self._ask_any(request, timeout_s, doubtful)
+        while True:
+            try:
+                issued = await self._ask_any(GetTicket(isinstance(request, Override)), timeout_s)
+            except Unavailable as error:
+                raise Unavailable(f"{error}\nNothing was changed.") from None
+            if not isinstance(issued, Issued):
+                return issued
+            try:
+                reply = await self._ask_any(msgspec.structs.replace(request, ticket=issued.ticket), timeout_s)
+            except (Unavailable, Denied) as error:  # either way, a copy may be on its way
+                raise Unavailable(f"{error}\nThe request may have taken effect, or may yet.") from None
+            if not isinstance(reply, Void):
+                return reply
+
+    async def _ask_any(
+        self, request: Request, timeout_s: float, doubtful: Callable[[Any], bool] | None = None
+    ) -> Reply:
         request = msgspec.structs.replace(request, id=next(self._ids))
         try:
             return await self._ask(request, timeout_s, doubtful)
@@ -172,7 +192,7 @@ class _Brokers:
         if all(broker.problem and broker.dialled_s >= since_s for broker in self._brokers):
             for broker in self._brokers:
                 if isinstance(broker.problem, Refused) and broker.failed_since(since_s):
-                    raise Refused(str(broker.problem))
+                    raise Denied(str(broker.problem))
 
     def _no_answer(self, waited_s: float, failures: dict[_Broker, str]) -> Unavailable:
         lines = [

@@ -29,6 +29,7 @@ from convoy.checker.events import (
     Cancel,
     Delete,
     Hosts,
+    Late,
     Manifest,
     Rows,
     Run,
@@ -40,6 +41,7 @@ from convoy.checker.record import Writer
 from convoy.client.api import Client, load_scenarios
 from convoy.errors import ConvoyError, Refused
 from convoy.scenario.definition import Scenario
+from convoy.wire import requests
 from convoy.wire.status import RunStatus
 
 PATIENCE_S = 120.0  # after the faults, for any run to get any further
@@ -86,6 +88,7 @@ class Customers:
         self._runs: dict[str, Run] = {}  # the latest news of each
         self._deletable: list[str] = []  # batches that nobody will submit again
         self._doomed: set[str] = set()  # batches that may have been deleted
+        self._held_back: list[requests.Delete] = []  # copies of refused deletions
         self.leavers: set[str] = set()  # brokers that need not be waited for in the end
         self._loading, self._watching = threading.Event(), threading.Event()  # set to end them
 
@@ -232,16 +235,23 @@ class Customers:
         """Now and then a batch that is still under way, which must be refused."""
         dice = Random(f"{self._seed} deleter")
         while not self._loading.wait(dice.uniform(4.0, 12.0)):
+            self._deliver_late(dice.choice(list(self._profiles)))
             batches = {run.batch for run in self._known()} & set(self._deletable)
-            if dice.random() < 0.8:
+            if dice.random() < 0.6:
                 batches -= {run.batch for run in self._open()}
             if batches:
                 self._delete(dice.choice(list(self._profiles)), dice.choice(sorted(batches)))
 
     def _delete(self, broker: str | None, batch: str) -> None:
         def ask() -> dict[str, Any]:
-            self._clients[broker].delete(batch)
-            return {}
+            client = self._clients[broker]
+            ticket = client.session.ask(requests.GetTicket(), requests.Issued).ticket
+            request = requests.Delete(batch, ticket=ticket)
+            try:
+                return _send_copy(client, request)
+            except Refused:
+                self._held_back.append(request)
+                raise
 
         for run in self._known():
             if run.batch == batch:
@@ -249,6 +259,14 @@ class Customers:
         if not self._call(Delete, ask, broker=broker, target=batch).refused:
             self._doomed.add(batch)
             self._status(None, [batch])
+
+    def _deliver_late(self, broker: str | None) -> None:
+        """Once a batch has ended, as a broker that was paused with a copy in hand would."""
+        going = {run.batch for run in self._open()}
+        for request in [each for each in self._held_back if each.target not in going]:
+            self._held_back.remove(request)
+            ask = partial(_send_copy, self._clients[broker], request)
+            self._call(Late, ask, broker=broker, target=request.target)
 
     def _fetch_some(self, number: int) -> None:
         dice = Random(f"{self._seed} fetcher {number}")
@@ -285,6 +303,7 @@ class Customers:
             if not status.error and all(run.state in ENDED for run in status.runs):
                 break
             time.sleep(1.0)
+        self._deliver_late(None)
         for run in self._call(Status, ask, targets=[], final=True).runs:
             if run.saved_step is not None:
                 self._fetch(client, run.id, run.state == "finished", final=True)
@@ -310,6 +329,12 @@ class Customers:
         for broker, client in alone.items():
             self._call(Status, partial(self._everything, client), broker=broker, targets=[], alone=True)
             self._call(Hosts, partial(hosts, client), broker=broker)
+
+
+def _send_copy(client: Client, request: requests.Delete) -> dict[str, Any]:
+    if isinstance(client.request(request), requests.Void):
+        raise Refused("a cancellation overtook it")
+    return {}
 
 
 def require_empty(folder: Path) -> None:

@@ -2,15 +2,15 @@
 
 Any broker answers any request. Each request gets exactly one reply with the same `id`: the one that
 its docstring names, or a `Failure`. Replies may come in any order. Every request may be sent again,
-to the same broker or another, without doing its work twice.
+to the same broker or another. For a `Change`, its ticket makes that safe: see `broker.tickets`.
 """
 
 from collections.abc import Sequence
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 import zstandard
-from msgspec import Raw, Struct
+from msgspec import Meta, Raw, Struct
 
 from convoy.errors import Refused
 from convoy.scenario import limits
@@ -41,6 +41,34 @@ class Failure(Reply):
 
 class Done(Reply):
     text: str = ""  # what happened, for people
+
+
+# Changing anything
+
+
+class Ticket(Struct, frozen=True):
+    nonce: Annotated[str, Meta(max_length=32)]
+    version: int  # of the directory
+
+
+class GetTicket(Request):
+    """Reply: Issued. It changes nothing."""
+
+    local: bool = False  # for an Override
+
+
+class Issued(Reply):
+    ticket: Ticket
+
+
+class Change(Request, kw_only=True):
+    """All copies with one ticket get the same outcome, and take effect at most once between them."""
+
+    ticket: Ticket | None = None  # the session fills it in
+
+
+class Void(Reply):
+    """To any Change: no copy with this ticket has taken effect or ever will. Begin again with a new one."""
 
 
 # Submitting
@@ -82,10 +110,10 @@ def _check_size(count: int, size_bytes: int) -> None:
         )
 
 
-class Submit(Request):
+class Submit(Change):
     """Accept all the scenarios or none. Reply: Submitted.
 
-    `key` is random, and the same on every try: a key that was accepted gets the same batch back.
+    A `key` that was accepted gets the same batch back, for the same scenarios and options.
     """
 
     key: str
@@ -133,6 +161,7 @@ class Statuses(Reply):
     runs: list[RunStatus]  # in the order of submission
     older_runs: int = 0  # left out of an answer without targets
     stale: bool = False  # the broker has no majority, so it may not know the newest batches
+    asker: str = ""  # the name that `submitted_by` has for the asker's own runs
 
 
 class GetRunIds(Request):
@@ -148,6 +177,15 @@ class RunIds(Reply):
 class GetBatches(Request):
     """Reply: Batches."""
 
+    deleted: bool = False  # also list those that are
+
+
+class Act(Struct, frozen=True):
+    """Who did something, and when. The directory stores these."""
+
+    by: str
+    at: float  # a Unix time
+
 
 class BatchStatus(Struct):
     id: str
@@ -155,6 +193,9 @@ class BatchStatus(Struct):
     runs: int
     submitted_at: float
     priority: int
+    submitted_by: str | None = None  # None: before names were recorded
+    cancelled: Act | None = None  # the first cancellation of any of its runs
+    deleted: Act | None = None  # the latest deletion of any
 
 
 class Batches(Reply):
@@ -236,13 +277,16 @@ class Rows(Reply):
 # Ending
 
 
-class Cancel(Request):
-    """Cancel a run or a batch. Reply: Statuses, once each has ended or is seen to lack its brokers."""
+class Cancel(Change):
+    """Cancel a run or a batch. Reply: Statuses, once each has ended or is seen to lack its brokers.
+
+    One that lacks them is cancelled when they return.
+    """
 
     target: str
 
 
-class Delete(Request):
+class Delete(Change):
     """Delete an ended run or a batch of ended runs, for good. Reply: Done."""
 
     target: str
@@ -251,7 +295,7 @@ class Delete(Request):
 # Operators only
 
 
-class AddBroker(Request):
+class AddBroker(Change):
     """Reply: Done."""
 
     name: str
@@ -260,13 +304,13 @@ class AddBroker(Request):
     public_address: str | None = None  # where hosts and customers reach it, if not at `address`
 
 
-class RemoveBroker(Request):
+class RemoveBroker(Change):
     """Move a broker's logs to others, then forget it. Reply: Done, once the move has begun."""
 
     name: str
 
 
-class Override(Request):
+class Override(Change):
     """Let the logs that wait for brokers that are gone for good go on without them.
 
     Reply: Done, with a statement of what may be lost. Nothing changes unless `accept_loss` is set.
@@ -276,13 +320,13 @@ class Override(Request):
     accept_loss: bool = False
 
 
-class SetRetention(Request):
+class SetRetention(Change):
     """Delete batches this many days after their last run ended; None keeps them. Reply: Done."""
 
     days: float | None
 
 
-class Invite(Request):
+class Invite(Change):
     """Let whoever shows the token enrol in this role, `uses` times. Reply: Done."""
 
     token_sha256: str
@@ -292,7 +336,7 @@ class Invite(Request):
     uses: int = 1
 
 
-class Revoke(Request):
+class Revoke(Change):
     """Void one party's credentials, or those of all a company's hosts and customers. Reply: Done."""
 
     company: str
@@ -300,7 +344,7 @@ class Revoke(Request):
     only_known: bool = False  # refuse a party that the brokers have not heard of
 
 
-class SetMetricsToken(Request):
+class SetMetricsToken(Change):
     """Replace the bearer token that opens every broker's /metrics. Reply: Done."""
 
     token_sha256: str
@@ -308,11 +352,11 @@ class SetMetricsToken(Request):
 
 CustomerRequest = (
     Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows
-    | GetRunIds | Cancel | Delete
+    | GetRunIds | GetTicket | Cancel | Delete
 )  # fmt: skip
 OperatorRequest = AddBroker | RemoveBroker | Override | SetRetention | Invite | Revoke | SetMetricsToken
 AnyRequest = CustomerRequest | OperatorRequest
 AnyReply = (
     Failure | Done | Submitted | Checked | Statuses | Batches | Models | Hosts | BrokerList | RunJob | Rows
-    | RunIds
+    | RunIds | Issued | Void
 )  # fmt: skip

@@ -6,7 +6,7 @@ Expectations come from the scenario and the contract's plain loop. Of the produc
 import struct
 from collections import defaultdict
 
-from msgspec import msgpack
+from msgspec import msgpack, structs
 from support import toys
 
 from convoy.log.model import DIRECTORY, FIRST_USER_KIND
@@ -53,7 +53,7 @@ class Checker(checker.Checker):
         self.started_runs = set()
         self._copy_epochs = {}
         self._batch_names = {}  # by scenario: those submitted with it
-        self._batch_ids = {}  # by those names
+        self._batch_ids = {}  # by those names; None if it was refused
 
     def submitting(self, scenarios):
         for scenario in scenarios:
@@ -153,7 +153,12 @@ class Checker(checker.Checker):
         """A client was told that the batch has the runs of these scenarios."""
         names = tuple(names)
         require(names == self._batch_names[names[0]], f"batch {batch} has only {names}")
-        require(self._batch_ids.setdefault(names, batch) == batch, f"{names} were accepted twice")
+        require(
+            self._batch_ids.setdefault(names, batch) == batch, f"{names} were accepted twice, or refused too"
+        )
+
+    def refused(self, names):
+        require(self._batch_ids.setdefault(tuple(names), None) is None, f"{names} were accepted and refused")
 
     def asking(self):
         """Notes what clients know now, and returns the check of a status that is asked for after this."""
@@ -168,7 +173,8 @@ class Checker(checker.Checker):
             require(status.saved_step >= shown_step, f"{name} went from {shown_step} to {status.saved_step}")
             require(status.saved_step <= run.saved_step, f"{name} shows unsaved step {status.saved_step}")
             if shown_ended or status.state in ENDED:
-                require(status == run.end, f"{name} is shown as {status.state}, which is not its saved end")
+                logged = structs.replace(status, submitted_by=None, cancelled_by=None, cancelled_at=None)
+                require(logged == run.end, f"{name} is shown as {status.state}, which is not its saved end")
                 run.shown_ended = True
             run.shown_step = max(run.shown_step, status.saved_step)
 

@@ -1,14 +1,18 @@
-"""Customers and an operator who ask any broker, hedge and retry, and show the checker every answer."""
+"""Customers and an operator who ask any broker, hedge and retry, and show the checker every answer.
+
+Some copies of their requests arrive long after the answer.
+"""
 
 from collections import defaultdict
 
-from msgspec import msgpack
+from msgspec import msgpack, structs
 from support.front import CUSTOMER, OPERATOR, batch_of
 
 from convoy.wire import requests as rq
 from sim.checker import require
 
 _HEDGE_S = 0.75
+_LATE_S = 12.0
 _decode_request, _decode_reply = msgpack.Decoder(rq.AnyRequest).decode, msgpack.Decoder(rq.AnyReply).decode
 
 
@@ -18,6 +22,9 @@ class Clients:
         self.runs = []  # those that any answer has named
         self.deleted = set()  # batches
         self.unanswered = 0  # of the requests that are repeated until they are answered
+        self.late = 0  # copies that are still held back
+        self.retention_days = None  # as the operator last set it
+        self._setting = False
 
     def _ask(self, request, then, who=CUSTOMER):
         """One try, whose answer may never come."""
@@ -31,7 +38,7 @@ class Clients:
 
         machine.process.after(0.01, serve)
 
-    def _insist(self, request, then, who=CUSTOMER):
+    def _repeat(self, request, then, who=CUSTOMER):
         """`then` hears each answer that is not an invitation to try again: there may be several."""
         answered = False
         self.unanswered += 1
@@ -50,6 +57,33 @@ class Clients:
 
         attempt()
 
+    def _insist(self, request, then, who=CUSTOMER):
+        """For a change. Every copy's answer must agree with the first, which alone `then` hears."""
+        tickets, answers = [], []
+
+        def issued(reply):
+            tickets.append(reply.ticket)
+            if len(tickets) == 1:
+                copy = structs.replace(request, ticket=reply.ticket)
+                self._repeat(copy, answered, who)
+                if self._random.random() < 0.5:
+                    self.late += 1
+                    self._cluster.after(self._random.random() * _LATE_S, deliver_late, copy)
+
+        def deliver_late(copy):
+            self.late -= 1
+            self._ask(copy, answered, who)
+
+        def answered(reply):
+            if isinstance(reply, rq.Failure) and not reply.refused:
+                return
+            answers.append((type(reply), getattr(reply, "text", None), getattr(reply, "batch", None)))
+            require(answers[-1] == answers[0], f"one request was answered in two ways: {answers}")
+            if len(answers) == 1:
+                self._insist(request, then, who) if isinstance(reply, rq.Void) else then(reply)
+
+        self._repeat(rq.GetTicket(), issued, who)
+
     def _learn(self, batch, runs):
         self._checker.accepted(batch, [run.name for run in runs])
         self.runs += [run.id for run in runs if run.id not in self.runs]
@@ -59,6 +93,7 @@ class Clients:
             if isinstance(reply, rq.Failure):
                 self._note(f"refused: {reply.text}")
                 fair = "could never start" in reply.text or self._is_about_deleted(reply)
+                self._checker.refused([scenario.name for scenario in scenarios])
                 require(fair, f"a sound batch was refused: {reply.text}")
             else:
                 self._note(f"accepted {', '.join(f'{run.name} as {run.id}' for run in reply.runs)}")
@@ -109,17 +144,41 @@ class Clients:
             run = self._random.choice(self.runs)
             self._note(f"cancel {run}")
             self._checker.runs[run].cancelled = True
-            self._look(rq.Cancel(run), self.check_statuses(whole_batches=False))
+            check = self.check_statuses(whole_batches=False)
+
+            def answered(reply):
+                if isinstance(reply, rq.Failure):
+                    require(self._is_about_deleted(reply), f"cancelling {run} was refused: {reply.text}")
+                else:
+                    check(reply)
+
+            self._insist(rq.Cancel(run), answered)
 
     def delete(self):
-        """A batch whose runs have all been seen to end."""
-        if self.runs:
-            batch = batch_of([self._random.choice(self.runs)])
-            runs = [run for run in self.runs if run.startswith(batch)]
-            if all(self._checker.runs[run].shown_ended for run in runs):
-                self._note(f"delete {batch}")
-                self.deleted.add(batch)
-                self._insist(rq.Delete(batch), lambda reply: require(isinstance(reply, rq.Done), reply))
+        """Mostly a batch that has been seen to end. Any other may be refused, and must then stay."""
+        if not self.runs or (batch := batch_of([self._random.choice(self.runs)])) in self.deleted:
+            return
+        ended = all(self._checker.runs[run].shown_ended for run in self.runs if run.startswith(batch))
+
+        def answered(reply):
+            self._note(f"delete {batch}: {reply.text}")
+            if isinstance(reply, rq.Failure):
+                require(not ended, reply)
+                self.deleted.remove(batch)
+
+        if ended or self._random.random() < 0.5:
+            self.deleted.add(batch)
+            self._insist(rq.Delete(batch), answered)
+
+    def set_retention(self):
+        """One setting at a time, and each too long to delete anything."""
+
+        def done():
+            self.retention_days, self._setting = days, False
+
+        if not self._setting:
+            days, self._setting = self._random.uniform(1, 100), True
+            self.operate(rq.SetRetention(days), done)
 
     def _is_about_deleted(self, failure):
         return "deleted" in failure.text and any(batch in failure.text for batch in self.deleted)
@@ -132,4 +191,22 @@ class Clients:
             self._note(f"{request}: {reply.text}")
             then()
 
-        self._insist(request, answered, OPERATOR)
+        if not isinstance(request, rq.Override):
+            self._insist(request, answered, OPERATOR)
+            return
+
+        def attempt():
+            """Its ticket is good at one broker only."""
+            if self._cluster.live():
+                self._cluster.begin(request, self._random.choice(self._cluster.live()), OPERATOR).then(heard)
+            self._cluster.after(3.0, lambda: replies or attempt())
+
+        def heard(reply):
+            if not replies and (not isinstance(reply, rq.Failure) or reply.refused):
+                replies.append(reply)
+                self.unanswered -= 1
+                answered(reply)
+
+        replies = []
+        self.unanswered += 1
+        attempt()

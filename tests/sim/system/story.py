@@ -125,6 +125,7 @@ class Story(Faults):
             self.repeat(self.clients.read, 1.0)
             self.repeat(self.clients.cancel, 30.0)
             self.repeat(self.clients.delete, 5.0)
+            self.repeat(self.clients.set_retention, 8.0)
             self.repeat(self.strike_broker, self.broker_gap_s)
             self.repeat(self.strike_host, self.host_gap_s)
             self.tend()
@@ -371,7 +372,7 @@ class Story(Faults):
         return [name for name in live if name != self.leaving]
 
     def check_progress(self):
-        self.wait(lambda: not self.clients.unanswered, lambda: "an answer to every request")
+        self.wait(lambda: not (self.clients.unanswered or self.clients.late), lambda: "every answer")
         self.statuses()
         while self.unended():
             before = self.progress()
@@ -391,7 +392,11 @@ class Story(Faults):
         require(
             self.checker.started_runs <= set(self.clients.runs), "a run that was not accepted has started"
         )
-        self.check_progress()  # one try of a batch may have been refused, and a slower one accepted
+        brokers = self.cluster.ask(rq.GetBrokers(), self.random.choice(self.staying()))
+        require(
+            brokers.stale or brokers.retention_days == self.clients.retention_days,
+            "an earlier retention setting came back",
+        )
         # A healed disk is tried again within a second. Until then its broker sends clients elsewhere.
         self.wait(lambda: all(n in self.brokers[n].logs.alive() for n in self.staying()), self.staying, 1.5)
         for run in self.clients.kept():

@@ -1,0 +1,68 @@
+"""Real clients, a real fleet, and a broker that wakes with a request in hand."""
+
+import json
+
+import pytest
+from msgspec import structs
+from support.fleets import convoy, running
+
+from convoy.errors import Refused
+from convoy.wire import requests as rq
+
+pytestmark = pytest.mark.xdist_group("requests")
+
+
+@pytest.fixture(scope="module")
+def night(tmp_path_factory):
+    with running(tmp_path_factory.mktemp("night"), "demo", runs=1, steps=20_000) as night:
+        yield night
+
+
+def test_a_deletion_that_a_second_broker_refused_is_not_done_by_the_first(night):
+    client = night.client
+    batch = client.submit(night.scenarios, scouts=False).batch
+    request = structs.replace(rq.Delete(batch), ticket=client.request(rq.GetTicket()).ticket)
+    first = client.session._brokers._brokers[0].name
+    night.fleet.pause(first)
+    try:
+        with pytest.raises(Refused, match="nothing was deleted"):
+            client.request(request)
+        client.cancel(batch)
+    finally:
+        night.fleet.resume(first)
+    with pytest.raises(Refused, match="nothing was deleted"):
+        client.request(request)
+    assert client.wait(batch)[0].state == "cancelled"
+
+
+def test_two_people_on_one_account_get_two_names_and_each_their_own_last(night, tmp_path):
+    company = night.client.check(night.scenarios).jobs[0].customer
+    invitation = convoy(
+        "invite", "customer", company, "--uses", 2, profile=night.fleet.operator_profile
+    ).stdout
+    profiles, batches = [tmp_path / "one.toml", tmp_path / "two.toml"], []
+    for profile in profiles:
+        for _ in range(2):  # a repeat keeps the name
+            convoy("join", invitation, "-o", profile)
+        batches.append(
+            json.loads(convoy("submit", *night.scenarios, "--json", profile=profile).stdout)["batch"]
+        )
+    lasts = [json.loads(convoy("status", "last", "--json", profile=p).stdout)["runs"][0] for p in profiles]
+    assert [run["batch"] for run in lasts] == batches
+    assert lasts[0]["submitted_by"] != lasts[1]["submitted_by"]
+    by_name = json.loads(convoy("status", lasts[0]["name"], "--json", profile=profiles[0]).stdout)
+    assert by_name["runs"][0]["batch"] == batches[0]
+    for batch in batches:
+        convoy("cancel", batch, profile=profiles[1])
+    assert f"by {lasts[1]['submitted_by']}" in night.convoy("status", lasts[0]["id"]).stdout
+
+
+def test_a_key_holds_however_the_path_is_spelt(night):
+    file, profile = night.scenarios[0], night.fleet.profile
+    replies = [
+        convoy("submit", path, "--key", "night", "--json", profile=profile, cwd=file.parent).stdout
+        for path in (file, file.name, ".", f"../{file.parent.name}/{file.name}")
+    ]
+    (batch,) = {json.loads(reply)["batch"] for reply in replies}
+    assert "other options" in night.convoy("submit", file, "--key", "night", "--no-scouts", expect=2).stderr
+    night.client.cancel(batch)
