@@ -62,6 +62,7 @@ class RunStatus(Struct):
     steps_per_s: float | None = None  # lately
     expected_steps_per_s: float | None = None  # over the rest of the run, if its hosts stay as busy
     uncrowded_steps_per_s: float | None = None  # if it waits for CPU: what it might make otherwise
+    confirmed_step: int | None = None  # if set, later rows rest on an unconfirmed snapshot and are not served
     submitted_by: str | None = None  # these three come from the directory, and are in no run's log
     cancelled_by: str | None = None
     cancelled_at: float | None = None
