@@ -20,12 +20,13 @@ MAY_IMPORT = {
     "master": BASE,
     "broker": BASE | {"log", "master"},
     "host": BASE | {"fmi", "vault"},
+    "judge": BASE,
     "client": BASE,
     "examples": BASE,
     "reference": BASE | {"client", "fmi"},
     "checker": set(),
     "fleet": BASE | {"checker", "client", "examples", "host", "broker"},
-    "web": BASE | {"client"},
+    "web": BASE | {"client", "judge"},
 }
 INPUT_AND_OUTPUT = {"asyncio", "socket", "time", "os", "sqlite3", "threading", "subprocess"}
 

@@ -52,9 +52,9 @@ def test_each_signals_first_difference_is_found_across_batches(monkeypatch):
     found = compared(result(), result([(8, 0, 8.5), (9, 0, 7.0), (5, 1, -(2**63)), (7, 2, ["a", "c"])]))
     assert found.verdict == "different"
     assert found.differences == [
-        Difference("u.count", 5, 0.5, 5, -(2**63), 1, float(2**63 + 5)),
-        Difference("u.words", 7, 7 * 0.1, ["a", "b"], ["a", "c"], 1, None),
-        Difference("u.x", 8, 0.8, 8.0, 8.5, 2, 2.0),
+        Difference("u.count", 5, 0.5, 5, -(2**63), 1, float(2**63 + 5), 1.0, 1, 5),
+        Difference("u.words", 7, 7 * 0.1, ["a", "b"], ["a", "c"], 1, None, 1.0, 1, 7),
+        Difference("u.x", 8, 0.8, 8.0, 8.5, 2, 2.0, 2 / 9, 2, 8),
     ]
 
 

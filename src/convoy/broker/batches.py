@@ -18,6 +18,7 @@ class Slot(Struct, frozen=True, array_like=True):
     size_bytes: int  # of its log at the end, without compression
     members: tuple[str, ...]  # its log's first members
     units: Raw  # an encoded dict of each unit's model
+    has_rules: bool = False  # checks or figures
 
 
 class Details(Struct, frozen=True):

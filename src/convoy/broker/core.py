@@ -22,6 +22,7 @@ from convoy.broker.placement import fill
 from convoy.broker.submission import Submissions
 from convoy.broker.tasks import Future, Tasks
 from convoy.broker.tickets import Overtaken, Tickets
+from convoy.broker.verdicts import FOLLOW_S, Verdicts
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY
@@ -104,6 +105,7 @@ class Broker:
         self._submissions = Submissions(cluster, random)
         self._tickets = Tickets(cluster, random)
         self._desk = Desk(cluster)
+        self.verdicts = Verdicts(cluster)
         self._office = Office(cluster, self._tickets)
         masters.is_over = held.is_over
 
@@ -118,6 +120,7 @@ class Broker:
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(30.0, self.held.sweep)
         self._tasks.repeat(10.0, self._desk.expire)
+        self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
 
     def stop(self) -> Future[None]:
         """Hand every log over to another broker. Done when it is safe to exit without delaying a run."""
@@ -257,6 +260,8 @@ class Broker:
                 return await self.held.read_rows(question)
             case peer_wire.ReadJob():
                 return self.held.read_job(question)
+            case peer_wire.Judge():
+                return await self.verdicts.judge(question.case)
             case peer_wire.Store():
                 return await self.held.store(question)
             case peer_wire.Propose():
@@ -347,6 +352,9 @@ class Broker:
                 return await desk.rows(customer, request)
             case rq.GetJob():
                 return await desk.job(customer, request)
+            case rq.GetVerdicts():
+                await desk.require_runs(customer, request.last_steps)
+                return await self.verdicts.answer(request)
             case rq.GetRunIds():
                 return await desk.run_ids(customer, request)
             case rq.GetBatches():

@@ -6,6 +6,7 @@ refused in the same words as one that does not exist.
 
 import statistics
 import time
+from collections.abc import Iterable
 from typing import Any
 
 import msgspec
@@ -34,6 +35,10 @@ _DAY_S = 86_400
 
 def customer_of(who: Identity) -> str | None:
     return None if who.role == "operator" else who.company
+
+
+def _not_a_run(batch: str) -> Refused:
+    return Refused(f"{batch} is a batch; name one of its runs, such as {batches.run_id(batch, 0)}")
 
 
 class Desk:
@@ -179,6 +184,11 @@ class Desk:
         data = await self._read(customer, ReadJob(request.run), bytes)
         return rq.RunJob(msgspec.msgpack.decode(data, type=Job))
 
+    async def require_runs(self, customer: str | None, runs: Iterable[str]) -> None:
+        for run in runs:
+            if await self._existing(customer, run) != [run]:
+                raise _not_a_run(run)
+
     async def rows(self, customer: str | None, request: rq.GetRows) -> rq.Rows:
         if not 0 <= request.first_step <= limits.STEPS + 1:
             raise Refused(f"a run has no step {request.first_step}")
@@ -207,7 +217,7 @@ class Desk:
                 down = [name for name in members if name not in cluster.peers.ready()]
                 raise Unavailable(f"run {run} cannot be read now; waiting for {', '.join(down or members)}")
             await cluster.tasks.sleep(_RETRY_S)
-        raise Refused(f"{run} is a batch; name one of its runs, such as {batches.run_id(run, 0)}")
+        raise _not_a_run(run)
 
     # Ending
 

@@ -17,6 +17,7 @@ from convoy.broker.directory import Directory
 from convoy.broker.disk import Damaged
 from convoy.broker.disk_driver import DiskDriver
 from convoy.broker.garbage import Collector
+from convoy.broker.judge_driver import JudgeDriver
 from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
 from convoy.broker.monitoring import Monitor
 from convoy.broker.standing import Standing, dismissal
@@ -78,11 +79,16 @@ class Service:
         )  # fmt: skip
         self._peers.broker = self._hosts.broker = self._clients.broker = broker
         self._monitor = Monitor(broker)
+        self._judge = JudgeDriver(config.name, config.data, self._ask)
+        broker.verdicts.judge = self._judge.judge
         self._dashboard = dashboard(
             self._credentials,
-            lambda who, request: outcome(broker.ask(who, request)),
+            self._ask,
             lambda certificate: self._server is None or self._server.is_revoked(certificate),
         )
+
+    async def _ask(self, who: Identity, request: AnyRequest) -> Reply:
+        return await outcome(self.broker.ask(who, request))
 
     async def run(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set, then hand over and close."""
@@ -101,6 +107,7 @@ class Service:
             self.directory_changed(self.broker.cluster.directory)
             log.info("listening", extra={"broker": self._config.name, "address": self._server.address})
             jobs += map(asyncio.create_task, (self._disk.run(), self._tick(), self._stop_on(stop)))
+            jobs.append(asyncio.create_task(self._judge.sweep(self.broker.cluster.directory)))
             done, _ = await asyncio.wait(jobs, return_when=asyncio.FIRST_COMPLETED)
             for job in done:
                 job.result()

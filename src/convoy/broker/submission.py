@@ -70,6 +70,7 @@ class _Run(Struct, gc=False):
     steps: int
     result_bytes: int
     units: bytes
+    has_rules: bool
 
 
 class Submissions:
@@ -234,7 +235,7 @@ class Submissions:
         def place(run: _Run) -> None:
             size_bytes = run.result_bytes + len(run.job)
             members = placer.place(batches.run_id(batch, len(slots)), size_bytes)
-            slots.append(Slot(run.name, run.steps, size_bytes, members, Raw(run.units)))
+            slots.append(Slot(run.name, run.steps, size_bytes, members, Raw(run.units), run.has_rules))
 
         await cluster.tasks.sliced(runs, 200, place)
         return slots
@@ -310,4 +311,6 @@ def _encode(job: Job) -> _Run:
         unit.name: f"{group.supplier}/{unit.model}" for group in plan.groups for unit in group.spec.units
     }
     units = msgspec.msgpack.encode({name: models[name] for name in plan.units})
-    return _Run(data, plan.name, plan.steps, (plan.steps + 1) * plan.row_cells * CELL_BYTES, units)
+    return _Run(
+        data, plan.name, plan.steps, (plan.steps + 1) * plan.row_cells * CELL_BYTES, units, bool(plan.rules)
+    )

@@ -1,24 +1,25 @@
-"""What changed between two runs: in what was asked, and in the bits that came out."""
+"""What changed between two runs: in what was asked, and in the values that came out."""
 
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any, Literal
+from typing import Literal
 
-import numpy as np
-import pyarrow as pa
 from msgspec import Struct
 
-from convoy.client import columns
+from convoy.client.distances import Difference as Difference
+from convoy.client.distances import differences
 from convoy.client.manifest import ConnectionManifest, ScenarioManifest, describe
 from convoy.client.result import Result
+from convoy.client.tolerances import Tolerances
 from convoy.scenario import patterns
 from convoy.scenario.definition import at
 from convoy.scenario.wording import listed
 from convoy.wire.status import RunStatus
 
-Verdict = Literal["identical", "different", "incomplete", "not comparable", "only before", "only after"]
-
-_PIECES_A_BATCH = 8  # so that both sides' pieces stay in the CPU's cache
+Verdict = Literal[
+    "identical", "within tolerance", "different", "incomplete", "not comparable", "only before", "only after"
+]
+ALIKE: tuple[Verdict, ...] = ("identical", "within tolerance")
 
 
 class Change(Struct, frozen=True):
@@ -27,20 +28,8 @@ class Change(Struct, frozen=True):
     after: str | None
 
 
-class Difference(Struct):
-    """Where one signal first differs, and by how much at most."""
-
-    signal: str
-    step: int
-    time_s: float
-    before: Any
-    after: Any
-    rows: int = 0  # that differ
-    largest: float | None = None  # None for text
-
-
 class Comparison(Struct):
-    """`incomplete`: the saved rows are the same, but a run did not finish, or not all signals are in both."""
+    """`incomplete`: the saved rows are alike, but a run did not finish, or not all signals are in both."""
 
     name: str
     before: str | None  # the runs' ids
@@ -50,6 +39,23 @@ class Comparison(Struct):
     models: list[Change] = []
     changes: list[Change] = []
     differences: list[Difference] = []  # the earliest first
+
+    @property
+    def furthest(self) -> Difference | None:
+        """The signal that moved most, of those outside their tolerance if there are any."""
+        return max(self.differences, key=lambda each: (each.rows_outside > 0, each.moved), default=None)
+
+
+def ranked(comparisons: Sequence[Comparison]) -> list[Comparison]:
+    """Those that differ come first and those that are alike last, each by how far they moved."""
+    return sorted(
+        comparisons,
+        key=lambda each: (
+            each.verdict != "different",
+            each.verdict in ALIKE,
+            -(each.furthest.moved if each.furthest else -1),
+        ),
+    )
 
 
 def paired(
@@ -75,8 +81,12 @@ def compare(
     result_of: Callable[[RunStatus], Result],
     signals: Sequence[str] = (),
     same_rows: bool = False,
+    tolerances: Tolerances | None = None,
 ) -> Comparison:
-    """Compares bits, so 0.0 and -0.0 differ. Both results are streamed, unless they have the `same_rows`."""
+    """Where there is no tolerance it compares bits, so 0.0 and -0.0 differ.
+
+    Both results are streamed, unless they have the `same_rows`.
+    """
     if before is None or after is None:
         run = before or after
         assert run is not None
@@ -102,12 +112,20 @@ def compare(
         apart = set(names).difference(common)
         own = (listed(name for name in of_run if name in apart) or None for of_run in kinds)
         found.changes.append(Change("signals", *own))
+    variables = {column.name: column.variable for column in old.columns}
+    tolerances = tolerances or Tolerances()
+    allowed = {name: tolerances.of(name, variables[name], old.plan.step_s) for name in common}
     if old.plan.step_s != new.plan.step_s or not common:
         return found
     found.rows = min(len(old.steps), len(new.steps))
-    found.differences = [] if same_rows else _differences(old, new, common)
+    found.differences = [] if same_rows else differences(old, new, allowed)
     whole = before.state == after.state == "finished" and old.steps == new.steps and common == names
-    found.verdict = "different" if found.differences else "identical" if whole else "incomplete"
+    if any(each.rows_outside for each in found.differences):
+        found.verdict = "different"
+    else:
+        found.verdict = (
+            "incomplete" if not whole else "within tolerance" if found.differences else "identical"
+        )
     return found
 
 
@@ -148,45 +166,3 @@ def _wiring(connection: ConnectionManifest) -> str:
     return text + (
         ", factor = {!r}, offset = {!r}".format(*connection.conversion) if connection.conversion else ""
     )
-
-
-def _differences(old: Result, new: Result, names: Sequence[str]) -> list[Difference]:
-    found: dict[str, Difference] = {}
-    batch_rows = max(min(old.batch_rows, new.batch_rows) // _PIECES_A_BATCH, 1)
-    laid_out_alike = old.columns == new.columns
-    for index, pieces in enumerate(zip(old.cells(batch_rows), new.cells(batch_rows), strict=False)):
-        if laid_out_alike and np.array_equal(*pieces):
-            continue
-        first, second = map(Result.record_batch, (old, new), pieces, [index * batch_rows] * 2)
-        rows = min(len(first), len(second))
-        for name in names:
-            before, after = first.column(name)[:rows], second.column(name)[:rows]
-            differing, largest = _unequal(columns.flat(before), columns.flat(after), rows)
-            if not len(differing):
-                continue
-            if name not in found:
-                row = int(differing[0])
-                step = index * batch_rows + row
-                found[name] = Difference(
-                    name, step, step * old.plan.step_s, before[row].as_py(), after[row].as_py()
-                )
-            found[name].rows += len(differing)
-            if largest is not None:
-                found[name].largest = max(found[name].largest or 0.0, largest)
-    return sorted(found.values(), key=lambda difference: difference.step)
-
-
-def _unequal(before: pa.Array, after: pa.Array, rows: int) -> tuple[Any, float | None]:
-    """The rows that differ, and the largest distance between numbers."""
-    if not len(before):
-        return (), None
-    if columns.is_text(before):
-        unequal = np.array([a != b for a, b in zip(before.to_pylist(), after.to_pylist(), strict=True)])
-        return np.flatnonzero(unequal.reshape(rows, -1).any(axis=1)), None
-    a, b = columns.numbers(before), columns.numbers(after)
-    unequal = a.view(f"u{a.itemsize}") != b.view(f"u{a.itemsize}")
-    high, low = np.maximum(a[unequal], b[unequal]), np.minimum(a[unequal], b[unequal])
-    wide = np.float64 if a.dtype.kind == "f" else np.uint64  # in which a distance cannot overflow to below 0
-    with np.errstate(over="ignore"):
-        largest = float((high.astype(wide) - low.astype(wide)).max(initial=0))
-    return np.flatnonzero(unequal.reshape(rows, -1).any(axis=1)), largest

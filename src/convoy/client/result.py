@@ -16,6 +16,7 @@ from convoy.client.selection import Selection
 from convoy.errors import ConvoyError
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.plan import Plan
+from convoy.scenario.tables import all_rows
 
 if TYPE_CHECKING:
     import pandas
@@ -48,6 +49,9 @@ class Result:
         self.columns = selection.columns(plan)
         self.steps = selection.steps(plan, last_step)
         self.schema: pa.Schema = columns.schema(self.columns)
+        self.has_table_columns = any(
+            column.cell >= plan.row_cells and column.variable.cells for column in self.columns
+        )
         self._blocks = blocks
         self._digest: str | None = None
 
@@ -132,6 +136,8 @@ class Result:
             if first_step > wanted.start:
                 break
             rows = np.frombuffer(data, "<u8").reshape(count, self.plan.row_cells)
+            if self.has_table_columns:
+                rows = np.hstack([rows, all_rows(self.plan, first_step, count)])
             piece = rows[wanted.start - first_step : wanted.stop - first_step : wanted.step]
             wanted = wanted[len(piece) :]
             yield piece

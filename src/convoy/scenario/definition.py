@@ -8,6 +8,7 @@ from msgspec import Struct, field
 
 from convoy.errors import Refused
 from convoy.scenario.interface import Value
+from convoy.scenario.rules import Rules
 from convoy.scenario.wording import printable
 
 CONSTANTS = "constants"
@@ -57,6 +58,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     connections: tuple[Wire, ...] = ()
     tables: dict[str, Series] = {}
     keep: tuple[str, ...] | None = None  # None keeps every output
+    rules: Rules | None = None
 
 
 @contextmanager

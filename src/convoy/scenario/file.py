@@ -1,6 +1,7 @@
 """Reading scenario files, with the tables and sweeps that they name."""
 
 from collections.abc import Iterable
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +12,7 @@ from convoy.errors import Refused
 from convoy.scenario import form, limits, plain, sweep, table_file, toml_file
 from convoy.scenario.definition import CONSTANTS, Series, Unit, Wire, at
 from convoy.scenario.definition import Scenario as Scenario
+from convoy.scenario.rules import Check, Figure, Rules
 from convoy.scenario.sweep import Case, SweepEntry
 from convoy.scenario.table_file import TableEntry
 from convoy.scenario.wording import quoted
@@ -34,6 +36,8 @@ class _VehicleFile(Struct):
     constants: dict[str, Any] = {}
     keep: tuple[str, ...] | None = None
     sweep: SweepEntry | None = None
+    checks: dict[str, Check] = {}
+    figures: dict[str, Figure] = {}
 
 
 class _SweepFile(Struct):
@@ -42,6 +46,8 @@ class _SweepFile(Struct):
     step: float | None = None  # these three stand in for the base's
     stop: float | None = None
     keep: tuple[str, ...] | None = None
+    checks: dict[str, Check] = {}  # these two are added to the base's
+    figures: dict[str, Figure] = {}
 
 
 def load(path: Path) -> list[Scenario]:
@@ -60,23 +66,41 @@ def load_all(paths: Iterable[Path]) -> list[Scenario]:
     return scenarios
 
 
+def load_rules(path: Path) -> Rules:
+    """The checks and figures of a scenario, of a sweep, or of a file that holds nothing else."""
+    document = toml_file.parse(path)
+    if "base" in document or "units" in document:
+        file, _ = _read(path, document)
+        rules = Rules(file.checks, file.figures)
+    else:
+        rules = toml_file.convert(document, Rules, path)
+    if not rules:
+        raise Refused(f"{path}: has no [checks.NAME] and no [figures.NAME]")
+    return rules
+
+
+def _read(path: Path, document: dict[str, Any]) -> tuple[_VehicleFile, Path]:
+    """The vehicle with what a sweep file changes in it, and the vehicle's own file."""
+    if "base" not in document:
+        return toml_file.convert(document, _VehicleFile, path), path
+    outer = toml_file.convert(document, _SweepFile, path)
+    with at(f"{path}: base"):
+        file = toml_file.read(outer.base, _VehicleFile)
+        if file.sweep:
+            raise Refused(f"{outer.base} has a sweep of its own")
+    for key in document.keys() - {"base"}:
+        value = getattr(outer, key)
+        setattr(file, key, getattr(file, key) | value if isinstance(value, dict) else value)
+    return file, outer.base
+
+
 def _load(path: Path, tables_read: _TablesRead) -> list[Scenario]:
     if path.suffix.lower() in (".ssp", ".ssd"):
         raise Refused(f"{path}: is an SSP file; make a scenario of it with convoy import")
     name = path.stem if path.suffix.lower() == ".toml" else path.name
-    document = toml_file.parse(path)
-    if "base" in document:
-        outer = toml_file.convert(document, _SweepFile, path)
-        with at(f"{path}: base"):
-            file = toml_file.read(outer.base, _VehicleFile)
-            if file.sweep:
-                raise Refused(f"{outer.base} has a sweep of its own")
-            vehicle = _Vehicle(file, outer.base, tables_read)
-        for key in document.keys() - {"base"}:
-            setattr(file, key, getattr(outer, key))
-    else:
-        file = toml_file.convert(document, _VehicleFile, path)
-        vehicle = _Vehicle(file, path, tables_read)
+    file, vehicle_path = _read(path, toml_file.parse(path))
+    with nullcontext() if vehicle_path == path else at(f"{path}: base"):
+        vehicle = _Vehicle(file, vehicle_path, tables_read)
     if file.sweep is None:
         return [vehicle.scenario(Case(name, str(path), ()))]
     cases = sweep.cases(file.sweep, sweep.Keys(file.units, file.tables, vehicle.constants), name, path)
@@ -103,8 +127,10 @@ class _Vehicle:
                 parameters = plain.flattened(entry.parameters)
             self._units[name] = Unit(entry.model, parameters, entry.version, entry.platform)
         wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
-        for wire in file.connections:
-            producer, _, column = wire.source.partition(".")
+        self._rules = Rules(file.checks, file.figures)
+        kept = (name for name in file.keep or () if "*" not in name and "?" not in name)
+        for signal in (*(wire.source for wire in file.connections), *self._rules.signals(), *kept):
+            producer, _, column = signal.partition(".")
             if producer in wired:
                 wired[producer][column] = None
         self._columns = {name: tuple(columns) for name, columns in wired.items()}
@@ -155,6 +181,7 @@ class _Vehicle:
                 file.connections,
                 tables,
                 file.keep,
+                self._rules or None,
             )
             form.check(scenario)
         return scenario

@@ -9,6 +9,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from convoy.scenario.interface import Value, Variable, VariableType
+from convoy.scenario.rules import Rules
 
 
 class Feed(Struct, frozen=True, omit_defaults=True):
@@ -135,9 +136,10 @@ class Plan(Struct, frozen=True):
     units: tuple[str, ...]  # in the file's order
     groups: tuple[Group, ...]  # in the order of their stages
     tables: tuple[Table, ...]
-    columns: tuple[Column, ...]  # the kept outputs, in the result's order
+    columns: tuple[Column, ...]  # the kept outputs and then the kept columns of tables
     connections: tuple[Connection, ...]
     stated: Stated = field(default_factory=Stated)
+    rules: Rules = field(default_factory=Rules)
 
     @property
     def row_cells(self) -> int:

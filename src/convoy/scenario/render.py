@@ -29,6 +29,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         connections=tuple(_wire(each, each.target in converted) for each in plan.connections),
         tables={table.name: _series(table, stated.column_units) for table in plan.tables},
         keep=tuple(column.name for column in plan.columns) or None,
+        rules=plan.rules or None,
     )
 
 

@@ -2,13 +2,16 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from convoy.errors import Refused
-from convoy.scenario import form, limits, parameters, patterns, timing, wiring
+from convoy.scenario import checks, form, limits, parameters, patterns, timing, wiring
 from convoy.scenario.catalogue import Catalogue, Entry
 from convoy.scenario.definition import Scenario, Unit, at, placed
 from convoy.scenario.interface import Interface, Value, Variable
 from convoy.scenario.layout import Layout, Member
 from convoy.scenario.plan import Connection, Group, Plan, Stated, Table
+from convoy.scenario.table_columns import table_columns
 from convoy.scenario.wording import listed
 
 
@@ -75,6 +78,12 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
     stated = Stated(
         tuple(wire.target for wire in scenario.connections if wire.convert),
         {
+            f"{name}.{column}": unit
+            for name, table in scenario.tables.items()
+            for column, unit in zip(table.columns, table.column_units, strict=False)
+            if unit
+        }
+        | {
             c.wire.source: c.output.unit
             for c in couplings.values()
             if c.output.unit and c.producer not in entries
@@ -89,10 +98,13 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
             said for each in members for said in timing.remarks(scenario.step_s, each.name, each.interface)
         ),
     )
-    return Plan(
+    plan = Plan(
         scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns,
         connections, stated,
     )  # fmt: skip
+    if scenario.rules:
+        checks.resolve(plan := replace(plan, rules=scenario.rules), scenario.rules)
+    return _with_kept_tables(plan, scenario)
 
 
 def _parameters(name: str, unit: Unit, entry: Entry) -> tuple[dict[str, Value], dict[str, Value]]:
@@ -136,7 +148,23 @@ def _kept(scenario: Scenario, members: list[Member]) -> set[str] | None:
         if not scenario.keep:
             raise Refused("is empty, so the result would hold nothing; remove it to keep every output")
         names = [f"{each.name}.{variable.name}" for each in members for variable in each.interface.outputs]
-        return patterns.select(scenario.keep, names)
+        kept = patterns.select([each for each in scenario.keep if not _is_of_table(each, scenario)], names)
+    known, judged = set(names), scenario.rules.signals() if scenario.rules else ()
+    return kept | {checks.column_name(signal, known) for signal in judged}
+
+
+def _is_of_table(pattern: str, scenario: Scenario) -> bool:
+    """A table's columns are kept only if it is named, so `*` still means every output."""
+    return pattern.partition(".")[0] in scenario.tables
+
+
+def _with_kept_tables(plan: Plan, scenario: Scenario) -> Plan:
+    if not (wanted := [each for each in scenario.keep or () if _is_of_table(each, scenario)]):
+        return plan
+    columns = {column.name: column for column in table_columns(plan)}
+    with at("keep"):
+        kept = patterns.select(wanted, columns)
+    return replace(plan, columns=(*plan.columns, *(each for each in columns.values() if each.name in kept)))
 
 
 def unconnected_inputs(plans: Sequence[Plan], models: Sequence[Interface]) -> list[str]:

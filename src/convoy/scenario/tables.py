@@ -9,7 +9,7 @@ from convoy.errors import Refused
 from convoy.scenario import limits, parameters
 from convoy.scenario.definition import Series, at
 from convoy.scenario.interface import Variable, VariableType
-from convoy.scenario.plan import Table
+from convoy.scenario.plan import Plan, Table
 from convoy.scenario.wording import quoted
 
 # k * step_s can fall just short of a table's time that means the same instant: 3 * 0.3 < 0.9.
@@ -36,6 +36,12 @@ def table_rows(table: Table, step_s: float, first_step: int, count: int) -> byte
         elif kind != "Float64":
             cells[:, column] = held[:, column]
     return rows.tobytes()
+
+
+def all_rows(plan: Plan, first_step: int, count: int) -> NDArray[np.uint64]:
+    """The rows of all a plan's tables, side by side."""
+    rows = (table_rows(table, plan.step_s, first_step, count) for table in plan.tables)
+    return np.hstack([np.frombuffer(each, "<u8").reshape(count, -1) for each in rows])
 
 
 def checked(name: str, series: Series, inputs: dict[str, list[Variable]], step_s: float, steps: int) -> Table:

@@ -4,6 +4,7 @@ import os
 import tempfile
 import threading
 import time
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 from urllib.parse import quote
@@ -120,7 +121,8 @@ class Api:
         return {"now": time.time(), "status": status, "forecast": outlook}
 
     def _series(self, client: Client, asked: _Plot) -> Struct:
-        from convoy.web.series import Plotter  # and with it numpy
+        from convoy.scenario.tables import all_rows  # and with it numpy
+        from convoy.web.series import Plotter
 
         status = _status(client, asked.id)
         if status.saved_step is None:
@@ -139,7 +141,13 @@ class Api:
         with self._readers:
             wanted = [known[name] for name in names]
             return self._plotter.series(
-                status.id, client.blocks_of(status.id), plan.row_cells, wanted, steps, stride
+                status.id,
+                client.blocks_of(status.id),
+                plan.row_cells,
+                wanted,
+                steps,
+                stride,
+                partial(all_rows, plan),
             )
 
     def _download(self, client: Client, asked: _Download) -> Response:
@@ -155,8 +163,8 @@ class Api:
             )
         with self._downloading, self._readers, tempfile.TemporaryDirectory(prefix="convoy-") as folder:
             draft = Path(folder, f"result.{asked.format}")
-            partial = result.write(draft).partial
-            name = destinations(draft.parent, [status.name + ".partial" * partial], asked.format)[0].name
+            in_part = result.write(draft).partial
+            name = destinations(draft.parent, [status.name + ".partial" * in_part], asked.format)[0].name
             descriptor, path = tempfile.mkstemp(prefix="convoy-download-")  # the broker deletes it
             os.close(descriptor)
             draft.chmod(0o600)

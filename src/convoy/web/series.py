@@ -1,25 +1,19 @@
 """Signals for a plot: every row if they fit, and otherwise the least and the greatest of each few."""
 
 import itertools
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
 
-from convoy.errors import Unavailable
+from convoy.judge.reader import NOTHING, Blocks, Cells, Reader, Tables, numbers
 from convoy.web.cache import Cache
 from convoy.web.outline import Signal
-
-Cells = NDArray[np.uint64]
-Blocks = Callable[[int], Iterable[tuple[int, int, bytes]]]
 
 CHUNK_ROWS = 8192
 _PLOTTED_BYTES = 96 << 20
 _SPARE_BYTES = 160 << 20
 _SPARE_CELLS = 256  # a row comes whole, so up to this width its other signals are kept, as they may be next
-_NOTHING: Cells = np.empty(0, np.uint64)
 
 
 class Trace(Struct, omit_defaults=True):
@@ -37,42 +31,6 @@ class Series(Struct):
     traces: list[Trace]
 
 
-class _Reader:
-    """Consecutive ranges of rows from one stream of blocks, which starts again only after a gap."""
-
-    def __init__(self, blocks: Blocks, row_cells: int) -> None:
-        self._open = blocks
-        self._row_cells = row_cells
-        self._blocks: Iterator[tuple[int, int, bytes]] = iter(())
-        self._step = -1  # of the first row in `_rest`
-        self._rest = _NOTHING
-
-    def read(self, first: int, end: int, cells: list[int]) -> Cells:
-        """One line a cell."""
-        if first != self._step:
-            self._blocks, self._step, self._rest = iter(self._open(first)), first, _NOTHING
-        columns = np.empty((len(cells), end - first), np.uint64)
-        while self._step < end:
-            if not len(self._rest):
-                first_step, count, data = next(self._blocks, (end, 0, b""))
-                if first_step > self._step:
-                    raise Unavailable(f"the row of step {self._step:,} did not arrive")
-                rows = np.frombuffer(data, "<u8").reshape(count, self._row_cells)
-                self._rest = rows[self._step - first_step :]
-            piece, self._rest = self._rest[: end - self._step], self._rest[end - self._step :]
-            columns[:, self._step - first :][:, : len(piece)] = piece.T[cells]
-            self._step += len(piece)
-        return columns
-
-
-def _numbers(cells: Cells, signal: Signal) -> NDArray[Any]:
-    if signal.type == "Float64":
-        return cells.view(np.float64)
-    if signal.type == "Float32":
-        return cells.astype(np.uint32).view(np.float32)
-    return cells if signal.type == "UInt64" else cells.view(np.int64)
-
-
 class Plotter:
     """Saved rows never change, so they are kept, by run, chunk and cell."""
 
@@ -81,7 +39,14 @@ class Plotter:
         self._spare: Cache[tuple[str, int, int], Cells] = Cache(spare_bytes)
 
     def series(
-        self, run: str, blocks: Blocks, row_cells: int, signals: Sequence[Signal], steps: range, stride: int
+        self,
+        run: str,
+        blocks: Blocks,
+        row_cells: int,
+        signals: Sequence[Signal],
+        steps: range,
+        stride: int,
+        tables: Tables | None = None,
     ) -> Series:
         """Points begin at multiples of `stride`, so they hold still while a plot pans or grows."""
         first, end = steps.start // stride * stride, steps.stop
@@ -89,14 +54,14 @@ class Plotter:
             return Series(first, first - 1, stride, [Trace(signal.name, []) for signal in signals])
         points = (end - 1 - first) // stride + 1
         lows, highs = np.full((len(signals), points), np.inf), np.full((len(signals), points), -np.inf)
-        reader, cells = _Reader(blocks, row_cells), [signal.cell or 0 for signal in signals]
+        reader, cells = Reader(blocks, row_cells, tables), [signal.cell or 0 for signal in signals]
         for base in range(first // CHUNK_ROWS * CHUNK_ROWS, end, CHUNK_ROWS):
             start, stop = max(base, first), min(base + CHUNK_ROWS, end)
             columns = self._chunk(run, reader, row_cells, cells, base, stop)
             cuts = np.maximum(np.arange(start // stride * stride, stop, stride) - start, 0)
             into = slice(at := (start - first) // stride, at + len(cuts))
             for signal, column, low, high in zip(signals, columns, lows, highs, strict=True):
-                values = _numbers(column[start - base : stop - base], signal)
+                values = numbers(column[start - base : stop - base], signal.type)
                 low[into] = np.minimum(low[into], np.minimum.reduceat(values, cuts))
                 high[into] = np.maximum(high[into], np.maximum.reduceat(values, cuts))
         traces = [
@@ -107,10 +72,10 @@ class Plotter:
 
     def _held(self, key: tuple[str, int, int]) -> Cells:
         held = [each for cache in (self._plotted, self._spare) if (each := cache.get(key)) is not None]
-        return max(held, key=len, default=_NOTHING)
+        return max(held, key=len, default=NOTHING)
 
     def _chunk(
-        self, run: str, reader: _Reader, row_cells: int, cells: list[int], base: int, stop: int
+        self, run: str, reader: Reader, row_cells: int, cells: list[int], base: int, stop: int
     ) -> list[Cells]:
         """These cells of the steps from `base`, at least up to `stop`."""
         columns = {cell: self._held((run, base, cell)) for cell in cells}

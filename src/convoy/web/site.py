@@ -1,18 +1,20 @@
 """What runs inside the broker: the login, the static files, and the way to the analyst."""
 
 import hashlib
+import os
 from collections.abc import Callable
 from importlib.resources import files
 from pathlib import PurePath
 
 import msgspec
 
-from convoy.web.liaison import AskBroker, Liaison
-from convoy.web.messages import failure, json_response
+from convoy.web.messages import Visit, failure, json_response
 from convoy.web.passes import COOKIE_S, Passes
 from convoy.wire.http import Request, Response
 from convoy.wire.identity import Certificate, Credentials, Denied, Identity
+from convoy.wire.liaison import AskBroker, Liaison
 
+_OPEN_ERRANDS = 16  # of one company
 _PUBLIC = frozenset({"login.html", "login.js", "base.css", "icon.svg"})
 _TYPES = {
     ".html": "text/html; charset=utf-8",
@@ -39,7 +41,7 @@ class Site:
     ) -> None:
         self._name = broker.identity.name
         self._passes = Passes(broker, is_revoked)
-        self._liaison = Liaison(ask)
+        self._liaison = Liaison(["convoy.web.analyst"], ask, Response, _discard)
         self._files = {file.name: file.read_bytes() for file in (files("convoy.web") / "static").iterdir()}
         # Browsers keep cookies by host and not by port, and one host may lead to several clusters.
         self._cookie = f"convoy-{hashlib.sha256(broker.ca.signature).hexdigest()[:8]}"
@@ -71,8 +73,15 @@ class Site:
         if path == "/api/session":
             return json_response({"user": who, "broker": self._name})
         if path.startswith("/api/"):
-            return await self._liaison.answer(who, request)
+            return await self._ask_analyst(who, request)
         return failure(404, "there is no such page")
+
+    async def _ask_analyst(self, who: Identity, request: Request) -> Response:
+        if self._liaison.errands_of(who.company) >= _OPEN_ERRANDS:
+            return failure(429, f"{who.company} has {_OPEN_ERRANDS} requests open on this broker")
+        visit = Visit(request.path, request.query, "gzip" in request.headers.get("accept-encoding", ""))
+        response = await self._liaison.run(who, visit)
+        return response or failure(503, "the dashboard's process ended; it starts again")
 
     def _file(self, name: str, status: int = 200) -> Response:
         return Response(status, self._files[name], _TYPES[PurePath(name).suffix])
@@ -98,3 +107,8 @@ class Site:
         response = json_response({})
         response.headers["Set-Cookie"] = cookie
         return response
+
+
+def _discard(response: Response) -> None:
+    if response.file:
+        os.unlink(response.file)

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Raw, Struct
 
+from convoy.wire.verdicts import Case
+
 State = Literal["up", "starting", "stopping", "disk failed"]
 
 
@@ -80,13 +82,19 @@ class ReadRows(Part):
     digest_steps: int = 0
 
 
+class Judge(Part):
+    """Answer: Judgement."""
+
+    case: Case
+
+
 class AtRisk(Part):
     """Answer: the logs here that cannot go on safely without these brokers."""
 
     lost: list[str]
 
 
-Question = Store | Propose | Survey | ReadJob | ReadRows | AtRisk
+Question = Store | Propose | Survey | ReadJob | ReadRows | Judge | AtRisk
 
 
 class Ask(Part):

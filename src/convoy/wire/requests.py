@@ -15,12 +15,15 @@ from msgspec import Meta, Raw, Struct
 from convoy.errors import Refused
 from convoy.scenario import limits
 from convoy.scenario.interface import Interface
+from convoy.scenario.rules import Rules
 from convoy.wire.records import Job
 from convoy.wire.status import HostStatus, RunStatus
+from convoy.wire.verdicts import Judgement
 
 MAX_BATCH_BYTES = 1 << 30  # of a batch's scenarios with their tables, before compression
 MAX_PAGE_BYTES = 8 << 20
 MAX_DIGEST_BYTES = 32 << 20  # of the rows in one digest
+MAX_JUDGED_RUNS = 50  # in one request
 MAX_OPEN_REQUESTS = 64  # on one connection
 
 
@@ -274,6 +277,18 @@ class Rows(Reply):
     sha256: bytes = b""  # in place of blocks: of the unpacked rows that `digest_steps` asked for
 
 
+class GetVerdicts(Request):
+    """Judge the rows of each run up to a step that status has shown. Reply: Verdicts."""
+
+    last_steps: dict[str, int]  # by run
+    rules: Rules | None = None  # instead of each run's own
+    plots: bool = False
+
+
+class Verdicts(Reply):
+    judgements: list[Judgement]  # in the order of the runs
+
+
 # Ending
 
 
@@ -352,11 +367,11 @@ class SetMetricsToken(Change):
 
 CustomerRequest = (
     Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows
-    | GetRunIds | GetTicket | Cancel | Delete
+    | GetRunIds | GetVerdicts | GetTicket | Cancel | Delete
 )  # fmt: skip
 OperatorRequest = AddBroker | RemoveBroker | Override | SetRetention | Invite | Revoke | SetMetricsToken
 AnyRequest = CustomerRequest | OperatorRequest
 AnyReply = (
     Failure | Done | Submitted | Checked | Statuses | Batches | Models | Hosts | BrokerList | RunJob | Rows
-    | RunIds | Issued | Void
+    | RunIds | Verdicts | Issued | Void
 )  # fmt: skip

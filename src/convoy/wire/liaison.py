@@ -1,4 +1,4 @@
-"""The broker's end of the line to its analyst, which lives only while somebody is looking."""
+"""The broker's end of the line to a child that runs its errands, and lives only while there are some."""
 
 import asyncio
 import contextlib
@@ -7,34 +7,44 @@ import os
 import socket
 import subprocess
 import sys
-from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
 
-from convoy.web.messages import LENGTH, Answer, Ask, Errand, Told, failure, frame
-from convoy.wire.http import Request, Response
+from convoy.wire.errands import LENGTH, Answer, Ask, Errand, Told, frame, raw
 from convoy.wire.identity import Identity
 from convoy.wire.requests import AnyRequest, Failure, Reply
+
+T = TypeVar("T")
 
 AskBroker = Callable[[Identity, AnyRequest], Awaitable[Reply]]
 
 IDLE_S = 600.0
-OPEN_ERRANDS = 16  # of one company
 _READ_BUFFER_BYTES = 1 << 20
 _decode = msgspec.msgpack.Decoder(Ask | Answer).decode
 
 
-class _Open(NamedTuple):
+class _Open(NamedTuple, Generic[T]):
     who: Identity
-    response: asyncio.Future[Response]
+    answer: asyncio.Future[T | None]
 
 
-class Liaison:
-    def __init__(self, ask: AskBroker) -> None:
+class Liaison(Generic[T]):
+    def __init__(
+        self,
+        command: Sequence[str],
+        ask: AskBroker,
+        answer_type: type[T],
+        discard: Callable[[T], None] = lambda _: None,
+    ) -> None:
+        """`command` is a module and its arguments. `discard` gets the answers for which nobody waits."""
+        self._command = command
         self._ask = ask
+        self._decode = msgspec.msgpack.Decoder(answer_type | None).decode
+        self._discard = discard
         self._numbers = itertools.count()
-        self._open: dict[int, _Open] = {}
+        self._open: dict[int, _Open[T]] = {}
         self._line: asyncio.Future[asyncio.StreamWriter] | None = None
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -43,26 +53,28 @@ class Liaison:
             ours, theirs = socket.socketpair()
             with theirs:  # Popen uses vfork; the event loop's own way would copy the broker's page tables
                 process = subprocess.Popen(
-                    [sys.executable, "-P", "-m", "convoy.web.analyst"],
+                    [sys.executable, "-P", "-m", *self._command],
                     stdin=theirs.fileno(),
-                    env=os.environ | {"MALLOC_ARENA_MAX": "2"},
+                    env=os.environ | {"MALLOC_ARENA_MAX": "2", "OPENBLAS_NUM_THREADS": "1"},
                 )
             self._line = asyncio.get_running_loop().create_future()
             self._spawn(self._listen(process, ours, self._line))
         return self._line
 
-    async def answer(self, who: Identity, request: Request) -> Response:
-        writer = await asyncio.shield(self.start())
-        if sum(each.who.company == who.company for each in self._open.values()) >= OPEN_ERRANDS:
-            return failure(429, f"{who.company} has {OPEN_ERRANDS} requests open on this broker")
-        number = next(self._numbers)
-        self._open[number] = errand = _Open(who, asyncio.get_running_loop().create_future())
+    async def run(self, who: Identity, task: object) -> T | None:
+        """The child's answer, or None if it failed or ended. The next errand starts it again."""
+        line, number = self.start(), next(self._numbers)
+        self._open[number] = errand = _Open[T](who, asyncio.get_running_loop().create_future())
         try:
-            gzip = "gzip" in request.headers.get("accept-encoding", "")
-            writer.write(frame(Errand(number, request.path, request.query, gzip)))
-            return await errand.response
+            writer = await asyncio.shield(line)
+            if not writer.is_closing():
+                writer.write(frame(Errand(number, raw(task))))
+            return await errand.answer
         finally:
             del self._open[number]
+
+    def errands_of(self, company: str) -> int:
+        return sum(each.who.company == company for each in self._open.values())
 
     def _spawn(self, work: Awaitable[None]) -> None:
         task = asyncio.ensure_future(work)
@@ -83,23 +95,23 @@ class Liaison:
                     if isinstance(message, Ask):
                         self._spawn(self._relay(message, writer))
                     else:
-                        self._deliver(message.errand, message.response)
+                        self._deliver(message.errand, self._decode(message.value))
         finally:
             self._line = None
             writer.close()  # at which it exits, as it does if the broker is killed
             for number in self._open:
-                self._deliver(number, failure(503, "the dashboard's process ended; it starts again"))
+                self._deliver(number, None)
         while process.poll() is None:
             await asyncio.sleep(0.2)
 
-    def _deliver(self, number: int, response: Response) -> None:
-        if (errand := self._open.get(number)) and not errand.response.done():
-            errand.response.set_result(response)
-        elif response.file:
-            os.unlink(response.file)
+    def _deliver(self, number: int, answer: T | None) -> None:
+        if (errand := self._open.get(number)) and not errand.answer.done():
+            errand.answer.set_result(answer)
+        elif answer is not None:
+            self._discard(answer)
 
     async def _relay(self, ask: Ask, writer: asyncio.StreamWriter) -> None:
-        reply: Reply = Failure("the browser has stopped waiting", refused=False, id=ask.request.id)
+        reply: Reply = Failure("nobody waits for this any more", refused=False, id=ask.request.id)
         if errand := self._open.get(ask.errand):
             reply = await self._ask(errand.who, ask.request)
         if not writer.is_closing():

@@ -1,0 +1,178 @@
+"""How far each signal of one result lies from another's, read as two streams."""
+
+import itertools
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from convoy.client import columns
+from convoy.client.result import Result
+from convoy.client.tolerances import Tolerance
+from convoy.scenario import limits
+
+Values = NDArray[Any]
+"""One line a row, and one column an element."""
+
+_PIECES_A_BATCH = 2
+
+
+class Difference(Struct):
+    """Where one signal first differs, and by how much at most."""
+
+    signal: str
+    step: int
+    time_s: float
+    before: Any
+    after: Any
+    rows: int = 0  # that differ
+    largest: float | None = None  # None for text
+    moved: float = 0.0  # that distance, less any leeway in time, over the signal's greatest size
+    rows_outside: int = 0  # of its tolerance; without one, all that differ
+    step_outside: int | None = None  # the first of them
+    unit: str | None = None
+
+
+def differences(old: Result, new: Result, tolerances: Mapping[str, Tolerance | None]) -> list[Difference]:
+    """For those of the named signals whose bits differ, the earliest first."""
+    rows = min(len(old.steps), len(new.steps))
+    reach = min(max((each.steps for each in tolerances.values() if each), default=0), len(old.steps))
+    limits.require(reach * len(old.columns), limits.HISTORY_CELLS // 4, "values within the time tolerance")
+    piece_rows = max(min(old.batch_rows, new.batch_rows) // _PIECES_A_BATCH, reach, 1)
+    variables = {column.name: column.variable for column in old.columns}
+    signals = [
+        _Signal(name, variables[name].unit, bool(variables[name].items), tolerance, old.plan.step_s)
+        for name, tolerance in tolerances.items()
+    ]
+    arounds = _with_neighbours(_pieces(old, piece_rows), reach)
+    for first, (around, lead), after in zip(
+        range(0, rows, piece_rows), arounds, _pieces(new, piece_rows), strict=False
+    ):
+        for signal in signals:
+            signal.take(first, around.column(signal.name), lead, after.column(signal.name)[: rows - first])
+    return sorted(filter(None, (signal.difference() for signal in signals)), key=lambda each: each.step)
+
+
+def _pieces(result: Result, piece_rows: int) -> Iterator[pa.RecordBatch]:
+    return map(result.record_batch, result.cells(piece_rows), itertools.count(0, piece_rows))
+
+
+def _with_neighbours(pieces: Iterator[pa.RecordBatch], reach: int) -> Iterator[tuple[pa.Table, int]]:
+    """Each piece with up to `reach` rows on either side, and how many of those come before it."""
+    earlier: list[pa.RecordBatch] = []
+    for piece, following in itertools.pairwise(itertools.chain(pieces, [None])):
+        assert piece is not None
+        later = [following[:reach]] if reach and following is not None else []
+        yield pa.Table.from_batches([*earlier, piece, *later]), sum(map(len, earlier))
+        earlier = [piece[-reach:]] if reach else []
+
+
+class _Signal:
+    def __init__(
+        self, name: str, unit: str | None, has_items: bool, tolerance: Tolerance | None, step_s: float
+    ) -> None:
+        self.name = name
+        self._unit = unit
+        self._has_items = has_items
+        self._tolerance = tolerance
+        self._step_s = step_s
+        self._found: Difference | None = None
+        self._size = self._distance = 0.0
+
+    def take(self, first_step: int, old: pa.ChunkedArray, lead: int, new: pa.Array) -> None:
+        """The rows of `new` stand opposite those of `old` from `lead` on."""
+        whole = old.chunk(0) if old.num_chunks == 1 else old.combine_chunks()
+        if not len(columns.flat(new)):
+            return
+        is_text = columns.is_text(columns.flat(new))
+        around, after = _values(whole, new)
+        before = around[lead : lead + len(after)]
+        self._size = max(self._size, _greatest_size(before), _greatest_size(after))
+        unequal = (before.view(f"u{before.itemsize}") != after.view(f"u{after.itemsize}")).any(axis=1)
+        if not unequal.any():
+            return
+        if self._found is None:
+            row = int(unequal.argmax())
+            step, values = first_step + row, (whole[lead + row].as_py(), new[row].as_py())
+            self._found = Difference(self.name, step, step * self._step_s, *values, unit=self._unit)
+        found = self._found
+        found.rows += int(unequal.sum())
+        apart = _distance(before, after)
+        if not is_text:
+            found.largest = max(found.largest or 0.0, float(apart.max()))
+        outside = unequal
+        if (tolerance := self._tolerance) is not None:
+            nearest = before
+            if steps := min(tolerance.steps, len(around)):
+                # A name, unlike a quantity, does not pass through the values between two others.
+                named = is_text or self._has_items
+                nearest = (_same_nearby if named else _nearest_nearby)(around, lead, after, steps)
+                apart = _distance(nearest, after)
+            outside = (apart > 0 if is_text else _beyond(apart, nearest, tolerance)).any(axis=1)
+        self._distance = max(self._distance, np.inf if is_text and outside.any() else float(apart.max()))
+        if count := int(outside.sum()):
+            found.rows_outside += count
+            if found.step_outside is None:
+                found.step_outside = first_step + int(outside.argmax())
+
+    def difference(self) -> Difference | None:
+        if self._found and self._distance:
+            self._found.moved = 1.0 if self._distance == np.inf else self._distance / self._size
+        return self._found
+
+
+def _values(old: pa.Array, new: pa.Array) -> tuple[Values, Values]:
+    """Equal texts become equal numbers."""
+    a, b = columns.flat(old), columns.flat(new)
+    if columns.is_text(a):
+        codes = columns.numbers(pa.concat_arrays([a, b]).dictionary_encode().indices)
+        return codes[: len(a)].reshape(len(old), -1), codes[len(a) :].reshape(len(new), -1)
+    return columns.numbers(a).reshape(len(old), -1), columns.numbers(b).reshape(len(new), -1)
+
+
+def _greatest_size(values: Values) -> float:
+    size = max(-float(values.min()), float(values.max()))
+    return size if size < np.inf else float(np.abs(values[np.isfinite(values)]).max(initial=0))
+
+
+def _distance(a: Values, b: Values) -> NDArray[np.float64]:
+    """Whole numbers are subtracted as such, so that neighbours above 2^53 stay apart."""
+    if a.dtype.kind != "f":
+        return (np.maximum(a, b).astype(np.uint64) - np.minimum(a, b).astype(np.uint64)).astype(np.float64)
+    with np.errstate(over="ignore", invalid="ignore"):
+        return np.where(a == b, 0.0, np.abs(np.subtract(a, b, dtype=np.float64)))
+
+
+def _beyond(apart: NDArray[np.float64], before: Values, tolerance: Tolerance) -> NDArray[np.bool_]:
+    with np.errstate(over="ignore", invalid="ignore"):
+        allowed = tolerance.absolute + tolerance.relative * np.abs(before.astype(np.float64))
+    beyond: NDArray[np.bool_] = (apart > allowed) | (apart == np.inf)
+    return beyond
+
+
+def _nearest_nearby(around: Values, lead: int, after: Values, steps: int) -> Values:
+    """For each row, the nearest value that the old signal takes or passes within so many steps."""
+    low = high = np.pad(around, ((steps, steps), (0, 0)), mode="edge")
+    width = 1  # of the windows whose extremes `low` and `high` hold; it doubles each time
+    while shift := min(width, 2 * steps + 1 - width):
+        low, high = np.minimum(low[:-shift], low[shift:]), np.maximum(high[:-shift], high[shift:])
+        width += shift
+    rows = slice(lead, lead + len(after))
+    return np.clip(after, low[rows], high[rows])
+
+
+def _same_nearby(around: Values, lead: int, after: Values, steps: int) -> Values:
+    """For each row, its own value if the old signal has that within so many steps, and otherwise the old."""
+    rows, elements = np.arange(len(around))[:, np.newaxis], np.arange(around.shape[1])
+    _, codes = np.unique(np.concatenate([around, after]), return_inverse=True)
+    codes = codes.reshape(-1, around.shape[1])
+    # Each value of each element gets a stretch of one axis, in which its rows lie in order.
+    stretch = len(around) + steps + 1
+    opposite = slice(lead, lead + len(after))
+    places = np.sort((codes[: len(around)] * around.shape[1] + elements) * stretch + rows, axis=None)
+    wanted = (codes[len(around) :] * around.shape[1] + elements) * stretch + rows[opposite]
+    nearby = np.searchsorted(places, wanted - steps) < np.searchsorted(places, wanted + steps, side="right")
+    return np.where(nearby, after, around[opposite])

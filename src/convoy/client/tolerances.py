@@ -1,0 +1,94 @@
+"""How far a signal may move in a comparison: in value, as a share of its value, and in time."""
+
+import math
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from convoy.errors import Refused
+from convoy.scenario import measures, patterns
+from convoy.scenario.definition import at
+from convoy.scenario.interface import Variable
+from convoy.scenario.wording import quoted
+
+Amount = float | str
+"""A number, or one with its unit, as in "5 mV"."""
+
+Amounts = Amount | Mapping[str, Amount] | None
+"""One for all signals, or one for each pattern. Of those that fit a signal, the last counts."""
+
+_STEP_TOLERANCE = 1e-6  # of a step: 0.3 s is 3 steps of 0.1 s
+
+
+class Tolerance(NamedTuple):
+    """One signal's, in its own unit."""
+
+    absolute: float = 0.0
+    relative: float = 0.0
+    steps: int = 0
+
+
+class _Entry:
+    def __init__(self, kind: str, pattern: str, amount: Amount) -> None:
+        self.kind, self.pattern = kind, pattern
+        self.text = f"{kind} tolerance {quoted(amount)}" + (pattern != "*") * f" for {quoted(pattern)}"
+        self.used = False
+        digits, _, self._unit = str(amount).replace("%", " %").strip().partition(" ")
+        self._unit = self._unit.strip()
+        with at(self.text):
+            try:
+                self._number = float(digits)
+            except ValueError:
+                raise Refused('must be a number, or one with its unit, as in "5 mV"') from None
+            if not 0 <= self._number < math.inf:
+                raise Refused("must be finite, and not below 0")
+            if kind != "absolute":
+                self._number = self._in(Variable("", unit="s" if kind == "time" else "1"))
+                self._unit = ""
+
+    def _in(self, variable: Variable) -> float:
+        given = Variable("", unit=self._unit, relative=variable.relative)
+        factor, _ = measures.conversion(given, variable) or (1.0, 0.0)  # a distance has no offset
+        return self._number * abs(factor)
+
+    def of(self, name: str, variable: Variable) -> float | None:
+        """None if it is not meant for this signal, which has another name or measures something else."""
+        if not patterns.fits(name, [self.pattern]) or (self._unit and not variable.unit):
+            return None
+        try:
+            amount = self._in(variable)
+        except Refused:
+            return None
+        self.used = True
+        return amount
+
+
+class Tolerances:
+    def __init__(self, absolute: Amounts = None, relative: Amounts = None, time: Amounts = None) -> None:
+        self._entries = [
+            _Entry(kind, pattern, amount)
+            for kind, amounts in (("absolute", absolute), ("relative", relative), ("time", time))
+            if amounts is not None
+            for pattern, amount in (amounts if isinstance(amounts, Mapping) else {"*": amounts}).items()
+        ]
+
+    def of(self, name: str, variable: Variable, step_s: float) -> Tolerance | None:
+        """None if the signal has none, so that its bits must be equal."""
+        found = {e.kind: amount for e in self._entries if (amount := e.of(name, variable)) is not None}
+        if not found:
+            return None
+        steps = math.floor(min(found.get("time", 0.0) / step_s + _STEP_TOLERANCE, 1e18))
+        return Tolerance(found.get("absolute", 0.0), found.get("relative", 0.0), steps)
+
+    def require_all_used(self) -> None:
+        """One that fitted no signal of any run is likely a typo."""
+        if unused := [entry.text for entry in self._entries if not entry.used]:
+            raise Refused(f"the {unused[0]} fits no signal, by name and unit")
+
+
+def by_pattern(words: Iterable[str]) -> dict[str, Amount]:
+    """Words such as `0.01` and `pack.*=5 mV`. Those with a pattern refine those without."""
+    found: dict[str, Amount] = {}
+    for pattern, _, amount in sorted((word.rpartition("=") for word in words), key=lambda parts: parts[1]):
+        found.pop(pattern.strip() or "*", None)
+        found[pattern.strip() or "*"] = amount
+    return found

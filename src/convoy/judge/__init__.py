@@ -1,0 +1,1 @@
+"""Checks and figures over saved rows, worked out beside a broker."""

@@ -1,0 +1,55 @@
+"""The process that judges a broker's share of the runs, as errands: see `wire.errands`."""
+
+import sys
+import threading
+from functools import partial
+from pathlib import Path
+from weakref import WeakValueDictionary
+
+import msgspec
+from msgspec import Raw
+
+from convoy.errors import ConvoyError, Refused
+from convoy.judge.hearing import judge
+from convoy.judge.notes import Shelf
+from convoy.wire.errands import Session, serve
+from convoy.wire.pages import stream
+from convoy.wire.requests import GetJob, GetRows, Rows, RunJob
+from convoy.wire.verdicts import Case, Judgement
+
+_THREADS = 4  # so that a long run holds up no other, and the broker reads one page while another is decoded
+_NICENESS = 10
+
+
+class _Judge:
+    def __init__(self, shelf: Shelf) -> None:
+        self._shelf = shelf
+        self._locks: WeakValueDictionary[str, threading.Lock] = WeakValueDictionary()
+        self._locking = threading.Lock()
+
+    def answer(self, session: Session, task: Raw) -> Judgement:
+        case = msgspec.msgpack.decode(task, type=Case)
+        with self._locking:
+            lock = self._locks.setdefault(case.run, threading.Lock())
+        try:
+            with lock:
+                return self._judge(session, case)
+        except ConvoyError as error:
+            return Judgement(error=str(error), refused=isinstance(error, Refused))
+
+    def _judge(self, session: Session, case: Case) -> Judgement:
+        if isinstance(notes := self._shelf.load(case), Judgement):
+            return notes
+        plan = session.ask(GetJob(case.run), RunJob).job.plan
+        blocks = partial(stream, lambda step: session.ask(GetRows(case.run, step), Rows))
+        try:
+            judgement = judge(case, plan, blocks, notes)
+        except ConvoyError:
+            self._shelf.save(case, None, notes)
+            raise
+        self._shelf.save(case, judgement, notes)
+        return judgement
+
+
+if __name__ == "__main__":
+    serve(_Judge(Shelf(Path(sys.argv[1]))).answer, _THREADS, _NICENESS)

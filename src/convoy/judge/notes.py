@@ -1,0 +1,58 @@
+"""What a judge has worked out about a run. Saved rows never change, so notes can be missing but not stale."""
+
+import contextlib
+from pathlib import Path
+
+import msgspec
+import xxhash
+from msgspec import Struct
+
+from convoy.judge.tally import Envelope, Summary, Tally
+from convoy.scenario.checks import Probe, Watch
+from convoy.wire.verdicts import Case, Judgement
+
+_FORMAT = 1  # raise it when notes change in shape or meaning; the older ones then count as missing
+_CHECKSUM_BYTES = 8
+
+
+class Notes(Struct):
+    summaries: dict[Probe, list[Summary]] = {}  # one for each chunk, from the first
+    tallies: dict[Watch, Tally] = {}
+    envelopes: dict[Probe, Envelope] = {}
+
+
+class _File(Struct):
+    case: Case
+    judgement: Judgement | None  # of that case
+    notes: msgspec.Raw
+
+
+class Shelf:
+    """A file a run, in a folder a batch. Nothing is fsynced: one that is damaged counts as missing."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+
+    def load(self, case: Case) -> Judgement | Notes:
+        """The judgement, if this is what was last asked of the run."""
+        with contextlib.suppress(OSError):
+            data = self._path(case).read_bytes()
+            if data[:_CHECKSUM_BYTES] == _checksum(case, body := data[_CHECKSUM_BYTES:]):
+                file = msgspec.msgpack.decode(body, type=_File)
+                if file.judgement and msgspec.msgpack.encode(file.case) == msgspec.msgpack.encode(case):
+                    return file.judgement
+                return msgspec.msgpack.decode(file.notes, type=Notes)
+        return Notes()
+
+    def save(self, case: Case, judgement: Judgement | None, notes: Notes) -> None:
+        body = msgspec.msgpack.encode(_File(case, judgement, msgspec.Raw(msgspec.msgpack.encode(notes))))
+        with contextlib.suppress(OSError):  # a full disk costs only time
+            self._path(case).parent.mkdir(parents=True, exist_ok=True)
+            self._path(case).write_bytes(_checksum(case, body) + body)
+
+    def _path(self, case: Case) -> Path:
+        return self._folder / case.run.partition("-")[0] / case.run
+
+
+def _checksum(case: Case, body: bytes) -> bytes:
+    return xxhash.xxh3_64_digest(case.run.encode() + body, seed=_FORMAT)

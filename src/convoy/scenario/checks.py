@@ -1,0 +1,223 @@
+"""Checks and figures resolved against a plan: cells instead of names, steps instead of times."""
+
+import math
+import re
+from collections.abc import Collection
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from convoy.errors import Refused
+from convoy.scenario import limits, measures, parameters
+from convoy.scenario.definition import at
+from convoy.scenario.interface import Variable, VariableType
+from convoy.scenario.plan import Column, Plan
+from convoy.scenario.rules import Check, Figure, Level, Rule, Rules, Take, Time
+from convoy.scenario.table_columns import table_columns
+from convoy.scenario.wording import quoted, suggestion
+
+Number = int | float
+
+MOST_RULES = 1_000
+MOST_CELLS = 4_096  # that a run's rules read, counting each rule's own
+
+_NAME = re.compile(r"\w[\w .-]*")  # it heads a spreadsheet's column, and must not be a formula
+_ELEMENT = re.compile(r"(.+)\[(\d{1,9}(?:, ?\d{1,9})*)\]", re.ASCII)
+_STEP_TOLERANCE = 1e-6  # of a step: a time typed as 0.3 means the row at 3 * 0.1
+_SECONDS = Variable("time", unit="s")
+_FLOATS = ("Float64", "Float32")
+
+
+class Cells(Struct, frozen=True, array_like=True):
+    """Where a signal lies in a row that has the tables' cells after the saved ones."""
+
+    first: int
+    count: int
+    type: VariableType
+
+
+class Probe(Struct, frozen=True, array_like=True):
+    """A signal, or `signal - (factor * minus + offset)`."""
+
+    signal: Cells
+    minus: Cells | None = None
+    conversion: tuple[float, float] | None = None
+
+
+class Watch(Struct, frozen=True, array_like=True):
+    """A resolved rule. For a crossing, `low` or `high` is its level."""
+
+    take: Take | None  # None: a check
+    probe: Probe
+    first_step: int
+    last_step: int
+    low: Number | None = None
+    high: Number | None = None
+    allowed_steps: int = 0  # outside the limits, one after another
+    unit: str | None = None
+    conversion: tuple[float, float] | None = None  # of a figure, to that unit
+
+
+def resolve(plan: Plan, rules: Rules) -> tuple[dict[str, Watch], dict[str, Watch]]:
+    """The checks and the figures, by name, or Refused."""
+    require_few(rules)
+    columns = {column.name: column for column in (*plan.columns, *table_columns(plan))} if rules else {}
+    checks, figures = {}, {}
+    for name, check in rules.checks.items():
+        with at(f"checks.{name}"):
+            _check_name(name)
+            checks[name] = _check(check, plan, columns)
+    for name, figure in rules.figures.items():
+        with at(f"figures.{name}"):
+            _check_name(name)
+            figures[name] = _figure(figure, plan, columns)
+    cells = sum(watch.probe.signal.count for watch in (*checks.values(), *figures.values()))
+    limits.require(cells, MOST_CELLS, "values a row in checks and figures")
+    return checks, figures
+
+
+def require_few(rules: Rules) -> None:
+    limits.require(len(rules.checks) + len(rules.figures), MOST_RULES, "checks and figures")
+
+
+def column_name(signal: str, names: Collection[str]) -> str:
+    """The column that holds a signal: itself, or the array of which it is an element."""
+    element = _ELEMENT.fullmatch(signal)
+    return element[1] if element and signal not in names and element[1] in names else signal
+
+
+def level(value: Level, variable: Variable) -> Number:
+    """A limit in the variable's own unit. On whole numbers, a whole limit stays exact."""
+    if isinstance(value, bool) and variable.type != "Boolean":
+        raise Refused(f"must be a number, not {quoted(value)}")
+    if variable.items and isinstance(value, str):
+        return int(parameters.scalar(value, variable))
+    if isinstance(value, int) and variable.type not in _FLOATS and -(1 << 63) <= value < 1 << 64:
+        return int(value)
+    return float(parameters.scalar(value, replace(variable, type="Float64", minimum=None, maximum=None)))
+
+
+def _check_name(name: str) -> None:
+    if not _NAME.fullmatch(name) or len(name.encode()) > limits.NAME_BYTES:
+        raise Refused(
+            f'the name must be up to {limits.NAME_BYTES} bytes of letters, digits, "_", "-", "." and spaces, '
+            "and start with a letter or a digit"
+        )
+
+
+def _check(check: Check, plan: Plan, columns: dict[str, Column]) -> Watch:
+    probe, variable = _probe(check, columns)
+    low, high = _level("min", check.min, variable), _level("max", check.max, variable)
+    if low is None and high is None:
+        raise Refused("has no limit; give min, max or both")
+    if low is not None and high is not None and low > high:
+        raise Refused(f"min = {quoted(check.min)} is above max = {quoted(check.max)}")
+    first, last = _span(check, plan)
+    allowed_steps = math.floor(_steps("longer_than", check.longer_than or 0.0, plan) + _STEP_TOLERANCE)
+    if allowed_steps > last - first:
+        raise Refused(
+            f"longer_than: its rows last {(last - first) * plan.step_s:g} s, so it could never fail"
+        )
+    return Watch(None, probe, first, last, low, high, allowed_steps, variable.unit)
+
+
+def _figure(figure: Figure, plan: Plan, columns: dict[str, Column]) -> Watch:
+    probe, variable = _probe(figure, columns)
+    if probe.signal.count > 1 and figure.take not in ("min", "max", "crossing"):
+        raise Refused(
+            f"{figure.signal} is an array; name an element, as in {_first(figure.signal, variable)}"
+        )
+    low, high = _level("below", figure.below, variable), _level("above", figure.above, variable)
+    if figure.take != "crossing" and (low, high) != (None, None):
+        raise Refused('above and below belong to take = "crossing"')
+    if figure.take == "crossing":
+        if (low is None) == (high is None):
+            raise Refused("a crossing needs either above or below")
+        variable = _SECONDS
+    elif figure.take == "integral":
+        variable = _integrated(variable)
+    conversion = None
+    if figure.unit is not None:
+        with at("unit"):
+            if not variable.unit:
+                raise Refused(f"{figure.signal} declares no unit to convert from")
+            conversion = measures.conversion(
+                variable, Variable("", unit=figure.unit, relative=variable.relative)
+            )
+            if conversion and conversion[1] and figure.take == "rms":
+                raise Refused(f"an rms has no meaning in {figure.unit}, whose zero lies elsewhere")
+    unit = figure.unit or variable.unit
+    return Watch(figure.take, probe, *_span(figure, plan), low, high, 0, unit, conversion)
+
+
+def _integrated(variable: Variable) -> Variable:
+    """A variable in the unit of this one's integral over time."""
+    base = variable.base_unit or measures.usual(variable.unit or "")
+    if base is not None:
+        powers = [
+            power + (name == "s") for name, power in zip(measures.DIMENSIONS, base.exponents, strict=True)
+        ]
+        base = replace(base, exponents=tuple(powers), offset=0.0)
+    known = (name for name, usual in measures.COMMON.items() if usual == base)
+    return Variable("", unit=next(known, f"{variable.unit}.s" if variable.unit else "s"), base_unit=base)
+
+
+def _level(key: str, value: Level | None, variable: Variable) -> Number | None:
+    with at(key):
+        return None if value is None else level(value, variable)
+
+
+def _probe(rule: Rule, columns: dict[str, Column]) -> tuple[Probe, Variable]:
+    """With a variable that has the unit of its values."""
+    with at("signal"):
+        cells, variable = _find(rule.signal, columns)
+    if rule.minus is None:
+        return Probe(cells), variable
+    with at("minus"):
+        other_cells, other = _find(rule.minus, columns)
+        if other_cells.count not in (1, cells.count):
+            raise Refused(f"{rule.minus} has {other_cells.count} elements, and {rule.signal} {cells.count}")
+        conversion = measures.conversion(other, variable)
+    difference = replace(variable, type="Float64", relative=True, items=())
+    return Probe(cells, other_cells, conversion), difference
+
+
+def _find(signal: str, columns: dict[str, Column]) -> tuple[Cells, Variable]:
+    column = columns.get(column_name(signal, columns))
+    if column is None:
+        raise Refused(f"the run has no signal {quoted(signal)}{suggestion(signal, columns)}")
+    variable = column.variable
+    if variable.type in ("String", "Binary") or not variable.cells:
+        raise Refused(f"{signal} holds no numbers")
+    if column.name == signal:
+        return Cells(column.cell, variable.cells, variable.type), variable
+    index = [int(each) for each in signal[len(column.name) + 1 : -1].split(",")]
+    if len(index) != len(variable.shape) or not all(
+        map(lambda i, size: 1 <= i <= size, index, variable.shape)
+    ):
+        shape = " x ".join(map(str, variable.shape)) or "no"
+        raise Refused(f"there is no {signal}: {column.name} has {shape} elements, counted from 1")
+    place = sum((i - 1) * math.prod(variable.shape[axis + 1 :]) for axis, i in enumerate(index))
+    return Cells(column.cell + place, 1, variable.type), variable
+
+
+def _first(signal: str, variable: Variable) -> str:
+    return f"{signal}[{','.join('1' * len(variable.shape))}]"
+
+
+def _steps(key: str, time: Time, plan: Plan) -> float:
+    with at(key):
+        time_s: float = parameters.scalar(time, _SECONDS)
+        if time_s < 0:
+            raise Refused(f"must not be below 0, as {quoted(time)} is")
+    return min(time_s / plan.step_s, limits.STEPS + 1.0)
+
+
+def _span(rule: Rule, plan: Plan) -> tuple[int, int]:
+    first = math.ceil(_steps("from", rule.start or 0.0, plan) - _STEP_TOLERANCE)
+    last = plan.steps if rule.stop is None else math.floor(_steps("to", rule.stop, plan) + _STEP_TOLERANCE)
+    if first > plan.steps:
+        raise Refused(f"from: the run stops before that, at {plan.steps * plan.step_s:g} s")
+    if first > last:
+        raise Refused(f"no row lies from {quoted(rule.start)} to {quoted(rule.stop)}")
+    return first, min(last, plan.steps)

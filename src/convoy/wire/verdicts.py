@@ -1,0 +1,54 @@
+"""What a run's checks and figures came to."""
+
+from typing import Any
+
+from msgspec import Struct
+
+from convoy.scenario.rules import Rules
+
+
+class Case(Struct):
+    """What a judge is asked."""
+
+    run: str
+    last_step: int  # of the rows that count
+    rules: Rules | None = None  # None: those that were submitted with it
+    plots: bool = False  # of the checks that fail
+
+
+class Plot(Struct):
+    """Point i holds the least and the greatest value of the `stride` steps from `i * stride`."""
+
+    stride: int
+    low: list[float]
+    high: list[float]
+
+
+class CheckResult(Struct, omit_defaults=True):
+    """Values are in the signal's own unit."""
+
+    name: str
+    passed: bool | None  # None in a report: no limit is broken, but rows are missing
+    worst: int | float | None  # the value furthest out, or nearest a limit
+    first_step: int | None  # the first row outside, of the first stay that is too long
+    worst_step: int | None
+    signal: str
+    unit: str | None
+    min: int | float | None
+    max: int | float | None
+    plot: Plot | None = None
+
+
+class FigureResult(Struct):
+    name: str
+    value: int | float | None  # None: it has no row, or never crosses
+    unit: str | None
+
+
+class Judgement(Struct):
+    step_s: float = 0.0
+    settings: dict[str, Any] = {}  # see `scenario.settings`
+    checks: list[CheckResult] = []
+    figures: list[FigureResult] = []
+    error: str | None = None  # why there are none
+    refused: bool = False  # so that asking again will not help

@@ -1,0 +1,112 @@
+import math
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from support.client import result_of, status_of, variable
+
+from convoy.client.comparison import compare, ranked
+from convoy.client.tolerances import Tolerances, by_pattern
+from convoy.errors import Refused
+
+X, VOLTS, KELVIN = variable("x"), variable("volts", unit="V"), variable("kelvin", unit="K")
+GEAR = variable("gear", "Enumeration", items=(("low", 1), ("middle", 2), ("high", 3)))
+
+
+def compared(outputs, old, new, name="run", **amounts):
+    tolerances = Tolerances(**amounts)
+    results = {"b1-0": result_of(outputs, old), "b2-0": result_of(outputs, new)}
+    pair = status_of(name), status_of(name, id="b2-0")
+    found = compare(*pair, lambda run: results[run.id], tolerances=tolerances)
+    tolerances.require_all_used()
+    return found
+
+
+def verdict(output, old, new, **amounts):
+    return compared([output], [[each] for each in old], [[each] for each in new], **amounts).verdict
+
+
+@settings(max_examples=200, derandomize=True, deadline=None)
+@given(
+    st.lists(st.tuples(st.integers(-6, 6), st.integers(-6, 6)), min_size=2, max_size=30),
+    st.sampled_from([0, 0.5, 1, 2]),
+    st.sampled_from([0, 0.25, 1]),
+    st.sampled_from([0, 1, 2, 5, 100]),
+    st.sampled_from(["Float64", "Float32", "Int8", "Int64", "String"]),
+    st.sampled_from([50, 200, 1 << 20]),
+)
+def test_the_rows_outside_are_those_of_a_plain_tube(pairs, absolute, relative, steps, kind, batch_bytes):
+    old, new = zip(*pairs, strict=True)
+
+    def inside(step):
+        near = old[max(step - steps, 0) : step + steps + 1]
+        if kind == "String":
+            return new[step] in near
+        low = min(a - absolute - relative * abs(a) for a in near)
+        return low <= new[step] <= max(a + absolute + relative * abs(a) for a in near)
+
+    rows = [[[str(value) if kind == "String" else value] for value in values] for values in (old, new)]
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("convoy.client.result.BATCH_BYTES", batch_bytes)
+        found = compared([variable("x", kind)], *rows, absolute=absolute, relative=relative, time=steps * 0.1)
+    outside = [step for step in range(len(new)) if not inside(step)]
+    assert [(each.rows_outside, each.step_outside) for each in found.differences] == [
+        (len(outside), min(outside, default=None))
+    ] * (old != new)
+    assert found.verdict == ("different" if outside else "identical" if old == new else "within tolerance")
+
+
+def test_the_relative_tolerance_is_of_the_earlier_value():
+    assert verdict(X, [10, 10], [10, 9], relative=0.1) == "within tolerance"
+    assert verdict(X, [9, 9], [9, 10], relative="10%") == "different"
+
+
+def test_a_thermostat_may_switch_a_step_later_but_not_two():
+    on = variable("on", "Boolean")
+    assert verdict(on, [0, 1, 1, 1], [0, 0, 1, 1], time="100 ms") == "within tolerance"
+    assert verdict(on, [0, 1, 1, 1], [0, 0, 0, 1], time="100 ms") == "different"
+
+
+def test_an_enumeration_does_not_pass_through_the_items_between():
+    assert verdict(GEAR, [1, 1, 3, 3], [1, 3, 3, 3], time=0.1) == "within tolerance"
+    assert verdict(GEAR, [1, 1, 3, 3], [1, 2, 3, 3], time=0.1) == "different"
+
+
+def test_large_whole_numbers_and_infinities_are_not_blurred():
+    assert verdict(variable("n", "Int64"), [0, 2**62], [0, 2**62 + 2], absolute=1) == "different"
+    assert verdict(X, [math.inf, 0], [1e300, 0], relative=0.5) == "different"
+    assert verdict(X, [math.inf, 0], [math.inf, -0.0], absolute=0) == "within tolerance"
+
+
+def test_patterns_and_units_choose_the_signals():
+    def outside(*words):
+        found = compared([VOLTS, KELVIN], [[1, 1]] * 2, [[1.002, 1.5]] * 2, absolute=by_pattern(words))
+        return [each.signal for each in found.differences if each.rows_outside]
+
+    assert outside("5 mV") == ["u.kelvin"]
+    assert outside("5 mV", "*kelvin=1 degF") == []
+    assert outside("*kelvin=0.4 degC") == ["u.volts", "u.kelvin"]
+    assert outside("u.v*=1 mV", "1") == ["u.volts"]
+
+
+@pytest.mark.parametrize(
+    ("amounts", "message"),
+    [
+        ({"absolute": {"u.vlots": 1}}, "fits no signal"),
+        ({"absolute": "1 kg"}, "fits no signal"),
+        ({"absolute": -1}, "not below 0"),
+        ({"relative": "nan"}, "finite"),
+        ({"absolute": "0,1"}, "must be a number"),
+        ({"time": "1 V"}, "different quantities"),
+    ],
+)
+def test_a_tolerance_that_makes_no_sense_is_refused(amounts, message):
+    with pytest.raises(Refused, match=message):
+        verdict(VOLTS, [1, 1], [1, 1], **amounts)
+
+
+def test_runs_are_ranked_by_how_far_they_moved():
+    ends = {"same": 100, "near": 100.5, "far": 200, "further than allowed": 102}
+    found = [compared([X], [[1], [100]], [[1], [end]], name, absolute=1) for name, end in ends.items()]
+    assert [each.name for each in ranked(found)] == ["far", "further than allowed", "near", "same"]
+    assert found[2].furthest.moved == 0.5
