@@ -104,7 +104,17 @@ def test_the_native_loop_checks_a_batch_itself(bench, batch):
     loop = _native.Loop(4, 4, 4, 4, -1)
     library = f"{model.folder}/{model.binary.path}".encode()
     loop.add_unit(
-        library, False, "", 3, "a", model.guid, f"{model.folder}/resources/", False, False, model.pace(0.01)
+        b"",
+        library,
+        False,
+        "",
+        3,
+        "a",
+        model.guid,
+        f"{model.folder}/resources/",
+        False,
+        False,
+        model.pace(0.01),
     )
     for gets in (False, True):
         with pytest.raises(ValueError, match=r"wrong type or size|outside its row"):

@@ -13,9 +13,11 @@ from types import SimpleNamespace
 import psutil
 import pytest
 from msgspec.structs import replace
+from support import snippets
 from support.fmi import floats, lag, pack, started, take, unit
 
 from convoy.fmi import scouts
+from convoy.fmi.describe import unpack
 from convoy.fmi.scout_process import ScoutProcess
 from convoy.scenario.plan import Feed
 
@@ -219,7 +221,7 @@ def test_a_scout_that_is_killed_costs_one_window(bench):
 
 
 @pytest.mark.usefixtures("either_way")
-@pytest.mark.parametrize("quirk", ["threads", "reads_file", "writes_file", "maps_file"])
+@pytest.mark.parametrize("quirk", ["threads", "reads_file", "maps_file"])
 def test_a_model_that_reaches_outside_its_memory_gets_no_scouts_and_no_harm(bench, quirk):
     results = []
     for scouts_wanted in (False, True):
@@ -232,6 +234,55 @@ def test_a_model_that_reaches_outside_its_memory_gets_no_scouts_and_no_harm(benc
         results.append((rows, Path("quirky.dat").read_bytes()))
     assert results[0] == results[1]
     assert group.scouts_off
+
+
+LOGS = {
+    "kept open": 'fprintf(kept, "%g", t); fflush(kept); fsync(fileno(kept));',
+    "appended": 'FILE *f = fopen("own.log", "a"); if (!f || fprintf(f, "%g", t) < 0 || fclose(f)) return 3;',
+    "replaced": 'FILE *f = fopen("own.log", "w+"); if (!f || fprintf(f, "%g", t) < 0 || fclose(f)) return 3;',
+    "raw": 'int f = open("own.log", O_WRONLY | O_APPEND); struct iovec v[] = {{"ab", 2}, {"c", 1}};'
+    'if (flock(f, LOCK_EX) || writev(f, v, 2) != 3 || write(f, "d", 1) != 1 || close(f)) return 3;',
+}
+
+
+@pytest.mark.usefixtures("either_way")
+@pytest.mark.parametrize("habit", LOGS)
+def test_a_model_that_writes_a_log_has_scouts_and_they_leave_nothing_in_it(bench, tmp_path, habit):
+    start, step = 'kept = fopen("own.log", "w");', f"y += u; {LOGS[habit]}"
+    model = unpack(snippets.build(tmp_path / "m.fmu", "FILE *kept;", start, step), tmp_path / "m")
+    logs = []
+    for scouts_wanted in (False, True):
+        group = started(bench.group(unit(model)))
+        for first in range(0, 20, 4):
+            window = INPUTS[first : first + 4]
+            if scouts_wanted:
+                assert len(scouted(group, [9.0] * 8)) == 8
+                assert scouted(group, window) == take(group, window)
+            else:
+                take(group, window)
+        group.close()
+        logs.append(Path("own.log").read_bytes())
+    assert logs[0] == logs[1] != b""
+    assert not group.scouts_off
+
+
+@pytest.mark.usefixtures("either_way")
+@pytest.mark.parametrize(
+    "deed",
+    [
+        'FILE *f = fopen("data", "a+"); rewind(f); y = fgetc(f); fclose(f);',
+        'y = !fopen("data", "r+");',
+        'y = open("other", O_WRONLY | O_CREAT | O_EXCL, 0600);',
+        'unlink("data");',
+        'truncate("data", 0);',
+    ],
+)
+def test_a_scout_that_would_learn_from_a_file_or_remove_one_is_ended(bench, tmp_path, deed):
+    Path("data").write_text("x")
+    group = started(bench.group(unit(unpack(snippets.build(tmp_path / "m.fmu", step=deed), tmp_path / "m"))))
+    assert scouted(group, INPUTS) == []
+    assert Path("data").read_text() == "x" and not Path("other").exists()
+    group.close()
 
 
 def test_a_model_that_keeps_a_thread_gets_no_scouts(bench):

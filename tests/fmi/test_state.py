@@ -94,7 +94,8 @@ def test_the_evidence_lists_each_restore(bench):
 
 
 def test_the_evidence_says_why_a_model_gets_no_scouts(bench):
-    assert "files" in qualify.evidence(bench.model("writes_file"), steps=20).scouts_off
+    assert "files" in qualify.evidence(bench.model("reads_file"), steps=20).scouts_off
+    assert qualify.evidence(bench.model("writes_file"), steps=20).scouts_off is None
 
 
 def platform_with(tunables):

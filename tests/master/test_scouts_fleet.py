@@ -10,7 +10,7 @@ from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
 
 ON_GUESSES = ["crash", "spin_over_limit", "error", "nan"]
-UNCOPIABLE = {"threads": "threads", "thread_pool": "threads", "reads_file": "files", "writes_file": "files"}
+UNCOPIABLE = {"threads": "threads", "thread_pool": "threads", "reads_file": "files"}
 STEPS = 150
 CAP_CORES = 0.02
 
@@ -44,7 +44,11 @@ models = "models/unwilling"
 @pytest.fixture(scope="module")
 def night(tmp_path_factory):
     folder = tmp_path_factory.mktemp("scouts")
-    models = {"ash": ["plain"], "birch": ["plain", *ON_GUESSES, *UNCOPIABLE], "unwilling": ["plain"]}
+    models = {
+        "ash": ["plain"],
+        "birch": ["plain", "writes_file", *ON_GUESSES, *UNCOPIABLE],
+        "unwilling": ["plain"],
+    }
     for supplier, names in (models | {"capped": ["plain"]}).items():
         (folder / "models" / supplier).mkdir(parents=True)
         for name in names:
@@ -80,15 +84,23 @@ def test_models_that_fail_only_on_guesses_give_the_right_result(night):
 
 
 def test_models_that_cannot_be_copied_step_in_lockstep_and_status_says_why(night):
-    source, journal = night.folder / "source", night.folder / "journal"
+    source = night.folder / "source"
     source.write_bytes(bytes(range(STEPS)))
-    paths = {"reads_file": f', path = "{source}"', "writes_file": f', path = "{journal}"'}
+    paths = {"reads_file": f', path = "{source}"'}
     files = [loop_with(night, f"birch/{name}", paths.get(name, "")) for name in UNCOPIABLE]
     runs = finish(night, files)
-    assert journal.read_text().split() == [str(step) for step in range(1, STEPS + 1)]
     night.assert_matches_reference(runs, files)
     for run, word in zip(runs, UNCOPIABLE.values(), strict=True):
         assert run.loops[0].scouts_off.startswith("birch: a model uses") and word in run.loops[0].scouts_off
+
+
+def test_a_model_that_logs_keeps_its_scouts_and_logs_each_step_once(night):
+    journal = night.folder / "journal"
+    files = [loop_with(night, "birch/writes_file", f', path = "{journal}"')]
+    (run,) = finish(night, files)
+    assert journal.read_text().split() == [str(step) for step in range(1, STEPS + 1)]
+    night.assert_matches_reference([run], files)
+    assert run.loops[0].scout_steps_per_step > 0 and not run.loops[0].scouts_off
 
 
 def test_status_names_the_supplier_that_has_no_scouts(night):

@@ -22,6 +22,7 @@ class Loop:
     def step(self) -> int: ...
     def add_unit(
         self,
+        folder: bytes,
         library: bytes,
         own_namespace: bool,
         prefix: str,
@@ -75,5 +76,6 @@ class Loop:
         """Starts a scout, and gives its process id."""
     def close(self) -> None: ...
 
+def follow_units() -> None: ...
 def maths_features() -> str:
     """The CPU features in effect that change the maths library's results, with spaces between."""

@@ -5,21 +5,46 @@ import shutil
 import stat
 import zipfile
 import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path, PurePosixPath
 from typing import BinaryIO
 
 MOST_BYTES = 8 << 30
 MOST_FILES = 100_000
 MOST_DESCRIPTION_BYTES = 256 << 20
+_UTF8_FLAG = 1 << 11
 
 
 def extract(file: BinaryIO, folder: Path) -> None:
+    with _opened(file) as archive:
+        for name, entry in _checked(archive.infolist()).items():
+            _extract_one(archive, entry, folder / name)
+
+
+def extract_again(fmu: Path, name: str, target: Path) -> None:
+    with fmu.open("rb") as file, _opened(file) as archive:
+        if not (entry := _checked(archive.infolist()).get(PurePosixPath(name))):
+            raise ValueError("it is not in the archive")
+        _extract_one(archive, entry, target)
+
+
+@contextmanager
+def _opened(file: BinaryIO) -> Iterator[zipfile.ZipFile]:
     try:
         with zipfile.ZipFile(file) as archive:
-            for name, entry in _checked(archive.infolist()).items():
-                _extract_one(archive, entry, folder / name)
+            yield archive
     except (zipfile.BadZipFile, zlib.error, lzma.LZMAError, EOFError, RuntimeError) as error:
         raise ValueError(f"it is not a readable ZIP archive ({error}); export or copy it again") from error
+
+
+def _name(entry: zipfile.ZipInfo) -> PurePosixPath:
+    """Many tools write UTF-8 without the flag that says so, and some on Windows write backslashes."""
+    name = entry.filename
+    if not entry.flag_bits & _UTF8_FLAG:
+        with suppress(UnicodeError):
+            name = name.encode("cp437").decode()
+    return PurePosixPath(name.replace("\\", "/"))
 
 
 def _checked(entries: list[zipfile.ZipInfo]) -> dict[PurePosixPath, zipfile.ZipInfo]:
@@ -30,7 +55,7 @@ def _checked(entries: list[zipfile.ZipInfo]) -> dict[PurePosixPath, zipfile.ZipI
         )
     by_path = {}
     for entry in entries:
-        name = PurePosixPath(entry.filename.replace("\\", "/"))  # as some Windows exporters write it
+        name = _name(entry)
         if name.is_absolute() or ".." in name.parts:
             raise ValueError(f"its entry {entry.filename!r} would unpack outside its folder; export it again")
         if stat.S_ISLNK(entry.external_attr >> 16):
@@ -57,5 +82,3 @@ def _extract_one(archive: zipfile.ZipFile, entry: zipfile.ZipInfo, target: Path)
     target.parent.mkdir(parents=True, exist_ok=True)
     with archive.open(entry) as source, target.open("wb") as copy:
         shutil.copyfileobj(source, copy)
-    if entry.external_attr >> 16 & stat.S_IXUSR:
-        target.chmod(0o755)

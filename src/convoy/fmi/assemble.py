@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from convoy.fmi import layout, python_modules
 from convoy.fmi._native import Loop
-from convoy.fmi.isolate import private_library
+from convoy.fmi.isolate import quarters
 from convoy.fmi.layout import Placed
 from convoy.fmi.model import Model
 from convoy.scenario.interface import CELL_BYTES, Variable
@@ -99,14 +99,15 @@ def _add_feeds(loop: Loop, unit: UnitSpec, model: Model, inputs: list[Placed]) -
 
 
 def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, step_s: float) -> None:
-    folder = Path(model.folder, "resources")
+    own = quarters(model, work_dir)
+    folder = own.resources
     resources: str | None = folder.as_uri()
     if model.major_version == 3:
         resources = f"{folder}/" if folder.is_dir() else None
     python_modules.prepare(folder)
-    library, own_namespace = private_library(model, work_dir)
     loop.add_unit(
-        os.fsencode(library), own_namespace, model.binary.prefix, model.major_version, unit.instance_name,
+        os.fsencode(own.folder), os.fsencode(own.library), own.own_namespace,
+        model.binary.prefix, model.major_version, unit.instance_name,
         model.guid, resources, model.uses_events, model.binary.draws_random, model.pace(step_s),
     )  # fmt: skip
 

@@ -5,10 +5,13 @@ import math
 import shutil
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from convoy.errors import Refused
-from convoy.fmi import archive, binary, variables
+from convoy.fmi import archive, binary, pristine, variables
 from convoy.fmi.description import Declared, Description
 from convoy.fmi.model import Model
+from convoy.fmi.python_modules import is_python_model
 from convoy.scenario import measures
 from convoy.scenario.interface import BaseUnit, Timing, Variable
 
@@ -29,7 +32,8 @@ def unpack(fmu: Path, folder: Path, text_bytes: int = 256) -> Model:
         with fmu.open("rb") as file:
             sha256 = hashlib.file_digest(file, "sha256").hexdigest()
             archive.extract(file, folder)
-        return _describe(fmu.stem, sha256, folder, text_bytes)
+        model = _describe(fmu.stem, sha256, folder, text_bytes)
+        return replace(model, stock=pristine.take_stock(folder, fmu))
     except (ValueError, OSError) as error:
         shutil.rmtree(folder)
         problem = f"cannot unpack it: {error.strerror or error}" if isinstance(error, OSError) else error
@@ -59,6 +63,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
     )
     default_step_s = max(description.time("DefaultExperiment", "stepSize"), 0.0) * unit_s
     uses_events = has_clocks and description.can("hasEventMode")
+    in_python = is_python_model(folder / "resources")  # the tool that PythonFMU declares is the interpreter
     return Model(
         name=name,
         folder=str(folder),
@@ -77,7 +82,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
         time_unit_s=unit_s,
         varies_steps=description.can("canHandleVariableCommunicationStepSize"),
         can_serialize=description.can("canGetAndSetFMUState") and description.can("canSerializeFMUState"),
-        needs_tool=description.can("needsExecutionTool"),
+        needs_tool=description.can("needsExecutionTool") and not in_python,
         uses_events=uses_events,
         discrete=tuple(source.name for source in public if uses_events and not source.is_continuous),
         version=root.get("version", ""),

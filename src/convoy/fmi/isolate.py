@@ -1,45 +1,82 @@
-"""Gives each unit of a process a library whose globals are its own.
+"""Gives each unit of a process its own files and folders, and a library whose globals are its own.
 
-The first unit of a model loads the unpacked file itself, so that thousands of workers share its pages.
-Later ones load a copy. A copy would still share the libraries that it brings, which the loader knows by
-name, so a unit that would share one gets a loader namespace instead. glibc has about ten of those.
+The first unit of a model loads a link to the unpacked library, so that thousands of workers share its pages.
+Later ones load edited copies of it and of the libraries that it brings; see library_copies.py. Where that
+cannot work, a unit gets a loader namespace instead, of which glibc has about ten.
 """
 
 import os
+import resource
+import shutil
+import tempfile
+import time
 from pathlib import Path
+from typing import NamedTuple
 
+from convoy.fmi import _native, instance_files, library_copies, python_modules
 from convoy.fmi.model import Model
 
-_WEAK_BINDING = 2
-_loaded: set[Path] = set()
-_taken: set[str] = set()  # of Binary.exclusive
+HOME_TEMPLATE = "CONVOY_MODEL_HOME"  # names a folder of which each unit's home is a copy
+
+_MOST_NAMESPACES = 8
+_SHARED_FOLDERS = ("PWD", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME", "XDG_STATE_HOME")
+_loaded: set[str] = set()
+_taken: set[str] = set()  # the names of the libraries that units have brought
+_namespaces: list[Path] = []
 
 
-def private_library(model: Model, work_dir: Path) -> tuple[Path, bool]:
-    """The file for one more unit to load, and whether to load it in a namespace of its own."""
-    binary = model.binary
-    original = Path(model.folder, binary.path)
-    if _taken.intersection(binary.exclusive):
-        return original, True
-    first_of_process, first_of_model = not _loaded, original not in _loaded
-    _loaded.add(original)
-    _taken.update(binary.exclusive)
-    if first_of_process or (first_of_model and not binary.unique_symbols):
-        return original, False
-    return _copy(model, work_dir.absolute() / f"library-{os.urandom(8).hex()}"), False
+class Quarters(NamedTuple):
+    folder: Path  # holds work/, home/, tmp/ and fmu/
+    resources: Path
+    library: Path
+    own_namespace: bool
 
 
-def _copy(model: Model, folder: Path) -> Path:
-    original = Path(model.folder, model.binary.path)
-    content = bytearray(original.read_bytes())
-    for offset in model.binary.unique_symbols:
-        content[offset] = _WEAK_BINDING << 4 | content[offset] & 0xF
-    copy = folder / model.binary.path
-    copy.parent.mkdir(parents=True)
-    copy.write_bytes(content)
-    # A library may find its neighbours and its resources from its own path.
-    for neighbour in original.parent.iterdir():
-        if neighbour != original:
-            (copy.parent / neighbour.name).symlink_to(neighbour)
-    (folder / "resources").symlink_to(Path(model.folder, "resources"))
-    return copy
+def dedicate_process() -> None:
+    """From now on the working folder, HOME and TMPDIR are those of the unit that ran last.
+
+    Every process that runs models calls this first, and `instance_files.check` before a result leaves it.
+    """
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each unit
+    for name in _SHARED_FOLDERS:
+        os.environ.pop(name, None)
+    # Python models read Python's copy of the environment, which does not follow the units. This path does.
+    os.environ.update(dict.fromkeys(("HOME", "TMPDIR", "TMP", "TEMP"), f"/proc/{os.getpid()}/cwd"))
+    tempfile.tempdir = None
+    os.environ.setdefault(
+        "TZ", ":/etc/localtime"
+    )  # or localtime() looks at that file each time, as no scout may
+    time.tzset()
+    _native.follow_units()
+
+
+def quarters(model: Model, work_dir: Path) -> Quarters:
+    """All that one more unit needs on the disk, in a new folder. Raises pristine.Damaged and OSError."""
+    folder = work_dir.absolute() / f"unit-{os.urandom(4).hex()}"
+    for each in (folder, folder / "work", folder / "home", folder / "tmp"):
+        each.mkdir(0o700)
+    if template := os.environ.get(HOME_TEMPLATE):
+        shutil.copytree(template, folder / "home", dirs_exist_ok=True)
+    root, libraries = folder / "fmu", _libraries(model)
+    library = root / model.binary.path
+    brought = {os.path.basename(path) for path in libraries - {model.binary.path}}
+    taken = brought & _taken
+    shares = not _loaded or not (model.folder in _loaded or model.binary.has_unique_symbols or taken)
+    instance_files.lay_out(model, root, () if shares else libraries)
+    copies = [] if shares else [root / path for path in libraries]
+    if own_namespace := len(_namespaces) < _MOST_NAMESPACES and not library_copies.can_rename(copies, taken):
+        _namespaces.append(library)
+    elif copies:
+        library_copies.set_apart(copies, taken)
+    _loaded.add(model.folder)
+    _taken.update(brought)
+    return Quarters(folder, root / "resources", library, own_namespace)
+
+
+def _libraries(model: Model) -> set[str]:
+    """Those of which a later unit needs copies: the loader would not load a second link to one again."""
+    libraries = {file.path for file in model.stock.files if instance_files.is_library(file.path)}
+    if python_modules.is_python_model(Path(model.folder, "resources")):  # compiled packages are loaded once
+        return {path for path in libraries if path.startswith("binaries/")}
+    return libraries

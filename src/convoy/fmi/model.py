@@ -12,9 +12,8 @@ class Binary(Struct, frozen=True, omit_defaults=True):
 
     path: str  # within the model's folder
     prefix: str = ""  # of its functions' names, which a library built from sources may have
-    exclusive: tuple[str, ...] = ()  # what a copy would still share: libraries that it brings, and rand48
     draws_random: bool = False  # it calls rand() or random()
-    unique_symbols: tuple[int, ...] = ()  # file offsets of C++ symbols that the loader merges across copies
+    has_unique_symbols: bool = False  # of C++, which the loader merges across libraries
 
 
 class Pace(NamedTuple):
@@ -23,6 +22,20 @@ class Pace(NamedTuple):
     step: float
     internal_step: float  # 0 unless it is fixed
     varies: bool
+
+
+class File(Struct, frozen=True, array_like=True):
+    path: str  # within the model's folder
+    size_bytes: int
+    checksum: int
+
+
+class Stock(Struct, frozen=True):
+    """What each instance gets, as it was unpacked."""
+
+    archive: str = ""  # the FMU, from which a damaged file is unpacked again
+    folders: tuple[str, ...] = ()  # each after the one that holds it
+    files: tuple[File, ...] = ()  # smallest first
 
 
 class Model(Struct, frozen=True, omit_defaults=True):
@@ -37,6 +50,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     outputs: tuple[Variable, ...]
     parameters: tuple[Variable, ...]
     references: dict[str, int]  # each of those variables' value reference
+    stock: Stock = Stock()
     structural: tuple[str, ...] = ()  # the parameters that are set in configuration mode
     guarded_text: tuple[str, ...] = ()  # the String inputs that may not name a path
     default_step_s: float = 0.01

@@ -50,9 +50,13 @@ _current: _Unit | None = None
 _by_globals: dict[int, _Unit] = {}
 
 
+def is_python_model(resources: Path) -> bool:
+    return (resources / "slavemodule.txt").is_file()
+
+
 def prepare(resources: Path) -> None:
     """Call it before a unit is instantiated. It does nothing for other exporters' models."""
-    if (resources / "slavemodule.txt").is_file():
+    if is_python_model(resources):
         if _current:
             builtins.__import__ = _import
         _switch_to(_Unit(resources))

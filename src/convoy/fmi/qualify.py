@@ -18,11 +18,13 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from convoy.fmi import progress
 from convoy.fmi.model import Model
-from convoy.fmi.trial import Outcome, Pass, Task, has_range
+from convoy.fmi.trial import PROGRESS, Outcome, Pass, Task, has_range
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
 _FEWEST_PROBED_STEPS = 20
+_LOOKS = 10  # at its progress, in one timeout
 
 
 class Probe(Struct, frozen=True):
@@ -34,6 +36,7 @@ class Probe(Struct, frozen=True):
     restores: bool
     problem: str | None = None  # why it did not run with its default parameters; it may with others
     restore_problem: str | None = None
+    scouts_problem: str | None = None  # why it can have none
 
 
 class Restore(Struct, frozen=True):
@@ -54,13 +57,16 @@ class Evidence(Struct, frozen=True):
 
 
 def probe(model: Model, timeout_s: float = 60) -> Probe:
-    """Two short-lived processes. A model that fails, crashes or hangs is reported in the result."""
+    """Two short-lived processes. A model that fails, crashes or hangs is reported in the result.
+
+    `timeout_s` is for one call of the model, as in a run.
+    """
     with _trials(model, model.default_step_s, timeout_s) as trials:
         saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
         first, *saving = trials.baseline(Pass(100, budget_s=0.02), *saves)
         if not first.rows:
             return _verdict(first, first, first.problem)
-        plain = Pass(max(first.rows))
+        plain = Pass(max(first.rows), scouts=True)
         saved = saving[0].saved if saving else {}
         second, *restored = trials.run(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
         restores = [
@@ -70,6 +76,8 @@ def probe(model: Model, timeout_s: float = 60) -> Probe:
         problem = _restore_problem(first, saving[0], restores) if saving else NOT_DECLARED
         # A model may end by itself within the probe's steps, and yet live for many of a run's shorter ones.
         cut_short = first.problem if len(first.rows) < _FEWEST_PROBED_STEPS else None
+        if second.scouts_off:  # a busy machine can make a model seem so once
+            second.scouts_off = trials.run(plain)[0].scouts_off
         return _verdict(first, second, problem or cut_short)
 
 
@@ -78,13 +86,12 @@ def evidence(
 ) -> Evidence:
     """Up to `steps` steps, or as many as fit in `budget_s`, with restores from five of them."""
     step_s = step_s or model.default_step_s
-    with _trials(model, step_s, timeout_s + 2 * budget_s) as trials:
+    with _trials(model, step_s, timeout_s) as trials:
         trials.sweeps = any(map(has_range, model.inputs))
         (first,) = trials.baseline(Pass(steps, budget_s=budget_s))
         steps = max(first.rows, default=0)
         time.sleep(1)  # a model that seeds itself from the clock must see another second
-        (second,) = trials.run(Pass(steps))
-        (scouting,) = trials.run(Pass(min(steps, 10), scouts=True))
+        (second,) = trials.run(Pass(steps, scouts=True))
         restores: list[Restore] = []
         restore_problem: str | None = first.problem if model.can_serialize else NOT_DECLARED
         if model.can_serialize and steps:
@@ -92,7 +99,7 @@ def evidence(
             restores = trials.restores(first, saving)
             restore_problem = _restore_problem(first, saving, restores)
         verdict = _verdict(first, second, restore_problem)
-        scouts_off = scouting.problem or scouting.scouts_off
+        scouts_off = second.problem or second.scouts_off
         return Evidence(verdict, steps, step_s, trials.varies, tuple(restores), scouts_off)
 
 
@@ -106,6 +113,7 @@ def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Pr
         restores=repeatable and restore_problem is None,
         problem=first.problem or second.problem,
         restore_problem=restore_problem if repeatable else "it does not repeat itself",
+        scouts_problem=second.scouts_off,
     )
 
 
@@ -169,19 +177,21 @@ class _Trials:
 
     def _run_child(self) -> str:
         """Says how it ended, for the passes that it did not report."""
-        self._hung = False
+        self._hung, ended = False, threading.Event()
+        (self._folder / PROGRESS).write_bytes(b"")
         quiet = subprocess.DEVNULL
         command = [sys.executable, "-P", "-m", "convoy.fmi.trial"]
         with subprocess.Popen(
             command, cwd=self._folder, stdin=quiet, stdout=quiet, stderr=quiet, process_group=0
         ) as child:
             # A wait with a timeout would poll, and add up to 50 ms.
-            timer = threading.Timer(self._timeout_s, self._end_hung, [child.pid])
-            timer.start()
+            watch = threading.Thread(target=self._end_if_hung, args=(child.pid, ended))
+            watch.start()
             try:
                 status = child.wait()
             finally:
-                timer.cancel()
+                ended.set()
+                watch.join()
                 child.kill()
         if self._hung:
             return f"it hung for {self._timeout_s:g} s"
@@ -189,7 +199,13 @@ class _Trials:
             f"it crashed ({signal.strsignal(-status)})" if status < 0 else f"it exited with status {status}"
         )
 
-    def _end_hung(self, pid: int) -> None:
+    def _end_if_hung(self, pid: int, ended: threading.Event) -> None:
+        before, looks = None, 0
+        while looks < _LOOKS:
+            if ended.wait(self._timeout_s / _LOOKS):
+                return
+            now = progress.read_file(self._folder / PROGRESS)
+            before, looks = now, looks + 1 if now == before else 0
         self._hung = True
         with suppress(ProcessLookupError):
             os.killpg(pid, signal.SIGKILL)
@@ -197,5 +213,8 @@ class _Trials:
 
 @contextmanager
 def _trials(model: Model, step_s: float, timeout_s: float) -> Iterator[_Trials]:
-    with tempfile.TemporaryDirectory(prefix="convoy-trial-", ignore_cleanup_errors=True) as folder:
+    beside = Path(model.folder).parent  # links to its files cannot cross to another file system
+    with tempfile.TemporaryDirectory(
+        prefix="convoy-trial-", dir=beside, ignore_cleanup_errors=True
+    ) as folder:
         yield _Trials(model, step_s, timeout_s, Path(folder))

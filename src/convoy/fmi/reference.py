@@ -42,13 +42,15 @@ class _Unit(NamedTuple):
     inputs: slice  # of the bytes of all wires
 
 
-def run(plan: Plan, models: Mapping[str, Model], progress_folder: Path | None = None) -> Iterator[bytes]:
+def run(
+    plan: Plan, models: Mapping[str, Model], progress_folder: Path | None = None, scratch: Path | None = None
+) -> Iterator[bytes]:
     """Blocks of saved rows, from row 0. `models` is keyed by SHA-256.
 
     If a model fails, the rows before that step come first, and then its ModelError. Each unit keeps a
     progress file in `progress_folder`, named after its place in `plan.units`.
     """
-    with tempfile.TemporaryDirectory(prefix="convoy-reference-") as folder:
+    with tempfile.TemporaryDirectory(prefix="convoy-reference-", dir=scratch) as folder:
         units, wires = _instantiate(plan, models, Path(folder), progress_folder)
         yield from _loop(plan, units, _Wiring(plan, wires))
         for unit in units:

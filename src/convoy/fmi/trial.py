@@ -9,20 +9,23 @@ import random
 import resource
 import time
 import zlib
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
 from convoy.errors import ConvoyError
-from convoy.fmi import layout
+from convoy.fmi import instance_files, isolate, layout, progress
 from convoy.fmi.group import Group
 from convoy.fmi.model import Model
 from convoy.scenario.interface import Value, Variable
 from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
 
 MOST_VARIED_CELLS = 64
-SCOUTED_STEPS = 20
+SCOUTED_STEPS = 20  # in a window
+SCOUTED_WINDOWS = 5
+PROGRESS = "progress"  # a file beside `task`
 _WIDEST_RANGE = 1e9  # a wider one only stands for no limit
 
 
@@ -55,15 +58,23 @@ class Outcome(Struct):
 
 def main() -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    folder = Path.cwd()  # a model may change it
+    folder = Path.cwd()
     task = msgspec.msgpack.decode((folder / "task").read_bytes(), type=Task)
+    isolate.dedicate_process()
+    (folder / "partial").unlink(missing_ok=True)
+    progress_fd = progress.create(folder / "partial")
+    (folder / "partial").rename(folder / PROGRESS)
     steps = 0
     for index, one in enumerate(task.passes):
         outcome = Outcome()
         try:
-            _Life(task, folder, outcome).run(one, steps if one.steps is None else one.steps)
+            _Life(task, folder, outcome, progress_fd).run(one, steps if one.steps is None else one.steps)
         except ConvoyError as error:
             outcome.problem = str(error)
+        with suppress(
+            instance_files.Disturbed
+        ):  # by its own instance, so its runs will get a copy of that file
+            instance_files.check()
         steps = max(outcome.rows, default=0)
         (folder / "partial").write_bytes(msgspec.msgpack.encode(outcome))
         (folder / "partial").rename(folder / f"outcome-{index}")
@@ -71,10 +82,13 @@ def main() -> None:
 
 
 class _Life:
-    def __init__(self, task: Task, folder: Path, outcome: Outcome) -> None:
+    def __init__(self, task: Task, folder: Path, outcome: Outcome, progress_fd: int) -> None:
         self._model = model = task.model
         self._folder = folder
         self._outcome = outcome
+        self._scouted: dict[
+            int, int | None
+        ] = {}  # checksums of coming steps; None where a window was cut short
         self._vary = _sweep if task.sweeps else _vary
         inputs = {(v.type, model.references[v.name]): v for v in model.inputs if task.varies and _can_vary(v)}
         self._inputs, input_cells = layout.place(inputs.values(), 0)
@@ -84,7 +98,7 @@ class _Life:
         )
         spec = GroupSpec(task.step_s, (unit,), input_cells, sum(v.cells for v in model.outputs))
         self._resident_before = _resident_bytes()
-        self._group = Group(spec, [model], folder)
+        self._group = Group(spec, [model], folder, progress_fd)
 
     def run(self, one: Pass, steps: int) -> None:
         group, outcome = self._group, self._outcome
@@ -99,18 +113,22 @@ class _Life:
             group.restore(self._folder / f"state-{one.restore_from}")
         # Outputs are read only after a step, so a state saved at the very end would prove nothing.
         save_at = {min(steps * percent // 100, steps - 1) for percent in one.save_at}
-        costs_s = []
+        costs_s: list[float] = []
+        windows = SCOUTED_WINDOWS if one.scouts else 0
         while group.step < steps and (group.step < 4 or time.monotonic() < deadline_s):
             if group.step in save_at:
                 group.save(path := self._folder / f"state-{group.step}")
                 outcome.saved[group.step] = path.stat().st_size
+            if windows and costs_s and not self._scouted:
+                windows -= 1
+                self._scout(min(SCOUTED_STEPS, steps - group.step), max(costs_s))
             costs_s.append(self._step())
         later_s = sorted(costs_s[len(costs_s) // 4 :])
         usual_s = later_s[: len(later_s) - len(later_s) // 20]  # without the machine's interruptions
         outcome.step_cost_s = sum(usual_s) / max(len(usual_s), 1)
         outcome.memory_bytes = max(_resident_bytes() - self._resident_before, 0)
-        if one.scouts:
-            outcome.scouts_off = self._try_scouts()
+        outcome.scouts_off = outcome.scouts_off or group.scouts_off
+        group.end_scout()
 
     def _step(self) -> float:
         inputs = self._input_row(self._group.step + 1)
@@ -119,20 +137,20 @@ class _Life:
         cost_s = time.perf_counter() - before_s
         if self._group.failure:
             raise self._group.failure
-        self._outcome.rows[self._group.step] = zlib.crc32(row)
+        self._outcome.rows[self._group.step] = checksum = zlib.crc32(row)
+        if self._scouted.pop(self._group.step, None) not in (None, checksum):
+            self._outcome.scouts_off = "a copy of the model gives other outputs than the model"
         return cost_s
 
-    def _try_scouts(self) -> str | None:
-        group = self._group
-        timeout_s = 1 + 10 * SCOUTED_STEPS * self._outcome.step_cost_s
-        for _ in range(5):
-            inputs = b"".join(self._input_row(group.step + 1 + ahead) for ahead in range(SCOUTED_STEPS))
-            done, scouted, _ = group.scout(inputs, SCOUTED_STEPS, timeout_s)
-            if group.scouts_off:
-                return group.scouts_off
-            if group.advance(inputs, done, math.inf) != (done, scouted):
-                return "a copy of the model gives other outputs than the model"
-        return None
+    def _scout(self, count: int, step_cost_s: float) -> None:
+        """As in a run, the model itself takes the step at which a window ended before the next one begins."""
+        first = self._group.step + 1
+        inputs = b"".join(self._input_row(first + ahead) for ahead in range(count))
+        done, rows, _ = self._group.scout(inputs, count, 1 + 10 * count * step_cost_s)
+        size = len(rows) // max(done, 1)
+        self._scouted = {first + n: zlib.crc32(rows[n * size : (n + 1) * size]) for n in range(done)}
+        if done < count:
+            self._scouted[first + done] = None
 
     def _input_row(self, step: int) -> bytes:
         cells = []

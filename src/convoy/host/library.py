@@ -16,6 +16,7 @@ from typing import Any
 from msgspec import Struct, structs
 
 from convoy.errors import Refused
+from convoy.fmi import pristine
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
 from convoy.host import policy, shelf
@@ -38,6 +39,8 @@ FOLDER = "models/"  # stands for all of them in `problems`
 _RETRY_BROKEN_S = 600  # a licence server or a full disk may have come right
 _ARCHIVE_EVERY_S = 60
 _RETRY_VAULT_S = 10
+_SCRUB_EVERY_S = 60
+_SCRUB_BYTES_S = 1e6  # on average, so a large shelf is read less often
 
 Stamp = tuple[int, int, int, int]  # a file's size, inode, and times of modification and change
 
@@ -81,7 +84,8 @@ class Library:
         self._unusable: set[tuple[str, str]] = set()  # in the vault, but not for this host
         self._turn = asyncio.Lock()
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        self._not_before_s: dict[str, float] = {}
+        self._not_before_s: dict[str, float] = {"scrub": time.monotonic() + _SCRUB_EVERY_S}
+        self._spoilt: set[tuple[str, str]] = set()  # found by the scrub to be beyond mending
 
     def offers(self) -> list[Offered]:
         """Current versions first."""
@@ -141,6 +145,10 @@ class Library:
             self._report(FOLDER, f"the models cannot be read or kept: {error}")
             return
         self.problems.pop(FOLDER, None)
+        size_bytes = sum(
+            file.size_bytes for each in self._prepared.values() for file in each.model.stock.files
+        )
+        self._in_background("scrub", self._scrub, _SCRUB_EVERY_S + size_bytes / _SCRUB_BYTES_S)
         if self._config.models_in_vault:
             if any(
                 sha256 in self._in_use and self._archive.due(name, sha256) for name, sha256 in self._offers
@@ -158,6 +166,7 @@ class Library:
         if self._seen is None:
             await self._reopen(files)
         self._seen = files
+        await self._withdraw_spoilt(files)
         current = {version.name: version for version in self._versions.values() if version.stamp}
         missing = self._config.named_models() - files.keys()  # a misspelt policy leaves its model open
         for name in self.problems.keys() - files.keys() - missing - {FOLDER}:
@@ -183,6 +192,32 @@ class Library:
                 del self._versions[key], self._prepared[key]
         await self._publish()
 
+    async def _scrub(self) -> None:
+        for key, prepared in list(self._prepared.items()):
+            if (
+                not await in_thread(partial(self._shelf.mend, prepared))
+                and self._prepared.get(key) is prepared
+            ):
+                self._spoilt.add(key)
+
+    async def _withdraw_spoilt(self, files: dict[str, tuple[Path, Stamp]]) -> None:
+        """What cannot be mended is prepared again: from the owner's file, the shelf's or the vault's."""
+        models = {key: prepared.model for key, prepared in self._prepared.items()}
+        spoilt = await in_thread(lambda: {key for key in models if pristine.is_beyond_mending(models[key])})
+        spoilt, self._spoilt = spoilt | (self._spoilt & models.keys()), set()
+        if not spoilt:
+            return
+        stale = []
+        for name, sha256 in spoilt:
+            logger.error("%s: its files on this host are damaged, so it is prepared again", printable(name))
+            version = self._versions.pop((name, sha256))
+            del self._prepared[name, sha256]
+            self._offers.pop((name, sha256), None)
+            if name not in files or version.stamp != files[name][1]:
+                stale.append((Version(name, "", None), self._shelf.fmu(sha256)))
+        self._on_change()
+        await self._prepare(stale)
+
     def _known_broken(self, name: str, stamp: Stamp) -> bool:
         broken_stamp, until_s = self._broken.get(name, (None, 0.0))
         return broken_stamp == stamp and time.monotonic() < until_s
@@ -195,11 +230,7 @@ class Library:
             version.needed_at = time.time()  # runs may have waited for this host
             text_bytes = self._text_bytes(version.name)
             prepared = self._shelf.load(version.sha256, text_bytes)
-            if (
-                prepared
-                and not prepared.problem
-                and await in_thread(partial(self._shelf.is_intact, prepared))
-            ):
+            if prepared and not prepared.problem and await in_thread(partial(self._shelf.mend, prepared)):
                 self._add(version, prepared)
                 continue
             self._shelf.record(version.sha256, text_bytes).unlink(missing_ok=True)  # probe it again
@@ -294,7 +325,7 @@ class Library:
                 await work()
                 self._not_before_s[name] = time.monotonic() + every_s
             except (VaultDown, OSError) as error:
-                logger.debug("model versions cannot be exchanged with the vault: %s", error)
+                logger.debug("work on the models (%s) must wait: %s", name, error)
                 self._not_before_s[name] = time.monotonic() + _RETRY_VAULT_S
             finally:
                 del self._tasks[name]

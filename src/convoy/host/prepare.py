@@ -12,8 +12,10 @@ import tempfile
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
+from convoy.fmi import pristine
 from convoy.fmi.describe import unpack
 from convoy.fmi.platform import platform_id
 from convoy.fmi.qualify import probe
@@ -31,7 +33,7 @@ def prepare(order: Order) -> Answer:
         shutil.copyfile(order.fmu, copy)
         with copy.open("rb") as file:
             sha256 = hashlib.file_digest(file, "sha256").hexdigest()
-        if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.is_intact(prepared):
+        if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.mend(prepared):
             return Answer(sha256)
         folder = shelf.unpacked(sha256, order.text_bytes)
         shutil.rmtree(folder, ignore_errors=True)
@@ -39,9 +41,12 @@ def prepare(order: Order) -> Answer:
         try:
             model = unpack(copy, folder, order.text_bytes)
             found = probe(model)
+            for written in pristine.damaged(model):  # by the probed instances
+                pristine.mend(model, written)
         except ConvoyError as error:
             return Answer(problem=str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: "))
         copy.replace(shelf.fmu(sha256))
+    model = replace(model, stock=replace(model.stock, archive=str(shelf.fmu(sha256))))
     shelf.save(
         order.text_bytes, Prepared(model, shelf.platform, shelf.installed_ns, **msgspec.structs.asdict(found))
     )

@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import os
 import sys
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,6 +18,7 @@ import xxhash
 from msgspec import Struct
 
 from convoy import fmi
+from convoy.fmi import pristine
 from convoy.fmi.model import Model
 
 T = TypeVar("T")
@@ -39,7 +40,8 @@ class Prepared(Struct):
     memory_bytes: int
     problem: str | None  # why it does not run with its default parameters
     restore_problem: str | None
-    checksums: dict[str, bytes] = {}  # of its files on the shelf
+    scouts_problem: str | None
+    fmu_checksum: int = 0
 
 
 class Order(Struct):
@@ -78,14 +80,6 @@ def read(path: Path, schema: type[T]) -> T | None:
         return None
 
 
-def _checksum(path: Path) -> bytes:
-    checksum = xxhash.xxh3_64()
-    with path.open("rb") as file:
-        while data := file.read(1 << 20):
-            checksum.update(data)
-    return checksum.digest()
-
-
 class Shelf:
     def __init__(self, folder: Path, platform: str) -> None:
         self.folder = folder
@@ -103,12 +97,11 @@ class Shelf:
         return self.folder / sha256 / f"prepared-{text_bytes}"
 
     def save(self, text_bytes: int, prepared: Prepared) -> None:
-        sha256 = prepared.model.sha256
-        for file in (self.fmu(sha256), *self.unpacked(sha256, text_bytes).rglob("*")):
-            if file.is_file():
-                prepared.checksums[str(file.relative_to(self.folder))] = _checksum(file)
-                with file.open("rb") as stream:
-                    os.fsync(stream.fileno())
+        model, sha256 = prepared.model, prepared.model.sha256
+        prepared.fmu_checksum = pristine.checksum(self.fmu(sha256))
+        for path in (self.fmu(sha256), *(Path(model.folder, file.path) for file in model.stock.files)):
+            with path.open("rb") as stream:
+                os.fsync(stream.fileno())
         write(self.record(sha256, text_bytes), prepared)
 
     def load(self, sha256: str, text_bytes: int) -> Prepared | None:
@@ -119,11 +112,30 @@ class Shelf:
             return prepared
         return None
 
-    def is_intact(self, prepared: Prepared) -> bool:
-        """Reads all its files. A damaged library would crash every run, or silently compute other bits."""
+    def damage(self) -> Iterator[tuple[str, Path]]:
+        """Each damaged file on the shelf, after its model's name. It changes nothing."""
+        for record in sorted(self.folder.glob("*/prepared-*")):
+            if prepared := read(record, Prepared):
+                model = prepared.model
+                yield from ((model.name, Path(model.folder, file.path)) for file in pristine.damaged(model))
+                if not self._has_fmu(prepared):
+                    yield model.name, self.fmu(model.sha256)
+
+    def mend(self, prepared: Prepared) -> bool:
+        """Reads all its files, and unpacks damaged ones again. False if it must be prepared anew."""
+        if pristine.is_beyond_mending(prepared.model) or not self._has_fmu(prepared):
+            return False
         try:
-            return all(_checksum(self.folder / name) == saved for name, saved in prepared.checksums.items())
-        except OSError:
+            for file in pristine.damaged(prepared.model):
+                pristine.mend(prepared.model, file)
+        except pristine.Damaged:
+            return False
+        return True
+
+    def _has_fmu(self, prepared: Prepared) -> bool:
+        try:
+            return pristine.checksum(self.fmu(prepared.model.sha256)) == prepared.fmu_checksum
+        except FileNotFoundError:
             return False
 
     async def prepare(self, fmus: Sequence[tuple[Path, int]]) -> AsyncGenerator[Answer, None]:

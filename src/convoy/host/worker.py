@@ -1,13 +1,16 @@
 """A worker process: one Stepper, and a socket to its agent. It ends when the agent closes that."""
 
 import os
+import signal
 import socket
+import sys
 import time
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
+from convoy.fmi import instance_files, isolate, pristine
 from convoy.fmi.group import Group
 from convoy.fmi.scouts import thread_ids
 from convoy.host.pipe import Create, Reader, ToWorker, frame
@@ -15,6 +18,7 @@ from convoy.host.stepper import Stepper
 
 _DECODER = msgspec.msgpack.Decoder(ToWorker)
 _READ_BYTES = 64 << 10
+_TROUBLE_PAUSE_S = 1.0  # so that its successors do not come as fast as they can be forked
 _LIVE_NICENESS = 14  # so a copy that is catching up gets 7 times the CPU, and scouts a third
 
 
@@ -27,6 +31,19 @@ def _give_way() -> None:
 
 
 def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
+    """Trouble with its files is no fault of a model's, so the worker then ends as if it had been killed."""
+    isolate.dedicate_process()
+    try:
+        _serve(agent, progress_fd, folder)
+    except (instance_files.Disturbed, pristine.Damaged, OSError) as error:
+        with suppress(OSError):
+            print(error, file=sys.stderr, flush=True)
+        if not isinstance(error, instance_files.Disturbed):
+            time.sleep(_TROUBLE_PAUSE_S)
+        signal.raise_signal(signal.SIGKILL)
+
+
+def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
     reader: Reader[ToWorker] = Reader(_DECODER)
     frames: list[bytes] = []
     stepper: Stepper | None = None
@@ -56,6 +73,7 @@ def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
             if stepper:
                 stepper.work()
             if frames:
+                instance_files.check()
                 agent.sendall(b"".join(frames))
                 frames.clear()
     if stepper:

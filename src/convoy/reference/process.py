@@ -11,18 +11,19 @@ import sys
 import tempfile
 import threading
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from convoy.errors import ConvoyError
-from convoy.fmi import progress
+from convoy.fmi import instance_files, progress
 from convoy.fmi.model import Model
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.plan import Plan
 
 _READ_BYTES = 1 << 20
-_ORDER_FILE, _ERROR_FILE, _PROGRESS_FOLDER = "order", "error", "progress"
+_ORDER_FILE, _ERROR_FILE, _DISTURBED_FILE, _PROGRESS_FOLDER = "order", "error", "disturbed", "progress"
 HANG_TIMEOUT_S = 60.0
 _LOOKS = 10  # at the units' progress, in one hang timeout
 
@@ -31,6 +32,19 @@ def blocks(
     plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, _first_wanted: int
 ) -> Iterator[tuple[int, int, bytes]]:
     """All the plan's rows, as `client.result.Blocks`. `models` is keyed by SHA-256."""
+    given = 0
+    while True:
+        with suppress(instance_files.Disturbed):  # the next child gets a copy of that file
+            for step, count, rows in _attempt(plan, models, hang_timeout_s):
+                if (skipped := given - step) < count:
+                    yield given, count - skipped, rows[skipped * plan.row_cells * CELL_BYTES :]
+                    given = step + count
+            return
+
+
+def _attempt(
+    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float
+) -> Iterator[tuple[int, int, bytes]]:
     row_bytes = plan.row_cells * CELL_BYTES
     with tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch:
         Path(scratch, _ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models)))
@@ -39,8 +53,6 @@ def blocks(
             [sys.executable, "-P", "-m", __name__, scratch],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
-            cwd=scratch,  # models write where they stand
-            env=os.environ | {"TMPDIR": scratch},
         )
         watch = _Watch(child, Path(scratch, _PROGRESS_FOLDER), hang_timeout_s)
         with child:
@@ -58,6 +70,8 @@ def blocks(
             finally:
                 watch.stop()
                 child.kill()
+        if Path(scratch, _DISTURBED_FILE).exists():
+            raise instance_files.Disturbed(plan.name)
         if (error := Path(scratch, _ERROR_FILE)).exists():
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
         if status or row_bytes:
@@ -101,6 +115,7 @@ class _Watch:
 
 
 def _child(scratch: Path) -> None:
+    from convoy.fmi.isolate import dedicate_process
     from convoy.fmi.reference import run
 
     pipe = os.fdopen(os.dup(1), "wb")
@@ -108,11 +123,19 @@ def _child(scratch: Path) -> None:
     plan, models = msgspec.msgpack.decode(
         (scratch / _ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model]]
     )
+    dedicate_process()
     with pipe:
         try:
-            for rows in run(plan, models, scratch / _PROGRESS_FOLDER):
-                pipe.write(rows)
-                pipe.flush()
+            try:
+                for rows in run(plan, models, scratch / _PROGRESS_FOLDER, scratch):
+                    instance_files.check()
+                    pipe.write(rows)
+                    pipe.flush()
+            except ConvoyError:
+                instance_files.check()
+                raise
+        except instance_files.Disturbed:
+            (scratch / _DISTURBED_FILE).touch()
         except ConvoyError as error:
             (scratch / _ERROR_FILE).write_text(str(error), errors="backslashreplace")
 

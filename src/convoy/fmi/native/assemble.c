@@ -48,6 +48,8 @@ void assemble_free(LoopObject *self) {
         Unit *unit = loop->units[i];
         batch_free(unit->inputs);
         batch_free(unit->outputs);
+        place_free(unit->place);
+        unit->place = NULL;
         if (unit->library) continue;
         free(unit->prefix);
         free(unit->name);
@@ -67,10 +69,11 @@ void assemble_free(LoopObject *self) {
 
 PyObject *add_unit(LoopObject *self, PyObject *args) {
     Loop *loop = &self->loop;
-    const char *library, *prefix, *name, *token, *resources;
+    const char *folder, *library, *prefix, *name, *token, *resources;
     int version, own_namespace, uses_events, draws_random, varies_steps;
     double step, internal_step;
-    if (!PyArg_ParseTuple(args, "ypsisszpp(ddp)", &library, &own_namespace, &prefix, &version, &name, &token, &resources,
+    if (!PyArg_ParseTuple(args, "yypsisszpp(ddp)", &folder, &library, &own_namespace, &prefix,
+                          &version, &name, &token, &resources,
                           &uses_events, &draws_random, &step, &internal_step, &varies_steps) ||
         !ready(self, ASSEMBLING))
         return NULL;
@@ -89,6 +92,7 @@ PyObject *add_unit(LoopObject *self, PyObject *args) {
                    .varies_steps = varies_steps, .events.next_time = INFINITY,
                    .resources = resources ? strdup(resources) : NULL};
     units[loop->unit_count++] = unit;
+    if (!place_new(folder, &unit->place)) return PyErr_SetFromErrno(PyExc_OSError);
     return outcome(self, unit_instantiate(loop, unit, library, own_namespace));
 }
 

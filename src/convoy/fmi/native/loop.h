@@ -10,6 +10,8 @@
 #include <stddef.h>
 #include <stdint.h>
 
+#include "place.h"
+
 typedef uint64_t Cell; /* see scenario/interface.py */
 
 /* In the order of layout.TYPES. */
@@ -63,6 +65,7 @@ typedef struct {
     void *callbacks[5];
     char *prefix, *name, *token, *resources;
     Batch *inputs, *outputs;
+    Place *place;
     Surroundings own;
     uint64_t outer_float_modes;
     char *outer_random_state;

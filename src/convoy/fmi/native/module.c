@@ -227,7 +227,13 @@ static PyTypeObject LoopType = {
     .tp_getset = (PyGetSetDef[]){{"step", (getter)get_step}, {NULL}},
 };
 
-static PyMethodDef FUNCTIONS[] = {METHOD("maths_features", maths_features, METH_NOARGS), {NULL}};
+static PyObject *follow_units(PyObject *module, PyObject *unused) {
+    places_follow();
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef FUNCTIONS[] = {
+    METHOD("maths_features", maths_features, METH_NOARGS), METHOD("follow_units", follow_units, METH_NOARGS), {NULL}};
 
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.fmi._native", .m_size = -1,
                              .m_methods = FUNCTIONS};

@@ -1,4 +1,5 @@
-/* Seals a scout: it can change nothing outside its own memory, and an attempt ends it.
+/* Seals a scout: it can change nothing outside its own memory,. An attempt to write to a file, as to a
+ * log, seems to succeed and does nothing. Any other attempt ends it, and so does reading from a file.
  *
  * This keeps an honest model from harming its real instance. It is no sandbox for a hostile one, which
  * already runs unsealed in the worker.
@@ -13,17 +14,26 @@
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/param.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
+#include <ucontext.h>
 #include <unistd.h>
 
+#include "place.h"
 #include "scout.h"
 
 #if defined(__x86_64__)
 #define ARCHITECTURE AUDIT_ARCH_X86_64
+#define ARGUMENTS(m) {m.gregs[REG_RDI], m.gregs[REG_RSI], m.gregs[REG_RDX]}
+#define RESULT(m) m.gregs[REG_RAX]
 #else
 #define ARCHITECTURE AUDIT_ARCH_AARCH64
+#define ARGUMENTS(m) {m.regs[0], m.regs[1], m.regs[2]}
+#define RESULT(m) m.regs[0]
 #endif
 
 #ifndef SYS_close_range
@@ -79,6 +89,7 @@ bool seal_memory_and_files(const Scout *scout) {
     if (low <= STDERR_FILENO) return errno = EBADF, false;
     int null = open("/dev/null", O_WRONLY);
     if (null < 0 || dup2(null, STDOUT_FILENO) < 0 || dup2(null, STDERR_FILENO) < 0) return false;
+    places_seal();
     close(STDIN_FILENO);
     close_between(STDERR_FILENO + 1, low - 1);
     close_between(low + 1, high - 1);
@@ -88,7 +99,39 @@ bool seal_memory_and_files(const Scout *scout) {
 
 static bool map_is_fixed;
 
+/* Whatever a scout opens for writing. No file has this number, as the seal has closed them. */
+static int pretended_fd;
+
+/* A model that opens a file in any other way wants to know whether it is there, or what it holds. */
+static bool opens_to_write(long flags) {
+    if (flags & O_EXCL) return false;
+    return (flags & O_ACCMODE) == O_WRONLY || ((flags & O_ACCMODE) == O_RDWR && flags & O_CREAT);
+}
+
+/* Answers in the kernel's place. The call itself is never made. */
+static bool pretend(int call, const long argument[3], long *result) {
+    switch (call) {
+    case SYS_write: case SYS_pwrite64: return *result = argument[2], true;
+    case SYS_writev: case SYS_pwritev:
+        *result = 0;
+        for (int i = 0; i < (int)argument[2]; i++) *result += ((const struct iovec *)argument[1])[i].iov_len;
+        return true;
+    case SYS_openat: return *result = pretended_fd, opens_to_write(argument[2]);
+#if defined(__x86_64__)
+    case SYS_open: return *result = pretended_fd, opens_to_write(argument[1]);
+    case SYS_creat: return *result = pretended_fd, true;
+#endif
+    }
+    return false;
+}
+
 static void on_forbidden_call(int signal, siginfo_t *call, void *context) {
+    ucontext_t *caller = context;
+    long result;
+    if (call->si_arch == ARCHITECTURE && pretend(call->si_syscall, (long[])ARGUMENTS(caller->uc_mcontext), &result)) {
+        RESULT(caller->uc_mcontext) = result;
+        return;
+    }
     switch (call->si_syscall) {
     case SYS_tgkill: scout_end(CRASHED, SIGABRT);
     case SYS_brk: case SYS_mmap: case SYS_munmap: case SYS_mremap: case SYS_madvise: case SYS_rt_sigaction:
@@ -110,6 +153,7 @@ static void on_forbidden_call(int signal, siginfo_t *call, void *context) {
 
 bool seal_calls(const Scout *scout) {
     const uint32_t allow = SECCOMP_RET_ALLOW, end = SECCOMP_RET_TRAP, fail = SECCOMP_RET_ERRNO | ENOTTY;
+    const uint32_t succeed = SECCOMP_RET_ERRNO; /* gives 0, and does not make the call */
     const uint32_t unless_fixed = scout->rewinds ? end : allow;
     struct sock_filter rules[] = {
         LOAD(arch),
@@ -123,9 +167,21 @@ bool seal_calls(const Scout *scout) {
         ALWAYS(exit_group, allow),
         ON_OUTPUT(write, allow),
         ON_OUTPUT(writev, allow),
-        ON_OUTPUT(fstat, fail), /* stdio asks before its first write */
-        ON_OUTPUT(newfstatat, fail),
+        ALWAYS(fstat, fail), /* stdio asks before its first write */
+        WHEN(newfstatat, 3, AT_EMPTY_PATH, AT_EMPTY_PATH, fail),
         ON_OUTPUT(ioctl, fail),
+        WHEN(ioctl, 1, ~0u, TCGETS, fail),
+        ALWAYS(close, succeed),
+        ALWAYS(lseek, succeed),
+        ALWAYS(fsync, succeed),
+        ALWAYS(fdatasync, succeed),
+        ALWAYS(ftruncate, succeed),
+        ALWAYS(flock, succeed),
+        WHEN(fcntl, 1, ~0u, F_GETFD, succeed),
+        WHEN(fcntl, 1, ~0u, F_SETFD, succeed),
+        WHEN(fcntl, 1, ~0u, F_SETLK, succeed),
+        WHEN(fcntl, 1, ~0u, F_SETLKW, succeed),
+        WHEN(ioctl, 1, ~0u, FIOCLEX, succeed),
         ALWAYS(brk, unless_fixed),
         ALWAYS(munmap, unless_fixed),
         ALWAYS(mremap, unless_fixed),
@@ -147,6 +203,7 @@ bool seal_calls(const Scout *scout) {
         RETURN(end),
     };
     map_is_fixed = scout->rewinds;
+    pretended_fd = MAX(scout->request_fd, scout->reply_fd) + 1;
     struct sigaction action = {.sa_sigaction = on_forbidden_call, .sa_flags = SA_SIGINFO | SA_ONSTACK};
     struct sock_fprog program = {sizeof rules / sizeof *rules, rules};
     return !sigaction(SIGSYS, &action, NULL) && !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) &&

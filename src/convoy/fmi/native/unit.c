@@ -41,6 +41,7 @@ static void log2_(void *environment, const char *name, Status status, const char
 void unit_enter(Loop *loop, Unit *unit) {
     loop->progress->calls++;
     loop->progress->unit_index = unit->index;
+    place_enter(unit->place, loop->phase == STEPPING);
     gravest.status = OK;
     gravest.text[0] = 0;
     if (unit->draws_random) unit->outer_random_state = setstate((char *)unit->own.random_state);
@@ -101,7 +102,7 @@ void *unit_function(Loop *loop, Unit *unit, const char *name) {
 bool unit_call(Loop *loop, Unit *unit, const char *name) { return CALL(name, (void *)); }
 
 static bool load(Loop *loop, Unit *unit, const char *path, bool own_namespace) {
-    unit->library = own_namespace ? dlmopen(LM_ID_NEWLM, path, RTLD_NOW) : dlopen(path, RTLD_NOW | RTLD_LOCAL);
+    unit->library = place_load(path, own_namespace);
     if (!unit->library) return unit_fail(loop, unit, "load", "%s", dlerror());
     return (unit->do_step = unit_function(loop, unit, "DoStep"));
 }

@@ -1,0 +1,47 @@
+"""Reads a library's dynamic symbols without loading it."""
+
+import struct
+from collections.abc import Iterator
+from typing import NamedTuple
+
+_MAGIC = b"\x7fELF\2\1"  # 64 bits, little-endian
+_DYNAMIC_SYMBOLS, _UNIQUE_BINDING = 11, 10
+_SECTION = struct.Struct("<4xI16xQQI20x")  # type, offset, size, linked section
+_SYMBOL = struct.Struct("<IBxH16x")  # name, binding and type, section
+
+
+class Symbol(NamedTuple):
+    name: bytes
+    binding_offset: int  # in the file
+    is_unique: bool  # the loader merges it across libraries
+    is_defined: bool
+
+
+def machine(header: bytes) -> int | None:
+    return int.from_bytes(header[18:20], "little") if header.startswith(_MAGIC) else None
+
+
+def symbols(elf: bytes) -> Iterator[Symbol]:
+    """Raises ValueError if the library is damaged."""
+    try:
+        table, count = struct.unpack_from("<40xQ12xH", elf)
+        sections = [_SECTION.unpack_from(elf, table + index * _SECTION.size) for index in range(count)]
+        for kind, start, size, link in sections:
+            if kind == _DYNAMIC_SYMBOLS:
+                for offset in range(start, start + size, _SYMBOL.size):
+                    name, info, section = _SYMBOL.unpack_from(elf, offset)
+                    name += sections[link][1]
+                    text = elf[name : elf.index(0, name)]
+                    yield Symbol(text, offset + 4, info >> 4 == _UNIQUE_BINDING, section != 0)
+    except (struct.error, IndexError) as error:
+        raise ValueError(error) from error
+
+
+def unique_symbols(content: bytes) -> list[int]:
+    """The offsets of their bindings. A file that only has a library's name has none."""
+    try:
+        return (
+            [each.binding_offset for each in symbols(content) if each.is_unique] if machine(content) else []
+        )
+    except ValueError:
+        return []

@@ -1,0 +1,144 @@
+"""Gives an instance a folder of pristine files that is its own, without copying the large ones.
+
+Small files are copied. Libraries and large files are hard links to the unpacked ones, and a model can write
+through those. So a process calls `check` before any result leaves it, and ends if one was changed.
+From then on each instance of that model gets a copy of that file.
+"""
+
+import fcntl
+import os
+import shutil
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from convoy.errors import ConvoyError
+from convoy.fmi import pristine
+from convoy.fmi.model import File, Model
+
+COPIED_BYTES = 1 << 20  # of an instance's smallest files together
+_ALWAYS_REREAD_BYTES = 4 << 20
+_MOST_WRITTEN = 3  # a model that has written to so many linked files gets copies of all that are not code
+_WRITTEN = ".convoy-written"  # in the unpacked folder: a mark for each such file
+_FICLONE = 0x40049409
+
+
+class Disturbed(ConvoyError):
+    """A file changed under an instance, so nothing that this process has computed since may be used."""
+
+
+class _Link(NamedTuple):
+    model: Model
+    file: File
+    original: str
+    path: str
+    seen: os.stat_result  # before its content was last verified
+
+
+_links: dict[tuple[int, int], _Link] = {}  # by device and inode
+
+
+def is_library(path: str) -> bool:
+    return path.endswith(".so") or ".so." in os.path.basename(path)
+
+
+def lay_out(model: Model, folder: Path, copied: Collection[str] = ()) -> None:
+    """Fills a new folder with verified files. Those in `copied` are not linked. Raises pristine.Damaged."""
+    folder.mkdir()
+    for name in model.stock.folders:
+        os.mkdir(f"{folder}/{name}")
+    try:
+        written = os.listdir(f"{model.folder}/{_WRITTEN}")
+    except FileNotFoundError:
+        written = []
+    data_bytes = 0
+    for file in model.stock.files:  # smallest first
+        links = file.path not in copied and _mark(file) not in written
+        if not is_library(file.path):
+            data_bytes += file.size_bytes
+            links &= data_bytes > COPIED_BYTES and len(written) < _MOST_WRITTEN
+        if not _place(model, file, f"{folder}/{file.path}", links):
+            pristine.mend(model, file)
+            if not _place(model, file, f"{folder}/{file.path}", links=False):
+                raise pristine.Damaged(f"{model.folder}/{file.path} cannot be copied without damage")
+
+
+def _mark(file: File) -> str:
+    return f"{file.checksum:016x}"
+
+
+def _place(model: Model, file: File, path: str, links: bool) -> bool:
+    """False, with nothing at `path`, if the unpacked file is not pristine."""
+    original = f"{model.folder}/{file.path}"
+    try:
+        if links and _link(original, path):
+            seen = os.stat(path)
+            key = seen.st_dev, seen.st_ino
+            if pristine.is_stamped(seen, file) and (key in _links or pristine.is_pristine(path, file)):
+                _links.setdefault(key, _Link(model, file, original, path, seen))
+                return True
+        else:
+            _copy(original, path)
+            if pristine.is_pristine(path, file):
+                return True
+    except (FileNotFoundError, PermissionError):
+        pass
+    Path(path).unlink(missing_ok=True)
+    return False
+
+
+def _link(original: str, path: str) -> bool:
+    """Not every file system has links, and none has them to another."""
+    with suppress(OSError):
+        os.link(original, path)
+        return True
+    return False
+
+
+def _copy(original: str, path: str) -> None:
+    with open(original, "rb", buffering=0) as source, open(path, "wb") as copy:
+        try:
+            fcntl.ioctl(copy, _FICLONE, source.fileno())  # where it works, the copy takes no room
+        except OSError:
+            shutil.copyfileobj(source, copy)
+    pristine.stamp(path)
+
+
+def check() -> None:
+    """Raises Disturbed if a file that an instance in this process is linked to has changed.
+
+    The kernel changes a file's times before its content, so whatever was computed before this call returned
+    came from pristine files.
+    """
+    changed = [key for key, link in _links.items() if not _is_unchanged(key, link)]
+    if changed:
+        links = [_links.pop(key) for key in changed]
+        for link in links:
+            _note_if_written(link)
+        raise Disturbed(f"{links[0].original} changed while it was in use")
+
+
+def _is_unchanged(key: tuple[int, int], link: _Link) -> bool:
+    try:
+        now = os.stat(link.original)
+    except FileNotFoundError:
+        return False
+    if (now.st_dev, now.st_ino) != key or not pristine.is_stamped(now, link.file):
+        return False
+    if now.st_ctime_ns == link.seen.st_ctime_ns:
+        return True
+    _links[key] = link._replace(seen=now)
+    # Instances that come and go change that time as well, and a large file cannot be read again for each.
+    if now.st_nlink != link.seen.st_nlink and link.file.size_bytes > _ALWAYS_REREAD_BYTES:
+        return True
+    return pristine.is_pristine(link.original, link.file)
+
+
+def _note_if_written(link: _Link) -> None:
+    with suppress(FileNotFoundError):
+        if pristine.is_stamped(os.stat(link.path), link.file):
+            return
+    with suppress(FileNotFoundError):  # the model may have been removed
+        Path(link.model.folder, _WRITTEN).mkdir(exist_ok=True)
+        Path(link.model.folder, _WRITTEN, _mark(link.file)).touch()
