@@ -12,6 +12,6 @@ figures are from the time of the decision. The current ones are in [docs](../doc
 | Recovery | [Snapshots and the vault](snapshots-and-vault.md), [an overloaded heir](heirs.md), [restoring real FMUs](restoring-real-fmus.md) |
 | Load | [Placement and moves](placement-and-moves.md), [spreading masters](spreading.md), [too many runs](overload.md), [seats](seats.md), [the night](the-night.md) |
 | Trust | [Identity](identity.md), [boundaries](boundaries.md), [the model library](model-library.md), [the audit log](audit-log.md) |
-| Connections | [The transport](transport.md), [a client's failover](client-failover.md), [the fleet's relay](relay.md) |
+| Connections | [The transport](transport.md), [a client's failover](client-failover.md), [late requests](late-requests.md), [the fleet's relay](relay.md) |
 | Engineers' tools | [Submission](submission.md), [status](status.md), [forecasts](forecast.md), [result files](result-files.md), [CSV](csv-reading.md), [SSP](ssp-import.md), [the dashboard](dashboard.md) |
 | Checking | [The whole-system simulator](whole-system-simulator.md), [the promises](checking-the-promises.md) |

@@ -65,4 +65,22 @@ def test_a_key_holds_however_the_path_is_spelt(night):
     ]
     (batch,) = {json.loads(reply)["batch"] for reply in replies}
     assert "other options" in night.convoy("submit", file, "--key", "night", "--no-scouts", expect=2).stderr
+    assert night.convoy("submit", file, "--key", "night", "--id").stdout == f"{batch}\n"
     night.client.cancel(batch)
+    assert night.convoy("submit", file, "--key", "night", "--id", "--wait", expect=1).stdout == f"{batch}\n"
+
+
+def test_the_previous_batch_is_that_of_the_same_submitter(night, tmp_path):
+    company, profile = night.client.check(night.scenarios).jobs[0].customer, tmp_path / "colleague.toml"
+    convoy(
+        "join",
+        convoy("invite", "customer", company, profile=night.fleet.operator_profile).stdout,
+        "-o",
+        profile,
+    )
+    batches = []
+    for who in night.fleet.profile, profile, night.fleet.profile, night.fleet.profile:
+        batches.append(convoy("submit", *night.scenarios, "--id", profile=who).stdout.strip())
+        convoy("cancel", batches[-1], profile=who)
+    compared = night.json("compare", "previous", batches[2])
+    assert (compared["before"], compared["after"]) == (batches[0], batches[2])

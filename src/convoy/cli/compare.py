@@ -34,11 +34,11 @@ def compare(
 ) -> None:
     """Show which models and settings changed, and where the results first differ, bit for bit.
 
-    The runs of two batches are paired by name.
+    The runs of two batches are paired by name. `previous` as BEFORE is the batch that came before AFTER.
     """
     with Client(profile) as client:
-        if before is None:
-            after = client.status("last")[0].batch
+        if before in (None, "previous"):
+            after = client.status(after or "last")[0].batch
             before = client.batch_before(after)
         elif before == "last" and after is None:
             raise Refused(

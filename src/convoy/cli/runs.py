@@ -1,5 +1,7 @@
 """`convoy submit`, `status`, `cancel` and `delete`."""
 
+import contextlib
+import sys
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -11,7 +13,7 @@ from convoy.cli.progress import follow
 from convoy.cli.status_view import headline, show_run, show_runs
 from convoy.client.api import Client
 from convoy.client.wording import count
-from convoy.errors import ConvoyError
+from convoy.errors import ConvoyError, Refused
 from convoy.wire.requests import Submitted
 from convoy.wire.status import ENDED, RunStatus
 
@@ -25,6 +27,7 @@ def submit(
         str | None,
         typer.Option(help="Any text of yours. Submitting with it again gives the same batch back."),
     ] = None,
+    only_id: Annotated[bool, typer.Option("--id", help="Print only the batch's id, for scripts.")] = False,
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:
@@ -32,10 +35,14 @@ def submit(
 
     With --wait, the exit status is 1 unless every run finished. Interrupting the wait leaves the runs going.
     """
+    if only_id and as_json:
+        raise Refused("give either --id or --json")
     with Client(profile) as client:
-        _report_batch(
-            client, client.submit(files, priority=priority, scouts=not no_scouts, key=key), wait, as_json
-        )
+        accepted = client.submit(files, priority=priority, scouts=not no_scouts, key=key)
+        if only_id:
+            say(accepted.batch)
+        with contextlib.redirect_stdout(sys.stderr) if only_id else contextlib.nullcontext():
+            _report_batch(client, accepted, wait, as_json)
 
 
 def rerun(
