@@ -5,8 +5,9 @@ from collections import defaultdict
 from random import Random
 from statistics import median
 
-from convoy.master import masters, moves
 from convoy.master.crew import TEND_S
+
+from convoy.master import masters, moves
 
 
 def never():

@@ -15,12 +15,12 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import numpy as np
 import zstandard
+from convoy.master.sheet import Sheet
 from scout_world import Bench, prepared
 
 from convoy.examples.write import make
 from convoy.fmi import scouts
 from convoy.master import bounds, newton, proof, rings, scouting, turns, window
-from convoy.master.sheet import Sheet
 from convoy.wire import changes
 
 CASES = [  # the example, its run, its pack's model if another, and the steps

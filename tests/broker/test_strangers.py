@@ -3,7 +3,7 @@
 import pytest
 from support.front import OPERATOR, Cluster, ring
 
-from convoy.master import hosts
+from convoy.master.placement import hosts
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
 

@@ -5,7 +5,7 @@ from collections import Counter
 from support import toys
 from support.stepping import World
 
-from convoy.master import admission
+from convoy.master.placement import admission
 from convoy.wire.records import Kind
 
 SUPPLIERS = ["ash", "birch"]
@@ -34,7 +34,7 @@ def test_runs_stay_queued_while_their_broker_is_full_and_start_by_priority(monke
     logs = [world.submit(scenario, scouts=False) for _ in range(30)]
     world.run(10)
     assert 3 <= states(world)["running"] <= 12
-    assert "waits for its turn" in logs[-1].status().notes[0]
+    assert "is queued on" in logs[-1].status().notes[0]
     queued = [log for log in logs if log.status().state == "queued"]
     urgent = world.submit(scenario, scouts=False, priority=1)
     world.finish()

@@ -7,7 +7,7 @@ import pytest
 from support import toys
 from support.stepping import Host, World
 
-from convoy.master.hosts import DEAD_S
+from convoy.master.placement.host import DEAD_S
 
 SUPPLIERS = ["ash", "birch"]
 STEPS = 3000

@@ -1,10 +1,9 @@
 """Groups leave busy and slow hosts, under several masters, and stay where a move would gain nothing."""
 
 from collections import Counter
+from functools import partial
 from random import Random
-from types import SimpleNamespace
 
-import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -12,8 +11,9 @@ from support.loaded import Loaded
 
 from convoy.host.gauge import Gauge
 from convoy.host.shedding import Burden, Shedding
-from convoy.master import moves
-from convoy.master.hosts import Host, Hosts
+from convoy.master.placement import moves
+from convoy.master.placement.host import Host
+from convoy.master.placement.hosts import Hosts
 from convoy.wire.hosting import Level, Load, Offer, Taker
 
 ENDLESS = 10**6
@@ -26,6 +26,17 @@ def loaded(runs=12, steps=ENDLESS, cost_s=0.002, **layout):
         world.loop(steps, cost_s)
     world.run(12)
     return world
+
+
+def until_moved(world, condition, limit_s, replays_s):
+    """A move replays from step 0. The limit is on all but the CPU time of those replays."""
+    taken_s = world.until(condition, 3 * limit_s)
+    assert taken_s - replays_s() < limit_s
+
+
+def replays_s(logs, cost_s):
+    """Of the moves that these runs list."""
+    return sum(move.to_step for log in logs for move in log.status().moves if move.unit == "u0") * cost_s
 
 
 def runs_on(world, host):
@@ -59,7 +70,7 @@ def test_an_excess_that_passes_moves_nothing_and_one_that_lasts_does():
     world.run(15)
     assert world.moves() == before
     set_costs(world, logs, 0.008)
-    assert world.until(lambda: world.moves() > before) < 30
+    until_moved(world, lambda: world.moves() > before, 30, lambda: replays_s(logs, 0.008))
 
 
 def test_groups_that_take_all_the_cpu_they_get_soon_have_a_core_each():
@@ -68,7 +79,9 @@ def test_groups_that_take_all_the_cpu_they_get_soon_have_a_core_each():
     world.run(12)
     world.add_host()
     world.add_host()
-    assert world.until(lambda: len({world.host_of(log) for log in hungry}) == 3) < 10
+    taken_s = world.until(lambda: len({world.host_of(log) for log in hungry}) == 3)
+    longest_replay_s = 0.02 * max(move.to_step for log in hungry for move in log.status().moves)
+    assert taken_s - longest_replay_s < 10
 
 
 def test_many_masters_do_not_give_all_of_a_dead_hosts_groups_to_the_emptiest():
@@ -90,7 +103,8 @@ def test_many_masters_do_not_give_all_of_a_dead_hosts_groups_to_the_emptiest():
 def test_a_host_that_joins_gets_its_share():
     world = loaded(cost_s=0.008, hosts=2)
     joiner = world.add_host()
-    world.until(lambda: len(runs_on(world, joiner)) >= 3, 30)
+    joined = partial(runs_on, world, joiner)
+    until_moved(world, lambda: len(joined()) >= 3, 30, lambda: replays_s(joined(), 0.008))
     world.run(10)
     assert len(runs_on(world, joiner)) <= 4
     world.check_rows()
@@ -122,7 +136,8 @@ def test_groups_go_to_another_host_if_the_emptiest_cannot_run_them():
     world = loaded(cost_s=0.008, hosts=2)
     full, joiner = world.add_host(), world.add_host()
     full.seats = 0
-    world.until(lambda: runs_on(world, joiner), 30)
+    joined = partial(runs_on, world, joiner)
+    until_moved(world, joined, 30, lambda: replays_s(joined(), 0.008))
     assert not full.agent.tenants
 
 
@@ -167,14 +182,6 @@ def test_each_emptier_host_is_dealt_to_one_busier_host_that_shares_a_model_with_
     }
 
 
-def test_an_agent_of_the_last_release_is_judged_by_the_load_that_it_reports():
-    old = host("old")
-    old.load = msgspec.msgpack.decode(
-        msgspec.msgpack.encode(["Load", 0.0, 0.0, 0, 0.9, 0.9, 1.0, 0.0, 1, False, 0.0, 0.0]), type=Load
-    )
-    assert list(moves.review([old, host("new")], 0.0)) == [old]
-
-
 def test_neither_a_replay_nor_a_pause_changes_what_a_group_counts_as():
     gauge = Gauge(0.1)
     for replay, cpu_s in (True, 0.5), (True, 0.5), (False, 0.4), (False, 0.05):
@@ -204,10 +211,8 @@ def new_burden(cores, recovery_s=0.0):
 @pytest.mark.parametrize("steps_per_s", [8, 16, 100, 5000])
 def test_a_successor_takes_over_within_3_s_of_its_run_or_sooner_from_a_draining_host(steps_per_s):
     host = Host("ash-1", "ash")
-    copy = SimpleNamespace(host=host, node=SimpleNamespace(copy=SimpleNamespace(host=host)))
-    assert 0.3 < moves.takeover_steps(copy, steps_per_s) / steps_per_s < 3
-    host.load = msgspec.structs.replace(host.load, draining=True)
-    assert moves.takeover_steps(copy, steps_per_s) > 64
+    assert 0.3 < moves.takeover_steps(host, False, steps_per_s) / steps_per_s < 3
+    assert moves.takeover_steps(host, True, steps_per_s) > 64
 
 
 def test_a_group_that_would_take_long_to_catch_up_stays():

@@ -10,11 +10,12 @@ from support import toys
 from support.stepping import World
 
 from convoy.host.survey import step_response
-from convoy.master import graph, scouting
-from convoy.master.newton import Newton
-from convoy.master.proof import Proof, Trial
-from convoy.master.rings import Hop
-from convoy.master.sheet import Sheet
+from convoy.master.exact import marks as graph
+from convoy.master.exact.proof import Proof, Trial
+from convoy.master.exact.sheet import Sheet
+from convoy.master.scouts import scouting
+from convoy.master.scouts.newton import Newton
+from convoy.master.scouts.rings import Hop
 from convoy.scenario.definition import Wire
 from convoy.scenario.resolve import resolve
 

@@ -9,9 +9,10 @@ from support import toys
 from support.stepping import World
 
 from convoy.host.survey import survey
-from convoy.master import graph, scouting
-from convoy.master.rings import strong_cycles
-from convoy.master.turns import Turns
+from convoy.master.exact import marks as graph
+from convoy.master.scouts import scouting
+from convoy.master.scouts.rings import strong_cycles
+from convoy.master.scouts.turns import Turns
 from convoy.scenario.definition import Wire
 from convoy.scenario.resolve import resolve
 
@@ -44,7 +45,7 @@ def test_strong_cycles_do_not_depend_on_the_signals_units():
     gains = {u0: [(0, 0, -20), (1, 0, 30)], u1: [(0, 0, -12)], u2: [(0, 0, -19)], u3: [(0, 0, -25)]}
     (hops,) = strong_cycles(gains)
     assert set(hops) == {(u0, 1, 0), (u1, 0, 0), (u2, 0, 0)}
-    cycle = [hop.node for hop in hops]
+    cycle = [hop.marks for hop in hops]
     assert (cycle * 2)[cycle.index(u0) :][:3] == [u0, u1, u2] and len(cycle) == 3
     assert strong_cycles({node: [(0, 0, -6)] for node in nodes}) == []
 

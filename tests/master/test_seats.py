@@ -10,7 +10,8 @@ from support import toys
 from support.stepping import Host, World
 
 from convoy.host.config import Policy
-from convoy.master.seating import _due
+from convoy.master.placement import seating
+from convoy.master.placement.seating import _due
 from convoy.scenario.definition import Scenario, Unit, Wire
 from convoy.scenario.resolve import resolve
 from convoy.wire.seating import Claim, Quota
@@ -61,7 +62,7 @@ def test_four_seats_on_five_hosts_are_four(seed):
 
 def test_hosts_keep_the_limit_though_brokers_grant_every_claim(monkeypatch):
     """As brokers do for a moment, when two hosts' ledgers reach them in different orders."""
-    monkeypatch.setattr("convoy.master.seating._due", lambda held, waiting: {c.copy for c, _ in waiting})
+    monkeypatch.setattr(seating, "_due", lambda held, waiting: {c.copy for c, _ in waiting})
     world = world_of(seats=2)
     logs = [world.submit(toys.ring(["ash", "birch"], 30), scouts=False) for _ in range(5)]
     world.finish()

@@ -7,9 +7,9 @@ from types import SimpleNamespace
 import pytest
 from support import stepping, toys
 
-from convoy.master import scouting
-from convoy.master.forecasts import Forecasts
-from convoy.master.window import Conditions, Link, Sample, Window
+from convoy.master.scouts import scouting
+from convoy.master.scouts.standings import Standings
+from convoy.master.scouts.window import Conditions, Link, Sample, Window
 
 TRIP_S = 0.05
 STEP_BYTES = 400
@@ -126,7 +126,7 @@ def test_a_slow_network_that_is_not_short_keeps_its_scouts():
 
 
 def last_runs(remaining_s, priorities=()):
-    forecasts, priorities = Forecasts(), dict(priorities)
+    forecasts, priorities = Standings(), dict(priorities)
     jobs = [
         SimpleNamespace(id=n, batch="night", priority=priorities.get(n, 0)) for n in range(len(remaining_s))
     ]
@@ -199,7 +199,7 @@ def test_a_late_broker_slows_the_run_with_time_to_spare_and_not_the_last(monkeyp
 
 
 def test_the_last_run_keeps_its_window_where_cpu_is_short(short_windows, monkeypatch):
-    monkeypatch.setattr("convoy.master.window._THRIFT", 0.0)  # toys are too cheap to be worth shrinking
+    monkeypatch.setattr("convoy.master.scouts.window._THRIFT", 0.0)  # toys are too cheap to shrink
     world = World()
     world.tick_s = 0.09
     last, other, _ = (world.submit(toys.ring(SUPPLIERS, steps)) for steps in (10**7, 10**5, 10**5))
@@ -245,7 +245,7 @@ def test_inherited_loops_without_scouts_try_them_at_different_times():
 
 
 def test_a_new_master_goes_on_with_the_old_window(short_windows, monkeypatch):
-    monkeypatch.setattr("convoy.master.window._FIRST_STEPS", 16)
+    monkeypatch.setattr("convoy.master.scouts.window._FIRST_STEPS", 16)
     world = World()
     log = world.submit(toys.ring(SUPPLIERS, 10**7))
     world.run(8)

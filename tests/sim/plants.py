@@ -13,9 +13,9 @@ from convoy.log.merge import Merge
 from convoy.log.messages import Trust
 from convoy.log.outbox import Outbox
 from convoy.log.replica import Replica
-from convoy.master.flow import Flow
-from convoy.master.proof import Proof
-from convoy.master.sheet import Sheet
+from convoy.master.copies.feeder import Feeder
+from convoy.master.exact.proof import Proof
+from convoy.master.exact.sheet import Sheet
 from convoy.wire.requests import Ticket
 from sim.disk import FakeDisk
 
@@ -62,16 +62,16 @@ def no_fencing_at_hosts(patch):
 
 
 def an_input_one_step_late(patch):
-    feed, inputs = Flow.feed_copy, Sheet.inputs
+    feed, inputs = Feeder.feed, Sheet.inputs
 
-    def feed_late(flow, copy, limit):
+    def feed_late(feeder, copy, limit):
         with patch.context() as meanwhile:
             meanwhile.setattr(
                 Sheet, "inputs", lambda sheet, group, k, count: inputs(sheet, group, k - 1, count)
             )
-            feed(flow, copy, limit)
+            feed(feeder, copy, limit)
 
-    patch.setattr(Flow, "feed_copy", feed_late)
+    patch.setattr(Feeder, "feed", feed_late)
 
 
 def every_copy_is_decided_afresh(patch):
@@ -86,7 +86,7 @@ def every_copy_is_decided_afresh(patch):
 
 
 def no_digest_check(patch):
-    for module in ("master.flow", "master.run", "host.stepper"):
+    for module in ("master.exact.run", "host.stepper"):
         patch.setattr(f"convoy.{module}.digest", lambda first_step, inputs: 0)
 
 
@@ -95,7 +95,7 @@ def a_proof_of_one_step_too_many(patch):
 
     def overreach(proof):
         extend(proof)
-        for node, trial in proof._trials.items():
-            node.proven += trial.first_step <= node.proven + 1 < trial.first_step + trial.steps
+        for marks, trial in proof._trials.items():
+            marks.proven += trial.first_step <= marks.proven + 1 < trial.first_step + trial.steps
 
     patch.setattr(Proof, "extend", overreach)

@@ -162,6 +162,10 @@ class Brokers:
     def status(self, run):
         return self._of[run].status(run)
 
+    def validate(self):
+        for masters in self.by_name.values():
+            masters.validate()
+
 
 class Loaded(stepping.World):
     def __init__(self, seed=0, masters=3, hosts=3, cores=1.0, round_trip_s=0.06, exact_state=True):
@@ -227,7 +231,7 @@ class Loaded(stepping.World):
 
         def steps():
             runs = (run for masters in self.masters.by_name.values() for run in masters._runs.values())
-            return {run._log: run.flow.released() for run in runs}
+            return {run._log: run.exact.released() for run in runs}
 
         before = steps()
         self.run(span_s)

@@ -63,12 +63,16 @@ class Log:
 
 
 class Worker:
+    delay_s = 0.0002  # of each message to it
+
     def __init__(self, host, events):
         self.host, self.events, self.caught_up_step = host, events, None
         self.stepper, self.stuck, self.answers, self.cpu = None, None, [], itertools.count(0, 0.02)
 
     def send(self, message):
-        self.host.after(0.0002, self._attempt, self._receive, message)
+        if isinstance(message, Create) and message.start.moving:
+            self.delay_s += self.host.successor_delay_s
+        self.host.after(self.delay_s, self._attempt, self._receive, message)
 
     def _attempt(self, action, *arguments):
         if self.events is None or self.stuck:
@@ -122,6 +126,7 @@ class Host:
     """The agent's shell, and its library."""
 
     worker_type = Worker
+    successor_delay_s = 0.0  # more for each message to a copy that no run waits for
     slice_s = 0.002  # the time that a worker takes between two slices of a block
 
     def __init__(self, world, name, interface, round_trip_s, **settings):
@@ -283,6 +288,7 @@ class World:
         while self._events[0][0] <= end_s:
             self.now_s, _, call, arguments = heapq.heappop(self._events)
             call(*arguments)
+        self.masters.validate()
         self.now_s = end_s
 
     def until(self, condition, limit_s=600):

@@ -17,9 +17,9 @@ from convoy.broker.tasks import Signal
 from convoy.errors import Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY
-from convoy.master.runlog import Unreadable
+from convoy.master.runlog import Unreadable, confirmed_step
 from convoy.scenario.interface import CELL_BYTES
-from convoy.wire.blocks import unpack
+from convoy.wire.blocks import cut, unpack
 from convoy.wire.peers import Findings, ReadJob, ReadRows, Store, Survey
 from convoy.wire.records import Job, Kind
 from convoy.wire.requests import MAX_DIGEST_BYTES, Rows
@@ -298,23 +298,38 @@ class Held:
         run, first_step = question.run, question.first_step
         if question.digest_steps and (sha256 := await self._digest(run, first_step, question.digest_steps)):
             return Rows([], first_step + question.digest_steps, False, sha256)
+        if (last_step := self._last_served_step(run)) is None:
+            return None
+        if last_step < first_step and not self._logs.ended(run):
+            proven = run in self.epochs and await confirmed(self._logs, [run])
+            if not (proven or self._logs.ended(run)) or (last_step := self._last_served_step(run)) is None:
+                return None
+        if last_step < first_step:
+            return Rows([], first_step, self._logs.ended(run))
+        blocks, next_step = [], first_step
+        for record in self._logs.read(run, Kind.ROWS, first_step, question.limit_bytes):
+            if next_step <= last_step:
+                blocks.append(record.data if record.mark <= last_step else cut(record.data, last_step))
+                next_step = min(record.mark, last_step) + 1
+        if not blocks:
+            return None  # being repaired
+        return Rows(blocks, next_step, self._logs.ended(run) and next_step > last_step)
+
+    def _last_served_step(self, run: str) -> int | None:
+        """The last row that is saved and confirmed. None if this replica cannot tell."""
         if not self._logs.holds(run):
             return None
-        unsaved = self._logs.last_mark(run, Kind.ROWS) < first_step
-        if unsaved and not self._logs.ended(run):
-            proven = run in self.epochs and await confirmed(self._logs, [run])
-            if not (proven or self._logs.ended(run)):
-                return None
-        records = self._logs.read(run, Kind.ROWS, first_step, question.limit_bytes)
-        next_step = records[-1].mark + 1 if records else first_step
-        more = self._logs.last_mark(run, Kind.ROWS) >= next_step
-        if more and not records:
-            return None  # being repaired
-        return Rows([record.data for record in records], next_step, self._logs.ended(run) and not more)
+        try:
+            limit, last_step = confirmed_step(_RunLog(self._logs, run)), self._logs.last_mark(run, Kind.ROWS)
+        except Unreadable:
+            return None
+        return last_step if limit is None else min(limit, last_step)
 
     async def _digest(self, run: str, step: int, count: int) -> bytes | None:
         """Of so many rows, however they are cut into records. None if they are too many, or not all here."""
         digest, end_step = hashlib.sha256(), step + count
+        if (last_step := self._last_served_step(run)) is None or last_step < end_step - 1:
+            return None
         while self._logs.holds(run) and self._logs.last_mark(run, Kind.ROWS) >= end_step - 1:
             records = self._logs.read(run, Kind.ROWS, step, _DIGEST_BYTES_A_TURN)
             for block in (unpack(record.data) for record in records):

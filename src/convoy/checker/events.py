@@ -72,6 +72,12 @@ class Run(Struct, omit_defaults=True):
     recoveries: list[Rebuild] = []
     moves: list[Rebuild] = []
     loops: list[Loop] = []
+    confirmed_step: int | None = None
+
+    @property
+    def served_step(self) -> int | None:
+        """Rows that rest on an unconfirmed snapshot are withheld."""
+        return self.saved_step if self.confirmed_step is None else self.confirmed_step
 
     @property
     def is_under_way(self) -> bool:

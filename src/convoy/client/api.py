@@ -35,6 +35,7 @@ Target = str | requests.Submitted | requests.BatchStatus | requests.Accepted | R
 
 TIMEOUT_S = 20.0
 PATIENCE_S = 120.0
+_CONFIRM_S = 10.0
 _POLL_S = 0.2
 _RUNS_AT_ONCE = 4
 _DIGESTS_AT_ONCE = 16
@@ -333,8 +334,19 @@ class Client:
             raise Refused(
                 f"{_unfinished(status)}; ask for a partial result (--partial) to get the saved rows"
             )
-        plan = self.job(status.id).plan
-        return Result(plan, self.blocks_of(status.id), status.saved_step, selection, status.id, status.batch)
+        last_step = self._confirmed(status, status.saved_step)
+        return Result(
+            self.job(status.id).plan, self.blocks_of(status.id), last_step, selection, status.id, status.batch
+        )
+
+    def _confirmed(self, status: RunStatus, saved_step: int) -> int:
+        """The last of these saved rows that can be had. A snapshot's get a moment to be confirmed."""
+        deadline_s, served_step = time.monotonic() + _CONFIRM_S, status.served_step or 0
+        while served_step < saved_step and status.state == "running" and time.monotonic() < deadline_s:
+            time.sleep(_POLL_S)
+            status = self.run(status.id)
+            served_step = max(served_step, status.served_step or 0)
+        return min(served_step, saved_step)
 
     def export(
         self,

@@ -4,13 +4,16 @@ import math
 from collections.abc import Callable, Collection
 from contextlib import suppress
 
-from convoy.master import moves, report, saver
-from convoy.master.admission import Admission
-from convoy.master.context import Context
-from convoy.master.hosts import Host, Hosts
-from convoy.master.opening import Opening
+from convoy.master import report, saver
+from convoy.master.copies.copy import Copy
+from convoy.master.placement import moves
+from convoy.master.placement.admission import Admission
+from convoy.master.placement.host import Host
+from convoy.master.placement.hosts import Hosts
 from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
+from convoy.master.scouts.standings import Standings
+from convoy.master.surroundings import Surroundings
 from convoy.wire.hosting import Load, Message, Offer
 from convoy.wire.records import Job
 from convoy.wire.seating import Ledger
@@ -18,19 +21,24 @@ from convoy.wire.status import RunStatus
 from convoy.wire.stepping import ForCopy, FromHost, Release, Strays
 
 _SHIFTS = 4  # each run is tended at every fourth tick, which makes crew.TEND_S
-_SHIFT_RUNS = 128  # at most, or tending would make turns long and crowd out steps
+_SHIFT_RUNS = 128  # at most, or tending would hold up the event loop and crowd out steps
 _PUNCTUAL_S, _LATE_S = 0.054, 0.1  # gaps between ticks: the longest that is no lag, and that is no pause
-_LONGEST_TURN_S = 1.0
+_LONGEST_WAIT_S = 1.0
 _PULSE_S = 1.0
 _LONGEST_TICK_S = 0.25  # time that this broker spent paused or starved does not count against hosts
 _AFTER_EVERY_EPOCH = 1 << 62
 
 
 class Masters:
+    """Takes a broker's events, and passes each to the run that it concerns."""
+
     def __init__(self, name: str, send: Callable[[str, Message], None], seed: int) -> None:
         self.hosts = Hosts(seed)
         self.is_over: Callable[[str], bool] = lambda run_id: False
-        self._context = Context(name, send, self.hosts)
+        self._around = Surroundings(name, send, self.hosts)
+        self._clock = self._around.clock
+        self._copies: dict[str, Copy] = {}
+        self._standings = Standings()
         self._admission = Admission()
         self._runs: dict[str, Run] = {}
         self._unreadable: dict[str, tuple[Job, int, RunLog]] = {}
@@ -39,17 +47,17 @@ class Masters:
 
     @property
     def lag_s(self) -> float:
-        return self._context.lag_s
+        return self._clock.lag_s
 
     def tick(self, now_s: float, unix_s: float, wait_s: float = 0.0) -> None:
-        self._context.now_s, self._context.unix_offset_s = now_s, unix_s - now_s
+        self._clock.now_s, self._clock.unix_offset_s = now_s, unix_s - now_s
         self.hosts.age(min(now_s - self._tick_s, _LONGEST_TICK_S))
         late_s = max(min(now_s - self._tick_s, _LATE_S) - _PUNCTUAL_S, 0.0)
-        self._context.lag_s += (late_s + wait_s - self._context.lag_s) / 60
-        opening = [(run.roster.rank, run.phase) for run in self._runs.values() if type(run.phase) is Opening]
+        self._clock.lag_s += (late_s + wait_s - self._clock.lag_s) / 60
+        opening = [(run.roster.rank, run.opening) for run in self._runs.values() if run.opening]
         running = len(self._runs) - len(opening)
-        self._admission.tick(opening, running, min(now_s - self._tick_s, _LONGEST_TURN_S) + wait_s)
-        self._context.save_gap_s = saver.gap_s(running)
+        self._admission.tick(opening, running, min(now_s - self._tick_s, _LONGEST_WAIT_S) + wait_s)
+        self._clock.save_gap_s = saver.gap_s(running)
         self._tick_s = now_s
         self._ticks += 1
         if now_s - self._pulse_s >= _PULSE_S:
@@ -58,12 +66,12 @@ class Masters:
                 levels = moves.review(hosts, now_s)
                 for host in hosts:
                     if host.connected:
-                        self._context.send(host.name, self.hosts.pulse(host, now_s, levels.get(host)))
+                        self._around.send(host.name, self.hosts.pulse(host, now_s, levels.get(host)))
             self.forget_hosts(self.hosts.long_gone())
             for job, epoch, log in list(self._unreadable.values()):
                 self.lead(job, epoch, log, now_s)
-        for host, tally in self._context.seating.review():
-            self._context.send(host.name, tally)
+        for host, tally in self._around.seating.review():
+            self._around.send(host.name, tally)
         shifts, bugs = max(_SHIFTS, math.ceil(len(self._runs) / _SHIFT_RUNS)), []
         for run in list(self._runs.values())[self._ticks % shifts :: shifts]:
             try:
@@ -79,34 +87,34 @@ class Masters:
         if known.supplier != supplier:
             raise ValueError(f"{host} is a host of {known.supplier}, not of {supplier}")
         known.session, known.linked = known.session + 1, True
-        self._context.send(host, self.hosts.pulse(known, now_s))
+        self._around.send(host, self.hosts.pulse(known, now_s))
 
     def host_lost(self, host: str, now_s: float) -> None:
         self.hosts[host].linked = self.hosts[host].connected = False
 
     def forget_hosts(self, hosts: Collection[Host]) -> None:
         """Frees the names of those that have no link, and to which no copy's messages would be sent."""
-        used = {copy.host for _, copy in self._context.copies.values()} if hosts else set()
+        used = {copy.host for copy in self._copies.values()} if hosts else set()
         for host in hosts:
             if not host.linked and host not in used:
-                self._context.seating.forget(host)
+                self._around.seating.forget(host)
                 self.hosts.forget(host)
 
     def receive(self, host: str, message: FromHost, now_s: float) -> None:
-        self._context.now_s = now_s
+        self._clock.now_s = now_s
         if isinstance(message, ForCopy):
             self.hosts[host].quiet_s = 0.0  # a busy host's steps may get out sooner than its heartbeats
-            known = self._context.copies.get(message.copy)
-            if known and known[1].host.name == host:
-                known[0].receive(known[1], message)
+            copy = self._copies.get(message.copy)
+            if copy and copy.host.name == host:
+                self._runs[copy.run].receive(copy, message)
         elif isinstance(message, Load):
             self.hosts.note_load(self.hosts[host], message, now_s)
         elif isinstance(message, Offer):
             self.hosts.note_offer(self.hosts[host], message)
             if all(offered.shared_seats is None for offered in message.models):
-                self._context.seating.forget(self.hosts[host])
+                self._around.seating.forget(self.hosts[host])
         elif isinstance(message, Ledger):
-            self._context.seating.note(self.hosts[host], message)
+            self._around.seating.note(self.hosts[host], message)
         else:
             self._release_strays(self.hosts[host], message)
 
@@ -115,37 +123,41 @@ class Masters:
             if run_id in self._runs:
                 self._runs[run_id].roster.release_stray(copy, host)
             elif self.is_over(run_id):
-                self._context.send(host.name, Release(copy, _AFTER_EVERY_EPOCH, True))
+                self._around.send(host.name, Release(copy, _AFTER_EVERY_EPOCH, True))
 
     def lead(self, job: Job, epoch: int, log: RunLog, now_s: float) -> None:
         self.depose(job.id, now_s)
         self._unreadable[job.id] = job, epoch, log
         with suppress(Unreadable):
-            self._runs[job.id] = run = Run(job, epoch, log, self._context)
+            self._runs[job.id] = run = Run(job, epoch, log, self._around, self._copies, self._standings)
             del self._unreadable[job.id]
             run.tick()
 
     def depose(self, run_id: str, now_s: float) -> None:
-        self._context.now_s = now_s
+        self._clock.now_s = now_s
         self._unreadable.pop(run_id, None)
         if run := self._runs.pop(run_id, None):
             run.roster.detach_all()
 
     def saved(self, run_id: str, index: int, now_s: float) -> None:
-        self._context.now_s = now_s
+        self._clock.now_s = now_s
         if run := self._runs.get(run_id):
             run.note_saved(index)
             if run.over:
                 del self._runs[run_id]
 
     def cancel(self, run_id: str, now_s: float) -> None:
-        self._context.now_s = now_s
+        self._clock.now_s = now_s
         if run := self._runs.get(run_id):
             run.end("cancelled")
 
     def status(self, run_id: str, brief: bool = False) -> RunStatus | None:
         if run_id in self._unreadable:
-            return report.outline(self._unreadable[run_id][0], self._context.broker)
+            return report.outline(self._unreadable[run_id][0], self._around.broker)
         if (run := self._runs.get(run_id)) is None:
             return None
-        return report.summary(run, self._context) if brief else run.status()
+        return run.status(brief)
+
+    def validate(self) -> None:
+        for run in self._runs.values():
+            run.exact.validate()

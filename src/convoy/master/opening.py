@@ -4,17 +4,17 @@ Nothing is saved before row 0, so any mishap on the way just starts it over.
 """
 
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from typing import Literal
 
-from convoy.master.context import Context
-from convoy.master.copy import Copy
-from convoy.master.crew import Crew
-from convoy.master.failure import Failure, describe
-from convoy.master.flow import Flow
-from convoy.master.graph import Node
-from convoy.master.hosts import Host
-from convoy.master.roster import Roster
+from convoy.master.copies import failure, mishaps
+from convoy.master.copies.copy import Copy, Slot
+from convoy.master.copies.roster import Roster
+from convoy.master.copies.table import Role
+from convoy.master.exact.run import ExactRun, Failure
+from convoy.master.placement.host import Host
 from convoy.master.runlog import ExchangeRecord
+from convoy.master.surroundings import Surroundings
 from convoy.scenario.plan import Group
 from convoy.scenario.wording import printable
 from convoy.wire.stepping import (
@@ -31,159 +31,210 @@ from convoy.wire.stepping import (
 
 _REPLACE_S = 5.0  # a place that is not granted within this time is sought afresh
 _RETRY_S = 0.5
+_LOAD_RETRY_S = 2.0  # after a model could not be instantiated, as when its licence server is busy...
+_LOAD_PATIENCE_S = 600.0  # ...and for so long at most
+_SLOW_START_S = 8.0
 
 
 class Opening:
-    def __init__(
-        self, flow: Flow, roster: Roster, context: Context, units: int, crew: Crew | None = None
-    ) -> None:
-        """With a `crew`, the run is under way and needs only places. The crew is then the outcome."""
-        self._crew = crew
-        self._flow = flow
+    """A run's state until it steps."""
+
+    def __init__(self, exact: ExactRun, roster: Roster, around: Surroundings, under_way: bool) -> None:
+        """A run that is `under_way` has its row 0, and needs only places."""
+        self._under_way = under_way
+        self._exact = exact
         self._roster = roster
-        self._context = context
-        self._most_rounds = units
+        self._slots = roster.slots
+        self._around = around
+        self._most_rounds = len(exact.plan.units)
+        self._started_s = 0.0
+        self._troubled_s: float | None = None  # since when a model has failed to load
         self.phase: Literal["waiting", "reserving", "exchanging", "leaving"] = "waiting"
         self.wants_admission = False  # only its broker's room holds it back
         self._retry_s = 0.0
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
-        self._pending = set(flow.nodes)
+        self._pending = set(roster.slots)
         self._inputs: list[list[bytes]] = []
         self._changed = self._settled = False
-        self._refusals: dict[Node, dict[str, str]] = {node: {} for node in flow.nodes}  # host: reason
-        self._lost_on = {node: Counter[Host]() for node in flow.nodes}
-        self._crashes: Counter[tuple[Node, int]] = Counter()
-        self.outcome: ExchangeRecord | Crew | Failure | None = None
-
-    def lacking(self) -> list[Node]:
-        """The groups that no host would take now. A run that is under way lacks any that it waits for."""
-        return self._homeless() or [node for node in self._flow.nodes if self._crew and node in self._pending]
+        self._refusals: dict[Slot, dict[str, str]] = {slot: {} for slot in roster.slots}  # host: reason
+        self._lost_on = {slot: Counter[Host]() for slot in roster.slots}
+        self._crashes: Counter[tuple[Slot, int]] = Counter()
+        self.outcome: ExchangeRecord | Literal["placed"] | Failure | None = None
 
     @property
-    def finds_no_packing(self) -> bool:
-        return self._cramped and self.phase == "waiting"
+    def is_queued(self) -> bool:
+        return self.phase in ("waiting", "reserving")
 
-    def _homeless(self) -> list[Node]:
-        return [node for node in self._flow.nodes if not self._context.hosts.would_take(node.group)]
+    def lacking(self) -> list[Slot]:
+        """The groups that no host would take or could load. A run under way lacks any that it waits for."""
+        return self._homeless() or [
+            slot
+            for slot in self._slots
+            if slot.history.trouble or (self._under_way and slot in self._pending)
+        ]
+
+    def waits(self, stalled: bool) -> Iterator[str]:
+        """What holds it back, in sentences."""
+        for slot in self._slots:
+            units, supplier = ", ".join(slot.marks.units), slot.marks.group.supplier
+            if self.is_queued:
+                if slot.working and self._around.seating.lacks_seats(supplier, slot.working.name):
+                    yield f"{units}: waiting for seats, as {supplier} limits how many instances run at once."
+            elif slot in self._pending and self._around.clock.now_s - self._started_s >= _SLOW_START_S:
+                yield f"It waits for {units} ({supplier}) to initialise."
+        if self._cramped and self.phase == "waiting":
+            yield (
+                "No way has been found to fit its groups into the hosts' seats and memory, even with no other"
+                " run there. A feedback loop's units of one supplier must share a host."
+            )
+        if self.wants_admission and not stalled:
+            yield f"It is queued on {self._around.broker}, which starts runs as it has room."
+
+    def _homeless(self) -> list[Slot]:
+        return [slot for slot in self._slots if not self._around.hosts.would_take(slot.marks.group)]
 
     def tick(self) -> None:
-        now_s = self._context.now_s
-        copies = [node.copy for node in self._flow.nodes if node.copy]
-        if any(copy.session != copy.host.session or not copy.host.reachable for copy in copies):
+        now_s = self._around.clock.now_s
+        copies = [slot.working for slot in self._slots if slot.working]
+        if any(not copy.is_connected or not copy.host.reachable for copy in copies):
             self._start_over()
         elif self.phase == "waiting" and now_s >= self._retry_s and not self.wants_admission:
             self.wants_admission = not self._homeless()
-            if self.wants_admission and self._crew:
+            if self.wants_admission and self._under_way:
                 self.reserve()  # it was admitted long ago
         elif self.phase == "reserving":
             for copy in copies:
-                if self._context.seating.lacks_seats(copy.host.supplier, copy.name):
+                if self._around.seating.lacks_seats(copy.host.supplier, copy.name):
                     copy.placed_s = now_s
-                elif copy.node in self._pending and now_s - copy.placed_s > _REPLACE_S:
-                    self._lost_on[copy.node].clear()  # the host that failed it may be free, and well again
-                    self._place(copy.node)
+                elif copy.slot in self._pending and now_s - copy.placed_s > _REPLACE_S:
+                    self._lost_on[copy.slot].clear()  # the host that failed it may be free, and well again
+                    self._place(copy.slot)
 
     def reserve(self) -> None:
         """Ask the hosts for all its places."""
         self.wants_admission = False
-        self.phase, self._pending = "reserving", set(self._flow.nodes)
-        for node in sorted(self._flow.nodes, key=lambda node: -len(node.group.spec.units)):
-            self._place(node)
+        self.phase, self._pending = "reserving", set(self._slots)
+        for slot in sorted(self._slots, key=lambda slot: -len(slot.marks.group.spec.units)):
+            self._place(slot)
 
-    def _place(self, node: Node) -> None:
-        hosts, refusals = self._context.hosts, self._refusals[node]
+    def _place(self, slot: Slot) -> None:
+        hosts, refusals = self._around.hosts, self._refusals[slot]
         if self.phase != "reserving":
             return
-        if candidates := hosts.candidates(node.group, refusals):
-            host = self._choose(node, candidates)
+        if candidates := hosts.candidates(slot.marks.group, refusals):
+            host = self._choose(slot, candidates)
             if host is None:
                 self._cramped = True
                 self._start_over()
                 return
-            if node.copy and node.copy.host is host:
-                node.copy.placed_s = self._context.now_s
+            if slot.working and slot.working.host is host:
+                slot.working.placed_s = self._around.clock.now_s
                 return
-            if node.copy:
-                self._roster.release(node.copy)
-            node.copy = self._roster.reserve(node, host, urgent=False)
-        elif refusals and hosts.candidates(node.group) and not self._crew:
+            if slot.working:
+                self._roster.release(slot.working)
+            self._roster.reserve(slot, host, Role.WORKING, urgent=False)
+        elif refusals and hosts.candidates(slot.marks.group) and not self._under_way:
             reason = printable(next(iter(refusals.values()))[:500]).rstrip(".")
-            self.outcome = Failure(0, node.index, f"{node.group.supplier} refused the run: {reason}.")
+            self.outcome = Failure(
+                0, slot.marks.index, f"{slot.marks.group.supplier} refused the run: {reason}."
+            )
         else:
             refusals.clear()
             self._start_over()
 
-    def _choose(self, node: Node, candidates: list[Host]) -> Host | None:
+    def _choose(self, slot: Slot, candidates: list[Host]) -> Host | None:
         """A host on which the group fits beside those of this run that are there."""
-        hosts, beside = self._context.hosts, defaultdict[Host, list[Group]](list)
-        for other in self._flow.nodes:
-            if other.copy and other is not node:
-                beside[other.copy.host].append(other.group)
-        roomy = [h for h in candidates if not beside[h] or h.could_hold(node.group, *beside[h])]
+        hosts, beside = self._around.hosts, defaultdict[Host, list[Group]](list)
+        for other in self._slots:
+            if other.working and other is not slot:
+                beside[other.working.host].append(other.marks.group)
+        roomy = [h for h in candidates if not beside[h] or h.could_hold(slot.marks.group, *beside[h])]
         if not roomy:
             return None
         if self._cramped:
             return hosts.random.choice(roomy)
-        return hosts.choose(node.group, roomy, self._lost_on[node], self._context.now_s)
+        return hosts.choose(slot.marks.group, roomy, self._lost_on[slot], self._around.clock.now_s)
 
-    def _start_over(self) -> None:
+    def _start_over(self, wait_s: float = _RETRY_S) -> None:
         self._roster.release_all()
-        self.phase, self._retry_s = "waiting", self._context.now_s + _RETRY_S
+        self.phase, self._retry_s = "waiting", self._around.clock.now_s + wait_s
 
     def receive(self, copy: Copy, message: FromCopy) -> None:
-        node = copy.node
+        slot = copy.slot
         match message:
             case Reserved(granted=True) if self.phase == "reserving":
-                self._pending.discard(node)
+                self._pending.discard(slot)
                 if not self._pending:
                     self._start()
             case Reserved() if self.phase == "reserving":
-                self._pending.add(node)
+                self._pending.add(slot)
             case Declined() if self.phase == "reserving":
-                self._refusals[node][copy.host.name] = message.reason
-                self._place(node)
-            case Reading() if self.phase != "reserving" and node in self._pending:
-                self._flow.sheet.rows[node.index].put(0, 1, message.row)
+                self._refusals[slot][copy.host.name] = message.reason
+                self._place(slot)
+            case Reading() if self.phase != "reserving" and slot in self._pending:
+                self._exact.take_first_row(slot.marks, message.row)
+                slot.history.trouble = None
                 self._changed |= message.changed
-                self._pending.remove(node)
+                self._pending.remove(slot)
                 if not self._pending:
                     self._next_round()
+            case Failed(kind="load") if self._may_load_again():
+                slot.history.trouble = failure.trouble(
+                    slot.marks, copy.host.name, mishaps.of_message(copy, message)
+                )
+                self._lost_on[slot][copy.host] += 1
+                self._start_over(_LOAD_RETRY_S)
             case Failed():
-                self.outcome = describe(node, message.unit, 0, message.kind, message.reference)
-            case Lost(cause="crashed" | "hung") if message.unit >= 0 and self._crashes[node, message.unit]:
-                self.outcome = describe(node, message.unit, 0, message.cause, message.reference)
+                self._fail(copy, message)
+            case Lost(cause="crashed" | "hung") if message.unit >= 0 and self._crashes[slot, message.unit]:
+                self._fail(copy, message)
             case Lost() | Declined():
-                self._lost_on[node][copy.host] += 1
+                self._lost_on[slot][copy.host] += 1
                 if isinstance(message, Lost) and message.cause in ("crashed", "hung"):
-                    self._crashes[node, message.unit] += 1
+                    self._crashes[slot, message.unit] += 1
                 self._start_over()
 
+    def _may_load_again(self) -> bool:
+        """Loading takes nothing from the scenario, and has worked on that host before."""
+        now_s = self._around.clock.now_s
+        self._troubled_s = now_s if self._troubled_s is None else self._troubled_s
+        return now_s - self._troubled_s < _LOAD_PATIENCE_S
+
+    def _fail(self, copy: Copy, message: Failed | Lost) -> None:
+        self.outcome = failure.describe(copy.slot.marks, mishaps.of_message(copy, message)._replace(step=0))
+
     def _start(self) -> None:
-        if self._crew:
-            self.outcome = self._crew
+        if self._under_way:
+            self.outcome = "placed"
             return
-        self.phase, self._pending = "exchanging", set(self._flow.nodes)
-        self._inputs = [[] for _ in self._flow.nodes]
-        for node in self._flow.nodes:
-            assert node.copy
-            self._roster.send(node.copy, Start(node.copy.name, node.copy.turn, node.group.exact_state))
+        self._started_s = self._around.clock.now_s
+        self.phase, self._pending = "exchanging", set(self._slots)
+        self._inputs = [[] for _ in self._slots]
+        for slot in self._slots:
+            assert slot.working
+            self._roster.send(
+                slot.working, Start(slot.working.name, slot.working.stream.turn, slot.marks.group.exact_state)
+            )
 
     def _next_round(self) -> None:
-        sheet, rounds = self._flow.sheet, len(self._inputs[0])
+        sheet, rounds = self._exact.sheet, len(self._inputs[0])
         if self.phase == "leaving":
             beginnings = [
                 Beginning(i, rows.get(0, 1)) for i, rows in zip(self._inputs, sheet.rows, strict=True)
             ]
+            for slot in self._slots:
+                assert slot.working
+                slot.working.stream.attached, slot.working.restored_step = True, 0
             self.outcome = ExchangeRecord(beginnings, self._settled)
             return
         self._settled = rounds > 0 and not self._changed
         if self._settled or rounds == self._most_rounds:
             self.phase = "leaving"
-        self._changed, self._pending = False, set(self._flow.nodes)
-        for node in self._flow.nodes:
-            assert node.copy
+        self._changed, self._pending = False, set(self._slots)
+        for slot in self._slots:
+            assert slot.working
             inputs = None
             if self.phase == "exchanging":
-                inputs = sheet.inputs(node.index, 0, 1)
-                self._inputs[node.index].append(inputs)
-            self._roster.send(node.copy, Exchange(node.copy.name, inputs))
+                inputs = sheet.inputs(slot.marks.index, 0, 1)
+                self._inputs[slot.marks.index].append(inputs)
+            self._roster.send(slot.working, Exchange(slot.working.name, inputs))

@@ -1,17 +1,20 @@
 """A live run as `convoy status` shows it."""
 
-from __future__ import annotations
+from collections.abc import Iterator
 
-from typing import TYPE_CHECKING
-
-from convoy.master.context import Context
-from convoy.master.crew import Crew, expected_recovery_s
-from convoy.master.graph import Stage
+from convoy.master.copies.copy import Slot
+from convoy.master.copies.crew import Crew, expected_recovery_s
+from convoy.master.dataflow import Dataflow
+from convoy.master.exact.run import ExactRun
+from convoy.master.forecast import Forecast
+from convoy.master.opening import Opening
+from convoy.master.runlog import PlacesRecord
+from convoy.master.saver import Saver
+from convoy.master.surroundings import Surroundings
 from convoy.wire.records import Job
-from convoy.wire.status import LoopStatus, RunStatus, State, UnitStatus
+from convoy.wire.status import RunStatus, State, UnitStatus
 
-if TYPE_CHECKING:
-    from convoy.master.run import Run
+_STANDSTILL_S = 8.0  # a run that has saved nothing for so long says what it waits for
 
 
 def outline(job: Job, master: str) -> RunStatus:
@@ -32,78 +35,109 @@ def _units(job: Job) -> dict[str, UnitStatus]:
     return {name: UnitStatus(models[name], recovers_by=None) for name in job.plan.units}
 
 
-def _is_queued(run: Run) -> bool:
-    return not isinstance(run.phase, Crew) and run.phase.phase in ("waiting", "reserving")
+def _names(slot: Slot) -> str:
+    return ", ".join(slot.marks.units)
 
 
-def status(run: Run, context: Context, end: State | None, error: str | None) -> RunStatus:
-    result, queued = summary(run, context, end), _is_queued(run)
-    result.units, result.moves, result.error = _units(run.job), run.record.moves, error
-    result.loops = [_loop(stage, end is not None) for stage in run.flow.stages if stage.scouting]
-    for node in run.flow.nodes:
-        copy = None if queued else node.copy
-        restorable = node.group.exact_state and node.index not in run.record.unfaithful_groups
-        for name in node.units:
-            unit = result.units[name]
-            if copy:
-                unit.host = copy.host.name
-                unit.expected_recovery_s = expected_recovery_s(copy)
-            unit.step_cost_s = node.cpu_s / node.timed_steps if node.timed_steps else None
-            unit.recovers_by = "snapshot" if restorable else "replay"
-    return result
+class Report:
+    """Reads one run's parts, and changes none."""
 
+    def __init__(
+        self, job: Job, exact: ExactRun, slots: list[Slot], dataflow: Dataflow, saver: Saver,
+        record: PlacesRecord, around: Surroundings,
+    ) -> None:  # fmt: skip
+        self._job = job
+        self._exact = exact
+        self._slots = slots
+        self._dataflow = dataflow
+        self._saver = saver
+        self._record = record
+        self._around = around
+        self._crew: Crew | None = None
+        self._forecast: Forecast | None = None
 
-def summary(run: Run, context: Context, end: State | None = None) -> RunStatus:
-    """Without units, loops and moves."""
-    flow, phase, record = run.flow, run.phase, run.record
-    result, queued = _heading(run.job, context.broker), _is_queued(run)
-    lacking = [] if end else phase.lacking()
-    result.state = end or ("stalled" if lacking else "queued" if queued else "running")
-    result.saved_step = flow.saved_step
-    result.waiting_for = sorted({node.group.supplier for node in lacking})
-    result.recoveries, result.started_at = record.recoveries, record.started_at
-    result.steps_per_s = round(run.saver.steps_per_s, 2)
-    if run.prospect and result.state == "running":
-        result.expected_steps_per_s, result.uncrowded_steps_per_s = run.prospect.paces
-    for node in flow.nodes if queued and not end else ():
-        if node.copy and context.seating.lacks_seats(node.group.supplier, node.copy.name):
-            result.notes.append(
-                f"{', '.join(node.units)}: waiting for seats, as {node.group.supplier} limits how many"
-                " instances run at once."
-            )
-    for node in lacking:
-        if context.hosts.reachable(node.group.supplier):
-            result.notes.append(
-                f"No host of {node.group.supplier} will take {', '.join(node.units)}: each is draining,"
-                " has no seat free, or lacks the model version or platform that this run pinned."
-            )
-    if not isinstance(phase, Crew) and phase.finds_no_packing:
-        result.notes.append(
-            "No way has been found to fit its groups into the hosts' seats and memory, even with no other run"
-            " there. A feedback loop's units of one supplier must share a host."
+    def note_begun(self, crew: Crew, forecast: Forecast) -> None:
+        self._crew, self._forecast = crew, forecast
+
+    def final_status(self, opening: Opening | None, state: State, error: str | None) -> RunStatus:
+        result = self.status(opening, state)
+        result.error, result.ended_at = error, self._around.clock.unix_s
+        result.saved_step = self._saver.written_step
+        confirmed_step = min(marks.confirmed for marks in self._exact.groups)
+        result.confirmed_step = confirmed_step if confirmed_step < result.saved_step else None
+        return result
+
+    def status(self, opening: Opening | None, end: State | None = None) -> RunStatus:
+        result, queued = self.summary(opening, end), opening and opening.is_queued
+        result.units, result.moves = _units(self._job), self._record.moves
+        result.loops = [loop.status(lately=not end) for loop in self._dataflow.loops.values()]
+        for slot in self._slots:
+            copy = None if queued else slot.working
+            restorable = self._crew.may_restore(slot) if self._crew else slot.marks.group.exact_state
+            for name in slot.marks.units:
+                unit = result.units[name]
+                if copy:
+                    unit.host, unit.expected_recovery_s = copy.host.name, expected_recovery_s(copy)
+                unit.step_cost_s = slot.step_cost_s if slot.timed_steps else None
+                unit.recovers_by = "snapshot" if restorable else "replay"
+        return result
+
+    def summary(self, opening: Opening | None, end: State | None = None) -> RunStatus:
+        """Without units, loops and moves."""
+        result, record, saver = _heading(self._job, self._around.broker), self._record, self._saver
+        phase = opening or self._crew
+        lacking = phase.lacking() if phase and not end else []
+        result.state = end or (
+            "stalled" if lacking else "queued" if opening and opening.is_queued else "running"
         )
-    if not isinstance(phase, Crew) and phase.wants_admission and not lacking and not end:
-        result.notes.append(f"It waits for its turn on {context.broker}, which starts runs as it has room.")
-    for index in record.unfaithful_groups:
-        units = ", ".join(flow.nodes[index].units)
-        result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")
-    if isinstance(phase, Crew) and not phase.exchange.settled:
-        result.notes.append("The initial values did not settle; the run went on from the last reading.")
-    return result
+        result.saved_step = self._exact.saved_step
+        if saver.confirmed_step is not None and saver.confirmed_step < result.saved_step:
+            result.confirmed_step = saver.confirmed_step
+        result.waiting_for = sorted({slot.marks.group.supplier for slot in lacking})
+        result.recoveries, result.started_at = record.recoveries, record.started_at
+        result.steps_per_s = round(saver.steps_per_s, 2)
+        if self._forecast and result.state == "running":
+            result.expected_steps_per_s, result.uncrowded_steps_per_s = self._forecast.paces
+        if not end:
+            result.notes += self._waits(opening, lacking)
+        for index in record.unfaithful_groups:
+            units = _names(self._slots[index])
+            result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")
+        if self._crew and not self._crew.exchange.settled:
+            result.notes.append("The initial values did not settle; the run went on from the last reading.")
+        return result
 
+    def _waits(self, opening: Opening | None, lacking: list[Slot]) -> Iterator[str]:
+        for slot in lacking:
+            supplier = slot.marks.group.supplier
+            if self._around.hosts.reachable(supplier):
+                yield slot.history.trouble or (
+                    f"No host of {supplier} will take {_names(slot)}: each is draining,"
+                    " has no seat free, or lacks the model version or platform that this run pinned."
+                )
+        if opening:
+            yield from opening.waits(stalled=bool(lacking))
+        elif not lacking and (still_s := self._around.clock.now_s - self._saver.saved_s) >= _STANDSTILL_S:
+            yield f"It has saved nothing for {still_s:.0f} s: {self._hold_up()}."
+        for index, step in self._exact.unconfirmed().items():
+            yield (
+                f"{_names(self._slots[index])}: restored from a snapshot. A replay from step 0 is confirming"
+                f" the rows after step {step:,}."
+            )
 
-def _loop(stage: Stage, ended: bool) -> LoopStatus:
-    scouting = stage.scouting
-    assert scouting
-    return LoopStatus(
-        stage.units,
-        {n.group.supplier: round(n.copy.host.round_trip_s, 4) for n in stage.nodes if n.copy},
-        round(scouting.steps_per_round_trip(lately=not ended), 2),
-        scouting.window.steps,
-        round(scouting.scouted_steps / len(stage.nodes) / max(stage.released - scouting.first_step, 1), 2),
-        round(scouting.cpu_s, 3),
-        scouting.size_bytes,
-        scouting.window.off,
-        round(scouting.held_share, 2),
-        round(scouting.mean_window_steps),
-    )
+    def _hold_up(self) -> str:
+        exact = self._exact
+        if exact.released() > exact.saved_step:
+            return "it waits for its brokers' disks"
+        done = exact.saved_step >= exact.end_step
+        slot = min(self._slots, key=lambda slot: slot.marks.confirmed if done else slot.marks.real)
+        copy, marks = slot.successor if done and slot.successor else slot.working, slot.marks
+        who = f"it waits for {_names(slot)} ({marks.group.supplier})"
+        if copy is None:
+            return f"{who} to get a host"
+        if not copy.stream.attached:
+            return f"{who} to start on {copy.host.name}"
+        if copy.stream.done < marks.real:
+            return f"{who} to replay on {copy.host.name}, now at step {copy.stream.done:,} of {marks.real:,}"
+        short = ", which is short of CPU" if copy.host.short_of_cpu else ""
+        return f"{who} to take step {marks.real + 1:,} on {copy.host.name}{short}"

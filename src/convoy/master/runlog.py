@@ -2,9 +2,10 @@
 
 from typing import Protocol
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
-from convoy.wire.status import Recovery
+from convoy.wire.records import Kind
+from convoy.wire.status import Recovery, RunStatus
 from convoy.wire.stepping import Beginning
 
 
@@ -39,6 +40,20 @@ class PlacesRecord(Struct):
     recoveries: list[Recovery] = []
     moves: list[Recovery] = []
     started_at: float | None = None
-    drained_groups: list[int] = []  # that left a draining host after their last step
+    drained_groups: list[int] = []  # that gave up their copy after their last step
     unfaithful_groups: list[int] = []  # whose snapshots did not repeat the saved rows
     unfaithful_stages: list[int] = []  # whose scouts did not agree with the real units
+    unconfirmed: dict[int, int] = {}  # by group: the step after which its rows rest on a snapshot
+
+    @property
+    def confirmed_step(self) -> int | None:
+        """The last row that may be served, if a later one may be wrong."""
+        return min(self.unconfirmed.values(), default=None)
+
+
+def confirmed_step(log: RunLog) -> int | None:
+    """The last row of this log that may be served, if later ones rest on an unconfirmed or wrong snapshot."""
+    if end := log.last(Kind.END):
+        return msgpack.decode(end[1], type=RunStatus).confirmed_step
+    places = log.last(Kind.PLACES)
+    return msgpack.decode(places[1], type=PlacesRecord).confirmed_step if places else None

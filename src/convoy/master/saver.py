@@ -1,10 +1,12 @@
-"""Appends a run's released rows to its log, and follows them until they are saved."""
+"""Appends a run's places and released rows to its log, and follows them until they are saved."""
 
 from collections import deque
 
-from convoy.master.context import Context
-from convoy.master.flow import Flow
-from convoy.master.runlog import RunLog
+import msgspec
+
+from convoy.master.exact.run import ExactRun
+from convoy.master.runlog import PlacesRecord, RunLog
+from convoy.master.surroundings import Clock
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.records import Kind
 
@@ -20,38 +22,56 @@ def gap_s(running: int) -> float:
 
 
 class Saver:
-    def __init__(self, flow: Flow, log: RunLog, context: Context, row_cells: int) -> None:
-        self._flow = flow
+    """Knows what one run has written, and what of that is saved."""
+
+    def __init__(self, exact: ExactRun, log: RunLog, clock: Clock, places: PlacesRecord) -> None:
+        self._exact = exact
         self._log = log
-        self._context = context
-        self.record_steps = min(_RECORD_BYTES // max(row_cells * CELL_BYTES, 1) + 1, _RECORD_STEPS)
-        self.written_step = flow.saved_step
+        self._clock = clock
+        self.record_steps = min(_RECORD_BYTES // max(exact.plan.row_cells * CELL_BYTES, 1) + 1, _RECORD_STEPS)
+        self.written_step = exact.saved_step
+        self.confirmed_step = places.confirmed_step  # as the saved places have it
+        self.saved_s = clock.now_s  # when rows were last saved, or this master began
         self._written_s = float("-inf")
-        self._unsaved: deque[tuple[int, int]] = deque()  # record index, last step
+        self._unsaved_rows: deque[tuple[int, int]] = deque()  # record index, last step
+        self._unsaved_places: deque[tuple[int, int | None]] = deque()  # record index, confirmed step
         self._paces: deque[tuple[float, int]] = deque(maxlen=20)  # time, saved step
 
     @property
     def due(self) -> bool:
-        return self._context.now_s - self._written_s >= self._context.save_gap_s
+        return self._clock.now_s - self._written_s >= self._clock.save_gap_s
 
     @property
     def steps_per_s(self) -> float:
         if len(self._paces) < 2:
             return 0.0
-        (then_s, then_step), now_s = self._paces[0], self._context.now_s
-        return (self._flow.saved_step - then_step) / max(now_s - then_s, _SAVE_S)
+        (then_s, then_step), now_s = self._paces[0], self._clock.now_s
+        return (self._exact.saved_step - then_step) / max(now_s - then_s, _SAVE_S)
 
-    def write(self, due: bool) -> None:
+    def write_places(self, record: PlacesRecord) -> int:
+        index = self._log.append(Kind.PLACES, 0, msgspec.msgpack.encode(record))
+        self._unsaved_places.append((index, record.confirmed_step))
+        return index
+
+    def write_rows(self, due: bool) -> None:
         """Append the released rows that fill a record, or all of them if that is due or they are the last."""
-        flow, released = self._flow, self._flow.released()
-        least = 1 if due or released == flow.end_step else self.record_steps
+        exact, released = self._exact, self._exact.released()
+        least = 1 if due or released == exact.end_step else self.record_steps
         while (count := min(released - self.written_step, self.record_steps)) >= least:
-            data = flow.sheet.pack(self.written_step + 1, count)
+            data = exact.sheet.pack(self.written_step + 1, count)
             self.written_step += count
-            self._written_s = self._context.now_s
-            self._unsaved.append((self._log.append(Kind.ROWS, self.written_step, data), self.written_step))
+            self._written_s = self._clock.now_s
+            self._unsaved_rows.append(
+                (self._log.append(Kind.ROWS, self.written_step, data), self.written_step)
+            )
 
-    def note_saved(self, index: int) -> None:
-        while self._unsaved and self._unsaved[0][0] <= index:
-            self._flow.note_saved(self._unsaved.popleft()[1])
-            self._paces.append((self._context.now_s, self._flow.saved_step))
+    def note_saved(self, index: int) -> bool:
+        """True if more rows are saved."""
+        while self._unsaved_places and self._unsaved_places[0][0] <= index:
+            self.confirmed_step = self._unsaved_places.popleft()[1]
+        before = self._exact.saved_step
+        while self._unsaved_rows and self._unsaved_rows[0][0] <= index:
+            self._exact.note_saved(self._unsaved_rows.popleft()[1])
+            self.saved_s = self._clock.now_s
+            self._paces.append((self.saved_s, self._exact.saved_step))
+        return self._exact.saved_step > before

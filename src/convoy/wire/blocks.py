@@ -30,3 +30,10 @@ def unpack(data: bytes) -> Block:
         raise ValueError(f"these rows are stored in format {version}, which needs a newer Convoy")
     planes = zstandard.decompress(data[_HEADER.size :], max_output_size=count * cells * CELL_BYTES + 1)
     return Block(first_step, count, cells, unshuffle(count, cells, planes))
+
+
+def cut(data: bytes, last_step: int) -> bytes:
+    """Without the rows after this step."""
+    first_step, _, cells, rows = unpack(data)
+    count = last_step + 1 - first_step
+    return pack(first_step, count, cells, rows[: count * cells * CELL_BYTES])

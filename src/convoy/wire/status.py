@@ -67,6 +67,11 @@ class RunStatus(Struct):
     cancelled_by: str | None = None
     cancelled_at: float | None = None
 
+    @property
+    def served_step(self) -> int | None:
+        """The last row that a result has."""
+        return self.saved_step if self.confirmed_step is None else self.confirmed_step
+
 
 class HostStatus(Struct):
     name: str

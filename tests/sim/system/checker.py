@@ -41,7 +41,7 @@ class Run:
 
     def __init__(self):
         self.oracle = self.columns = self.end = None
-        self.saved_step = self.shown_step = -1
+        self.saved_step = self.shown_step = self.served_step = -1
         self.shown_ended = self.cancelled = False
 
 
@@ -133,6 +133,7 @@ class Checker(checker.Checker):
         end, oracle = run.end, run.oracle
         told = f"{name} ({end.name}) {end.state} at step {end.saved_step} ({end.error})"
         require(end.saved_step == run.saved_step, f"{told}, but {run.saved_step} is saved")
+        require(end.confirmed_step is None or end.state == "cancelled", f"{told}, with rows unconfirmed")
         if end.state == "cancelled":
             require(run.cancelled, f"{told}, which nobody asked for")
             return
@@ -177,13 +178,15 @@ class Checker(checker.Checker):
                 require(logged == run.end, f"{name} is shown as {status.state}, which is not its saved end")
                 run.shown_ended = True
             run.shown_step = max(run.shown_step, status.saved_step)
+            withheld = status.confirmed_step is not None
+            run.served_step = max(run.served_step, status.confirmed_step if withheld else status.saved_step)
 
         return check
 
     def reading(self, name, first_step):
         """As `asking`, for a page of rows."""
         run = self.runs[name]
-        shown_step = run.shown_step
+        shown_step = run.served_step
 
         def check(page):
             step = first_step
@@ -195,7 +198,10 @@ class Checker(checker.Checker):
             require(
                 page.blocks or first_step > shown_step, f"{name} lacks step {first_step}, which was shown"
             )
-            require(not page.ended or (run.end and step > run.saved_step), f"{name} ends early, at {step}")
+            last_step = (
+                run.saved_step if not run.end or run.end.confirmed_step is None else run.end.confirmed_step
+            )
+            require(not page.ended or (run.end and step > last_step), f"{name} ends early, at {step}")
 
         return check
 
@@ -206,7 +212,7 @@ def leftovers(machines, hosts, deleted_runs):
     for machine in machines:
         masters, held = machine.broker.cluster.masters, machine.broker.held
         tables[machine.name] = {
-            "runs": masters._runs, "unreadable runs": masters._unreadable, "copies": masters._context.copies,
+            "runs": masters._runs, "unreadable runs": masters._unreadable, "copies": masters._copies,
             "led runs": held.led, "arriving jobs": held._arriving, "promised bytes": held.promised_bytes,
             "deleted runs": machine.runs() & deleted_runs,
         }  # fmt: skip

@@ -54,6 +54,20 @@ class Machine(front.Machine):
         logs.saved_index, logs.ended = watched_saved_index, watched_ended
         self.process.after(1.0, self._age_links)
 
+    def boot(self):
+        super().boot()
+        masters = self.broker.cluster.masters
+
+        def validated(event):
+            def call(*arguments):
+                event(*arguments)
+                masters.validate()
+
+            return call
+
+        for name in "receive", "saved", "lead", "tick":
+            setattr(masters, name, validated(getattr(masters, name)))
+
     def _age_links(self):
         for link in list(self.links.values()):
             link.age(1.0)

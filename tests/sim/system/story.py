@@ -21,25 +21,25 @@ TIDY_S = 20.0
 
 # Short runs reach the code behind these limits only if the limits are small.
 SMALL_LIMITS = {
-    "convoy.master.flow._CREDIT_STEPS": 40,
-    "convoy.master.flow._BLOCK_BYTES": 500,
-    "convoy.master.flow._FLIGHT_BYTES": 2000,
-    "convoy.master.flow._BULK_FLIGHT_BYTES": 1000,
-    "convoy.master.flow._BULK_STEPS": 20,
-    "convoy.master.flow._BATCH_STEPS": 8,
+    "convoy.master.copies.feeder._CREDIT_STEPS": 40,
+    "convoy.master.copies.feeder._BLOCK_BYTES": 500,
+    "convoy.master.copies.feeder._FLIGHT_BYTES": 2000,
+    "convoy.master.copies.feeder._BULK_FLIGHT_BYTES": 1000,
+    "convoy.master.copies.feeder._BULK_STEPS": 20,
+    "convoy.master.dataflow._BATCH_STEPS": 8,
     "convoy.master.saver._RECORD_STEPS": 16,
-    "convoy.master.sheet._TABLE_STEPS": 4,
-    "convoy.master.sheet._READ_BYTES": 1,
-    "convoy.master.window._FIRST_STEPS": 16,
-    "convoy.master.window._LONG_REST": 32,
-    "convoy.master.crew._MOVE_S": 3.0,
-    "convoy.master.crew._STANDBY_FROM_S": 0.0,
+    "convoy.master.exact.sheet._TABLE_STEPS": 4,
+    "convoy.master.exact.sheet._READ_BYTES": 1,
+    "convoy.master.scouts.window._FIRST_STEPS": 16,
+    "convoy.master.scouts.window._LONG_REST": 32,
+    "convoy.master.copies.crew._MOVE_S": 3.0,
+    "convoy.master.copies.crew._STANDBY_FROM_S": 0.0,
     "convoy.host.snapshotting._ORIGIN_FROM_BYTES": 0,
     "convoy.host.snapshotting.WHOLE_BYTES": 0,
     "convoy.host.stepper._RESEND_BYTES": 300,
     "convoy.host.tenant._OUTLOOK_S": 1.0,
 }
-SNAPSHOT_MODULES = ["master.crew", "host.snapshotting"]
+SNAPSHOT_MODULES = ["master.copies.crew", "host.snapshotting"]
 # The moments at which a fault is most likely to fall between two halves of something.
 AMBUSHED = [
     "Reserve", "Reserved", "Declined", "Start", "Reading", "Attach", "Attach", "Attached", "Failed", "Failed",

@@ -1,100 +1,23 @@
 """What one broker knows of the suppliers' hosts, and which of them a group should go to."""
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Container, Iterable, Iterator
 from random import Random
 
-from convoy.master import packing
-from convoy.scenario.plan import Group, Plan, UnitSpec
+from convoy.master.placement import packing
+from convoy.master.placement.host import UNREACHABLE_S, Host
+from convoy.scenario.plan import Group, Plan
 from convoy.wire.hosting import Level, Load, Offer, Offered, Pulse
 from convoy.wire.status import HostStatus
 
-UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
-DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere...
-_RETIRED_S = 600.0  # ...and after this no run is accepted in the hope that it returns changed...
+_RETIRED_S = 600.0  # after so long a silence, no run is accepted in the hope that a host returns changed...
 _FORGOTTEN_S = 86_400.0  # ...and after this its name is free
-_STEADY_S = 2.5
 _DIALLING_S = 20.0  # from the first host's dialling a new or cut-off broker, until the last one's
-
-# A place is sized for a run that makes this many steps a second.
-_PACE_STEPS_PER_S = 100
-_WORKER_CORES = 0.002
-_WORKER_BYTES = 4 << 20
-
-
-def _version(unit: UnitSpec) -> tuple[str, str, str]:
-    return unit.model, unit.sha256, unit.platform
-
-
-@dataclass(slots=True, eq=False)
-class Host:
-    name: str
-    supplier: str
-    session: int = 0  # counts its connections
-    linked: bool = False
-    connected: bool = False  # and has made its offer
-    met: bool = False  # has been reachable since this broker last heard no host at all
-    quiet_s: float = 0.0
-    steady_s: float = 0.0  # how long it has been reachable
-    offer: Offer = field(default_factory=lambda: Offer([], 1.0, 0))
-    models: dict[tuple[str, str, str], Offered] = field(default_factory=dict)
-    load: Load = field(default_factory=lambda: Load(0.0))
-    round_trip_s: float = 0.0
-    least_trip_s: float = 0.0  # the same, but a queue that stands for many minutes hardly raises it
-    promised_cores: float = 0.0  # asked of it by this broker, and perhaps not in its load yet
-    late_s: float = 0.0  # what its heartbeats take beyond the round trip
-    # As `moves.review` last judged it:
-    lagging_reviews: int = 0
-    slow_until_s: float = float("-inf")
-
-    @property
-    def reachable(self) -> bool:
-        return self.connected and self.quiet_s < UNREACHABLE_S
-
-    @property
-    def steady(self) -> bool:
-        """A supplier's hosts come back one by one, and the first must not get the others' groups or seats."""
-        return self.steady_s >= _STEADY_S
-
-    @property
-    def lag_s(self) -> float:
-        """What it adds to each exchange, beyond the work itself."""
-        return self.late_s + self.load.lag_s
-
-    @property
-    def steady_share(self) -> float:
-        """Of its cores, what its groups want. An agent of release 0.2 counts their replays in."""
-        load = self.load
-        return (load.wanted_cores if load.steady_cores is None else load.steady_cores) / self.offer.cores
-
-    def runs(self, group: Group) -> bool:
-        return self._seats([_version(unit) for unit in group.spec.units])
-
-    def _seats(self, versions: list[tuple[str, str, str]]) -> bool:
-        """Whether it has these models, and the seats for so many of each."""
-        for version in set(versions):
-            offered = self.models.get(version)
-            if offered is None or (offered.seats is not None and versions.count(version) > offered.seats):
-                return False
-        return True
-
-    def offered(self, unit: UnitSpec) -> Offered | None:
-        return self.models.get(_version(unit))
-
-    def demand(self, group: Group) -> tuple[float, int]:
-        """The cores and the bytes of memory that the group would take here."""
-        offers = [self.models[_version(unit)] for unit in group.spec.units]
-        cores = _WORKER_CORES + _PACE_STEPS_PER_S * sum(offered.step_cost_s for offered in offers)
-        return cores, _WORKER_BYTES + sum(offered.memory_bytes for offered in offers)
-
-    def could_hold(self, *groups: Group) -> bool:
-        """Whether it has the memory and the seats for the groups together, once it is empty."""
-        seated = self._seats([_version(unit) for group in groups for unit in group.spec.units])
-        return seated and sum(self.demand(group)[1] for group in groups) <= self.offer.memory_bytes
 
 
 class Hosts:
+    """All the hosts that one broker has heard of."""
+
     def __init__(self, seed: int) -> None:
         self.random = Random(seed)
         self.heard = 0  # how many are reachable
@@ -102,6 +25,7 @@ class Hosts:
         self._age_s = self._deaf_s = 0.0  # the latter: its age when it last heard none
         self._by_name: dict[str, Host] = {}
         self.by_supplier: defaultdict[str, list[Host]] = defaultdict(list)
+        self._unfaithful: defaultdict[str, set[str]] = defaultdict(set)  # by supplier: builds' hashes
 
     def __iter__(self) -> Iterator[Host]:
         return iter(self._by_name.values())
@@ -179,7 +103,8 @@ class Hosts:
         """The one that would be least crowded. A little chance keeps masters from all picking the same.
 
         The group's recent `losses` count first, since a host whose workers die is always the emptiest.
-        All masters place a dead host's groups in the same instant, so an `orphan` gets the better of two.
+        For an `orphan` it draws two hosts and takes the emptier, so that masters who place a dead host's
+        groups in the same instant do not all pick one.
         """
         # Places are sized from a short probe. What they turn out to use, scouts included, says by how much.
         reserved_cores = sum(host.load.reserved_cores for host in candidates)
@@ -199,6 +124,13 @@ class Hosts:
         if len(as_fit) > 2:
             return min(self.random.sample(as_fit, 2), key=costs.__getitem__)
         return best
+
+    def distrust_snapshots(self, supplier: str, builds: Iterable[str]) -> None:
+        """These builds get no more. Hosts and brokers pass that on to each other."""
+        self._unfaithful[supplier].update(builds)
+
+    def trusts_snapshots(self, group: Group) -> bool:
+        return self._unfaithful[group.supplier].isdisjoint(unit.sha256 for unit in group.spec.units)
 
     def reachable(self, supplier: str) -> bool:
         return any(host.reachable for host in self.by_supplier[supplier])

@@ -10,8 +10,8 @@ This changes only guesses, never the rows with which the proof compares them.
 import numpy as np
 from numpy.typing import NDArray
 
-from convoy.master.graph import Node
-from convoy.master.rings import Hop
+from convoy.master.exact.marks import Marks
+from convoy.master.scouts.rings import Hop
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.stepping import SURVEY_STEPS, TRACE_STEPS
 
@@ -27,37 +27,37 @@ class Newton:
 
     def __init__(self) -> None:
         self._cycle: list[Hop] = []
-        self._unasked: dict[Node, Hop] = {}
-        self._asked: dict[Node, Hop] = {}
+        self._unasked: dict[Marks, Hop] = {}
+        self._asked: dict[Marks, Hop] = {}
         self._traced_steps = TRACE_STEPS  # of the window in which the last response was asked for
         self._responses: dict[Hop, tuple[float, Floats]] = {}  # the input's size, and the impulse response
         self._laps: _Laps | None = None
 
     def follow(self, cycle: list[Hop]) -> None:
         """Call this after each survey. The old model serves until the new one is whole."""
-        self._cycle = cycle if len({hop.node for hop in cycle}) == len(cycle) else []
-        self._unasked, self._responses = {hop.node: hop for hop in self._cycle}, {}
+        self._cycle = cycle if len({hop.marks for hop in cycle}) == len(cycle) else []
+        self._unasked, self._responses = {hop.marks: hop for hop in self._cycle}, {}
         if self._laps and self._laps.hop not in self._cycle:
             self._laps = None
 
-    def wanted(self, node: Node, steps: int) -> tuple[int, int] | None:
+    def wanted(self, marks: Marks, steps: int) -> tuple[int, int] | None:
         """The input cell and the output cell whose step response this round should trace."""
         steps = min(steps, TRACE_STEPS)
         if steps >= 2 * self._traced_steps and not self._unasked:
             self.follow(self._cycle)
-        if steps < 2 * SURVEY_STEPS or not (hop := self._unasked.pop(node, None)):
+        if steps < 2 * SURVEY_STEPS or not (hop := self._unasked.pop(marks, None)):
             return None
-        self._asked[node], self._traced_steps = hop, steps
+        self._asked[marks], self._traced_steps = hop, steps
         return hop.cell, hop.output
 
-    def note_response(self, node: Node, inputs: bytes, response: bytes) -> None:
+    def note_response(self, marks: Marks, inputs: bytes, response: bytes) -> None:
         if len(response) > TRACE_STEPS * CELL_BYTES or len(response) % CELL_BYTES:
             raise ValueError("a scout sent a step response of the wrong size")
-        hop = self._asked.pop(node, None)
+        hop = self._asked.pop(marks, None)
         if hop is None or hop not in self._cycle or len(response) < SURVEY_STEPS * CELL_BYTES:
             return
         with np.errstate(all="ignore"):
-            size = float(np.abs(_rows(node, inputs)[:, hop.cell]).mean())
+            size = float(np.abs(_rows(marks, inputs)[:, hop.cell]).mean())
             self._responses[hop] = size, _impulse(hop, np.frombuffer(response))
             if len(self._responses) == len(self._cycle):
                 self._model()
@@ -73,11 +73,11 @@ class Newton:
         else:
             self._laps = _Laps(hop, lap, echo)
 
-    def improve(self, node: Node, first_step: int, inputs: bytes) -> bytes:
+    def improve(self, marks: Marks, first_step: int, inputs: bytes) -> bytes:
         """Call this once for each window that a group is sent."""
-        if not self._laps or self._laps.hop.node is not node:
+        if not self._laps or self._laps.hop.marks is not marks:
             return inputs
-        rows, cell = _rows(node, inputs).copy(), self._laps.hop.cell
+        rows, cell = _rows(marks, inputs).copy(), self._laps.hop.cell
         with np.errstate(all="ignore"):
             rows[:, cell] = self._laps.next_guess(first_step, rows[:, cell].copy())
         return rows.tobytes()
@@ -110,8 +110,8 @@ class _Laps:
         self._trust = min(max(self._trust + int(np.sign(lead)), -_MOST_TRUST), _MOST_TRUST)
 
 
-def _rows(node: Node, inputs: bytes) -> Floats:
-    return np.frombuffer(inputs).reshape(-1, node.group.spec.input_cells)
+def _rows(marks: Marks, inputs: bytes) -> Floats:
+    return np.frombuffer(inputs).reshape(-1, marks.group.spec.input_cells)
 
 
 def _plus_response(values: Floats, error: Floats, impulse: Floats) -> Floats:
@@ -125,7 +125,7 @@ def _plus_response(values: Floats, error: Floats, impulse: Floats) -> Floats:
 
 def _impulse(hop: Hop, step_response: Floats) -> Floats:
     """From the row that a group reads to the row that it gives."""
-    source = hop.node.group.sources[hop.cell]
+    source = hop.marks.group.sources[hop.cell]
     delay = np.zeros(source.delay_steps + source.sample_steps // 2)
     return np.concatenate([delay, np.diff(step_response, prepend=0.0)])[: len(step_response)]
 

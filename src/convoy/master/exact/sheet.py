@@ -65,3 +65,22 @@ class Sheet:
         self.floor_step = step
         for rows in self.rows + self._tables:
             rows.keep(step - self._history_steps)
+
+
+class Past:
+    """Saved rows for one replay, read from the log as it comes to them."""
+
+    def __init__(self, plan: Plan, log: RunLog) -> None:
+        self._plan = plan
+        self._log = log
+        self._sheet: Sheet | None = None
+
+    def sheet(self, done_step: int, last_step: int) -> Sheet:
+        """With the rows that the steps after `done_step`, up to `last_step`, read and give."""
+        self._sheet = self._sheet or Sheet(self._plan, done_step)
+        self._sheet.raise_floor(done_step)
+        self._sheet.load(self._log, last_step)
+        return self._sheet
+
+    def forget(self) -> None:
+        self._sheet = None

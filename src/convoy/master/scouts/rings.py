@@ -7,7 +7,7 @@ no sooner than one alone would. So one chain does as well, for an nth of the CPU
 from itertools import pairwise
 from typing import NamedTuple
 
-from convoy.master.graph import Node
+from convoy.master.exact.marks import Marks
 from convoy.wire.stepping import SURVEY_STEPS, Gain
 
 # Mean gains from group to group, as powers of 2.
@@ -22,7 +22,7 @@ _HOPS = 24
 class Hop(NamedTuple):
     """A group of a cycle, the input cell where the cycle enters it, and the output cell where it leaves."""
 
-    node: Node
+    marks: Marks
     cell: int
     output: int
 
@@ -31,28 +31,28 @@ Signal = tuple[int, int]  # a group's index, and a cell of its output row
 Link = tuple[Signal, Signal, int, Hop]  # from, to, the gain, and the hop between them
 
 
-def cells_to_survey(nodes: list[Node]) -> dict[Node, list[int]]:
+def cells_to_survey(groups: list[Marks]) -> dict[Marks, list[int]]:
     """Each group's inputs that come from the loop with little delay. Empty if there are too many."""
-    inside = {node.index for node in nodes}
+    inside = {marks.index for marks in groups}
     cells = {
-        node: [
+        marks: [
             cell
-            for cell, source in enumerate(node.group.sources)
+            for cell, source in enumerate(marks.group.sources)
             if source.producer in inside and source.delay_steps + source.sample_steps <= SURVEY_STEPS // 2
         ]
-        for node in nodes
+        for marks in groups
     }
-    gains = sum(len(some) * node.group.spec.output_cells for node, some in cells.items())
+    gains = sum(len(some) * marks.group.spec.output_cells for marks, some in cells.items())
     return cells if max(map(len, cells.values())) <= _MOST_CELLS and gains <= _MOST_GAINS else {}
 
 
-def strong_cycles(gains: dict[Node, list[Gain]]) -> list[list[Hop]]:
+def strong_cycles(gains: dict[Marks, list[Gain]]) -> list[list[Hop]]:
     """Cycles that share no group, the strongest first, each in the order in which its signals flow."""
     links = [
-        ((source.producer, source.cell), (node.index, output), gain, Hop(node, cell, output))
-        for node, some in gains.items()
+        ((source.producer, source.cell), (marks.index, output), gain, Hop(marks, cell, output))
+        for marks, some in gains.items()
         for cell, output, gain in some
-        for source in [node.group.sources[cell]]
+        for source in [marks.group.sources[cell]]
     ]
     cycles: list[list[Hop]] = []
     free = links
@@ -63,7 +63,7 @@ def strong_cycles(gains: dict[Node, list[Gain]]) -> list[list[Hop]]:
 
 
 def _groups(cycle: list[Hop]) -> list[int]:
-    return list(dict.fromkeys(hop.node.index for hop in cycle))
+    return list(dict.fromkeys(hop.marks.index for hop in cycle))
 
 
 def _has_rival(cycles: list[list[int]], links: list[Link]) -> bool:

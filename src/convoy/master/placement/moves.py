@@ -7,8 +7,7 @@ move its own groups off it. A host that is only busy names those that should lea
 from statistics import median
 from zlib import crc32
 
-from convoy.master.copy import Copy
-from convoy.master.hosts import Host
+from convoy.master.placement.host import Host
 from convoy.wire.hosting import Level, Taker
 from convoy.wire.stepping import Outlook
 
@@ -81,40 +80,40 @@ def _levels(hosts: list[Host], now_s: float) -> dict[Host, Level]:
     return levels
 
 
-def note_outlook(copy: Copy, outlook: Outlook, steps_left: int, steps_per_s: float) -> None:
-    copy.recovery_s, copy.cores, copy.crowded_s = outlook.recovery_s, outlook.cores, outlook.crowded_s
-    if outlook.move_to and steps_left > steps_per_s * (outlook.recovery_s + _LEAST_LEFT_S):
-        copy.move_to = outlook.move_to
+def is_worth_it(outlook: Outlook, steps_left: int, steps_per_s: float) -> bool:
+    """Whether its host asks for a move that would be done well before the run ends."""
+    return bool(outlook.move_to) and steps_left > steps_per_s * (outlook.move_s + _LEAST_LEFT_S)
 
 
-def is_due(copy: Copy) -> bool:
-    host = copy.host
-    if not copy.attached or not host.reachable:
-        return False
-    place_in_line = crc32(copy.name.encode()) / 2**32
-    return host.load.draining or copy.move_to is not None or place_in_line < _fleeing_share(host)
+def is_due(copy: str, host: Host, outlook: Outlook | None) -> bool:
+    """Whether this copy should leave its host now."""
+    wished = outlook is not None and outlook.move_to is not None
+    return host.reachable and (host.load.draining or wished or lot(copy) < _fleeing_share(host))
 
 
-def destinations(copy: Copy, candidates: list[Host], now_s: float) -> list[Host]:
+def lot(name: str) -> float:
+    """From 0 up to 1, and the same on every broker."""
+    return crc32(name.encode()) / 2**32
+
+
+def destinations(here: Host, outlook: Outlook | None, candidates: list[Host], now_s: float) -> list[Host]:
     """For a copy that `is_due`. Its host's wish gets one try."""
-    here, wish = copy.host, copy.move_to
-    copy.move_to = None
     others = [host for host in candidates if host is not here]
+    sound = others if here.load.draining else [host for host in others if host.slow_until_s <= now_s]
+    if outlook is None or outlook.move_to is None:
+        return sound
+    wish, outlook.move_to = outlook.move_to, None
     if here.load.draining:
-        return others
-    sound = [host for host in others if host.slow_until_s <= now_s]
-    if wish is None:
         return sound
     # The host that it names may lack this group's models.
-    roomy = [h for h in sound if h.steady_share + copy.cores / h.offer.cores < here.steady_share]
+    roomy = [h for h in sound if h.steady_share + outlook.cores / h.offer.cores < here.steady_share]
     return [host for host in roomy if host.name == wish] or roomy
 
 
-def takeover_steps(successor: Copy, steps_per_s: float) -> float:
+def takeover_steps(target: Host, draining: bool, steps_per_s: float) -> float:
     """How far behind a successor may be when it takes over. Its rows are always a round trip old.
 
     Its run stands until it has made up the rest. On a full host, that goes little faster than the run did.
     """
-    old = successor.node.copy
-    slack = _SLACK_STEPS if old and old.host.load.draining else min(_SLACK_STEPS, 8 + steps_per_s)
-    return slack + steps_per_s * (2 * successor.host.round_trip_s + 0.3)
+    slack = _SLACK_STEPS if draining else min(_SLACK_STEPS, 8 + steps_per_s)
+    return slack + steps_per_s * (2 * target.round_trip_s + 0.3)

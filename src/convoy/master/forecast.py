@@ -7,10 +7,12 @@ import math
 from collections import deque
 from collections.abc import Sequence
 
-from convoy.master.context import Context
-from convoy.master.flow import Flow
-from convoy.master.graph import Node, Stage
-from convoy.master.hosts import Host
+from convoy.master.copies.copy import Slot
+from convoy.master.exact.marks import Stage
+from convoy.master.exact.run import ExactRun
+from convoy.master.placement.host import SHORT_LAG_S, Host
+from convoy.master.scouts.scouting import Scouting
+from convoy.master.surroundings import Clock
 
 _LOOK_S, _LOOK_SHARE = 0.25, 0.02  # between looks: at least so long, and that share of the span
 _LATE_S = 2.0  # a look that is later than this follows a break
@@ -20,7 +22,7 @@ _GROWING_TRIPS = 500  # a window has found its size by about this many round tri
 _GROWTH = 1 / 3  # a young loop's pace rises by this power of the room that its window has left
 _MOST_GROWTH = 2.0
 
-_CROWDED_S, _LAG_MEMORY_S = 0.006, 5.0  # the wait for CPU from which a run counts as crowded
+_LAG_MEMORY_S = 5.0
 _UNCROWDED_GAIN, _UNCROWDED_WORK = 50, 21  # steps a round trip, and CPU in real steps: a tight loop's
 _LEAST_STEP_S = 1e-9
 
@@ -56,63 +58,76 @@ class Trend:
         return (step - then_step) / (age_s - then_s) if step > then_step else 0.0
 
 
-class Prospect:
-    def __init__(self, flow: Flow, context: Context, started_at: float) -> None:
-        self._flow = flow
-        self._context = context
-        self._trend = Trend(max(context.unix_s - started_at, 0.0), max(flow.saved_step, 0))
-        self._looked_s, self._due_s = context.now_s, context.now_s + _LOOK_S
+class Forecast:
+    """One run's expected pace."""
+
+    def __init__(
+        self,
+        exact: ExactRun,
+        slots: list[Slot],
+        loops: dict[Stage, Scouting],
+        clock: Clock,
+        started_at: float,
+    ) -> None:
+        self._exact = exact
+        self._slots = slots
+        self._loops = loops
+        self._clock = clock
+        self._trend = Trend(max(clock.unix_s - started_at, 0.0), max(exact.saved_step, 0))
+        self._looked_s, self._due_s = clock.now_s, clock.now_s + _LOOK_S
         self._lag_s = 0.0
         self.paces: Paces = None, None
 
     def tick(self) -> None:
         """Not while the run is stalled or queued, so that this time does not count."""
-        flow, now_s = self._flow, self._context.now_s
+        exact, now_s = self._exact, self._clock.now_s
         if now_s < self._due_s:
             return
         elapsed_s, self._looked_s = min(now_s, self._due_s + _LATE_S) - self._looked_s, now_s
-        self._trend.extend(elapsed_s, max(flow.released(), 0))  # the saved step moves in jumps
+        self._trend.extend(elapsed_s, max(exact.released(), 0))  # the saved step moves in jumps
         self._due_s = now_s + max(_LOOK_S, _LOOK_SHARE * self._trend.span_s)
-        lag_s = _shared_lag_s(flow.nodes) + self._context.lag_s
+        lag_s = _shared_lag_s(self._slots) + self._clock.lag_s
         self._lag_s += (lag_s - self._lag_s) * min(elapsed_s / _LAG_MEMORY_S, 1.0)
         self.paces = self._paces(max(lag_s, self._lag_s))  # a crowd counts as soon as it forms
 
     def _paces(self, lag_s: float) -> Paces:
         if not (pace := self._trend.steps_per_s):
             return None, None
-        crowding = lag_s / _CROWDED_S
+        crowding = lag_s / SHORT_LAG_S
         grown = pace * math.pow(self._growth(), 1 / (1 + crowding**2))  # windows do not grow in a crowd
-        costliest_s = max(node.step_cost_s for node in self._flow.nodes)
+        costliest_s = max(slot.step_cost_s for slot in self._slots)
         pace = max(pace, min(grown, 1 / max(costliest_s, _LEAST_STEP_S)))
         if crowding <= 1:
             return pace, None
-        return pace, max(pace, 1 / max(*map(_uncrowded_step_s, self._flow.stages), _LEAST_STEP_S))
+        return pace, max(pace, 1 / max(*map(self._uncrowded_step_s, self._exact.stages), _LEAST_STEP_S))
 
     def _growth(self) -> float:
         """How many times faster the loop that holds the others back will become, as its window grows."""
-        loops = [(stage, stage.scouting) for stage in self._flow.stages if stage.scouting]
+        loops = self._loops.items()
         if not loops or not all(scouting.active for _, scouting in loops):
             return 1.0
         stage, scouting = min(loops, key=lambda loop: loop[1].held_share)
-        youth = _GROWING_TRIPS * _trip_s(stage) / self._trend.age_s
+        youth = _GROWING_TRIPS * self._trip_s(stage) / self._trend.age_s
         return max(min(youth, math.pow(scouting.window.headroom, _GROWTH), _MOST_GROWTH), 1.0)
 
+    def _trip_s(self, stage: Stage) -> float:
+        copies = (self._slots[marks.index].working for marks in stage.groups)
+        return max([copy.host.least_trip_s for copy in copies if copy], default=0.0)
 
-def _shared_lag_s(nodes: Sequence[Node]) -> float:
+    def _uncrowded_step_s(self, stage: Stage) -> float:
+        cost_s, loop = (
+            max(self._slots[marks.index].step_cost_s for marks in stage.groups),
+            self._loops.get(stage),
+        )
+        if loop and loop.active:
+            return self._trip_s(stage) / _UNCROWDED_GAIN + _UNCROWDED_WORK * cost_s
+        return loop.window.plain_step_s if loop else cost_s
+
+
+def _shared_lag_s(slots: Sequence[Slot]) -> float:
     """The worst lag among the hosts that also hold other runs. Waiting for its own scouts is no crowd."""
     own_units: dict[Host, int] = {}
-    for node in nodes:
-        if node.copy:
-            own_units[node.copy.host] = own_units.get(node.copy.host, 0) + len(node.group.spec.units)
+    for slot in slots:
+        if copy := slot.working:
+            own_units[copy.host] = own_units.get(copy.host, 0) + len(slot.marks.group.spec.units)
     return max([host.load.lag_s for host, units in own_units.items() if host.load.units > units], default=0.0)
-
-
-def _trip_s(stage: Stage) -> float:
-    return max([node.copy.host.least_trip_s for node in stage.nodes if node.copy], default=0.0)
-
-
-def _uncrowded_step_s(stage: Stage) -> float:
-    cost_s = max(node.step_cost_s for node in stage.nodes)
-    if stage.active_scouting:
-        return _trip_s(stage) / _UNCROWDED_GAIN + _UNCROWDED_WORK * cost_s
-    return stage.scouting.window.plain_step_s if stage.scouting else cost_s

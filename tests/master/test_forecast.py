@@ -4,8 +4,8 @@ import pytest
 from support import stepping, toys
 
 from convoy.host.meter import Meter
-from convoy.master import scouting
-from convoy.master.prospect import Trend
+from convoy.master.forecast import Trend
+from convoy.master.scouts import scouting
 
 SUPPLIERS = ["ash", "birch"]
 TRIP_S = 0.06
@@ -110,8 +110,8 @@ def test_a_run_that_waits_for_cpu_says_what_it_could_make_without():
 @pytest.mark.parametrize(("most_steps", "faster"), [(16, False), (4000, True)])
 def test_a_young_run_is_expected_to_speed_up_only_if_its_window_has_room(monkeypatch, most_steps, faster):
     monkeypatch.setattr(scouting, "_WINDOW_BYTES", most_steps * 24)
-    monkeypatch.setattr("convoy.master.window._FIRST_STEPS", 16)
-    monkeypatch.setattr("convoy.master.window._GROWTH", 0.0)  # so that the pace so far is level
+    monkeypatch.setattr("convoy.master.scouts.window._FIRST_STEPS", 16)
+    monkeypatch.setattr("convoy.master.scouts.window._GROWTH", 0.0)  # so that the pace so far is level
     world = World()
     log = world.submit(toys.ring(SUPPLIERS, 10**7))
     world.run(3)
@@ -133,8 +133,8 @@ def test_lagging_hosts_are_a_crowd_only_if_they_hold_another_run(monkeypatch, ru
 
 
 def test_a_crowd_that_forms_takes_the_expected_rise_away_by_degrees(monkeypatch):
-    monkeypatch.setattr("convoy.master.window._FIRST_STEPS", 16)
-    monkeypatch.setattr("convoy.master.window._GROWTH", 0.0)
+    monkeypatch.setattr("convoy.master.scouts.window._FIRST_STEPS", 16)
+    monkeypatch.setattr("convoy.master.scouts.window._GROWTH", 0.0)
     rises = []
     for lag_s in (0.0, 0.004, 0.0055, 0.0065, 0.03):
         world = World()

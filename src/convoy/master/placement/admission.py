@@ -6,9 +6,9 @@ its start, so runs are let in a few at a time, and the rest stay queued.
 
 from collections.abc import Collection
 from heapq import nsmallest
+from typing import Protocol
 
-from convoy.master.opening import Opening
-from convoy.master.roster import Rank
+Rank = tuple[int, float, str]  # a run's negated priority, submission time and id; the lowest goes first
 
 _FULL_S = 0.25  # a broker takes no more runs while steps wait this long for it
 _BURST_RUNS = 192
@@ -17,12 +17,26 @@ _MOST_INITIALISING = 192
 _FEWEST_ADMITTED = 8  # whatever delays a broker, it makes progress
 
 
+class Applicant(Protocol):
+    """A run that does not step yet."""
+
+    @property
+    def phase(self) -> str: ...
+
+    @property
+    def wants_admission(self) -> bool: ...
+
+    def reserve(self) -> None: ...
+
+
 class Admission:
+    """Lets one broker's runs in."""
+
     def __init__(self) -> None:
         self._wait_s = 0.0
         self._credit = _BURST_RUNS
 
-    def tick(self, openings: Collection[tuple[Rank, Opening]], running: int, wait_s: float) -> None:
+    def tick(self, openings: Collection[tuple[Rank, Applicant]], running: int, wait_s: float) -> None:
         """Let the first of the waiting runs ask the hosts for places. `wait_s` is what a step waits now."""
         self._wait_s += (wait_s - self._wait_s) / 8
         self._credit = 0 if self._wait_s > _FULL_S else min(self._credit + _RUNS_A_TICK, _BURST_RUNS)

@@ -21,7 +21,7 @@ class _Period:
     lowest_priority: float = float("inf")
 
 
-class Forecasts:
+class Standings:
     """Loops report again and again, and a report is forgotten after two periods."""
 
     def __init__(self) -> None:

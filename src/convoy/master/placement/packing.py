@@ -1,16 +1,11 @@
 """Whether a supplier's hosts could hold their part of a run, were they empty."""
 
-from __future__ import annotations
-
 from collections import Counter
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
 
+from convoy.master.placement.host import Host
 from convoy.scenario.plan import Group
 from convoy.wire.hosting import Offered
-
-if TYPE_CHECKING:
-    from convoy.master.hosts import Host
 
 _MOST_TRIES = 2000  # in a search for a packing. One that is cut short proves nothing, and the run may wait
 

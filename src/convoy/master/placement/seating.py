@@ -1,4 +1,4 @@
-"""A broker's part in its suppliers' quotas: it adds up the hosts' ledgers, and says whose turn it is.
+"""A broker's part in its suppliers' quotas: it adds up the hosts' ledgers, and says who is next.
 
 Brokers that hold the same ledgers give the same answer, so masters need not talk. Hosts have the last word.
 """
@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from convoy.master.hosts import UNREACHABLE_S, Host
+from convoy.master.placement.host import UNREACHABLE_S, Host
 from convoy.wire.seating import Claim, Holding, Ledger, Quota, Tally
 
 _KEPT_S = 15.0  # a silent host's seats go to the recovery of its groups, and only then to waiting runs
@@ -21,6 +21,8 @@ class _Account:
 
 
 class Seating:
+    """The seats of all suppliers, as one broker counts them."""
+
     def __init__(self) -> None:
         self._accounts: dict[str, dict[Host, _Account]] = {}  # by supplier
         self._bases: dict[str, object] = {}  # what each supplier's last tallies followed from

@@ -1,0 +1,1 @@
+"""The copies of a run's groups: made, fed, replaced and blamed."""

@@ -1,0 +1,100 @@
+"""The master's side of a group's copies."""
+
+from __future__ import annotations
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from convoy.master.copies.table import Role
+from convoy.master.exact.marks import Marks
+from convoy.master.exact.sheet import Past
+from convoy.master.placement.host import Host
+from convoy.scenario.interface import CELL_BYTES
+from convoy.wire.stepping import Outlook
+
+
+@dataclass(slots=True)
+class Stream:
+    """The blocks to and from a copy in one turn, which is one attachment of a master to it."""
+
+    session: int  # the host's connection that carries it
+    turn: int
+    past: Past
+    attached: bool = False  # the turn has begun, so the copy can be fed
+    sent: int = 0  # the last step whose inputs have gone
+    done: int = 0  # the last step whose outputs have come back
+    bulk: bool = False  # its blocks wait behind all other traffic
+
+
+@dataclass(slots=True, eq=False)
+class Copy:
+    """One worker's instance of a group."""
+
+    name: str
+    run: str
+    slot: Slot
+    host: Host
+    role: Role  # only the Roster changes it
+    placed_s: float
+    stream: Stream
+    outlook: Outlook | None = None  # its host's latest word on its cost
+    may_restore: bool = False
+    restored_step: int | None = None  # None until it has been created
+
+    @property
+    def from_snapshot(self) -> bool:
+        """Whether its state comes from a snapshot, or may."""
+        return self.may_restore if self.restored_step is None else self.restored_step > 0
+
+    @property
+    def is_connected(self) -> bool:
+        """Whether its host is still on the connection of its turn."""
+        return self.stream.session == self.host.session
+
+
+@dataclass(slots=True)
+class Suspicion:
+    """A restored copy went wrong at this step. Its snapshot is blamed if a copy from step 0 gets past."""
+
+    step: int
+    unit: int | None  # that gave another row than before, if that is what happened
+
+
+@dataclass(slots=True)
+class History:
+    """What has befallen a group under this master."""
+
+    lost_at: float | None = None  # the Unix time since which it is being rebuilt
+    retry_s: float = 0.0  # it gets no new working copy before this...
+    next_standby_s: float = 0.0  # ...no standby before this...
+    next_move_s: float = 0.0  # ...and does not move before this
+    refused_since_s: float | None = None  # until a copy begins a turn
+    losses: int = 0  # since a copy last caught up
+    lost_on: Counter[Host] = field(default_factory=Counter)  # likewise, successors included
+    shunned: dict[str, float] = field(default_factory=dict)  # host: until when
+    crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
+    differences: int = 0  # replays from step 0 that gave other rows, since one last caught up
+    suspicion: Suspicion | None = None
+    trouble: str | None = None  # why its last replay could not be done, until one has caught up
+
+
+@dataclass(slots=True, eq=False)
+class Slot:
+    """A group's working copy, and at most one successor that catches up with it."""
+
+    marks: Marks
+    working: Copy | None = None
+    successor: Copy | None = None
+    history: History = field(default_factory=History)
+    cpu_s: float = 0.0
+    timed_steps: int = 0
+    step_bytes: int = field(init=False)  # of an input row and an output row
+
+    def __post_init__(self) -> None:
+        spec = self.marks.group.spec
+        self.step_bytes = max(spec.input_cells + spec.output_cells, 1) * CELL_BYTES
+
+    @property
+    def step_cost_s(self) -> float:
+        """Of its real units, or 0 until they have been timed."""
+        return self.cpu_s / max(self.timed_steps, 1)

@@ -1,0 +1,59 @@
+"""Why a run fails or waits, in words that tell the customer where and reveal nothing of the model."""
+
+from convoy.master.copies.mishaps import Mishap
+from convoy.master.exact.marks import Marks
+from convoy.master.exact.run import Failure
+from convoy.scenario.plan import Plan
+from convoy.scenario.wording import printable
+
+_DEEDS = {
+    "error": "reported an error",
+    "discard": "discarded its step",
+    "terminate": "asked to end the simulation",
+    "nan": "gave a NaN",
+    "too_long": "gave a text or binary value longer than its owner allows",
+    "ahead": "ran ahead of the time, as the step is shorter than its own,",
+    "load": "could not be loaded or instantiated",
+    "path": "was given a text that could name a file, which its owner does not allow",
+    "crashed": "crashed, and did so again when rebuilt,",
+    "killed": "was killed each time that it was rebuilt, perhaps for want of memory,",
+    "hung": "hung, and did so again when rebuilt,",
+    "differs": "does not repeat itself: when rebuilt, it did not do as it had done before",
+    "restored": "came from a snapshot that a replay from step 0 has shown to be wrong, first",
+}
+_TROUBLES = {"crashed": "crashed", "hung": "hung"}
+
+
+def culprit(marks: Marks, mishap: Mishap) -> int:
+    """The unit's place in its group."""
+    return mishap.unit if 0 <= mishap.unit < len(marks.group.spec.units) else 0
+
+
+def _sentence(marks: Marks, mishap: Mishap, deed: str) -> str:
+    spec, supplier = marks.group.spec.units[culprit(marks, mishap)], marks.group.supplier
+    when = f"at step {mishap.step}" if mishap.step > 0 else "at step 0, while initialising"
+    sentence = f'Unit "{spec.name}" ({supplier}/{spec.model}) {deed} {when}.'
+    if mishap.reference:
+        sentence += f" {supplier} can look up the details under reference {printable(mishap.reference[:64])}."
+    return sentence
+
+
+def describe(marks: Marks, mishap: Mishap) -> Failure:
+    sentence = _sentence(marks, mishap, _DEEDS.get(mishap.kind, "failed"))
+    return Failure(mishap.step, marks.index, sentence, mishap.digest)
+
+
+def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
+    """For a unit that could not do on this host what it has done before."""
+    sentence = _sentence(
+        marks, mishap, f"could not be started on {host}: it {_TROUBLES.get(mishap.kind, 'failed')}"
+    )
+    return f"{sentence} Convoy keeps trying its supplier's hosts."
+
+
+def unit_of_cell(plan: Plan, marks: Marks, cell: int) -> int:
+    """The place in its group of the unit that fills this cell, as far as the plan shows."""
+    cell += sum(group.spec.output_cells for group in plan.groups[: marks.index])
+    names = marks.units
+    owners = [(c.cell, names.index(c.unit)) for c in plan.columns if c.unit in names and c.cell <= cell]
+    return max(owners, default=(0, 0))[1]

@@ -1,0 +1,106 @@
+"""Sends copies their exact inputs and takes their rows, within limits on memory and on bytes in flight."""
+
+from collections.abc import Callable
+
+from convoy.master.copies.copy import Copy
+from convoy.master.exact.run import ExactRun
+from convoy.master.exact.sheet import history_steps
+from convoy.master.runlog import Unreadable
+from convoy.scenario.interface import CELL_BYTES
+from convoy.wire.hosting import Message
+from convoy.wire.stepping import Attached, Inputs, Outputs
+
+_CREDIT_STEPS = 65_536  # how far a group may run ahead of the saved step...
+_CREDIT_BYTES = 32 << 20  # ...unless whole rows would take more memory than this
+_BLOCK_BYTES = 256 << 10
+_FLIGHT_BYTES = 8 << 20  # sent to one copy and not yet answered
+_BULK_FLIGHT_BYTES = 1 << 20
+_BULK_STEPS = 4096  # a copy that is further behind than this waits behind other traffic
+
+
+class Feeder:
+    """The only way by which rows pass between the exact core and a copy's real units."""
+
+    def __init__(self, exact: ExactRun, send: Callable[[str, Message], None]) -> None:
+        self._exact = exact
+        self.send = send
+        affordable = _CREDIT_BYTES // max(exact.plan.row_cells * CELL_BYTES, 1)
+        self._credit_steps = 2 * history_steps(exact.plan) + max(min(_CREDIT_STEPS, affordable), 16)
+
+    @property
+    def ceiling(self) -> int:
+        """No group is fed past this step."""
+        return min(self._exact.end_step, self._exact.saved_step + self._credit_steps)
+
+    def begin_turn(self, copy: Copy, attached: Attached) -> bool:
+        """False if the copy is ahead of the log, as it can be after an operator's override."""
+        exact, marks, stream = self._exact, copy.slot.marks, copy.stream
+        reach = min(exact.plan.steps, exact.saved_step + self._credit_steps)  # no master has fed it further
+        if not 0 <= attached.kept_step <= min(marks.real, attached.step) or attached.step > reach:
+            return False
+        copy.restored_step = attached.restored_step
+        stream.attached, stream.done, stream.sent = True, attached.kept_step, attached.step
+        stream.bulk = stream.sent == stream.done < marks.real - _BULK_STEPS
+        if not copy.from_snapshot:
+            exact.confirm(marks, stream.done)  # it forgets a row only after a master has compared it
+        return True
+
+    def take(self, copy: Copy, outputs: Outputs) -> None:
+        """Accept a block of real rows, new or repeated."""
+        exact, slot, stream = self._exact, copy.slot, copy.stream
+        marks, first, count = slot.marks, outputs.first_step, outputs.count
+        last = first + count - 1
+        due = stream.done + 1 == first <= last <= stream.sent
+        if not due or (last > marks.real and (first != marks.real + 1 or copy is not slot.working)):
+            raise ValueError(f"{copy.name} sent steps {first} to {last}, which were not due")
+        if len(outputs.rows) != count * marks.group.spec.output_cells * CELL_BYTES:
+            raise ValueError(f"{copy.name} sent rows of the wrong size")
+        slot.cpu_s += outputs.cpu_s
+        slot.timed_steps += count if outputs.cpu_s else 0
+        if first > marks.real:
+            exact.take(marks, count, outputs.rows, outputs.digest, copy.from_snapshot)
+        else:
+            exact.compare(marks, first, last, outputs.rows, stream.past)
+            if not copy.from_snapshot:
+                exact.confirm(marks, last)
+        stream.done = last
+
+    def feed(self, copy: Copy, limit: int) -> None:
+        """Send the inputs up to `limit`, which is at most its group's."""
+        stream, marks, step_bytes = copy.stream, copy.slot.marks, copy.slot.step_bytes
+        if not stream.attached:
+            return
+        if stream.bulk and marks.real - stream.sent <= _BULK_STEPS:
+            if stream.done < stream.sent:
+                return  # an ordinary block would overtake the bulk ones
+            stream.bulk = False
+        flight_steps = (_BULK_FLIGHT_BYTES if stream.bulk else _FLIGHT_BYTES) // step_bytes + 1
+        limit = min(limit, stream.done + flight_steps, marks.real if stream.bulk else limit)
+        while stream.sent < limit:
+            first = stream.sent + 1
+            last = min(limit, first + _BLOCK_BYTES // step_bytes)
+            if first <= marks.real < last:
+                last = marks.real  # a block is either all replay or all new
+            sheet = self._exact.sheet
+            if first <= sheet.floor_step:
+                last = min(last, sheet.floor_step)
+                try:
+                    sheet = stream.past.sheet(stream.done, last)
+                except Unreadable:
+                    return
+            count = last - first + 1
+            self._send(copy, first, count, sheet.inputs(marks.index, first, count))
+            stream.sent = last
+
+    def tell_saved(self, copy: Copy) -> None:
+        """A copy that has all its inputs must still hear what is saved, to store its snapshots."""
+        stream = copy.stream
+        if stream.attached and stream.done < self._exact.end_step <= stream.sent:
+            self._send(copy, stream.sent + 1, 0, b"")
+
+    def _send(self, copy: Copy, first: int, count: int, rows: bytes) -> None:
+        stream = copy.stream
+        forgettable = min(self._exact.saved_step, stream.done)
+        self.send(
+            copy.host.name, Inputs(copy.name, stream.turn, first, count, rows, forgettable, stream.bulk)
+        )

@@ -1,0 +1,64 @@
+"""Says which event of the table a copy's bad news is."""
+
+from typing import NamedTuple
+
+from convoy.master.copies.copy import Copy
+from convoy.master.copies.table import Event
+from convoy.wire.stepping import Declined, Failed, Lost
+
+_WRONG_ROWS = ("differs", "nan", "terminate")  # no trouble of a host's makes a model do these
+
+
+class Mishap(NamedTuple):
+    """An event, and where in the group it happened."""
+
+    event: Event
+    kind: str = ""  # as in Failed, or a Lost's cause
+    unit: int = -1
+    step: int = -1
+    reference: str = ""
+    digest: int | None = None
+
+
+def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:
+    if isinstance(message, Declined):
+        return Mishap(Event.DECLINED)
+    if isinstance(message, Failed):
+        event = Event.SUSPECT if message.restored else _from_step_0(copy, message.kind, message.step)
+        where = message.unit, message.step, message.reference, message.digest
+        return Mishap(event or Event.FAILED, message.kind, *where)
+    return Mishap(_of_loss(copy, message), message.cause, message.unit, message.step, message.reference)
+
+
+def of_difference(copy: Copy, unit: int, step: int) -> Mishap:
+    event = Event.SUSPECT if copy.from_snapshot else _from_step_0(copy, "differs", step)
+    assert event
+    return Mishap(event, "differs", unit, step)
+
+
+def _of_loss(copy: Copy, lost: Lost) -> Event:
+    if lost.cause == "saving":
+        return Event.SUSPECT
+    if lost.cause == "killed" and lost.unit >= 0 and lost.step > copy.slot.marks.real:
+        return Event.CRASHED  # perhaps for want of memory
+    if lost.cause not in ("crashed", "hung"):
+        return Event.LOST
+    if copy.from_snapshot:
+        return Event.SUSPECT
+    if lost.unit >= 0:
+        return _from_step_0(copy, lost.cause, lost.step) or Event.CRASHED
+    if lost.step <= 0:
+        return Event.LOST
+    # Between calls, as on spoilt memory, and so after the step that it names.
+    return Event.TROUBLE if lost.step < copy.slot.marks.stage.released else Event.CRASHED
+
+
+def _from_step_0(copy: Copy, kind: str, step: int) -> Event | None:
+    """None if the step is new to the group."""
+    marks = copy.slot.marks
+    if step > marks.real:
+        return None
+    if step > marks.stage.released:
+        return Event.CONTRADICTED
+    # A step that only a restored copy has taken may truly fail.
+    return Event.DIFFERED if kind in _WRONG_ROWS or step > marks.confirmed else Event.TROUBLE

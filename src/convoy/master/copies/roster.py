@@ -1,0 +1,132 @@
+"""Makes, attaches and releases the copies of one run's groups, and gives them their roles."""
+
+from collections.abc import Callable
+from itertools import count
+
+from convoy.master.copies.copy import Copy, Slot, Stream
+from convoy.master.copies.table import Role
+from convoy.master.exact.run import ExactRun
+from convoy.master.exact.sheet import Past
+from convoy.master.placement.admission import Rank
+from convoy.master.placement.host import Host
+from convoy.master.runlog import RunLog
+from convoy.master.surroundings import Surroundings
+from convoy.wire.hosting import Message
+from convoy.wire.records import Job
+from convoy.wire.stepping import Attach, Detach, Release, Reserve
+
+_ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
+_NO_SESSION = -1
+
+
+class Roster:
+    """All the copies of one run."""
+
+    def __init__(
+        self,
+        job: Job,
+        epoch: int,
+        log: RunLog,
+        exact: ExactRun,
+        around: Surroundings,
+        routes: dict[str, Copy],
+    ) -> None:
+        """`routes` has the copies of all the broker's runs by name, and is kept up to date."""
+        self.slots = [Slot(marks) for marks in exact.groups]
+        self.rank: Rank = -job.priority, job.submitted_at, job.id.zfill(_ID_WIDTH)
+        self.on_turn_end: Callable[[Slot], None] = lambda slot: None  # of a working copy
+        self._job = job
+        self._epoch = epoch
+        self._log = log
+        self._around = around
+        self._routes = routes
+        self._numbers = count((epoch << 24) + 1)  # no two masters of a run use the same number
+        self._copies: dict[str, Copy] = {}
+        self._retired: dict[Copy, int | None] = {}  # and the record that names its successor, once written
+
+    def send(self, copy: Copy, message: Message) -> None:
+        self._around.send(copy.host.name, message)
+
+    def _stream(self, session: int, turn: int) -> Stream:
+        return Stream(session, turn, Past(self._job.plan, self._log))
+
+    def adopt(self, name: str, slot: Slot, host: Host, role: Role = Role.WORKING) -> Copy:
+        """Take on a copy that an earlier master made. It has no session yet, so it will be attached."""
+        copy = Copy(
+            name, self._job.id, slot, host, role, self._around.clock.now_s, self._stream(_NO_SESSION, 0)
+        )
+        self._copies[name] = self._routes[name] = copy
+        if role is Role.WORKING:
+            slot.working = copy
+        else:
+            slot.successor = copy
+        return copy
+
+    def reserve(self, slot: Slot, host: Host, role: Role, urgent: bool) -> Copy:
+        job, number, marks = self._job, next(self._numbers), slot.marks
+        copy = self.adopt(f"{job.id}.{number:x}", slot, host, role)
+        copy.stream.session, copy.stream.turn = host.session, number
+        cores, memory_bytes = host.demand(marks.group)
+        host.promised_cores += cores
+        place = job.id, marks.index, self._epoch, job.customer, marks.group.spec
+        self.send(copy, Reserve(copy.name, *place, self.rank, cores, memory_bytes, urgent))
+        return copy
+
+    def attach(self, copy: Copy) -> None:
+        self._end_turn(copy)
+        copy.stream = self._stream(copy.host.session, next(self._numbers))
+        self.send(copy, Attach(copy.name, self._epoch, copy.stream.turn, copy.slot.marks.real))
+
+    def promote(self, copy: Copy) -> None:
+        """Make a successor the working copy."""
+        slot = copy.slot
+        if slot.working:
+            self.retire(slot.working)
+        slot.working, slot.successor, copy.role = copy, None, Role.WORKING
+
+    def retire(self, copy: Copy) -> None:
+        """Release it once its successor's place is saved. Until then, another master would look for it."""
+        self._vacate(copy)
+        self._retired[copy] = None
+
+    def release(self, copy: Copy, run_over: bool = False) -> None:
+        self._drop(copy)
+        self.send(copy, Release(copy.name, self._epoch, run_over))
+
+    def note_places_written(self, index: int) -> None:
+        self._retired = {copy: written or index for copy, written in self._retired.items()}
+
+    def note_saved(self, index: int) -> None:
+        for copy in [copy for copy, written in self._retired.items() if written and written <= index]:
+            self.release(copy)
+
+    def release_stray(self, name: str, host: Host) -> None:
+        if name not in self._copies:
+            self._around.send(host.name, Release(name, self._epoch, False))
+
+    def release_all(self, run_over: bool = False) -> None:
+        for copy in list(self._copies.values()):
+            self.release(copy, run_over)
+
+    def detach_all(self) -> None:
+        for copy in list(self._copies.values()):
+            self._drop(copy)
+            self.send(copy, Detach(copy.name))
+
+    def _end_turn(self, copy: Copy) -> None:
+        if copy.stream.attached and copy.role is Role.WORKING:
+            self.on_turn_end(copy.slot)
+        copy.stream.attached = False
+
+    def _vacate(self, copy: Copy) -> None:
+        self._end_turn(copy)
+        if copy.role is Role.WORKING:
+            copy.slot.working = None
+        elif copy.role is not Role.RETIRED:
+            copy.slot.successor = None
+        copy.role = Role.RETIRED
+
+    def _drop(self, copy: Copy) -> None:
+        self._vacate(copy)
+        self._retired.pop(copy, None)
+        del self._copies[copy.name], self._routes[copy.name]

@@ -1,0 +1,90 @@
+"""Dataflow stepping: each group is fed the rows that it may step through, as soon as they are exact."""
+
+from convoy.master.copies.copy import Copy, Slot
+from convoy.master.copies.feeder import Feeder
+from convoy.master.exact.marks import Marks, Stage
+from convoy.master.exact.run import ExactRun
+from convoy.master.scouts.scouting import Scouting
+
+_BATCH_STEPS = 1024  # a group in no loop is fed once so many rows wait for it, or else at the next tick
+_THRIFTY_TICKS = 5  # where CPU is short, it is fed this rarely
+
+
+class Dataflow:
+    """Decides when each working copy is fed. A loop whose scouts are out decides that for itself."""
+
+    def __init__(self, exact: ExactRun, slots: list[Slot], feeder: Feeder) -> None:
+        self.loops: dict[Stage, Scouting] = {}
+        self._exact = exact
+        self._slots = slots
+        self._feeder = feeder
+        self._adopted_step = exact.saved_step
+        self._ticks = 0
+
+    def scouting(self, stage: Stage) -> Scouting | None:
+        """The stage's scouts, if they are out."""
+        loop = self.loops.get(stage)
+        return loop if loop and loop.active else None
+
+    def tick(self) -> None:
+        self._ticks += 1
+        for stage in self._exact.stages:
+            if loop := self.loops.get(stage):
+                loop.tick()
+                for marks in stage.groups:
+                    self._check(marks)
+            elif self._ticks % _THRIFTY_TICKS and self._can_wait(stage.groups[0]):
+                continue
+            self.advance(stage)
+
+    def advance(self, stage: Stage) -> None:
+        if loop := self.scouting(stage):
+            loop.advance()
+        else:
+            for marks in stage.groups:
+                self._feed(marks)
+
+    def note_rows(self, marks: Marks) -> None:
+        """Pass on what a group's real rows allow."""
+        if loop := self.scouting(marks.stage):
+            self._check(marks)
+            loop.note_real(marks)
+        else:
+            for reader in marks.readers:
+                self._feed(reader)
+            self._feed(marks)
+
+    def note_turn_end(self, slot: Slot) -> None:
+        if loop := self.loops.get(slot.marks.stage):
+            loop.forget(slot.marks)
+
+    def _feed(self, marks: Marks) -> None:
+        copy, limit = self._slots[marks.index].working, marks.limit()
+        if copy is not None and copy.stream.sent < limit:
+            self._feeder.feed(copy, min(limit, self._feeder.ceiling))
+        self._check(marks)
+
+    def _check(self, marks: Marks) -> None:
+        if marks.unchecked and self._exact.check(marks):
+            for reader in marks.stage.readers:
+                self._offer(reader)
+
+    def _offer(self, marks: Marks) -> None:
+        """Feed a group whose upstream has moved on, unless a larger block is worth waiting for."""
+        copy = self._slots[marks.index].working
+        if loop := self.scouting(marks.stage):
+            loop.advance()
+        elif marks.inner or (copy and marks.outer_limit >= min(self._block_end(copy), self._feeder.ceiling)):
+            self._feed(marks)
+
+    def _block_end(self, copy: Copy) -> int:
+        """The step worth waiting for. After a change of master, the run's first save must wait for none."""
+        sent = copy.stream.sent
+        return sent + (_BATCH_STEPS if sent > self._adopted_step else 1)
+
+    def _can_wait(self, marks: Marks) -> bool:
+        """Whether only a few rows wait for a group in no loop, on a host that has better things to do."""
+        copy, limit = self._slots[marks.index].working, min(marks.outer_limit, self._feeder.ceiling)
+        if copy is None or not copy.host.short_of_cpu or marks.unchecked:
+            return False
+        return limit < min(self._block_end(copy), self._exact.end_step)

@@ -1,0 +1,84 @@
+"""How far each group of a run has come, and how far each may go. Only this package changes a mark."""
+
+from __future__ import annotations
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from convoy.scenario.plan import Group, Plan, last_fed_step
+
+UNLIMITED = 1 << 60
+
+
+@dataclass(slots=True, eq=False)
+class Stage:
+    """A feedback loop's groups, or one group that is in no loop with another."""
+
+    index: int
+    released: int  # rows up to here are checked in all its groups, and may leave it
+    groups: list[Marks] = field(default_factory=list)
+    readers: list[Marks] = field(default_factory=list)  # in later stages
+
+    @property
+    def units(self) -> list[str]:
+        return [name for marks in self.groups for name in marks.units]
+
+
+@dataclass(slots=True, eq=False)
+class Marks:
+    """One group's progress. Always: stage.released <= checked <= real <= proven."""
+
+    index: int
+    group: Group
+    stage: Stage
+    checked: int  # the last step that it is known to have taken on the right inputs
+    real: int  # the last row that its real units have sent
+    proven: int  # the last row known to be exact, from real units or from scouts
+    confirmed: int = UNLIMITED  # its rows after this come from a restored snapshot, which may be wrong
+    unchecked: deque[tuple[int, int, int]] = field(default_factory=deque)  # first step, count, digest
+    inner: list[tuple[Marks, int, int]] = field(default_factory=list)  # producer, delay, sample
+    outer: list[tuple[Stage, int, int]] = field(default_factory=list)
+    outer_limit: int = UNLIMITED  # the last step whose inputs from earlier stages are exact
+    readers: list[Marks] = field(default_factory=list)  # in its own stage
+
+    @property
+    def units(self) -> list[str]:
+        return [unit.name for unit in self.group.spec.units]
+
+    def limit(self) -> int:
+        """The last step whose inputs are all exact."""
+        limit = self.outer_limit
+        for producer, delay_steps, sample_steps in self.inner:
+            fed = last_fed_step(producer.proven, delay_steps, sample_steps)
+            if fed < limit:
+                limit = fed
+        return limit
+
+    def update_outer_limit(self) -> None:
+        fed = (last_fed_step(stage.released, delay, sample) for stage, delay, sample in self.outer)
+        self.outer_limit = min(fed, default=UNLIMITED)
+
+
+def build(plan: Plan, step: int) -> tuple[list[Marks], list[Stage]]:
+    """The marks of a run whose groups have all finished `step`."""
+    stages = {group.stage: Stage(group.stage, step) for group in plan.groups}
+    groups = [
+        Marks(index, group, stages[group.stage], step, step, step) for index, group in enumerate(plan.groups)
+    ]
+    for marks in groups:
+        marks.stage.groups.append(marks)
+        reads = {(s.producer, s.delay_steps, s.sample_steps) for s in marks.group.sources}
+        for index, delay_steps, sample_steps in sorted(reads):
+            if index >= len(groups):
+                continue  # a table has all its rows from the start
+            producer = groups[index]
+            if producer.stage is marks.stage:
+                marks.inner.append((producer, delay_steps, sample_steps))
+                readers = producer.readers
+            else:
+                marks.outer.append((producer.stage, delay_steps, sample_steps))
+                readers = producer.stage.readers
+            if marks not in readers[-1:]:
+                readers.append(marks)
+        marks.update_outer_limit()
+    return groups, list(stages.values())

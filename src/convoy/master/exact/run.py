@@ -1,0 +1,182 @@
+"""Which of a run's rows are exact, which may be saved, and how the run ends.
+
+A real row is *checked* once the digest of the inputs that gave it equals that of its producers' rows. It is
+*released* once all the groups of its stage have checked that step, and only released rows reach a later
+stage or the log. So by induction over steps, saved rows are lockstep's, if each model repeats itself.
+
+A restored snapshot may not. Its rows are *confirmed* only once units that began at step 0 have given them
+too, and no run finishes, and no row is served, before that.
+"""
+
+from typing import Literal, NamedTuple
+
+from convoy.master.exact import marks as marking
+from convoy.master.exact.marks import UNLIMITED, Marks, Stage
+from convoy.master.exact.sheet import Past, Sheet
+from convoy.master.runlog import RunLog
+from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.plan import Plan
+from convoy.wire.stepping import digest
+
+
+class Failure(NamedTuple):
+    """The first step of which a group can give no right row."""
+
+    step: int
+    group: int
+    sentence: str
+    digest: int | None = None  # of the inputs that the failing step consumed
+
+
+class Inconsistent(Exception):
+    """Rows that have not left this stage yet cannot all be right."""
+
+    def __init__(self, stage: Stage) -> None:
+        self.stage = stage
+
+
+class Diverged(Exception):
+    """A replay did not repeat this cell of a row that its group gave before."""
+
+    def __init__(self, step: int, cell: int) -> None:
+        self.step, self.cell = step, cell
+
+
+class ExactRun:
+    """A run's rows and marks, from its saved step on."""
+
+    def __init__(self, plan: Plan, log: RunLog, saved_step: int, unconfirmed: dict[int, int]) -> None:
+        """Raises Unreadable if the log cannot be read yet. `unconfirmed` is as it was last saved."""
+        self.plan = plan
+        self.saved_step = saved_step
+        self.end_step = plan.steps  # lowered to the step before a failure
+        self.sheet = Sheet(plan, max(saved_step, 0))
+        self.sheet.load(log, saved_step)
+        self.groups, self.stages = marking.build(plan, max(saved_step, 0))
+        self._failures: dict[int, Failure] = {}
+        for index, step in unconfirmed.items():
+            if step < saved_step:
+                self.groups[index].confirmed = step
+
+    def take_first_row(self, marks: Marks, row: bytes) -> None:
+        """A reading of the initialisation exchange. The last one is row 0."""
+        assert self.saved_step < 0 and marks.real == 0
+        self.sheet.rows[marks.index].put(0, 1, row)
+
+    def take(self, marks: Marks, count: int, block: bytes, consumed: int, restored: bool) -> None:
+        """The group's next real rows, and the digest of their inputs. Call `check` afterwards."""
+        rows, first = self.sheet.rows[marks.index], marks.real + 1
+        scouted = min(marks.proven - marks.real, count)
+        if scouted and not block.startswith(rows.get(first, scouted)):
+            raise Inconsistent(marks.stage)
+        rows.put(first, count, block)
+        marks.confirmed = min(marks.confirmed, marks.real) if restored else UNLIMITED
+        marks.real += count
+        marks.proven = max(marks.proven, marks.real)
+        marks.unchecked.append((first, count, consumed))
+
+    def compare(self, marks: Marks, first: int, last: int, block: bytes, past: Past) -> None:
+        """Rows that the group has given before. Raises Diverged if they are not the same."""
+        index, floor = marks.index, self.sheet.floor_step
+        known = b""
+        if first <= floor:
+            known = (
+                past.sheet(first - 1, min(last, floor)).rows[index].get(first, min(last, floor) - first + 1)
+            )
+        if last > floor:
+            past.forget()
+            known += self.sheet.rows[index].get(max(first, floor + 1), last - max(first - 1, floor))
+        if known != block:
+            byte = next(at for at, (a, b) in enumerate(zip(known, block, strict=True)) if a != b)
+            row, cell = divmod(byte // CELL_BYTES, self.sheet.rows[index].cells)
+            raise Diverged(first + row, cell)
+
+    def confirm(self, marks: Marks, step: int) -> None:
+        """Units that began at step 0 have given the same rows up to here."""
+        marks.confirmed = UNLIMITED if step >= marks.real else max(marks.confirmed, step)
+
+    def check(self, marks: Marks) -> bool:
+        """Check the digests whose producers' rows are exact by now. True if the stage has released more."""
+        stage, before, limit = marks.stage, marks.checked, marks.limit()
+        while marks.unchecked:
+            first, count, claimed = marks.unchecked[0]
+            if first + count - 1 > limit:
+                break
+            if claimed != digest(first, self.sheet.inputs(marks.index, first, count)):
+                raise Inconsistent(stage)
+            marks.unchecked.popleft()
+            marks.checked = first + count - 1
+        if not before == stage.released < (released := min([member.checked for member in stage.groups])):
+            return False
+        stage.released = released
+        for reader in stage.readers:
+            reader.update_outer_limit()
+        return True
+
+    def released(self) -> int:
+        """The last step that may be saved."""
+        return min(self.end_step, *(stage.released for stage in self.stages))
+
+    def unconfirmed(self) -> dict[int, int]:
+        """By group: its last confirmed step, if it has later rows. This must be saved before those are."""
+        return {marks.index: marks.confirmed for marks in self.groups if marks.confirmed != UNLIMITED}
+
+    def note_saved(self, step: int) -> None:
+        self.saved_step = step
+        self.sheet.raise_floor(step)
+
+    def fail(self, failure: Failure) -> None:
+        """The run fails once all earlier steps are saved, so that its rows do not depend on timing."""
+        earlier = self._failures.get(failure.group)
+        if earlier is None or failure.step <= earlier.step:
+            self._failures[failure.group] = failure
+            self.end_step = min(self.end_step, failure.step - 1)
+
+    def outcome(self, written_step: int) -> Failure | Literal["finished"] | None:
+        """How the run ends, once its log has the rows up to `written_step`. None if it goes on."""
+        if written_step < self.end_step or any(marks.confirmed < self.end_step for marks in self.groups):
+            return None
+        if not self._failures:
+            return "finished"
+        failure = min(self._failures.values())
+        if failure.digest is not None:
+            inputs = self.sheet.inputs(failure.group, failure.step, 1)
+            if failure.digest != digest(failure.step, inputs):
+                raise Inconsistent(self.groups[failure.group].stage)
+        return failure
+
+    def overshoots(self, stage: Stage) -> bool:
+        """Whether an earlier master fed a block past a failure, on rows that this one may never get."""
+        return bool(self._failures) and any(
+            first <= self.end_step < first + count - 1 and marks.limit() < first + count - 1
+            for marks in stage.groups
+            for first, count, _ in marks.unchecked
+        )
+
+    def rewind(self, stage: Stage) -> None:
+        """Forget every row and failure that has not left the stage. Its units must then begin again."""
+        for marks in stage.groups:
+            self.sheet.rows[marks.index].keep(0, stage.released + 1)
+            marks.checked = marks.real = marks.proven = stage.released
+            marks.unchecked.clear()
+            self.confirm(marks, marks.confirmed)
+            if marks.index in self._failures and self._failures[marks.index].step > stage.released:
+                del self._failures[marks.index]
+        self.end_step = min([self.plan.steps, *(failure.step - 1 for failure in self._failures.values())])
+
+    def validate(self) -> None:
+        """Assert every invariant. The simulators call it after each event."""
+        assert self.end_step == min([self.plan.steps, *(f.step - 1 for f in self._failures.values())])
+        for stage in self.stages:
+            assert self.saved_step <= stage.released == min(marks.checked for marks in stage.groups)
+        for marks in self.groups:
+            assert marks.checked <= marks.real <= marks.proven <= self.plan.steps
+            assert marks.confirmed == UNLIMITED or 0 <= marks.confirmed < marks.real
+            assert marks.checked <= max(marks.limit(), self.saved_step)
+            assert marks.proven == marks.real or marks.proven <= marks.limit()
+            assert marks.proven == 0 or marks.proven < self.sheet.rows[marks.index].end
+            step = marks.checked
+            for first, count, _ in marks.unchecked:
+                assert first == step + 1
+                step += count
+            assert step == marks.real

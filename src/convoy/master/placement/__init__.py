@@ -1,0 +1,1 @@
+"""Hosts, admission, seats and moves."""

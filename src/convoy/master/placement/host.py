@@ -1,0 +1,92 @@
+"""What one broker knows of one host."""
+
+from dataclasses import dataclass, field
+
+from convoy.scenario.plan import Group, UnitSpec
+from convoy.wire.hosting import Load, Offer, Offered
+
+UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
+DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere
+SHORT_LAG_S = 0.004  # CPU is short wherever work waits this long for it
+_STEADY_S = 2.5
+
+# A place is sized for a run that makes this many steps a second.
+_PACE_STEPS_PER_S = 100
+_WORKER_CORES = 0.002
+_WORKER_BYTES = 4 << 20
+
+
+def _version(unit: UnitSpec) -> tuple[str, str, str]:
+    return unit.model, unit.sha256, unit.platform
+
+
+@dataclass(slots=True, eq=False)
+class Host:
+    """One host agent, and its latest reports."""
+
+    name: str
+    supplier: str
+    session: int = 0  # counts its connections
+    linked: bool = False
+    connected: bool = False  # and has made its offer
+    met: bool = False  # has been reachable since this broker last heard no host at all
+    quiet_s: float = 0.0
+    steady_s: float = 0.0  # how long it has been reachable
+    offer: Offer = field(default_factory=lambda: Offer([], 1.0, 0))
+    models: dict[tuple[str, str, str], Offered] = field(default_factory=dict)
+    load: Load = field(default_factory=lambda: Load(0.0))
+    round_trip_s: float = 0.0
+    least_trip_s: float = 0.0  # the same, but a queue that stands for many minutes hardly raises it
+    promised_cores: float = 0.0  # asked of it by this broker, and perhaps not in its load yet
+    late_s: float = 0.0  # what its heartbeats take beyond the round trip
+    # As `moves.review` last judged it:
+    lagging_reviews: int = 0
+    slow_until_s: float = float("-inf")
+
+    @property
+    def reachable(self) -> bool:
+        return self.connected and self.quiet_s < UNREACHABLE_S
+
+    @property
+    def steady(self) -> bool:
+        """A supplier's hosts come back one by one, and the first must not get the others' groups or seats."""
+        return self.steady_s >= _STEADY_S
+
+    @property
+    def lag_s(self) -> float:
+        """What it adds to each exchange, beyond the work itself."""
+        return self.late_s + self.load.lag_s
+
+    @property
+    def steady_share(self) -> float:
+        """Of its cores, what its groups want."""
+        return (self.load.steady_cores or 0.0) / self.offer.cores
+
+    @property
+    def short_of_cpu(self) -> bool:
+        return self.load.lag_s >= SHORT_LAG_S
+
+    def runs(self, group: Group) -> bool:
+        return self._seats([_version(unit) for unit in group.spec.units])
+
+    def _seats(self, versions: list[tuple[str, str, str]]) -> bool:
+        """Whether it has these models, and the seats for so many of each."""
+        for version in set(versions):
+            offered = self.models.get(version)
+            if offered is None or (offered.seats is not None and versions.count(version) > offered.seats):
+                return False
+        return True
+
+    def offered(self, unit: UnitSpec) -> Offered | None:
+        return self.models.get(_version(unit))
+
+    def demand(self, group: Group) -> tuple[float, int]:
+        """The cores and the bytes of memory that the group would take here."""
+        offers = [self.models[_version(unit)] for unit in group.spec.units]
+        cores = _WORKER_CORES + _PACE_STEPS_PER_S * sum(offered.step_cost_s for offered in offers)
+        return cores, _WORKER_BYTES + sum(offered.memory_bytes for offered in offers)
+
+    def could_hold(self, *groups: Group) -> bool:
+        """Whether it has the memory and the seats for the groups together, once it is empty."""
+        seated = self._seats([_version(unit) for group in groups for unit in group.spec.units])
+        return seated and sum(self.demand(group)[1] for group in groups) <= self.offer.memory_bytes

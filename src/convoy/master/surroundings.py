@@ -1,0 +1,33 @@
+"""What a run's master may use of the broker that it is on."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from convoy.master.placement.hosts import Hosts
+from convoy.master.placement.seating import Seating
+from convoy.wire.hosting import Message
+
+
+@dataclass(slots=True)
+class Clock:
+    """The time of the event in hand. Only `Masters` sets it."""
+
+    now_s: float = 0.0  # monotonic
+    unix_offset_s: float = 0.0
+    lag_s: float = 0.0  # how long events wait for this broker, beyond what they do when it has CPU to spare
+    save_gap_s: float = 0.0  # between a run's records that are not full
+
+    @property
+    def unix_s(self) -> float:
+        return self.now_s + self.unix_offset_s
+
+
+@dataclass(slots=True, frozen=True)
+class Surroundings:
+    """A broker's name, links, view of the hosts, and clock."""
+
+    broker: str
+    send: Callable[[str, Message], None]
+    hosts: Hosts
+    seating: Seating = field(default_factory=Seating)
+    clock: Clock = field(default_factory=Clock)

@@ -1,0 +1,152 @@
+"""The exact core alone, with no host, copy or clock: blocks in any order and size, and wrong ones."""
+
+import ast
+import struct
+from pathlib import Path
+from random import Random
+
+import pytest
+from support import toys
+
+import convoy.master
+from convoy.master.copies.table import ACTIONS, Action, Event, Role
+from convoy.master.exact.proof import Proof, Trial
+from convoy.master.exact.run import Diverged, ExactRun, Failure, Inconsistent
+from convoy.master.exact.sheet import Past
+from convoy.scenario.resolve import resolve
+from convoy.wire.stepping import digest
+
+SUPPLIERS = ["ash", "birch", "cedar"]
+
+
+class Bench:
+    """An exact run beside toy groups that are past row 0."""
+
+    def __init__(self, scenario):
+        self.plan = plan = resolve(scenario, [toys.interface(name) for name in SUPPLIERS])
+        self.truth = toys.lockstep(scenario)
+        self.exact = exact = ExactRun(plan, None, -1, {})
+        self.toys = [toys.ToyGroup(group.spec, {}) for group in plan.groups]
+        for round_ in range(len(plan.units) + 1):
+            readings = [toy.read() for toy in self.toys]
+            for marks, (row, _) in zip(exact.groups, readings, strict=True):
+                exact.take_first_row(marks, row)
+            if round_ == len(plan.units) or not any(changed for _, changed in readings):
+                break
+            for index, toy in enumerate(self.toys):
+                toy.set(exact.sheet.inputs(index, 0, 1))
+
+    def step(self, marks, count, restored=False, claim=digest):
+        first = marks.real + 1
+        inputs = self.exact.sheet.inputs(marks.index, first, count)
+        _, rows = self.toys[marks.index].advance(inputs, count, 1e3)
+        self.exact.take(marks, count, rows, claim(first, inputs), restored)
+        self.exact.check(marks)
+        self.exact.validate()
+
+    def lockstep(self, steps, restored=()):
+        for _ in range(steps):
+            for marks in self.exact.groups:
+                self.step(marks, 1, marks.index in restored)
+
+    def row(self, step):
+        data = b"".join(rows.get(step, 1) for rows in self.exact.sheet.rows)
+        cells = struct.unpack(f"<{self.plan.row_cells}q", data)
+        return {column.name: cells[column.cell] for column in self.plan.columns}
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_released_rows_are_locksteps_whatever_the_blocks_and_the_guesses(seed):
+    random = Random(seed)
+    bench = Bench(toys.random_scenario(random, SUPPLIERS, 60))
+    exact = bench.exact
+    proofs = {stage: Proof(stage.groups, exact.sheet) for stage in exact.stages}
+    while exact.outcome(exact.released()) is None:
+        marks = random.choice(exact.groups)
+        proof, room = proofs[marks.stage], min(marks.limit(), 60) - marks.real
+        if room > 0 and random.random() < 0.5:
+            bench.step(marks, random.randint(1, room))
+            proof.note_rows(marks)
+        elif marks.inner and (room := min(marks.outer_limit, 60) - marks.real) > 0:
+            first, count = marks.real + 1, random.randint(1, room)
+            guess = exact.sheet.inputs(marks.index, first, count)
+            proof.take(marks, Trial(first, count, guess), bench.toys[marks.index].scout(guess, count, 1.0)[1])
+        proof.extend()
+        exact.check(marks)
+        exact.validate()
+    assert [bench.row(step) for step in range(61)] == bench.truth
+
+
+def ring():
+    bench = Bench(toys.ring(SUPPLIERS, 10))
+    return bench, bench.exact, bench.exact.groups[0]
+
+
+def test_a_row_from_other_inputs_is_never_released():
+    bench, exact, first = ring()
+    bench.lockstep(3)
+    with pytest.raises(Inconsistent):
+        bench.step(first, 1, claim=lambda step, inputs: digest(step, inputs[::-1]))
+    assert exact.released() == 3
+    exact.rewind(first.stage)
+    exact.validate()
+    assert first.real == 3
+
+
+def test_a_real_row_must_equal_the_proven_one():
+    bench, exact, first = ring()
+    proof, inputs = Proof(exact.groups, exact.sheet), exact.sheet.inputs(0, 1, 1)
+    proof.take(first, Trial(1, 1, inputs), bytes(8 * first.group.spec.output_cells))
+    proof.extend()
+    with pytest.raises(Inconsistent):
+        bench.step(first, 1)
+
+
+def test_a_replay_is_told_its_first_wrong_cell():
+    bench, exact, first = ring()
+    bench.lockstep(5)
+    block = bytearray(exact.sheet.rows[0].get(2, 3))
+    exact.compare(first, 2, 4, bytes(block), Past(bench.plan, None))
+    block[-1] ^= 1
+    with pytest.raises(Diverged) as error:
+        exact.compare(first, 2, 4, bytes(block), Past(bench.plan, None))
+    assert (error.value.step, error.value.cell) == (4, first.group.spec.output_cells - 1)
+
+
+def test_a_run_does_not_finish_on_rows_that_only_a_restored_copy_gave():
+    bench, exact, first = ring()
+    bench.lockstep(4)
+    bench.lockstep(6, restored=[0])
+    assert (exact.unconfirmed(), exact.outcome(10)) == ({0: 4}, None)
+    exact.confirm(first, 9)
+    assert exact.outcome(10) is None
+    exact.confirm(first, 10)
+    assert (exact.unconfirmed(), exact.outcome(10)) == ({}, "finished")
+
+
+def test_a_failure_stands_only_once_the_rows_before_it_are_confirmed_and_the_earliest_counts():
+    bench, exact, first = ring()
+    bench.lockstep(6, restored=[0])
+    exact.fail(Failure(7, 1, "an error, perhaps from wrong inputs"))
+    assert exact.outcome(6) is None
+    exact.confirm(first, 2)
+    exact.fail(Failure(3, 0, "a wrong snapshot"))
+    assert exact.outcome(6).sentence == "a wrong snapshot"
+
+
+def test_only_the_exact_core_changes_a_mark():
+    root, marks = Path(convoy.master.__file__).parent, {"checked", "real", "proven", "confirmed", "released"}
+    marks |= {"outer_limit", "end_step"}
+    assert [
+        f"{path.name}:{node.lineno}"
+        for path in root.rglob("*.py")
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store) and node.attr in marks
+        if path.parent.name != "exact"
+    ] == []
+
+
+def test_every_role_has_an_action_for_every_event_and_no_move_or_standby_can_end_a_run():
+    assert set(ACTIONS) == {(role, event) for role in Role for event in Event}
+    harmless = {Action.DROP, Action.SHUN, Action.POSTPONE, Action.FOLLOW, Action.TAKE_OVER}
+    assert {ACTIONS[role, event] for role in (Role.MOVING, Role.STANDBY) for event in Event} <= harmless
