@@ -4,7 +4,8 @@ import io
 import zipfile
 
 import pytest
-from support.scenario import MODELS, MODES, feed, floats, interface, plans, unit
+from msgspec.structs import replace
+from support.scenario import KELVIN, MODELS, MODES, feed, floats, interface, plans, unit
 
 from convoy.errors import Refused
 from convoy.scenario.file import load
@@ -327,3 +328,31 @@ def test_libcosims_step_is_found_and_a_late_start_is_reported(tmp_path):
     result = import_ssp(tmp_path / "car.ssd", MODELS)
     assert plans(tmp_path, result.toml)[0].steps == 10
     assert result.notes == ["a run starts at 0, not at the system's start time: 5 s"]
+
+
+def test_a_models_temperature_difference_takes_values_without_an_offset(tmp_path):
+    rise = Variable("rise", unit="K", base_unit=KELVIN, relative=True)
+    ports = {
+        "inputs": (replace(rise, name="u"),),
+        "outputs": (replace(rise, name="y"),),
+        "parameters": (rise,),
+    }
+    models = [*MODELS, interface("acme/heater", **ports)]
+    inside = connectors(u="input", y="output") + bound({"rise": real(5, "celsius")})
+    heater = f'<Component name="h" source="heater.fmu">{inside}</Component>'
+    through = (
+        '<Connectors><Connector name="out" kind="output"><Real unit="celsius"/></Connector></Connectors>'
+    )
+    inner = system(heater, connection("h.y", "out"), through, "a")
+    text = system(inner + heater, connection("a.out", "h.u"))
+    (tmp_path / "car.toml").write_text(imported(tmp_path, text, models).toml)
+    [plan] = resolve_all(load(tmp_path / "car.toml"), models)
+    assert (unit(plan, "h").parameters, feed(plan, "h.u").conversion) == ({"rise": 5}, None)
+
+
+def test_an_enumerations_item_reaches_an_input_and_an_integer(tmp_path):
+    items = '<Enumerations><Enumeration name="e"><Item name="many" value="96"/></Enumeration></Enumerations>'
+    cells = bound({"series": '<Enumeration name="e" value="many"/>'}).replace("<Units>", items + "<Units>")
+    drive = INVERTER.replace("</Component>", bound({"mode": '<Enumeration value="sport"/>'}) + "</Component>")
+    plan = plan_of(tmp_path, system(pack(cells) + drive))
+    assert (unit(plan, "pack").parameters, floats(plan.tables[0].values)) == ({"series": 96}, [20])

@@ -150,3 +150,10 @@ def test_a_sweep_file_names_its_vehicle_and_each_path_is_beside_its_own_file(fol
 def test_a_bad_sweep_is_refused(folder, sweep, cases, message):
     (folder / "cases.csv").write_text(cases)
     assert message in refusal(folder, vehicle(sweep))
+
+
+def test_names_that_differ_only_in_signs_are_told_apart(folder):
+    (folder / "cases.csv").write_text("name,stop\nSOC<20,1\nSOC>20,1\nSOC-20,1\nT<0,1\na/b,1\na:b,1")
+    names = [plan.name.removeprefix("night-") for plan in plans(folder, vehicle(CASES))]
+    assert names[:4] == ["SOC-lt-20", "SOC-gt-20", "SOC-20", "T-0"]
+    assert len(set(names)) == 6 and names[4].startswith("a-b-")

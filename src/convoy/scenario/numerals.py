@@ -7,6 +7,7 @@ from typing import Literal
 from convoy.errors import Refused
 from convoy.scenario.spreadsheet import Sheet
 from convoy.scenario.wording import quoted
+from convoy.scenario.workbook import Stored
 
 Mark = Literal[".", ","]
 
@@ -26,6 +27,8 @@ _TO_PLAIN = {mark: str.maketrans(mark + "\u2212", ".-", groupers) for mark, grou
 
 def number(text: str, mark: Mark) -> int | float | None:
     """The number that the text spells, if any. Whole numbers stay exact."""
+    if isinstance(text, Stored):
+        return text.number
     if not _NUMBER[mark].fullmatch(text):
         return None
     plain = text.translate(_TO_PLAIN[mark])
@@ -39,6 +42,8 @@ def decimal_mark(sheet: Sheet, columns: Sequence[int]) -> Mark:
     for line, cells in sheet.rows:
         for column in columns:
             text = cells[column]
+            if isinstance(text, Stored):
+                continue
             if ("," not in text or "," in proofs) and ("." not in text or "." in proofs):
                 continue
             as_point, as_comma = _NUMBER["."].fullmatch(text), _NUMBER[","].fullmatch(text)

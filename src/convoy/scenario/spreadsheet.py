@@ -1,4 +1,4 @@
-"""Finding the header and the rows of a CSV file, as spreadsheets in any country save them."""
+"""Finding the header and the rows of a CSV file or a workbook, as spreadsheets in any country save them."""
 
 import contextlib
 import csv
@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario import limits, measures, toml_file
-from convoy.scenario.wording import quoted
+from convoy.scenario import limits, measures, toml_file, workbook
+from convoy.scenario.wording import listed, quoted, suggestion
 
 # The comma comes last: where one column leaves a tie, a comma in a value is a decimal mark.
 _SEPARATORS = ";\t|,"
@@ -27,20 +27,51 @@ class Row(NamedTuple):
 
 
 class Sheet(NamedTuple):
-    separator: str
+    separator: str  # none in a workbook
     header: Row
     rows: list[Row]  # those that are not empty, each at least as wide as the header
     above: Row | None = None  # the last row before the header
 
 
-def read(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
-    """The sheet under whichever separator and header row show the most headings that the caller expects."""
+def read(path: Path, is_heading: Callable[[str], bool], worksheet: str | None = None) -> Sheet:
+    """The sheet under whichever header row shows the most headings that the caller expects."""
+    if path.suffix.lower() in workbook.SUFFIXES:
+        return _read_workbook(path, is_heading, worksheet)
+    if worksheet is not None:
+        raise Refused(f"{path}: is no .xlsx workbook, so it has no sheet {quoted(worksheet)}")
+    return _read_csv(path, is_heading)
+
+
+def _likelihood(header: Row, is_heading: Callable[[str], bool]) -> tuple[int, int, int]:
+    filled = [cell for cell in header.cells if cell]
+    return sum(map(is_heading, filled)), len(filled), -header.line
+
+
+def _read_workbook(path: Path, is_heading: Callable[[str], bool], wanted: str | None) -> Sheet:
+    book = workbook.Workbook(path)
+    if wanted is not None and wanted not in book.names:
+        raise Refused(f"{path}: has no sheet {quoted(wanted)}{suggestion(wanted, book.names)}")
+    headers = {}
+    for name in book.visible if wanted is None else [wanted]:
+        if top := list(map(Row._make, itertools.islice(book.rows(name), _HEADER_SEARCH_ROWS))):
+            headers[name] = max(top, key=lambda row: _likelihood(row, is_heading))
+    if not headers:
+        raise Refused(f"{path}: has no header and no rows")
+    fits = {name: _likelihood(header, is_heading)[0] for name, header in headers.items()}
+    best = max(fits, key=fits.__getitem__)
+    rivals = [name for name, fit in fits.items() if fit and fit >= min(fits[best], 2)]
+    if len(rivals) > 1:
+        raise Refused(f'{path}: several sheets could be meant ({listed(rivals)}); add sheet = "NAME"')
+    return _under(headers[best], map(Row._make, book.rows(best)), "", path)
+
+
+def _read_csv(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
     from bs4.dammit import UnicodeDammit
 
     data = toml_file.read_bytes(path, limits.CSV_BYTES)
     text = UnicodeDammit(data, user_encodings=_ENCODINGS).unicode_markup if data else ""
     if text is None or "\0" in text:
-        raise Refused(f'{path}: is not a CSV file; save the sheet as "CSV UTF-8"')
+        raise Refused(f'{path}: is not a CSV file; save the sheet as .xlsx or "CSV UTF-8"')
     candidates = []
     for separator in _SEPARATORS:
         with contextlib.suppress(Refused):  # a wrong separator can make an endless cell
@@ -52,22 +83,21 @@ def read(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
                 previous = row
     if not candidates:
         raise Refused(f"{path}: has no header and no rows")
+    separator, header = max(candidates, key=lambda candidate: _likelihood(candidate[1], is_heading))
+    return _under(header, _rows(text, separator, path), separator, path)
 
-    def likelihood(candidate: tuple[str, Row]) -> tuple[int, int, int]:
-        filled = [cell for cell in candidate[1].cells if cell]
-        return sum(map(is_heading, filled)), len(filled), -candidate[1].line
 
-    separator, header = max(candidates, key=likelihood)
+def _under(header: Row, every_row: Iterator[Row], separator: str, path: Path) -> Sheet:
     while not header.cells[-1]:
         header.cells.pop()
     width = len(header.cells)
     most_rows = min(limits.TABLE_CELLS, limits.CSV_CELLS // width)
     rows, above = [], None
-    for row in _rows(text, separator, path):
+    for row in every_row:
         if row.line <= header.line:
             above = row if row.line < header.line else above
             continue
-        if any(row.cells[width:]):
+        if separator and any(row.cells[width:]):
             raise Refused(
                 f"{path}: line {row.line}: has more values than the {width} headings of line {header.line}; "
                 f"is {quoted(separator)} both the separator and part of a value?"

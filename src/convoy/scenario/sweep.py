@@ -1,4 +1,4 @@
-"""Sweeps: the cases of a grid or of a CSV file, each a name and what it changes in the vehicle."""
+"""Sweeps: the cases of a grid or of a sheet, each a name and what it changes in the vehicle."""
 
 import hashlib
 import itertools
@@ -19,10 +19,12 @@ from convoy.scenario.interface import Value, Variable
 from convoy.scenario.numerals import Mark
 from convoy.scenario.parameters import scalar
 from convoy.scenario.wording import quoted, suggestion
+from convoy.scenario.workbook import Stored
 
 _NAME_HEADINGS = ("name", "case", "run")
 _IGNORED_HEADINGS = ("comment", "comments", "note", "notes", "remark", "remarks", "description")
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
+_SIGNS = {"<=": "le", ">=": "ge", "≤": "le", "≥": "ge", "<": "lt", ">": "gt", "=": "eq", "%": "pct"}
 _TEXT_KINDS = ("model", "version", "file")
 _QUANTITY = re.compile(r"(.*\d)\s([^\s\d]\S*|1/\S+)")  # as a spreadsheet's number format writes it
 
@@ -34,6 +36,7 @@ class SweepEntry(Struct, frozen=True):
 
     cases: Path | None = None
     decimal: Mark | None = None
+    sheet: str | None = None  # of a workbook
     grid: dict[str, Any] = {}
 
 
@@ -93,7 +96,7 @@ def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
     """Every row of the CSV file at every point of the grid. `name` and `path` are the sweep file's."""
     if not entry.cases and not entry.grid:
         raise Refused(f'{path}: sweep: is empty; give cases = "FILE.csv" or a [sweep.grid]')
-    rows = _rows(entry.cases, entry.decimal, keys, name) if entry.cases else [Case(name, str(path), ())]
+    rows = _rows(entry.cases, entry, keys, name) if entry.cases else [Case(name, str(path), ())]
     with at(f"{path}: sweep.grid"):
         axes = _axes(entry.grid, keys, path)
         if both := axes.keys() & {setting.key for row in rows for setting in row.settings}:
@@ -160,12 +163,31 @@ def _word(key: Key, value: Value) -> str:
     if not isinstance(value, str):
         return quoted(value)
     if key.kind in ("file", "model"):
-        value = PurePosixPath(value).name.removesuffix(".csv")
+        value = PurePosixPath(value).name
+        value = re.sub(r"\.(csv|xlsx|mf4)$", "", value)
     return _harmless(value)
 
 
 def _harmless(text: str) -> str:
     return re.sub(r"[^\w.+-]+", "-", unicodedata.normalize("NFC", text))
+
+
+def _distinct(texts: list[str]) -> list[str]:
+    """Harmless names, which differ wherever the texts differ in more than letter case."""
+    texts = [unicodedata.normalize("NFC", text) for text in texts]
+    names = list(map(_harmless, texts))
+    for respell in (_with_signs_spelt, lambda text: f"{_harmless(text)}-{_digest(text.casefold())}"):
+        meanings = {(name.casefold(), text.casefold()) for name, text in zip(names, texts, strict=True)}
+        uses = Counter(name for name, _ in meanings)
+        names = [
+            respell(text) if uses[name.casefold()] > 1 and name != text else name
+            for name, text in zip(names, texts, strict=True)
+        ]
+    return names
+
+
+def _with_signs_spelt(text: str) -> str:
+    return _harmless(re.sub("|".join(_SIGNS), lambda sign: f" {_SIGNS[sign[0]]} ", text).strip())
 
 
 def _digest(text: str) -> str:
@@ -179,9 +201,11 @@ def _shortened(name: str) -> str:
     return f"{data[: limits.NAME_BYTES - 9].decode(errors='ignore')}-{_digest(name)}"
 
 
-def _rows(path: Path, decimal: Mark | None, keys: Keys, name: str) -> list[Case]:
+def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
     sheet = spreadsheet.read(
-        path, lambda cell: cell.lower() in _NAME_HEADINGS or keys.find(_split(cell)[0]) is not None
+        path,
+        lambda cell: cell.lower() in _NAME_HEADINGS or keys.find(_split(cell)[0]) is not None,
+        entry.sheet,
     )
     with at(str(path)):
         limits.require(len(sheet.rows), limits.SCENARIOS, "cases")
@@ -196,12 +220,14 @@ def _rows(path: Path, decimal: Mark | None, keys: Keys, name: str) -> list[Case]
         }
         numeric = [place for place, (key, _) in columns.items() if key.kind not in _TEXT_KINDS]
         unitless = [row._replace(cells=list(map(_without_usual_unit, row.cells))) for row in sheet.rows]
-        mark = decimal or numerals.decimal_mark(sheet._replace(rows=unitless), numeric)
+        mark = entry.decimal or numerals.decimal_mark(sheet._replace(rows=unitless), numeric)
         found = []
         lines: dict[str, int] = {}
+        written = [row.cells[name_place] for row in sheet.rows] if name_place is not None else []
+        names = _distinct(written)
         for number, (line, cells) in enumerate(sheet.rows, 1):
             with at(f"line {line}"):
-                label = f"{number:04}" if name_place is None else _harmless(cells[name_place])
+                label = f"{number:04}" if name_place is None else names[number - 1]
                 if not label.strip("-"):
                     raise Refused("the case has no name")
                 if label.lower() in _TOTALS and number == len(sheet.rows):
@@ -211,7 +237,7 @@ def _rows(path: Path, decimal: Mark | None, keys: Keys, name: str) -> list[Case]
                 if lines.setdefault(label.casefold(), line) != line:
                     raise Refused(f"the name {quoted(label)} is taken by line {lines[label.casefold()]}")
                 settings = tuple(
-                    _setting(key, _cell(cells[place], key, unit, mark), path, cells[place])
+                    _setting(key, _cell(cells[place], key, unit, mark), path, str(cells[place]))
                     for place, (key, unit) in columns.items()
                     if cells[place]
                 )
@@ -236,12 +262,13 @@ def _columns(sheet: spreadsheet.Sheet, keys: Keys) -> tuple[int | None, dict[int
     name_place = None
     columns: dict[int, tuple[Key, str | None]] = {}
     seen: set[Key] = set()
-    for place, heading in enumerate(sheet.header.cells):
+    unheaded = max(len(row.cells) for row in sheet.rows) - len(sheet.header.cells)
+    for place, heading in enumerate([*sheet.header.cells, *[""] * unheaded]):
         if heading.lower() in _NAME_HEADINGS and name_place is None:
             name_place = place
         elif not heading:
             # The first column is where pandas and R put their row numbers.
-            if place and any(row.cells[place] for row in sheet.rows):
+            if place and any(any(row.cells[place : place + 1]) for row in sheet.rows):
                 raise Refused(f"column {place + 1} has values but no heading")
         elif heading.lower() not in _IGNORED_HEADINGS:
             text, unit = _split(heading)
@@ -260,7 +287,9 @@ def _without_usual_unit(text: str) -> str:
 
 def _cell(text: str, key: Key, unit: str | None, mark: Mark) -> Value:
     if key.kind in _TEXT_KINDS:
-        return text
+        return str(text)
+    if isinstance(text, Stored):
+        unit = spreadsheet.one_unit(_spelled(key), unit, text.unit)
     number = numerals.number(text, mark)
     if number is None:
         if (quantity := _QUANTITY.fullmatch(text)) and (

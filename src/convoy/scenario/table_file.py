@@ -1,4 +1,4 @@
-"""Reading an input table from a CSV file. Only the columns that are connected are read."""
+"""Reading an input table from a CSV file or a workbook. Only the columns that are connected are read."""
 
 import re
 import unicodedata
@@ -16,9 +16,11 @@ from convoy.scenario.numerals import Mark
 from convoy.scenario.parameters import QUANTITY
 from convoy.scenario.spreadsheet import COMMENT, Row, Sheet
 from convoy.scenario.wording import listed, quoted, suggestion
+from convoy.scenario.workbook import Stored
 
 _TIME_NAMES = ("time", "time_s", "zeit", "t")
 _CLOCK = re.compile(r"(\d{1,6}):([0-5]\d):([0-5]\d(?:[.,]\d+)?)", re.ASCII)
+_MDF_SUFFIXES = (".mf4", ".mdf")
 _TRUTH = {"true": 1.0, "false": 0.0}
 
 
@@ -31,15 +33,21 @@ class TableEntry(Struct, frozen=True):
     time: str | None = None  # the time column's heading
     time_unit: str | None = None
     decimal: Mark | None = None
+    sheet: str | None = None  # of a workbook
 
 
 def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
     """The named columns over time."""
+    if entry.file.suffix.lower() in _MDF_SUFFIXES:
+        from convoy.scenario import measurement  # imports asammdf
+
+        return measurement.read(entry.file, columns, entry.interpolation, entry.extend)
     time_names = (entry.time,) if entry.time else _TIME_NAMES
     expected = {_folded(name) for name in (*time_names, *columns)}
     sheet = spreadsheet.read(
         entry.file,
         lambda cell: not expected.isdisjoint(map(_folded, (cell, spreadsheet.split_unit(cell)[0]))),
+        entry.sheet,
     )
     with at(str(entry.file)):
         header = _Headings(sheet.header)
@@ -53,7 +61,10 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         units = _stated_units(sheet, rows.pop(0) if has_unit_row else None, places, ("", *columns))
         if not rows:
             raise Refused("has no values in the connected columns")
-        found = {p: _strip_unit(rows, p, unit) for p, unit in dict(zip(places, units, strict=True)).items()}
+        found = {
+            p: _strip_unit(rows, p, sheet.header.cells[p], unit)
+            for p, unit in dict(zip(places, units, strict=True)).items()
+        }
         units = [unit or found[place] for place, unit in zip(places, units, strict=True)]
         sheet = sheet._replace(rows=rows)
         mark = entry.decimal or numerals.decimal_mark(sheet, places)
@@ -108,8 +119,10 @@ def _stated_units(
     return units
 
 
-def _strip_unit(rows: list[Row], place: int, stated: str | None) -> str | None:
+def _strip_unit(rows: list[Row], place: int, heading: str, stated: str | None) -> str | None:
     """A column's unit. A spreadsheet's number format may have written it after every value."""
+    if shown := {cell.unit for row in rows if isinstance(cell := row.cells[place], Stored)} - {None}:
+        return spreadsheet.one_unit(heading, stated, *sorted(shown, key=str))
     value, _, unit = rows[0].cells[place].rpartition(" ")
     is_unit = unit == stated if stated else unit not in ("%", "1", "-") and measures.usual(unit)
     if not (value and is_unit and all(row.cells[place].endswith(f" {unit}") for row in rows)):

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import tomli_w
+from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario import form, measures
@@ -106,7 +107,11 @@ class _Draft:
     def _unit(self, end: End) -> Variable | None:
         """The model's own unit, or else the one that the system description gives its connector."""
         variable = self._published(end)[1]
-        return variable if variable and variable.unit else end.unit
+        if not variable or not (variable.unit or end.unit):
+            return end.unit
+        if end.unit and variable.unit in (None, end.unit.unit) and not variable.base_unit:
+            return replace(variable, unit=end.unit.unit, base_unit=end.unit.base_unit)
+        return variable
 
     def _feed(self, end: End) -> None:
         chain = self._structure.trace(end)
@@ -129,6 +134,9 @@ class _Draft:
     def _set(self, end: End, bound: Bound, hops: list[Hop]) -> None:
         kind, variable = self._published(end)
         elements = values.delivered(bound, hops)
+        if variable and variable.type != "String" and (kind == "input" or not variable.items):
+            numbers = dict(variable.items or bound.items)  # a constant or an integer knows no item's name
+            elements = [numbers.get(each, each) if isinstance(each, str) else each for each in elements]
         is_array = bool(variable and variable.shape) or bound.is_array
         is_number = not is_array and isinstance(elements[0], int | float)
         # With neither the model nor a connector to say which unit it needs, `check` must convert it later.

@@ -16,7 +16,14 @@ _DEEPEST = 50
 _SUBSYSTEMS = ("application/x-ssp-definition", "application/x-ssp-package")
 
 # Whether a connector gives (1) or takes (-1), as its element's neighbours see it. Other kinds do either.
-_FLOW = {"output": 1, "calculatedParameter": 1, "input": -1, "parameter": -1, "structuralParameter": -1}
+_FLOW = {
+    "output": 1,
+    "constant": 1,
+    "calculatedParameter": 1,
+    "input": -1,
+    "parameter": -1,
+    "structuralParameter": -1,
+}
 
 
 @dataclass(eq=False)

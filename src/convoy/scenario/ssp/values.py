@@ -4,6 +4,8 @@ from collections import ChainMap
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from convoy.errors import Refused
 from convoy.scenario import measures
 from convoy.scenario.definition import at
@@ -36,6 +38,7 @@ class Bound(NamedTuple):
     is_array: bool
     unit: Variable | None
     hop: Hop  # its mapping entry, or else the parameter itself
+    items: tuple[tuple[str, int], ...] = ()  # of the enumeration that it names
 
 
 class Units:
@@ -67,9 +70,25 @@ class Units:
         return self._defined[scope]
 
 
+def _as_differences(unit: Variable | None, hops: Sequence[Hop]) -> tuple[Variable | None, Sequence[Hop]]:
+    """SSP cannot call a value a difference, so its units become differences where a model's variable is one.
+
+    Between two models that disagree, that is clear only if no unit on the way has an offset.
+    """
+    units = [each for each in (unit, *(hop.unit for hop in hops)) if each]
+    disagree = any(each.name and not each.relative for each in units)  # only a model's variable has a name
+    bases = [each.base_unit or measures.usual(each.unit or "") for each in units]
+    if not any(each.relative for each in units) or (disagree and any(base and base.offset for base in bases)):
+        return unit, hops
+    return unit and replace(unit, relative=True), [
+        hop._replace(unit=hop.unit and replace(hop.unit, relative=True)) for hop in hops
+    ]
+
+
 def linear(unit: Variable | None, hops: Sequence[Hop]) -> tuple[float, float]:
     """The factor and offset that a value in `unit` meets on its way. Each hop converts, then transforms."""
     factor, offset = IDENTITY
+    unit, hops = _as_differences(unit, hops)
     for hop in hops:
         changes = []
         if unit and hop.unit and not hop.node.flag("suppressUnitConversion"):
@@ -93,15 +112,20 @@ def delivered(bound: Bound, hops: Sequence[Hop]) -> list[Value]:
         return values if (factor, offset) == IDENTITY else [factor * value + offset for value in values]
     for hop in hops:
         if change := hop.transformation:
-            kind = change.tag.removesuffix("MappingTransformation")
-            if kind == "LinearTransformation":
+            if change.tag == "LinearTransformation":
                 raise Refused(f"{change}: a LinearTransformation needs a floating-point value")
-            table = {
-                _value(entry, kind, entry.need("source")): _value(entry, kind, entry.need("target"))
-                for entry in change.all("MapEntry")
-            }
+            table = mapping(change)
             values = [table.get(value, value) for value in values]
     return values
+
+
+def mapping(transformation: Node) -> dict[Value, Value]:
+    """What a Boolean, integer or enumeration mapping changes. Any other value passes as it is."""
+    kind = transformation.tag.removesuffix("MappingTransformation")
+    return {
+        _value(entry, kind, entry.need("source")): _value(entry, kind, entry.need("target"))
+        for entry in transformation.all("MapEntry")
+    }
 
 
 def unconverted_unit(bound: Bound, hops: Sequence[Hop]) -> str | None:
@@ -125,7 +149,15 @@ def parameter_set(node: Node, units: Units) -> dict[str, Bound]:
             texts = typed.need("value").split() or [""]
         values = [_value(typed, typed.tag, text) for text in texts]
         is_array = len(values) > 1 or bool(parameter.all("Dimension"))
-        found[parameter.need("name")] = Bound(values, is_array, units.of(parameter, node), Hop(parameter))
+        items = tuple(
+            (item.need("name"), item.integer(item.need("value")))
+            for scope in (node.top(), node)
+            for enumeration in (scope.all("Enumerations/Enumeration") if typed.get("name") else ())
+            if enumeration.get("name") == typed.get("name")
+            for item in enumeration.all("Item")
+        )
+        unit = units.of(parameter, node)
+        found[parameter.need("name")] = Bound(values, is_array, unit, Hop(parameter), items)
     return found
 
 
