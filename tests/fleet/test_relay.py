@@ -12,6 +12,7 @@ import psutil
 import pytest
 from support.net import ask_relay, free_port, relay
 
+from convoy.errors import Refused
 from convoy.fleet import processes
 from convoy.fleet.layout import Line
 
@@ -60,6 +61,23 @@ def network(tmp_path):
         lines = {"far": Line(60), "slow": Line(2, 40, address_of(vault)), "fast": Line(1, 2000)}
         with relay(tmp_path, [address_of(listener), f"127.0.0.1:{free_port()}"], lines, hosts=2) as fleet:
             yield Network(fleet, listener, vault)
+
+
+def test_a_new_round_trip_holds_for_open_connections_and_keeps_their_order(network):
+    near, far = network.connect("fast-2")
+    network.fleet.link("fast", 600)
+    for sender, receiver in (near, far), (far, near):
+        started_s = time.monotonic()
+        sender.sendall(b"x")
+        assert receiver.recv(1) == b"x" and time.monotonic() - started_s > 0.29
+    near.sendall(b"late")
+    time.sleep(0.05)
+    network.fleet.link("fast", 0)
+    send_and_end(near, b" prompt")
+    assert read_to_end(far) == b"late prompt"
+    for supplier, round_trip_ms in ("fast-1", 5), ("fast", -1), ("fast", float("nan")), ("fast", 1001):
+        with pytest.raises(Refused):
+            network.fleet.link(supplier, round_trip_ms)
 
 
 def test_each_way_takes_half_the_round_trip(network):

@@ -113,6 +113,16 @@ def heal(names: Names, folder: Folder) -> None:
 
 
 @app.command()
+def link(
+    supplier: Annotated[str, typer.Argument(metavar="SUPPLIER")],
+    round_trip_ms: Annotated[float, typer.Option(metavar="MS", help="Between its hosts and the brokers.")],
+    folder: Folder,
+) -> None:
+    """Change a supplier's delay while its connections stay up, as a new route would."""
+    Fleet(folder).link(supplier, round_trip_ms)
+
+
+@app.command()
 def add_broker(folder: Folder) -> None:
     """Add a broker to the running fleet, and print its name."""
     say(Fleet(folder).add_broker())

@@ -25,6 +25,7 @@ from convoy.wire.requests import BrokerList, GetBrokers, RemoveBroker
 
 Disk = Literal["its own", "an empty", "an old", "a damaged"]
 _DISKS: list[Disk] = ["an empty", "an old", "a damaged"]
+_ROUND_TRIPS_MS = [0, 8, 70, 150]
 _GUEST_S = 5.0  # an added broker is given runs once it has been up for 3 s
 
 
@@ -156,6 +157,16 @@ class Faults:
     def supplier(self, dice: Random, seconds: float) -> None:
         company = self._nodes[self._busy_host(dice)].company
         self.outage(dice, seconds, [name for name in self.hosts if self._nodes[name].company == company])
+
+    def route(self, dice: Random, seconds: float) -> None:
+        """A supplier's delay changes under its open connections, and then changes back."""
+        company, round_trip_ms = self._nodes[self._busy_host(dice)].company, dice.choice(_ROUND_TRIPS_MS)
+        with self._take([f"{company}'s route"]) as names:
+            if names:
+                with self._recorded("harmless", f"a round trip of {round_trip_ms} ms", names) as hold:
+                    self._fleet.link(company, round_trip_ms)
+                    hold(seconds)
+                    self._fleet.link(company, self._fleet.layout.lines[company].round_trip_ms)
 
     def worker(self, dice: Random, seconds: float) -> None:
         """Any of a host's processes but the agent and the scouts."""
@@ -347,6 +358,7 @@ KINDS: dict[Callable[[Faults, Random, float], None], int] = {  # and how often e
     Faults.host_disk: 2,
     Faults.master_and_host: 2,
     Faults.supplier: 3,
+    Faults.route: 2,
     Faults.worker: 3,
     Faults.scout: 1,
     Faults.drain: 2,

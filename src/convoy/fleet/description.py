@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from convoy.errors import Refused
 from convoy.fleet import configs
-from convoy.fleet.layout import Line
+from convoy.fleet.layout import MAX_ROUND_TRIP_MS, Line
 from convoy.host.config import Positive
 from convoy.scenario.wording import quoted
 from convoy.wire.identity import check_name
@@ -32,7 +32,7 @@ class Supplier(Struct, kw_only=True):
     """Besides these, it takes the keys of host.toml that the fleet does not set itself."""
 
     hosts: Annotated[int, Meta(ge=1, le=MAX_HOSTS)]
-    round_trip_ms: Annotated[float, Meta(ge=0, le=1000)]
+    round_trip_ms: Annotated[float, Meta(ge=0, le=MAX_ROUND_TRIP_MS)]
     models: Path
     cores: Positive = 1.0
 

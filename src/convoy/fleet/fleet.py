@@ -23,6 +23,7 @@ from convoy.fleet import processes, startup
 from convoy.fleet.layout import (
     AUTHORITY_FOLDER,
     LAYOUT_FILE,
+    MAX_ROUND_TRIP_MS,
     OPERATOR_PROFILE,
     PROFILE,
     RELAY_FOLDER,
@@ -192,6 +193,18 @@ class Fleet:
 
     def heal(self, *names: str) -> None:
         self._set_cut(names, False)
+
+    def link(self, supplier: str, round_trip_ms: float) -> None:
+        """Changes the supplier's delay while its connections stay up. It holds until `down`."""
+        layout = self.layout
+        if supplier not in layout.lines:
+            raise Refused(f"the fleet has no supplier {quoted(supplier)}{suggestion(supplier, layout.lines)}")
+        if not 0 <= round_trip_ms <= MAX_ROUND_TRIP_MS:
+            raise Refused(f"a round trip must be from 0 to {MAX_ROUND_TRIP_MS:,} ms, not {round_trip_ms:g}")
+        self._require_up()
+        slots, switchboard = layout.slots(), self._switchboard()
+        for node in self._named([supplier]):
+            switchboard.set_round_trip_ms(slots[node.name], round_trip_ms)
 
     def wait_ready(self, *names: str) -> None:
         """Waits until those brokers are healthy and those hosts have made their offer to every broker."""

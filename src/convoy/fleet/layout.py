@@ -15,6 +15,7 @@ OPERATOR_PROFILE = "operator.toml"
 RELAY_FOLDER = "relay"
 AUTHORITY_FOLDER = "authority"
 SWITCHBOARD_FILE = "switchboard"
+MAX_ROUND_TRIP_MS = 1000
 CLIENT = "client"  # the relay's name for customers and operators; no node can have it
 CLIENT_SLOT = 0  # never cut, so it also stands for a vault
 

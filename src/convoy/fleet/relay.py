@@ -41,6 +41,10 @@ class Relay:
         self._switchboard = Switchboard(folder / SWITCHBOARD_FILE)
         self._orders: dict[tuple[str, int], int] = {}  # a pipe to each thread
         self._read_layout()
+        for node in self._layout.nodes:
+            if node.role == "host":
+                line = self._layout.lines[node.company]
+                self._switchboard.set_round_trip_ms(self._slots[node.name], line.round_trip_ms)
 
     async def serve(self) -> None:
         loop = asyncio.get_running_loop()
@@ -79,7 +83,7 @@ class Relay:
         if target is None:
             raise _Rejected("403 Forbidden")
 
-        await asyncio.sleep(line.round_trip_ms / 1000)  # TCP's own handshake
+        await asyncio.sleep(self._switchboard.round_trip_ms(source) / 1000)  # TCP's own handshake
         while self._switchboard.is_cut(source) or self._switchboard.is_cut(target):
             with contextlib.suppress(BlockingIOError):
                 if not dialler.recv(1, socket.MSG_PEEK):
@@ -113,7 +117,7 @@ class Relay:
     def _carry(self, orders: int, line: Line) -> None:
         bytes_per_s = (line.link_mbit_s or 0) * 1e6 / 8
         try:
-            _native.carry(orders, self._switchboard.memory, line.round_trip_ms / 2000, bytes_per_s)
+            _native.carry(orders, self._switchboard.memory, bytes_per_s)
         except OSError:
             traceback.print_exc()
             os._exit(1)  # a relay that is partly dead would look like a cut

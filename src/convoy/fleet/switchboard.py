@@ -1,4 +1,4 @@
-"""A file that the relay and the fleet's commands both map: who is cut, and how much each has sent.
+"""A file that the relay and the fleet's commands both map: who is cut, how far away, and what each has sent.
 
 The relay looks at it before every write, so a cut holds from the moment that it is set.
 """
@@ -8,8 +8,8 @@ import os
 from pathlib import Path
 
 SLOTS = 8192
-_WORDS = 8  # a slot is the struct Node of native/line.c
-_CUT, _SENT, _RECEIVED = range(3)
+_WORDS = 8  # a slot is the struct Slot of native/line.c
+_CUT, _SENT, _RECEIVED, _ROUND_TRIP_NS = range(4)
 
 
 class Switchboard:
@@ -27,6 +27,13 @@ class Switchboard:
 
     def set_cut(self, slot: int, cut: bool) -> None:
         self._words[slot * _WORDS + _CUT] = cut
+
+    def round_trip_ms(self, slot: int) -> float:
+        """Of the connections that this node dials."""
+        return self._words[slot * _WORDS + _ROUND_TRIP_NS] / 1e6
+
+    def set_round_trip_ms(self, slot: int, round_trip_ms: float) -> None:
+        self._words[slot * _WORDS + _ROUND_TRIP_NS] = round(round_trip_ms * 1e6)
 
     def sent_bytes(self, slot: int) -> int:
         """On the connections that this node dialled."""

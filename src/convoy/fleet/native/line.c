@@ -2,6 +2,7 @@
  *
  * Bytes are read only when the line has room for them, so a queue builds up in the sender's socket, as
  * it does on a real slow link. The delay is the same for all, so what is in flight is one FIFO each way.
+ * When the delay is shortened, newer bytes wait behind those that are on their way.
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -32,12 +33,12 @@ enum {
 
 /* An entry of the switchboard, which other processes map too. See switchboard.py. */
 typedef struct {
-    _Atomic uint64_t cut, sent_bytes, received_bytes;
-    uint64_t padding[5];
-} Node;
+    _Atomic uint64_t cut, sent_bytes, received_bytes, round_trip_ns;
+    uint64_t padding[4];
+} Slot;
 
 typedef struct {
-    int32_t fd[2], node[2]; /* the dialler's, then the dialled party's */
+    int32_t fd[2], slot[2]; /* the dialler's, then the dialled party's */
 } Order;
 
 typedef struct Chunk {
@@ -70,7 +71,7 @@ typedef struct Pair {
     struct Pair *next_parked, *next_dead;
     Flow flow[2];
     int fd[2];
-    Node *node[2];
+    Slot *slot[2];
     int chunks_in_flight;
     bool parked, dead;
 } Pair;
@@ -113,7 +114,7 @@ static void *allocate(size_t size) {
 
 /* Whether the pair is cut. If so, it is looked at again until it is healed. */
 static bool park_if_cut(Line *line, Pair *pair) {
-    if (!pair->node[0]->cut && !pair->node[1]->cut) return false;
+    if (!pair->slot[0]->cut && !pair->slot[1]->cut) return false;
     if (!pair->parked) {
         pair->parked = true;
         pair->next_parked = line->parked;
@@ -179,11 +180,12 @@ static size_t read_chunk(Line *line, Flow *flow, int64_t now) {
     flow->read_all = !size;
     flow->readable = size == line->quantum_bytes || flow->hung_up;
     flow->held_bytes += size;
-    *(flow->side ? &pair->node[0]->received_bytes : &pair->node[0]->sent_bytes) += size;
+    *(flow->side ? &pair->slot[0]->received_bytes : &pair->slot[0]->sent_bytes) += size;
 
     if (direction->free_at_ns < now) direction->free_at_ns = now;
     direction->free_at_ns += (int64_t)(size * line->ns_per_byte);
     Chunk *chunk = allocate(sizeof(Chunk) + size);
+    line->delay_ns = pair->slot[0]->round_trip_ns / 2;
     int64_t due_ns = direction->free_at_ns + line->delay_ns - line->slack_ns;
     *chunk = (Chunk){.flow = flow, .due_ns = due_ns, .size = size};
     memcpy(chunk->data, line->buffer, size);
@@ -287,16 +289,16 @@ static bool watch(Line *line, int fd, uint32_t events, void *tag) {
     return !epoll_ctl(line->epoll, EPOLL_CTL_ADD, fd, &(struct epoll_event){events, {.ptr = tag}});
 }
 
-static bool take_order(Line *line, int orders, Node *nodes, size_t node_count) {
+static bool take_order(Line *line, int orders, Slot *slots, size_t slot_count) {
     Order order;
     if (read(orders, &order, sizeof order) != sizeof order) return false;
     Pair *pair = allocate(sizeof(Pair));
     *pair = (Pair){0};
     for (int side = 0; side < 2; side++) {
         errno = EINVAL;
-        if ((size_t)order.node[side] >= node_count) return false;
+        if ((size_t)order.slot[side] >= slot_count) return false;
         pair->fd[side] = order.fd[side];
-        pair->node[side] = &nodes[order.node[side]];
+        pair->slot[side] = &slots[order.slot[side]];
         pair->flow[side] = (Flow){.pair = pair, .side = side};
         if (!watch(line, order.fd[side], EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, &pair->flow[side]))
             return false;
@@ -305,7 +307,7 @@ static bool take_order(Line *line, int orders, Node *nodes, size_t node_count) {
 }
 
 /* Returns only after a failure, with errno set. */
-static void run(Line *line, int orders, Node *nodes, size_t node_count) {
+static void run(Line *line, int orders, Slot *slots, size_t slot_count) {
     line->epoll = epoll_create1(EPOLL_CLOEXEC);
     line->timer = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC);
     if (!watch(line, orders, EPOLLIN, line) || !watch(line, line->timer, EPOLLIN | EPOLLET, NULL)) return;
@@ -315,7 +317,7 @@ static void run(Line *line, int orders, Node *nodes, size_t node_count) {
         if (count < 0 && errno != EINTR) return;
         for (int i = 0; i < count; i++) {
             if (events[i].data.ptr == line) {
-                if (!take_order(line, orders, nodes, node_count)) return;
+                if (!take_order(line, orders, slots, slot_count)) return;
             } else if (events[i].data.ptr) {
                 Flow *flow = events[i].data.ptr, *back = &flow->pair->flow[!flow->side];
                 flow->hung_up |= (events[i].events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
@@ -335,19 +337,18 @@ static void run(Line *line, int orders, Node *nodes, size_t node_count) {
 
 static PyObject *carry(PyObject *module, PyObject *arguments) {
     int orders;
-    Py_buffer nodes;
-    double delay_s, bytes_per_s;
-    if (!PyArg_ParseTuple(arguments, "iw*dd", &orders, &nodes, &delay_s, &bytes_per_s)) return NULL;
+    Py_buffer slots;
+    double bytes_per_s;
+    if (!PyArg_ParseTuple(arguments, "iw*d", &orders, &slots, &bytes_per_s)) return NULL;
     Line *line = memset(allocate(sizeof(Line)), 0, sizeof(Line));
-    line->delay_ns = (int64_t)(delay_s * 1e9);
     line->ns_per_byte = bytes_per_s > 0 ? 1e9 / bytes_per_s : 0;
     double quantum = bytes_per_s > 0 ? QUANTUM_NS / line->ns_per_byte : READ_BYTES;
     line->quantum_bytes = quantum < 1500 ? 1500 : quantum > READ_BYTES ? READ_BYTES : quantum;
     Py_BEGIN_ALLOW_THREADS
-    run(line, orders, nodes.buf, nodes.len / sizeof(Node));
+    run(line, orders, slots.buf, slots.len / sizeof(Slot));
     Py_END_ALLOW_THREADS
     PyErr_SetFromErrno(PyExc_OSError);
-    PyBuffer_Release(&nodes);
+    PyBuffer_Release(&slots);
     return NULL;
 }
 
