@@ -1,7 +1,8 @@
 """One open connection: batching, two lanes, size limits and silence.
 
 A WebSocket frame is one byte of kind, then a piece of a parcel. A parcel is a MessagePack array of
-messages. Each lane's parcels arrive in order, and the lanes interleave piece by piece.
+messages. Each lane's parcels arrive in order, and the lanes interleave piece by piece. A proxy may cut a
+frame into fragments, and put pings between them (RFC 6455, 5.4).
 """
 
 import asyncio
@@ -131,6 +132,8 @@ class Link(WSListener):
         self._proven = False
         self._prompt, self._bulk = _Lane(_PROMPT), _Lane(_BULK)
         self._arriving = [bytearray(), bytearray()]
+        self._fragments: bytearray | None = None  # of a frame that has not ended yet
+        self._ping: bytes | None = None  # the latest, until it is answered
         self._due = False
         self._socket_full = False
         self._received_by_tick = 0
@@ -271,24 +274,46 @@ class Link(WSListener):
             self._mark_closed(f"nothing arrived for {self._silence_limit_s:g} s")
             self._transport.underlying_transport.abort()
             return
+        self._answer_ping()
         idle = self.sent_bytes == self._sent_by_tick
         self._sent_by_tick = self.sent_bytes
         if idle and self._proven and not self._socket_full:
             self._write(bytes([_KEEPALIVE]))
 
+    def _answer_ping(self) -> None:
+        """A proxy may ask. A stranger, or a peer that does not read, is answered later and only once."""
+        if self._ping is not None and self._proven and not self._socket_full:
+            self._transport.send_pong(self._ping)
+            self._ping = None
+
+    def _reassemble(self, frame: WSFrame) -> memoryview | None:
+        """For all but a whole binary frame. Gives the payload once its last fragment has come."""
+        kind = frame.msg_type
+        if kind == WSMsgType.CLOSE:
+            self._shut(f"the peer closed the link: {frame.get_close_reason()!r}")
+        elif kind == WSMsgType.PING:
+            self._ping = frame.get_payload_as_bytes()
+            self._answer_ping()
+        elif kind != WSMsgType.PONG:
+            if kind != (_BINARY if self._fragments is None else WSMsgType.CONTINUATION):
+                raise ValueError("not binary, or a fragment out of place")
+            fragments = self._fragments or bytearray()
+            fragments += frame.get_payload_as_memoryview()
+            if len(fragments) > FRAME_LIMIT_BYTES:
+                raise ValueError("oversized")
+            self._fragments = None if frame.fin else fragments
+            return memoryview(fragments) if frame.fin else None
+        return None
+
     def _read(self, frame: WSFrame) -> list[Any]:
-        if frame.msg_type != _BINARY:
-            if frame.msg_type == WSMsgType.CLOSE:
-                self._shut(f"the peer closed the link: {frame.get_close_reason()!r}")
-            elif frame.msg_type == WSMsgType.PING and self._proven and not self._socket_full:
-                self._transport.send_pong(frame.get_payload_as_bytes())  # a proxy may ask
-            elif frame.msg_type not in (WSMsgType.PING, WSMsgType.PONG):
-                raise ValueError("not binary")
+        payload: memoryview | None
+        if frame.msg_type == _BINARY and frame.fin and self._fragments is None:
+            payload = frame.get_payload_as_memoryview()
+        elif (payload := self._reassemble(frame)) is None:
             return []
-        payload = frame.get_payload_as_memoryview()
         size_bytes = len(payload)
-        if not (0 < size_bytes <= FRAME_LIMIT_BYTES and frame.fin):
-            raise ValueError("empty, fragmented or oversized")
+        if not 0 < size_bytes <= FRAME_LIMIT_BYTES:
+            raise ValueError("empty or oversized")
         self.received_bytes += size_bytes
         kind = payload[0]
         if kind < _KEEPALIVE:

@@ -241,6 +241,9 @@ class Server:
                 HTTPStatus.UPGRADE_REQUIRED, None, {handshake.PROTOCOL_HEADER: str(PROTOCOL)}
             )
             return picows.WSUpgradeResponseWithListener(response, None)
+        options = ",".join(request.headers.getall("Connection", ())).lower().split(",")
+        if "upgrade" in map(str.strip, options):  # a proxy may add keep-alive, and picows takes no list
+            request.headers["Connection"] = "upgrade"
         return Link(_Doorman(self, visitor, bytes.fromhex(nonce.decode())), handshake.FromDialler)
 
     def watch(self, link: Link) -> None:
