@@ -1,4 +1,4 @@
-"""A store as an event loop may use it: no call blocks the loop, and every call ends in bounded time."""
+"""A store as an event loop may use it: no call blocks the loop, or waits long for a silent store."""
 
 import _thread
 import asyncio
@@ -13,7 +13,8 @@ from convoy.vault.store import Entry, Store, VaultDown
 T = TypeVar("T")
 
 _MOST_THREADS = 128  # calls that hang keep theirs
-_LONGEST_CALL_IN_PATIENCES = 12
+_LONGEST_CALL_IN_PATIENCES = 12  # without news of its own, while other calls are answered
+_KEYS_A_DELETE = 250
 
 
 def in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
@@ -62,27 +63,49 @@ class Vault:
         self._calls: set[object] = set()
 
     async def put(self, key: str, data: bytes) -> None:
-        await self._call(lambda store: store.put(key, data))
+        await self._call(lambda store, _: store.put(key, data))
 
     async def get(self, key: str) -> bytes | None:
-        return await self._call(lambda store: store.get(key))
+        return await self._call(lambda store, _: store.get(key))
 
     async def list(self, folder: str) -> Sequence[Entry]:
-        return await self._call(lambda store: store.list(folder))
+        """It takes as long as it must, while entries keep coming."""
+
+        def collect(store: Store, progress: Callable[[], None]) -> Sequence[Entry]:
+            entries = []
+            for entry in store.list(folder):
+                entries.append(entry)
+                progress()
+            return entries
+
+        return await self._call(collect)
 
     async def delete(self, keys: Sequence[str]) -> None:
-        if keys:
-            await self._call(lambda store: store.delete(keys))
+        def remove(store: Store, progress: Callable[[], None]) -> None:
+            for first in range(0, len(keys), _KEYS_A_DELETE):
+                store.delete(keys[first : first + _KEYS_A_DELETE])
+                progress()
 
-    async def _call(self, action: Callable[[Store], T]) -> T:
-        started_s = time.monotonic()
-        if started_s < self._down_until_s or len(self._calls) >= _MOST_THREADS:
+        if keys:
+            await self._call(remove)
+
+    async def _call(self, action: Callable[[Store, Callable[[], None]], T]) -> T:
+        """An action of many requests calls its second argument as the store answers them."""
+        news_s, awaited = time.monotonic(), True
+        if news_s < self._down_until_s or len(self._calls) >= _MOST_THREADS:
             raise VaultDown("the vault does not answer")
+
+        def progress() -> None:
+            nonlocal news_s
+            news_s = self._answered_s = time.monotonic()
+            self._down_until_s = 0.0
+            if not awaited:
+                raise VaultDown("nobody waits for the rest")
 
         def work() -> T:
             try:
                 self._store = self._store or self._connect()
-                outcome = action(self._store)
+                outcome = action(self._store, progress)
                 self._down_until_s = 0.0
                 return outcome
             finally:
@@ -90,10 +113,10 @@ class Vault:
 
         self._calls.add(work)
         answer = in_thread(work)
-        limit_s = started_s + _LONGEST_CALL_IN_PATIENCES * self._patience_s
         try:
             while not answer.done():
-                deadline_s = min(max(started_s, self._answered_s) + self._patience_s, limit_s)
+                limit_s = news_s + _LONGEST_CALL_IN_PATIENCES * self._patience_s
+                deadline_s = min(max(news_s, self._answered_s) + self._patience_s, limit_s)
                 if time.monotonic() >= deadline_s:
                     self._down_until_s = deadline_s + self._patience_s
                     raise VaultDown(f"the vault did not answer within {self._patience_s:.0f} s")
@@ -103,4 +126,5 @@ class Vault:
         except OSError as error:
             raise VaultDown(f"the vault failed: {error}") from error
         finally:
+            awaited = False
             answer.cancel()

@@ -1,6 +1,8 @@
 """A vault in an S3 bucket. Import this module only where one is configured."""
 
 import contextlib
+import os
+import threading
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
 from pathlib import Path
@@ -10,6 +12,31 @@ from obstore import store
 from obstore.exceptions import BaseError
 
 from convoy.vault.store import Entry
+
+_ROLE_VARIABLES = ("AWS_CONTAINER_", "AWS_ROLE_", "AWS_WEB_IDENTITY_")  # how a platform hands out a role
+_environment_lock = threading.Lock()
+
+
+@contextlib.contextmanager
+def _hidden_variables(own_role: bool, no_proxy: bool) -> Iterator[None]:
+    """obstore reads every AWS variable as it makes a client, and has no switch for that.
+
+    They are hidden from native code only: `os.environ` stays whole for other threads.
+    """
+    with _environment_lock:
+        hidden = {
+            name: value
+            for name, value in os.environ.items()
+            if (name.upper().startswith("AWS_") and not (own_role and name.startswith(_ROLE_VARIABLES)))
+            or (no_proxy and name.upper().endswith("_PROXY"))
+        }
+        for name in hidden:
+            os.unsetenv(name)
+        try:
+            yield
+        finally:
+            for name, value in hidden.items():
+                os.putenv(name, value)
 
 
 @contextlib.contextmanager
@@ -28,15 +55,15 @@ class S3Store:
         *,
         endpoint: str | None,
         region: str,
-        keys: tuple[str, str] | None,
+        keys: tuple[str, ...] | None,
         proxy: str | None,
         ca_file: Path | None,
     ) -> None:
-        """With `keys` None, the client looks for the machine's own credentials, as AWS's tools do."""
+        """With `keys` None, it uses the machine's role. With `proxy` None, the environment's proxy."""
         config: Any = {"region": region}
         client: Any = {"connect_timeout": "3s", "timeout": "60s"}
         if keys:
-            config["access_key_id"], config["secret_access_key"] = keys
+            config.update(zip(("access_key_id", "secret_access_key", "session_token"), keys, strict=False))
         if endpoint:
             config["endpoint"] = endpoint
             client["allow_http"] = endpoint.startswith("http://")
@@ -44,7 +71,7 @@ class S3Store:
             client["proxy_url"] = proxy
         if ca_file:
             client["root_certificate"] = ca_file.read_bytes()
-        with _as_os_errors():
+        with _as_os_errors(), _hidden_variables(own_role=keys is None, no_proxy=proxy == ""):
             self._bucket = store.S3Store(
                 bucket,
                 prefix=prefix,
@@ -64,10 +91,11 @@ class S3Store:
         except FileNotFoundError:
             return None
 
-    def list(self, folder: str) -> Sequence[Entry]:
+    def list(self, folder: str) -> Iterator[Entry]:
         with _as_os_errors():
-            found = self._bucket.list(folder).collect()
-        return [Entry(meta["path"], meta["size"], meta["last_modified"].timestamp()) for meta in found]
+            for some in self._bucket.list(folder):
+                for meta in some:
+                    yield Entry(meta["path"], meta["size"], meta["last_modified"].timestamp())
 
     def delete(self, keys: Sequence[str]) -> None:
         with _as_os_errors():

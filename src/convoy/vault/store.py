@@ -3,7 +3,7 @@
 import contextlib
 import os
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -32,8 +32,8 @@ class Store(Protocol):
 
     def get(self, key: str) -> bytes | None: ...
 
-    def list(self, folder: str) -> Sequence[Entry]:
-        """Every object below the folder, at any depth."""
+    def list(self, folder: str) -> Iterator[Entry]:
+        """Every object below the folder, at any depth, as the storage names them."""
 
     def delete(self, keys: Sequence[str]) -> None:
         """Objects that are already gone are no error."""
@@ -74,18 +74,16 @@ class DirectoryStore:
         except FileNotFoundError:
             return None
 
-    def list(self, folder: str) -> Sequence[Entry]:
-        entries: list[Entry] = []
+    def list(self, folder: str) -> Iterator[Entry]:
         with contextlib.suppress(FileNotFoundError), os.scandir(self._path(folder)) as files:
             for file in files:
                 key = f"{folder}/{file.name}"
                 if file.is_dir(follow_symlinks=False):
-                    entries += self.list(key)
+                    yield from self.list(key)
                     continue
                 with contextlib.suppress(FileNotFoundError):
                     stat = file.stat()
-                    entries.append(Entry(key, stat.st_size, stat.st_mtime))
-        return entries
+                    yield Entry(key, stat.st_size, stat.st_mtime)
 
     def delete(self, keys: Sequence[str]) -> None:
         paths = [self._path(key) for key in keys]

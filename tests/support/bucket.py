@@ -1,0 +1,60 @@
+"""A stand-in for S3 on loopback, for what a real server will not show: headers, and short or slow pages."""
+
+import contextlib
+import re
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qsl, unquote, urlsplit
+
+
+class _Handler(BaseHTTPRequestHandler):
+    def _answer(self, text=""):
+        self.server.headers.append(self.headers)
+        time.sleep(self.server.delay_s)
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(text)))
+        self.send_header("ETag", '"0"')
+        self.end_headers()
+        self.wfile.write(text.encode())
+
+    def _body(self):
+        return self.rfile.read(int(self.headers["Content-Length"]))
+
+    def do_PUT(self):
+        self.server.objects[unquote(urlsplit(self.path).path).removeprefix("/bucket/")] = self._body()
+        self._answer()
+
+    def do_POST(self):
+        keys = re.findall("<Key>([^<]*)", self._body().decode())
+        assert len(keys) <= 1000
+        for key in keys:
+            del self.server.objects[key]
+        deleted = "".join(f"<Deleted><Key>{key}</Key></Deleted>" for key in keys)
+        self._answer(f"<DeleteResult>{deleted}</DeleteResult>")
+
+    def do_GET(self):
+        query = dict(parse_qsl(urlsplit(self.path).query))
+        first = int(query.get("continuation-token", 0))
+        keys = sorted(key for key in self.server.objects if key.startswith(query["prefix"]))
+        end = first + self.server.page_keys
+        facts = "<Size>0</Size><LastModified>2020-01-01T00:00:00Z</LastModified>"
+        page = "".join(f"<Contents><Key>{key}</Key>{facts}</Contents>" for key in keys[first:end])
+        if end < len(keys):
+            page += f"<IsTruncated>true</IsTruncated><NextContinuationToken>{end}</NextContinuationToken>"
+        self._answer(f"<ListBucketResult>{page}</ListBucketResult>")
+
+    def log_message(self, *_):
+        pass
+
+
+@contextlib.contextmanager
+def serving(page_keys=1000, delay_s=0.0):
+    with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
+        server.objects, server.headers, server.page_keys, server.delay_s = {}, [], page_keys, delay_s
+        server.endpoint = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
