@@ -23,6 +23,7 @@ from convoy.host.joining import Answers, join
 from convoy.wire.identity import Identity
 from convoy.wire.joining import Invitation
 from convoy.wire.link import listen
+from convoy.wire.terms import Terms
 
 HOST_TOML = """
 name = "voltcell-1"
@@ -96,7 +97,7 @@ def test_one_command_joins_and_may_be_repeated(tmp_path, fmus):
     keys, path, models = Keys(tmp_path / "cluster"), tmp_path / "site" / "host.toml", tmp_path / "fmus"
     models.mkdir()
     (models / "lag.fmu").write_bytes(fmus["lag2"])
-    spent = []
+    spent, policy = [], {"customers": ["korvath, acme"], "scouts": True}
 
     async def redeem(applicant):
         if spent:
@@ -114,12 +115,15 @@ def test_one_command_joins_and_may_be_repeated(tmp_path, fmus):
             "host", "voltcell", "token", time.time() + 60, brokers, credentials.ca.public_bytes(Encoding.DER)
         ).text()
         with pytest.raises(Refused, match="not a folder"):
-            await join(text, Answers(tmp_path / "typo"), path)
+            await join(text, Answers(tmp_path / "typo", **policy), path)
         assert not spent and not path.exists()
         for _ in range(2):
-            await join(text, Answers(models), path)
+            await join(text, Answers(models, **policy), path)
         with pytest.raises(Refused, match="another models"):
             await join(text, Answers(tmp_path), path)
+        with pytest.raises(Refused, match="another policy"):
+            await join(text, Answers(customers=["korvath"]), path)
+        assert config.load(path).terms_of("lag") == Terms(("acme", "korvath"), scouts=True)
         found = [finding async for finding in check.findings(config.load(path))]
         server.close()
         return {finding.subject for finding in found if finding.verdict == "ok"}
@@ -159,7 +163,7 @@ def test_check_does_not_dial_while_the_agent_runs(write, tmp_path):
     report.write(
         settings, report.Report(pid=os.getpid(), units=0, draining=False, brokers={"broker-1": None})
     )
-    assert asyncio.run(check.network(settings))[-1] == ("ok", "broker-1", "the agent is connected")
+    assert asyncio.run(check.network(settings, []))[-1] == ("ok", "broker-1", "the agent is connected")
 
 
 def test_status_shows_scout_cpu_and_knows_a_dead_agent(write, convoy):

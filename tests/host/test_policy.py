@@ -7,11 +7,12 @@ from msgspec import structs
 
 from convoy.errors import Refused
 from convoy.host import policy
-from convoy.host.config import Policy
+from convoy.host.config import Rules
 from convoy.scenario.definition import Scenario, Unit, Wire
 from convoy.scenario.interface import Interface, Variable
 from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
 from convoy.scenario.resolve import resolve
+from convoy.wire.terms import Terms
 
 PARAMETERS = (
     Variable("soc0", minimum=0, maximum=1),
@@ -30,13 +31,13 @@ CELLS = Interface(
     parameters=PARAMETERS,
 )
 UNIT = UnitSpec("pack", "cells", CELLS.sha256, "platform", {}, (Feed("current", 0),), ("voltage", "state"))
-NO_POLICY = Policy()
+NO_POLICY = Terms()
 
 
 def check(rules=NO_POLICY, group=None, **changes):
     spec = GroupSpec(0.01, (structs.replace(UNIT, **changes),), 1, 2)
     spec = structs.replace(spec, **group or {})
-    policy.check(spec, [CELLS] * len(spec.units), {"cells": rules})
+    policy.check(spec, [CELLS] * len(spec.units), {"cells": Rules((rules,))})
     return True
 
 
@@ -56,7 +57,7 @@ def test_what_the_broker_resolves_is_accepted():
         Scenario(name="run", origin="run.toml", step_s=0.01, stop_s=1, units=units, connections=wires),
         [CELLS],
     ).groups
-    assert check(Policy(binaries=("bl*",)), structs.asdict(group.spec))
+    assert check(Terms(binaries=("bl*",)), structs.asdict(group.spec))
     with pytest.raises(Refused, match="has not listed it in `binaries`"):
         check(group=structs.asdict(group.spec))
 
@@ -86,7 +87,7 @@ def test_text_names_no_path_unless_the_owner_allows_it(text):
     for parameters in ({"label": text}, {"labels": ["plain", text]}):
         with pytest.raises(Refused, match="could name a file"):
             check(parameters=parameters)
-        assert check(Policy(paths=("label*",)), parameters=parameters)
+        assert check(Terms(paths=("label*",)), parameters=parameters)
 
 
 @pytest.mark.parametrize(
@@ -140,7 +141,7 @@ def test_any_value_is_refused_in_words_or_has_the_right_type(variable, value):
 
 def test_brackets_in_a_pattern_are_plain_text():
     variables = [Variable(name) for name in ("x[1]", "x1", "cell[2].r0", "cell[2].c1")]
-    chosen = policy.published_parameters(variables, Policy(parameters=("x[1]", "cell[*].r0")))
+    chosen = filter(Terms(parameters=("x[1]", "cell[*].r0")).publishes, variables)
     assert [variable.name for variable in chosen] == ["x[1]", "cell[2].r0"]
 
 

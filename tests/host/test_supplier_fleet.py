@@ -84,9 +84,8 @@ def test_a_host_joins_with_one_command_and_takes_over_from_one_that_is_drained(t
         invitation = convoy("invite", "host", "eastwork", profile=night.fleet.operator_profile).stdout
         config = tmp_path / "new" / "host.toml"
         command = [sys.executable, "-m", "convoy", "host", "--config", config, "--name", "eastwork-new"]
-        with subprocess.Popen(
-            [*command, "--invitation", invitation, "--models", tmp_path / "models/eastwork"]
-        ) as new:
+        command += ["--models", tmp_path / "models/eastwork", "--customers", "korvath", "--no-scouts"]
+        with subprocess.Popen([*command, "--invitation", invitation]) as new:
             try:
                 until(lambda: new.poll() is not None or (config.parent / "data" / "ready").exists())
                 (old,) = night.fleet.status("eastwork-1")

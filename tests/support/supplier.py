@@ -12,7 +12,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from convoy.host.config import S3, HostConfig
+from convoy.host.config import S3, HostConfig, Policy
 from convoy.host.storage import open_store
 from convoy.vault.store import Entry
 
@@ -33,6 +33,7 @@ def host_config(folder: Path, name="voltcell-1", **keys) -> HostConfig:
         "brokers": {"broker-1": "127.0.0.1:1"},
         "vault": str(folder / "vault"),
         "link_mbit_s": 100_000,
+        "defaults": Policy(customers=("*",)),
     }
     return HostConfig(name=name, **defaults | keys)
 

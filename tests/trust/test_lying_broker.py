@@ -79,8 +79,9 @@ async def host_and_liar(folder):
             [sys.executable, "-m", "convoy", "host", "--config", home / "host.toml"]
         ) as host:
             try:
-                liar.offer, liar.host = await liar.heard(Offer), host
+                await until(lambda: liar.links)
                 liar.send(Pulse(0.0))
+                liar.offer, liar.host = await liar.heard(Offer), host
                 yield liar
                 assert host.poll() is None and not liar.lost
             finally:

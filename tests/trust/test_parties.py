@@ -18,7 +18,7 @@ from convoy.errors import ConvoyError, Refused
 from convoy.log.messages import Envelope
 from convoy.wire import requests as rq
 from convoy.wire import stepping as st
-from convoy.wire.hosting import Brokers, Offer, Offered, Pulse
+from convoy.wire.hosting import Brokers, Elsewhere, Offer, Offered, Pulse
 from convoy.wire.identity import CA_FILE, Identity
 from convoy.wire.link import Denied
 from convoy.wire.peers import Ask, Propose, ReadJob
@@ -39,7 +39,7 @@ def night(tmp_path_factory):
     fmus.build("slow", folder / "models" / "ash", file_name="seated")
     fmus.build("slow", folder / "models" / "birch")
     with fleet_of(
-        folder, {"ash": {"policy": POLICY}, "birch": {"defaults": {"customers": ["korvath"]}}}
+        folder, {"ash": {"defaults": {"customers": ["*"]}, "policy": POLICY}, "birch": {}}
     ) as night:
         yield night
         assert "Traceback" not in Path(night.fleet.status("broker-1")[0].log).read_text()
@@ -100,7 +100,7 @@ async def test_a_supplier_gets_only_its_own_signals_and_cannot_speak_for_other_u
     heard = [message for message in player.messages if not isinstance(message, Pulse | Brokers)]
     everything = msgspec.msgpack.encode(heard)
     assert [word for word in (b"hidden", b"ash", b"birch", b"plain", b"slow") if word in everything] == []
-    assert {type(m) for m in heard} <= {st.Reserve, st.Start, st.Exchange, st.Inputs, st.Release}
+    assert {type(m) for m in heard} <= {Elsewhere, st.Reserve, st.Start, st.Exchange, st.Inputs, st.Release}
     fed = b"".join(message.rows for message in heard if type(message) is st.Inputs)
     assert fed == result["hidden_feeder.y"].to_numpy()[:-1].tobytes()
     assert {m.inputs for m in heard if type(m) is st.Exchange} == {fed[:8], None}
@@ -205,7 +205,7 @@ async def test_only_a_broker_speaks_the_replica_protocol_and_only_a_host_the_hos
         link.send(message)
         await link.wait_closed()
         assert "malformed" in link.close_reason
-        assert {message[0] for message in heard.messages} <= {"Pulse", "Brokers"}
+        assert {message[0] for message in heard.messages} <= {"Pulse", "Brokers", "Elsewhere"}
 
 
 @on_uvloop

@@ -4,12 +4,15 @@ import random
 import signal
 import textwrap
 import time
+from pathlib import Path
 
 import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
 from support.fleets import convoy, running
 from support.net import Keys, broker, free_port, on_uvloop
+from support.trust import wait_for
 
+from convoy.client.api import Client
 from convoy.errors import Refused, Unavailable
 from convoy.fleet import processes
 from convoy.wire.identity import Identity
@@ -94,6 +97,12 @@ def test_a_customer_and_a_host_join_a_running_cluster_and_are_revoked(tmp_path):
         night.convoy("invite", "operator", "korvath", expect=2)
         text, profile = operator("invite", "customer", "acme"), tmp_path / "acme" / "profile.toml"
         convoy("join", text, "-o", profile, "--name", "ann")
+        assert "offers you" in convoy("submit", *night.scenarios, profile=profile, expect=2).stderr
+        for host in night.fleet.status(*night.fleet.layout.lines):
+            file = Path(host.config)
+            file.write_text(file.read_text().replace('"korvath"', '"korvath", "acme"'))
+        with Client(profile) as acme:
+            wait_for(lambda: len(acme.models().models) == len(night.client.models().models))
         convoy("submit", *night.scenarios, "--wait", profile=profile)
         assert "has been used" in convoy("join", text, "-o", tmp_path / "bob.toml", expect=2).stderr
         operator("revoke", "acme", expect=2)
@@ -103,7 +112,8 @@ def test_a_customer_and_a_host_join_a_running_cluster_and_are_revoked(tmp_path):
         home, text = tmp_path / "newcomer", operator("invite", "host", "newwork")
         home.mkdir()
         models = str(tmp_path / "models" / "eastwork")
-        processes.start(home, "convoy", "host", "--invitation", text, "--models", models, "--name", "new-1")
+        options = "--models", models, "--name", "new-1", "--customers", "korvath", "--no-scouts"
+        processes.start(home, "convoy", "host", "--invitation", text, *options)
         try:
             for wanted in True, False:
                 while any(h.name == "new-1" and h.connected for h in night.client.hosts()) != wanted:

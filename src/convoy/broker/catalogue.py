@@ -1,5 +1,6 @@
 """Which models exist: what connected hosts offer, over what the directory remembers."""
 
+import functools
 import math
 from collections import Counter
 from collections.abc import Iterator
@@ -7,11 +8,13 @@ from collections.abc import Iterator
 import msgspec
 
 from convoy.broker.directory import Directory, ModelKnown
+from convoy.broker.statements import Statements
 from convoy.errors import Refused
 from convoy.scenario import limits
 from convoy.scenario.interface import Interface, Variable
 from convoy.scenario.wording import quoted
 from convoy.wire.hosting import Offer, Offered
+from convoy.wire.terms import Terms, narrowed
 
 Version = bytes
 """An encoded Interface. Comparing these is quick, and holds even where a start value is NaN."""
@@ -25,6 +28,7 @@ _MAX_DIMENSIONS = 64
 def check_offer(supplier: str, offer: Offer) -> None:
     """A host speaks only for its own supplier, and cannot flood the directory with one message."""
     limits.require(len(offer.models), MAX_MODELS, "models on one host")
+    limits.require(len(msgspec.msgpack.encode(offer.statement)), MAX_INTERFACE_BYTES, "bytes of policy")
     for offered in offer.models:
         interface = offered.interface
         if interface.supplier != supplier:
@@ -52,10 +56,11 @@ def _is_sound(variable: Variable) -> bool:
 class Catalogue:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
+        self.statements = Statements(directory)
+        self._narrowed: dict[tuple[Version, tuple[Terms, ...]], Interface] = {}
         self._offers: dict[str, list[tuple[str, Version, bool]]] = {}  # by host: model, version, current
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
-        self._decoded: dict[Version, Interface] = {}
         self._unrecorded: dict[str, tuple[Version, ...]] = {}  # its hosts left before the directory had it
 
     def offer(self, host: str, models: list[Offered]) -> None:
@@ -70,7 +75,7 @@ class Catalogue:
                 (m.interface.model, msgspec.msgpack.encode(m.interface), m.current) for m in models
             ]
             self._count(self._offers[host], +1)
-        self._decoded.clear()
+        self._narrowed.clear()
 
     def _count(self, offers: list[tuple[str, Version, bool]], change: int) -> None:
         for model, version, current in offers:
@@ -104,10 +109,19 @@ class Catalogue:
                 yield ModelKnown(model, versions)
 
     def visible(self, customer: str | None) -> dict[str, list[Interface]]:
-        """By model, the versions that a customer may see, the current one first. None sees all."""
-        visible = {}
+        """By model, the versions that a customer may see, the current one first. None sees all.
+
+        The terms of all a supplier's hosts hold, whichever host made the offer.
+        """
+        visible, terms_of = {}, functools.cache(self.statements.terms)
         for model in sorted(self._directory.models.keys() | self._current.keys() | self._unrecorded.keys()):
-            versions = [self._decode(version) for version in self.versions(model)]
+            supplier, _, name = model.partition("/")
+            stated = terms_of(supplier)
+            if customer is not None and stated and name not in stated:
+                continue  # no host holds it any more, so nobody could take back what it last allowed
+            versions = [
+                self._narrow(version, tuple(stated.get(name, ()))) for version in self.versions(model)
+            ]
             shared = [
                 v for v in versions if customer is None or v.customers is None or customer in v.customers
             ]
@@ -122,7 +136,7 @@ class Catalogue:
         """How many connected hosts offer the current version."""
         return self._offered[model][self.versions(model)[0]] if model in self._current else 0
 
-    def _decode(self, version: Version) -> Interface:
-        if version not in self._decoded:
-            self._decoded[version] = msgspec.msgpack.decode(version, type=Interface)
-        return self._decoded[version]
+    def _narrow(self, version: Version, terms: tuple[Terms, ...]) -> Interface:
+        if (version, terms) not in self._narrowed:
+            self._narrowed[version, terms] = narrowed(msgspec.msgpack.decode(version, type=Interface), terms)
+        return self._narrowed[version, terms]

@@ -115,6 +115,7 @@ class Broker:
         self._brokers_changed()
         self._beat()
         self._tasks.repeat(0.25, self._record_models)
+        self._tasks.repeat(5.0, self._record_terms)  # a host may be cut off from the directory's master
         self._tasks.repeat(PERIOD_S, self._balancer.spread)
         self._tasks.repeat(PERIOD_S, self._balancer.mend)
         self._tasks.repeat(2.0, self._take_stock)
@@ -149,6 +150,7 @@ class Broker:
         if not self._ticks % _TICKS_A_BEAT or self.state == "starting":
             self._beat()
         self.work(now_s)
+        self.cluster.catalogue.statements.tell(self._shell.to_host)
         others = (beat.heard_hosts for name, beat in self._peers.beats.items() if name != self.name)
         self._masters.hosts.heard_elsewhere = max(others, default=0)
         self._masters.tick(now_s, unix_s, wait_s)
@@ -276,11 +278,12 @@ class Broker:
         if host.name in self._hosts:
             self.host_lost(host.name, now_s)
         self._hosts[host.name] = host.company
+        self._shell.to_host(host.name, self.cluster.catalogue.statements.greet(host.company, host.name))
         self._masters.host_connected(host.name, host.company, now_s)
         self._tell_brokers(host.name)
 
     def host_lost(self, host: str, now_s: float) -> None:
-        self._hosts.pop(host, None)
+        self.cluster.catalogue.statements.part(self._hosts.pop(host, ""), host)
         self.cluster.catalogue.offer(host, [])
         self._masters.host_lost(host, now_s)
 
@@ -288,6 +291,8 @@ class Broker:
         """The hot path. Raises Refused for an offer that the host has no right to make."""
         if type(message) is Offer:
             check_offer(host.company, message)
+            if message.statement:
+                self.cluster.catalogue.statements.hear(host.company, host.name, message.statement)
             self.cluster.catalogue.offer(host.name, message.models)
         self._masters.receive(host.name, message, now_s)
 
@@ -297,8 +302,13 @@ class Broker:
         }
         self._shell.to_host(host, Brokers(self._directory.brokers_version, addresses))
 
+    async def _record_terms(self) -> None:
+        for entry in list(self.cluster.catalogue.statements.news()):
+            await self._directory_log.propose(entry)
+
     async def _record_models(self) -> None:
         if self._directory_log.epoch is not None:
+            await self._record_terms()
             for entry in list(self.cluster.catalogue.news()):
                 await self._directory_log.propose(entry)
 

@@ -13,6 +13,9 @@ from convoy.broker import batches
 from convoy.broker.batches import Batch, Slot
 from convoy.broker.decisions import Claim, Decisions, Outcome
 from convoy.wire.requests import Act
+from convoy.wire.terms import Statement
+
+_REVOKED_REVISIONS = 1 << 20  # more than a host's statements can be ahead of the directory
 
 
 class Site(Struct, frozen=True):
@@ -43,6 +46,14 @@ class BrokerRemoved(Entry, frozen=True):
 class ModelKnown(Entry, frozen=True):
     model: str
     versions: tuple[bytes, ...]  # encoded Interfaces, the current one first
+
+
+class Stated(Entry, frozen=True):
+    """A host's terms. They bind its supplier's other hosts until it states others or is revoked."""
+
+    supplier: str
+    host: str
+    statement: Statement
 
 
 class Abandoned(Entry, frozen=True):
@@ -97,7 +108,7 @@ class MetricsToken(Entry, frozen=True):
 
 Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
-    | ModelKnown | Invited | Enrolled | Revoked | MetricsToken
+    | ModelKnown | Invited | Enrolled | Revoked | MetricsToken | Stated
 )  # fmt: skip
 
 
@@ -133,6 +144,8 @@ class Directory:
         self.leaving: set[str] = set()
         self.removed: set[str] = set()
         self.models: dict[str, tuple[bytes, ...]] = {}
+        self.statements: dict[str, dict[str, Statement]] = {}  # by supplier and host
+        self.statements_version = 0
         self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
         self.retention_days: float | None = None
         self.invitations: dict[str, Invited] = {}
@@ -180,6 +193,8 @@ class Directory:
                 self._change_brokers(entry)
             case ModelKnown():
                 self.models[entry.model] = entry.versions
+            case Stated():
+                self._state(entry.supplier, entry.host, entry.statement)
             case Invited():
                 self.invitations.setdefault(entry.token_sha256, entry)
             case Enrolled():
@@ -267,6 +282,20 @@ class Directory:
             self.removed.add(entry.name)
             del self.brokers[entry.name]
 
+    # Terms
+
+    def _state(self, supplier: str, host: str, statement: Statement) -> None:
+        hosts = self.statements.setdefault(supplier, {})
+        if host not in hosts or statement.revision > hosts[host].revision:
+            hosts[host], self.statements_version = statement, self.version
+
+    def _lift_terms(self, entry: Revoked) -> None:
+        """An empty statement far ahead, so that an entry that was on its way cannot bring them back."""
+        hosts = self.statements.get(entry.company, {})
+        for host in list(hosts) if entry.name is None else [entry.name]:
+            revision = hosts[host].revision if host in hosts else 0
+            self._state(entry.company, host, Statement(min(revision + _REVOKED_REVISIONS, 1 << 52), {}))
+
     # Enrolment
 
     def parties(self) -> set[tuple[str, str | None]]:
@@ -275,6 +304,7 @@ class Directory:
         companies.update(invitation.company for invitation in self.invitations.values())
         enrolled = [entry for entries in self._enrolled.values() for entry in entries]
         named = [(self.invitations[entry.token_sha256].company, entry.name) for entry in enrolled]
+        named += [(supplier, host) for supplier, hosts in self.statements.items() for host in hosts]
         return {*named, *((company, None) for company in companies)}
 
     def is_enrolled(self, entry: Enrolled) -> bool:
@@ -314,6 +344,7 @@ class Directory:
     def _revoke(self, entry: Revoked) -> None:
         """Also voids the invitations that the revoked party holds, or it could simply enrol again."""
         self.revocations.append(entry)
+        self._lift_terms(entry)
         for token, invitation in self.invitations.items():
             if invitation.company != entry.company or (entry.name is None and invitation.role == "operator"):
                 continue

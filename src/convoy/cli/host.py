@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import shlex
 import sys
 import time
 from collections import deque
@@ -41,6 +42,14 @@ def host(
         typer.Option(envvar="CONVOY_INVITATION", help="Join with this, and write the host's file."),
     ] = None,
     models: Annotated[Path | None, typer.Option(help="When joining: the folder of FMUs.")] = None,
+    customers: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME,NAME", help="When joining: the companies that may see and run them."),
+    ] = None,
+    scouts: Annotated[
+        bool | None,
+        typer.Option("--scouts/--no-scouts", help="When joining: faster feedback loops, for more CPU."),
+    ] = None,
     name: Annotated[str | None, typer.Option(help="When joining [default: SUPPLIER-HOSTNAME].")] = None,
     vault: Annotated[str | None, typer.Option(help="When joining: a shared folder, or s3://BUCKET.")] = None,
     proxy: Annotated[str | None, typer.Option(help="When joining [default: $HTTPS_PROXY].")] = None,
@@ -52,10 +61,20 @@ def host(
         return
     start_logging(plain=sys.stderr.isatty())
     if invitation is not None:
-        from convoy.host.joining import Answers, join
+        from convoy.fleet import systemd
+        from convoy.host import joining
 
-        asyncio.run(join(invitation, Answers(models, name, vault, proxy, ca_file), path))
-    elif any(answer is not None for answer in (models, name, vault, proxy, ca_file)):
+        if models and not path.exists() and sys.stdin.isatty():
+            if customers is None:
+                customers = [typer.prompt(f"{joining.CUSTOMERS_COST}\nWhich companies are your customers")]
+            if scouts is None:
+                scouts = typer.confirm(f"{joining.SCOUTS_COST}\nAllow scouts", default=None)
+        answers = joining.Answers(models, name, vault, proxy, ca_file, customers, scouts)
+        asyncio.run(joining.join(invitation, answers, path))
+        if unit := systemd.write_for_invited_host(config.load(path), path.absolute()):
+            advice = "to run it as a service, stop it, and as root: systemctl enable --now %s"
+            logging.getLogger(__name__).info(advice, shlex.quote(str(unit)))
+    elif any(answer is not None for answer in (models, customers, scouts, name, vault, proxy, ca_file)):
         raise Refused(f"these options go with --invitation; a host that has joined is changed in {path}")
     elif not path.exists():
         raise Refused(f"{path}: not found; give --config, or join with --invitation TEXT --models FOLDER")
@@ -64,12 +83,12 @@ def host(
     settings.load_credentials()
     from convoy.host.service import serve
 
-    serve(settings)
+    serve(settings, path.absolute())
 
 
 @app.command()
 def check(context: typer.Context, path: ConfigFile = None, as_json: Json = False) -> None:
-    """Say what is wrong with the network, the vault, the audit log or a model."""
+    """Say what is wrong with the network, the vault, the audit log, a model or the policy."""
     from convoy.host.check import Finding, findings
 
     settings = _load(context, path)
@@ -103,7 +122,7 @@ def status(context: typer.Context, path: ConfigFile = None, as_json: Json = Fals
         f"{settings.name}: {'draining' if now.draining else 'serving'}, {now.units} units, "
         f"{now.busy_cores:.1f} of {settings.cores:g} cores busy",
         f"CPU since it started: {now.step_cpu_s:,.1f} s in steps, {now.scout_cpu_s:,.1f} s in scouts",
-        *([now.audit_problem] if now.audit_problem else []),
+        *filter(None, [now.audit_problem, now.file_problem]),
         f"models: {listed(now.models) or 'none'}",
         *(f"not on offer: {name}: {problem}" for name, problem in now.problems.items()),
         *(f"{name}: {problem or 'connected'}" for name, problem in now.brokers.items()),

@@ -13,50 +13,13 @@ from msgspec import Struct
 
 from convoy.broker.directory import Site
 from convoy.errors import Refused
-from convoy.fleet import configs, sites
+from convoy.fleet import configs, sites, systemd
 from convoy.fleet.configs import OPERATOR
 from convoy.fleet.sites import Sites
 from convoy.wire.identity import Authority, Identity, write_secret
 
 _FOUNDING_FILE = "founding.json"
 _AUTHORITY = "authority"
-
-_UNIT = """\
-[Unit]
-Description=Convoy {role} {name}
-Wants=network-online.target
-After=network-online.target
-StartLimitIntervalSec=0
-RequiresMountsFor={data}
-
-[Service]
-User={user}
-ExecStart={program} {role} --config {home}/{role}.toml
-Restart=always
-RestartSec=1
-LimitNOFILE=65536
-NoNewPrivileges=yes
-{special}
-[Install]
-WantedBy=multi-user.target
-"""
-_BROKER = """\
-AmbientCapabilities=CAP_NET_BIND_SERVICE
-PrivateTmp=yes
-ProtectSystem=full
-"""
-_WITNESS = """\
-RuntimeDirectory={}
-RuntimeDirectoryPreserve=yes
-"""
-_HOST = """\
-# A model that runs out of memory takes down its worker, not the agent.
-OOMPolicy=continue
-TasksMax=infinity
-# Workers have a high niceness. This makes it count among the host's own processes only.
-CPUWeight=100
-KillMode=mixed
-"""
 
 
 class _Founding(Struct):
@@ -125,16 +88,17 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
             }
             identity = Identity("broker", OPERATOR.company, name)
             configs.write_broker(folder / name, authority, identity, peers[name], founding.brokers, settings)
-            runtime = _WITNESS.format(witness.relative_to("/run")) if witness.is_relative_to("/run") else ""
-            _write_unit(folder, described, identity, section.data, _BROKER + runtime)
+            runtime = systemd.keeping(witness)
+            _write_unit(folder, described, identity, section.data, systemd.BROKER + runtime)
             machines.setdefault(machine, []).append(name)
 
     for company, supplier in described.suppliers.items():
         for machine, name in supplier.hosts(company):
             folder, identity = out / "machines" / machine, Identity("host", company, name)
             settings = configs.host_settings(supplier) | {"data": _data(supplier.data, name)}
+            settings["defaults"] = {"customers": described.customers} | settings.get("defaults", {})
             configs.write_host(folder / name, authority, identity, public, settings)
-            _write_unit(folder, described, identity, supplier.data, _HOST)
+            _write_unit(folder, described, identity, supplier.data, systemd.HOST)
             machines.setdefault(machine, []).append(name)
 
     configs.write_client(out / "operator.toml", authority, OPERATOR, public, {})
@@ -158,14 +122,7 @@ def _data(root: str | None, name: str) -> str:
 
 def _write_unit(folder: Path, described: Sites, node: Identity, data_root: str | None, special: str) -> None:
     home = PurePosixPath(described.folder, node.name)
-    text = _UNIT.format(
-        role=node.role,
-        name=node.name,
-        user=described.user,
-        program=described.program,
-        home=home,
-        data=home / _data(data_root, node.name),
-        special=special,
-    )
+    command = [described.program, node.role, "--config", str(home / f"{node.role}.toml")]
+    text = systemd.unit(node, described.user, command, home / _data(data_root, node.name), special)
     (folder / "systemd").mkdir(exist_ok=True)
-    (folder / "systemd" / f"convoy-{node.name}.service").write_text(text)
+    (folder / "systemd" / systemd.file_name(node.name)).write_text(text)

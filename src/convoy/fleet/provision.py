@@ -95,8 +95,9 @@ def _host_settings(folder: Path, supplier: str, description: Description, path: 
     if not vault.startswith("s3://"):
         vault = str(toml_file.beside(path, vault).resolve())
         Path(vault).mkdir(parents=True, exist_ok=True)
-    # Whoever runs a fleet owns all its models, so there is nothing to hide from them.
-    defaults = {"parameters": ["*"], "binaries": ["*"]} | settings.get("defaults", {})
+    # Whoever runs a fleet owns all its models, so there is nothing to hide from its own customer.
+    defaults = {"customers": [CUSTOMER.company], "parameters": ["*"], "binaries": ["*"]}
+    defaults |= settings.get("defaults", {})
     return settings | {"vault": vault, "defaults": defaults}
 
 

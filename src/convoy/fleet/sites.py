@@ -153,7 +153,13 @@ def read(path: Path) -> Sites:
         if count > 1:
             raise Refused(f"{path}: {count} {what} {quoted(value)}; each needs its own")
     for name, supplier in sites.suppliers.items():
-        configs.check_host_settings(configs.host_settings(supplier), f"{path}: suppliers.{name}")
+        settings, place = configs.host_settings(supplier), f"{path}: suppliers.{name}"
+        configs.check_host_settings(settings, place)
+        if len(sites.customers) > 1 and "customers" not in settings.get("defaults", {}):
+            raise Refused(
+                f"{place}: say which customers may see and run its models, as in "
+                f'defaults.customers = ["{sites.customers[0]}"]'
+            )
     return sites
 
 

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable
 
-from convoy.host.config import HostConfig
+from convoy.host.config import HostConfig, chosen
 from convoy.host.crowd import Crowd
 from convoy.host.library import Library
 from convoy.host.meter import Meter
@@ -13,7 +13,8 @@ from convoy.host.shedding import Shedding
 from convoy.host.shell import Shell
 from convoy.host.snapshotting import take_due
 from convoy.host.tenant import Tenant
-from convoy.wire.hosting import Brokers, Load, Offer, Pulse
+from convoy.scenario.plan import UnitSpec
+from convoy.wire.hosting import Brokers, Elsewhere, Load, Offer, Pulse
 from convoy.wire.seating import Tally
 from convoy.wire.stepping import (
     Attach,
@@ -30,6 +31,7 @@ from convoy.wire.stepping import (
     Strays,
     ToHost,
 )
+from convoy.wire.terms import Statement
 
 TICK_S = 0.5
 _STRAY_TICKS = 4
@@ -46,6 +48,7 @@ class Agent:
         self._seats = Seats(config, shell)
         self._shedding = Shedding(config.cores)
         self.draining = False
+        self.statement: Statement | None = None
         self.tenants: dict[str, Tenant] = {}
         self._by_run: dict[str, list[Tenant]] = {}
         self._reservations: dict[str, tuple[Reserve, str]] = {}  # with the broker that made each
@@ -71,7 +74,43 @@ class Agent:
             self._offer_to(broker)
 
     def _offer_to(self, broker: str) -> None:
-        self.shell.send(broker, Offer(self.library.offers(), self.config.cores, self.config.memory_bytes))
+        config = self.config
+        self.shell.send(
+            broker, Offer(self.library.offers(), config.cores, config.memory_bytes, self.statement)
+        )
+
+    def policy_changed(self, before: HostConfig) -> None:
+        """Ends what is no longer allowed. `before` has the policy that held until now."""
+        self.meter.limit_scouts(self.config.scout_cores)
+        for place, broker in list(self._reservations.values()):
+            if reason := self._refusal(place, Counter(), Counter()):
+                self._cancel(place)
+                self._refuse(broker, place, reason)
+        for tenant in list(self.tenants.values()):
+            place, master = tenant.place, tenant.master
+            outdated = any(self._is_outdated(unit, before) for unit in place.spec.units)
+            if outdated or self._refusal(place, Counter(), Counter()):
+                self.evict(tenant)
+                if master:
+                    self.shell.send(master, Lost(place.copy))
+        reserved = [place for place, _ in self._reservations.values()]
+        starting = [place for place in reserved if place.copy in self._unseated]
+        waiting = [place for place in reserved if not (place.urgent or place.copy in self._unseated)]
+        self._seats.recount([*starting, *(tenant.place for tenant in self.tenants.values())], waiting)
+        self._review_due = True
+
+    def _is_outdated(self, unit: UnitSpec, before: HostConfig) -> bool:
+        """Whether it was started with a leave that has been taken back, so that it must be rebuilt."""
+        model, now = unit.model, self.config
+        then_rules, now_rules = before.rules_of(model), now.rules_of(model)
+        return (chosen(before.exact_state, model) and not chosen(now.exact_state, model)) or any(
+            then_rules.opens_path(feed.variable) and not now_rules.opens_path(feed.variable)
+            for feed in unit.feeds
+        )
+
+    def _refuse(self, broker: str, place: Reserve, reason: str) -> None:
+        self.shell.record("refused", customer=place.customer, run=place.run, reason=reason)
+        self.shell.send(broker, Declined(place.copy, reason))
 
     def connected(self, broker: str) -> None:
         self.disconnected(broker)
@@ -117,8 +156,8 @@ class Agent:
                 self._attach(broker, message)
             case Detach() | Release():
                 self._let_go(broker, message)
-            case Brokers():
-                pass  # the service dials
+            case Brokers() | Elsewhere():
+                pass  # the service's business
 
     def _admits(self, run: str, epoch: int) -> bool:
         """Whether this epoch is the newest seen. If so, older masters lose their hold on the run."""
@@ -136,8 +175,7 @@ class Agent:
         if not self._admits(place.run, place.epoch):
             self.shell.send(broker, Lost(place.copy))
         elif reason := self._refusal(place, Counter(), Counter()):
-            self.shell.record("refused", customer=place.customer, run=place.run, reason=reason)
-            self.shell.send(broker, Declined(place.copy, reason))
+            self._refuse(broker, place, reason)
         elif self.draining:
             self.shell.send(broker, Lost(place.copy))
         else:

@@ -1,18 +1,21 @@
-"""`convoy host check`: what is wrong with a host's network, vault, audit log or models, in plain words."""
+"""`convoy host check`: what is wrong with a host's network, vault, audit log, models or policy."""
 
 import asyncio
+import contextlib
 import os
 import secrets
 import tempfile
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
 from msgspec import structs
 
 from convoy.errors import ConvoyError, Unavailable
-from convoy.host import audit, report
+from convoy.fmi.model import Model
+from convoy.host import audit, report, rulebook
 from convoy.host.config import HostConfig, chosen
 from convoy.host.library import Library
 from convoy.host.storage import Storage
@@ -21,11 +24,14 @@ from convoy.scenario.wording import listed, quoted, suggestion
 from convoy.vault.store import VaultDown
 from convoy.wire.channel import Link
 from convoy.wire.dialer import dial
-from convoy.wire.hosting import Offered
+from convoy.wire.hosting import Elsewhere, Offered
 from convoy.wire.identity import Credentials
 from convoy.wire.route import Route, describe_proxy
+from convoy.wire.stepping import ToHost
+from convoy.wire.terms import Shared, Terms
 
 _SETTLE_S = 8.0
+_GREETING_S = 2.0
 
 
 class Finding(NamedTuple):
@@ -34,25 +40,35 @@ class Finding(NamedTuple):
     text: str
 
 
-class _Deaf:
+class _Listener:
+    """Takes a broker's first message, which has the terms of the supplier's other hosts."""
+
+    def __init__(self, shared: list[Shared]) -> None:
+        self.done = asyncio.Event()
+        self._shared = shared
+
     def connected(self, link: Link) -> None:
         pass
 
     def received(self, link: Link, message: Any) -> None:
-        pass
+        if isinstance(message, Elsewhere):
+            self._shared += message.shared
+        self.done.set()
 
     def disconnected(self, link: Link) -> None:
-        pass
+        self.done.set()
 
 
 async def findings(config: HostConfig) -> AsyncIterator[Finding]:
     """Safe while the agent runs: it disturbs neither its connections nor its data."""
-    for examine in (network, vault, audit_log, models):
+    shared: list[Shared] = []
+    for examine in (partial(network, shared=shared), vault, audit_log, partial(models, shared=shared)):
         for finding in await examine(config):
             yield finding
 
 
-async def network(config: HostConfig) -> list[Finding]:
+async def network(config: HostConfig, shared: list[Shared]) -> list[Finding]:
+    """Adds to `shared` what the brokers say of the other hosts' terms."""
     route = Route(config.proxy, config.ca_file)
     try:
         credentials = config.load_credentials()
@@ -66,34 +82,40 @@ async def network(config: HostConfig) -> list[Finding]:
     found += [Finding("ok", "proxy", way) for way in sorted(ways)]
     try:
         # A second connection under this host's name would take the place of the agent's.
-        links = await _agents_links(config)
+        agent = await _agents_report(config)
     except Unavailable:
         return found + await asyncio.gather(
-            *(_broker(*each, credentials, route) for each in config.brokers.items())
+            *(_broker(*each, credentials, route, shared) for each in config.brokers.items())
         )
-    for name, problem in links.items():
+    shared += agent.shared
+    if agent.file_problem:
+        found.append(Finding("note", "host.toml", agent.file_problem))
+    for name, problem in agent.brokers.items():
         found.append(Finding("problem" if problem else "ok", name, problem or "the agent is connected"))
     return found
 
 
-async def _agents_links(config: HostConfig) -> dict[str, str | None]:
+async def _agents_report(config: HostConfig) -> report.Report:
     """An agent that has just started may not have reported its connections yet."""
     deadline_s = time.monotonic() + _SETTLE_S
-    while any((links := report.read(config).brokers).values()) and time.monotonic() < deadline_s:
+    while any((agent := report.read(config)).brokers.values()) and time.monotonic() < deadline_s:
         await asyncio.sleep(0.2)
-    return links
+    return agent
 
 
-async def _broker(name: str, address: str, credentials: Credentials, route: Route) -> Finding:
-    started_s = time.monotonic()
+async def _broker(
+    name: str, address: str, credentials: Credentials, route: Route, shared: list[Shared]
+) -> Finding:
+    started_s, listener = time.monotonic(), _Listener(shared)
     try:
-        link = await dial(name, address, credentials, _Deaf(), Any, route)
+        link = await dial(name, address, credentials, listener, ToHost, route)
     except ConvoyError as error:
         return Finding("problem", name, str(error))
+    taken_ms = (time.monotonic() - started_s) * 1e3
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(listener.done.wait(), _GREETING_S)
     link.close()
-    return Finding(
-        "ok", name, f"accepted this host at {address} in {(time.monotonic() - started_s) * 1e3:.0f} ms"
-    )
+    return Finding("ok", name, f"accepted this host at {address} in {taken_ms:.0f} ms")
 
 
 async def vault(config: HostConfig) -> list[Finding]:
@@ -134,16 +156,45 @@ async def audit_log(config: HostConfig) -> list[Finding]:
     return [Finding("problem", "audit log", text)]
 
 
-async def models(config: HostConfig) -> list[Finding]:
+async def models(config: HostConfig, shared: Sequence[Shared] = ()) -> list[Finding]:
     with tempfile.TemporaryDirectory(prefix="convoy-check-") as scratch:
-        library = Library(structs.replace(config, data=Path(scratch), models_in_vault=False), lambda: None)
+        config = structs.replace(config, data=Path(scratch), models_in_vault=False)
+        config.elsewhere = rulebook.by_model(shared)
+        library = Library(config, lambda: None)
         await library.refresh()
     found = [Finding("problem", name, problem) for name, problem in sorted(library.problems.items())]
     for offer in library.offers():
         found += _model(config, library, offer)
+        found += _policy(config, library, offer, shared)
     if not found:
         found.append(Finding("problem", "models", f"{config.models} holds no .fmu file"))
     return found
+
+
+def _effect(terms: Terms, model: Model) -> object:
+    """Terms that are spelt differently may come to the same for a model."""
+    settable = (*model.inputs, *model.parameters)
+    return (
+        (terms.customers, terms.seats, terms.instances, terms.scouts),
+        [terms.publishes(each) for each in model.parameters],
+        [fits(each.name, terms.outputs) for each in model.outputs],
+        [fits(each.name, terms.paths) for each in settable if each.type == "String"],
+        [fits(each.name, terms.binaries) for each in settable if each.type == "Binary"],
+    )
+
+
+def _policy(
+    config: HostConfig, library: Library, offer: Offered, shared: Sequence[Shared]
+) -> Iterator[Finding]:
+    name = offer.interface.name
+    model = library.prepared(name, offer.interface.sha256).model
+    own = _effect(config.terms_of(name), model)
+    shared = [each for each in shared if each.model == name and _effect(each.terms, model) != own]
+    if config.policy_of(name).customers is None:
+        yield Finding("problem", name, 'nobody may use it; under [defaults], add customers = ["COMPANY"]')
+    for text in rulebook.disagreements(config, name, shared):
+        advice = "Give all hosts the same policy, or have the operator revoke one that is retired"
+        yield Finding("problem", name, f"{text}. The stricter holds on every host. {advice}")
 
 
 def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Finding]:
@@ -171,9 +222,9 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     )
     if chosen(config.exact_state, name) and not interface.exact_state:
         yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
-    opened = config.policy_of(name).binaries or ()
+    rules = config.rules_of(name)
     settable = (*interface.inputs, *interface.parameters)
-    if closed := [v.name for v in settable if v.type == "Binary" and not fits(v.name, opened)]:
+    if closed := [v.name for v in settable if v.type == "Binary" and not rules.opens_binary(v.name)]:
         yield Finding("note", name, f"customers cannot set {listed(closed)} until `binaries` lists them")
     own = config.policy.get(name)
     for key, variables in (

@@ -2,6 +2,7 @@
 
 import os
 import re
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated
 
@@ -10,14 +11,15 @@ from msgspec import Meta, Struct, field, structs
 
 from convoy.errors import Refused
 from convoy.scenario import toml_file
+from convoy.scenario.patterns import fits
 from convoy.scenario.wording import quoted
 from convoy.wire.identity import Credentials, Identity, check_name
 from convoy.wire.route import split_address
+from convoy.wire.terms import Names, Terms
 
 Positive = Annotated[float, Meta(gt=0, le=1e12)]
 Cores = Annotated[float, Meta(ge=0.001, le=1e12)]
 Count = Annotated[int, Meta(ge=0, le=1 << 32)]
-Names = tuple[str, ...]
 Choice = bool | Names  # all models, none, or those named
 
 _CPU_FEATURE = re.compile(r"[A-Za-z0-9_]+")
@@ -26,7 +28,7 @@ _CPU_FEATURE = re.compile(r"[A-Za-z0-9_]+")
 class Policy(Struct, frozen=True):
     """What customers may do with a model. A key left out of [policy.MODEL] is taken from [defaults]."""
 
-    customers: Names | None = None  # None: every customer
+    customers: Names | None = None  # None: nobody; "*" stands for every customer
     parameters: Names | None = None  # None: those with no dot in their names, binaries apart
     outputs: Names | None = None  # None: all
     paths: Names | None = None  # String parameters and inputs whose values may name any file
@@ -38,6 +40,31 @@ class Policy(Struct, frozen=True):
     text_bytes: Annotated[int, Meta(ge=1, le=65_536)] | None = None  # of a String or Binary signal
 
 
+class Rules(Struct, frozen=True):
+    """What holds for a model on this host: the terms of all the supplier's hosts at once."""
+
+    terms: tuple[Terms, ...]
+    host_seats: int | None = None
+
+    @property
+    def seats(self) -> int | None:
+        return least(*(each.seats for each in self.terms))
+
+    @property
+    def instances(self) -> int | None:
+        return least(*(each.instances for each in self.terms))
+
+    def opens_path(self, variable: str) -> bool:
+        return all(fits(variable, each.paths) for each in self.terms)
+
+    def opens_binary(self, variable: str) -> bool:
+        return all(fits(variable, each.binaries) for each in self.terms)
+
+
+def least(*limits: int | None) -> int | None:
+    return min((limit for limit in limits if limit is not None), default=None)
+
+
 class S3(Struct, frozen=True):
     endpoint: str | None = None
     region: str = "us-east-1"
@@ -45,8 +72,13 @@ class S3(Struct, frozen=True):
     secret_access_key: str | None = None
     instance_credentials: bool = False
 
-    def keys(self) -> tuple[str, str] | None:
-        """The keys in the file, or else in the environment. None only if the owner chose the machine's."""
+    def keys(self) -> tuple[str, ...] | None:
+        """The key's id, its secret and any session token: all from the file, or all from the environment.
+
+        None only if the owner chose the machine's own.
+        """
+        if bool(self.access_key_id) != bool(self.secret_access_key):
+            raise ValueError("s3: give both access_key_id and secret_access_key, or neither")
         if self.access_key_id and self.secret_access_key:
             return self.access_key_id, self.secret_access_key
         if self.instance_credentials:
@@ -57,10 +89,11 @@ class S3(Struct, frozen=True):
                 "an S3 vault needs access_key_id and secret_access_key under [s3], or AWS_ACCESS_KEY_ID and "
                 "AWS_SECRET_ACCESS_KEY in the environment, or instance_credentials = true"
             )
-        return key, secret
+        token = os.environ.get("AWS_SESSION_TOKEN")
+        return (key, secret, token) if token else (key, secret)
 
 
-class HostConfig(Struct, kw_only=True):
+class HostConfig(Struct, kw_only=True, dict=True):
     name: str
     supplier: str
     data: Path
@@ -134,10 +167,30 @@ class HostConfig(Struct, kw_only=True):
         return held
 
     def policy_of(self, model: str) -> Policy:
+        """As this host's file has it."""
         own = structs.asdict(self.policy.get(model, Policy()))
         return structs.replace(
             self.defaults, **{key: value for key, value in own.items() if value is not None}
         )
+
+    def terms_of(self, model: str) -> Terms:
+        """The part of this host's policy that binds the supplier's other hosts too."""
+        own = self.policy_of(model)
+        stated = {key: getattr(own, key, None) for key in Terms.__struct_fields__}
+        stated["scouts"] = chosen(self.scouts, model)
+        tidy = {k: tuple(sorted(set(v))) if isinstance(v, tuple) else v for k, v in stated.items()}
+        return Terms(**{key: value for key, value in tidy.items() if value is not None})  # type: ignore[arg-type]
+
+    @cached_property
+    def elsewhere(self) -> dict[str, frozenset[Terms]]:
+        """By model, the terms of the supplier's other hosts. It is no key of the file: brokers tell it."""
+        return {}
+
+    def rules_of(self, model: str) -> Rules:
+        return Rules((self.terms_of(model), *self.elsewhere.get(model, ())), self.policy_of(model).host_seats)
+
+    def may_scout(self, model: str) -> bool:
+        return chosen(self.scouts, model) and all(each.scouts for each in self.elsewhere.get(model, ()))
 
 
 def chosen(choice: Choice, model: str) -> bool:

@@ -10,20 +10,30 @@ from convoy.errors import ConvoyError, Refused
 from convoy.host import config
 from convoy.scenario import toml_file
 from convoy.wire import joining
-from convoy.wire.identity import CERTIFICATE_FILE, write_secret
+from convoy.wire.identity import CERTIFICATE_FILE, check_name, write_secret
 from convoy.wire.route import Route
+from convoy.wire.terms import EVERYONE
 
 logger = logging.getLogger(__name__)
 
 _HEADER = """\
-# Written by `convoy host --invitation`. Restart the agent after a change.
+# Written by `convoy host --invitation`. The policy can be changed while the agent runs.
 # Keys that you may want to add above the first [table]:
 #   vault = "/mnt/shared/convoy"   where all your hosts keep snapshots, or "s3://BUCKET/PREFIX"
 #   link_mbit_s = 200              the link to it; uploads keep within a tenth
 #   exact_state = ["MODEL"]        after `convoy qualify MODEL.fmu`
-#   scouts = true                  faster feedback loops, for spare CPU
 
 """
+
+CUSTOMERS_COST = (
+    "A customer sees each model's inputs, outputs and top-level parameters with their values. It may run the "
+    "model as often as it likes, on your CPU, and from enough runs it can imitate the model's behaviour."
+)
+SCOUTS_COST = (
+    "Scouts are sealed copies of a model that run ahead on guessed inputs. With them, a model in a feedback "
+    "loop can use several times the CPU, and sees inputs that no run had. Without them, every loop that "
+    "it is in takes a network round trip for each step, which is often tens of times slower."
+)
 
 
 class Answers(Struct):
@@ -34,10 +44,18 @@ class Answers(Struct):
     vault: str | None = None
     proxy: str | None = None
     ca_file: Path | None = None
+    customers: list[str] | None = None  # each may hold several names, between commas
+    scouts: bool | None = None
+
+    def customer_names(self) -> list[str]:
+        names = [name for text in self.customers or () for name in text.replace(",", " ").split()]
+        return sorted({name if name == EVERYONE else check_name(name, "the customer") for name in names})
 
     def keys(self) -> dict[str, str]:
         """As host.toml has them. Paths become absolute, since the file may lie elsewhere."""
         given = {key: value for key, value in structs.asdict(self).items() if value is not None}
+        for key in "customers", "scouts":
+            given.pop(key, None)
         if self.vault and "://" not in self.vault:
             given["vault"] = Path(self.vault)
         return {
@@ -56,6 +74,11 @@ async def join(text: str, answers: Answers, path: Path) -> None:
     for key, value in {**answers.keys(), "supplier": invitation.company}.items():
         if str(getattr(settings, key)) != value:
             raise Refused(f"{path}: exists with another {key}; edit it, or choose a new file with --config")
+    if (answers.scouts is not None and answers.scouts != settings.scouts) or (
+        answers.customers is not None
+        and answers.customer_names() != sorted(settings.defaults.customers or ())
+    ):
+        raise Refused(f"{path}: exists with another policy; edit it, and leave out --customers and --scouts")
     if not settings.models.is_dir():
         raise Refused(f"{settings.models}: is not a folder; --models names the folder that holds the FMUs")
     route = Route(settings.proxy, settings.ca_file)
@@ -73,11 +96,21 @@ async def join(text: str, answers: Answers, path: Path) -> None:
 def _document(invitation: joining.Invitation, answers: Answers) -> dict[str, object]:
     if answers.models is None:
         raise Refused("give the folder that holds the FMUs with --models")
+    unanswered = []
+    if answers.customers is None:
+        example = "--customers NAME,NAME, or '*' for every company that the operator ever invites"
+        unanswered.append(f"Say who may see and run your models: {example}. {CUSTOMERS_COST}")
+    if answers.scouts is None:
+        unanswered.append(f"Say --scouts or --no-scouts. {SCOUTS_COST}")
+    if unanswered:
+        raise Refused("\n".join(unanswered))
     return {
         "name": f"{invitation.company}-{joining.machine_name()}"[:63],
         "supplier": invitation.company,
         "data": "data",
         "credentials": "credentials",
         **answers.keys(),
+        "scouts": answers.scouts,
+        "defaults": {"customers": answers.customer_names()},
         "brokers": invitation.brokers,
     }

@@ -21,7 +21,7 @@ from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
 from convoy.host import policy, shelf
 from convoy.host.archive import Archive
-from convoy.host.config import HostConfig, chosen
+from convoy.host.config import HostConfig, chosen, least
 from convoy.host.shelf import Prepared, Shelf
 from convoy.scenario import limits
 from convoy.scenario.interface import Interface
@@ -30,6 +30,7 @@ from convoy.scenario.wording import printable, quoted, suggestion
 from convoy.vault.access import in_thread
 from convoy.vault.store import VaultDown
 from convoy.wire.hosting import Offered
+from convoy.wire.terms import narrowed
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +79,8 @@ class Library:
         self._versions: dict[tuple[str, str], Version] = {}
         self._prepared: dict[tuple[str, str], Prepared] = {}
         self._offers: dict[tuple[str, str], Offered] = {}
+        self._text_bytes_of: dict[str, int] = {}  # by model: what its current version was prepared with
+        self._offers_stale = False
         self._in_use: frozenset[str] = frozenset()
         self._seen: dict[str, tuple[Path, Stamp]] | None = None
         self._broken: dict[str, tuple[Stamp, float]] = {}  # until when that file is left alone
@@ -94,7 +97,7 @@ class Library:
     def model(self, name: str, sha256: str) -> Model:
         """For a unit of a spec that `refusal` has just let through."""
         model = self._prepared[name, sha256].model
-        rules = self._config.policy_of(name)
+        rules = self._config.rules_of(name)
         texts = tuple(variable.name for variable in model.inputs if policy.guarded(variable, rules))
         return structs.replace(model, guarded_text=texts)
 
@@ -103,6 +106,14 @@ class Library:
 
     def hang_timeout_s(self, name: str) -> float:
         return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S
+
+    def held(self) -> set[str] | None:
+        """The models in the folder or still on offer. None until the folder has been read."""
+        return None if self._seen is None else {*self._seen, *(name for name, _ in self._versions)}
+
+    def apply_policy(self) -> None:
+        """After a change of policy. The caller tells the brokers."""
+        self._offers = {key: self._offer(*key, offer.current) for key, offer in self._offers.items()}
 
     def keep(self, sha256s: Iterable[str]) -> None:
         """Says which versions are in use, all of them. They stay on offer, and are copied to the vault."""
@@ -129,7 +140,7 @@ class Library:
             if unit.platform != offer.interface.platform:
                 return f"this host's platform is {offer.interface.platform}, not {quoted(unit.platform)}"
             interfaces.append(offer.interface)
-        policies = {each.name: self._config.policy_of(each.name) for each in interfaces}
+        policies = {each.name: self._config.rules_of(each.name) for each in interfaces}
         try:
             policy.check(spec, interfaces, policies)
         except Refused as error:
@@ -168,7 +179,9 @@ class Library:
         self._seen = files
         await self._withdraw_spoilt(files)
         current = {version.name: version for version in self._versions.values() if version.stamp}
-        missing = self._config.named_models() - files.keys()  # a misspelt policy leaves its model open
+        missing = (
+            self._config.named_models() - files.keys()
+        )  # a misspelt policy leaves its model to [defaults]
         for name in self.problems.keys() - files.keys() - missing - {FOLDER}:
             del self.problems[name]
         for name in missing:
@@ -181,7 +194,7 @@ class Library:
             (Version(name, "", stamp), path)
             for name, (path, stamp) in files.items()
             if before.get(name) == files[name]  # else it may be on its way in
-            and not (name in current and current[name].stamp == stamp)
+            and not (name in current and current[name].stamp == stamp and self._fits_policy(name))
             and not self._known_broken(name, stamp)
         ]
         await self._prepare(changed)
@@ -217,6 +230,9 @@ class Library:
                 stale.append((Version(name, "", None), self._shelf.fmu(sha256)))
         self._on_change()
         await self._prepare(stale)
+
+    def _fits_policy(self, name: str) -> bool:
+        return self._text_bytes_of[name] == self._text_bytes(name)
 
     def _known_broken(self, name: str, stamp: Stamp) -> bool:
         broken_stamp, until_s = self._broken.get(name, (None, 0.0))
@@ -261,6 +277,8 @@ class Library:
     def _add(self, version: Version, prepared: Prepared) -> None:
         if version.stamp:
             self.problems.pop(version.name, None)
+            self._text_bytes_of[version.name] = self._text_bytes(version.name)
+            self._offers_stale = True
             for other in self._versions.values():
                 if other.name == version.name and other.stamp:
                     self._retire(other)
@@ -280,8 +298,9 @@ class Library:
 
     async def _publish(self) -> None:
         wanted = {key: version.stamp is not None for key, version in self._versions.items()}
-        if wanted == {key: offer.current for key, offer in self._offers.items()}:
+        if not self._offers_stale and wanted == {key: offer.current for key, offer in self._offers.items()}:
             return
+        self._offers_stale = False
         self._offers = {key: self._offer(*key, current) for key, current in wanted.items()}
         self._on_change()
         await in_thread(self._tidy)
@@ -295,7 +314,7 @@ class Library:
 
     def _offer(self, name: str, sha256: str, current: bool) -> Offered:
         config, prepared = self._config, self._prepared[name, sha256]
-        model, rules = prepared.model, config.policy_of(name)
+        model, rules = prepared.model, config.rules_of(name)
         interface = Interface(
             supplier=config.supplier,
             name=name,
@@ -303,18 +322,18 @@ class Library:
             platform=prepared.platform,
             fmi_version=model.fmi_version,
             inputs=tuple(model.inputs),
-            outputs=policy.published_outputs(model.outputs, rules),
-            parameters=policy.published_parameters(model.parameters, rules),
+            outputs=tuple(model.outputs),
+            parameters=tuple(model.parameters),
             version=model.version,
             description=model.description,
             timing=model.timing,
             scouts=chosen(config.scouts, name),
             exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
             repeatable=prepared.repeatable,
-            customers=rules.customers,
         )
-        shared_seats = policy.least(rules.seats, rules.instances)
-        seats = policy.least(shared_seats, rules.host_seats)
+        interface = narrowed(interface, rules.terms)
+        shared_seats = least(rules.seats, rules.instances)
+        seats = least(shared_seats, rules.host_seats)
         return Offered(interface, prepared.step_cost_s, prepared.memory_bytes, current, seats, shared_seats)
 
     def _in_background(

@@ -5,7 +5,7 @@ ANSWER_CPU_S = 0.0002  # about what the agent and a worker spend on one exchange
 
 class Meter:
     def __init__(self, scout_cores: float | None) -> None:
-        self._scout_cores = scout_cores
+        self._scout_cores: float | None = None
         self.step_cpu_s = 0.0
         self.scout_cpu_s = 0.0
         self.busy_cores = 0.0
@@ -13,10 +13,15 @@ class Meter:
         self.starved_s = 0.0  # since the last tick
         self.slowdown = 1.0  # how many times more CPU time the same work takes than it did at best
         self.lag_s = 0.0
-        self.scout_share = 0.0 if scout_cores == 0 else 1.0  # of each window
+        self.scout_share = 1.0  # of each window
         self._answers, self._lags_s = 0, 0.0
         self._probe_s = self._best_probe_s = 0.0
         self._before = 0.0, 0.0
+        self.limit_scouts(scout_cores)
+
+    def limit_scouts(self, cores: float | None) -> None:
+        if cores != self._scout_cores:
+            self._scout_cores, self.scout_share = cores, 0.0 if cores == 0 else 1.0
 
     def note_answer(self, taken_s: float, cpu_s: float) -> None:
         self._answers += 1

@@ -1,38 +1,26 @@
-"""The owner's policy: what is published about a model, and what a message from the network may ask of it."""
+"""The owner's policy: what a message from the network may ask of a model."""
 
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from convoy.errors import Refused
-from convoy.host.config import Policy
+from convoy.host.config import Rules, least
 from convoy.scenario import form, limits, parameters
 from convoy.scenario.interface import Interface, Value, Variable
-from convoy.scenario.patterns import fits
 from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
 from convoy.scenario.wiring import mixes_enumeration
 from convoy.scenario.wording import quoted
 
 
-def published_parameters(variables: Sequence[Variable], policy: Policy) -> tuple[Variable, ...]:
-    """By default only the top level: exporters list every inner component's parameters, with their values."""
-    if policy.parameters is None:
-        return tuple(each for each in variables if "." not in each.name and each.type != "Binary")
-    return tuple(each for each in variables if fits(each.name, policy.parameters))
-
-
-def published_outputs(variables: Sequence[Variable], policy: Policy) -> tuple[Variable, ...]:
-    return tuple(each for each in variables if policy.outputs is None or fits(each.name, policy.outputs))
-
-
-def guarded(variable: Variable, policy: Policy) -> bool:
+def guarded(variable: Variable, policy: Rules) -> bool:
     """Whether the variable is text whose values must not name a file elsewhere."""
-    return variable.type == "String" and not fits(variable.name, policy.paths or ())
+    return variable.type == "String" and not policy.opens_path(variable.name)
 
 
-def _require_open(unit: UnitSpec, variable: Variable, policy: Policy) -> None:
+def _require_open(unit: UnitSpec, variable: Variable, policy: Rules) -> None:
     """No test can tell whether a model will take some of a Binary's bytes for a path."""
-    if variable.type == "Binary" and not fits(variable.name, policy.binaries or ()):
+    if variable.type == "Binary" and not policy.opens_binary(variable.name):
         raise Refused(
             f"{unit.name}: {quoted(variable.name)} is a Binary, and its owner has not listed it in `binaries`"
         )
@@ -42,12 +30,8 @@ def names_a_path(text: str) -> bool:
     return "/" in text or "\\" in text or text == ".."
 
 
-def least(*limits: int | None) -> int | None:
-    return min((limit for limit in limits if limit is not None), default=None)
-
-
 def over_quota(
-    spec: GroupSpec, policies: Mapping[str, Policy], running: Counter[str], of_customer: Counter[str]
+    spec: GroupSpec, policies: Mapping[str, Rules], running: Counter[str], of_customer: Counter[str]
 ) -> str | None:
     """Counts this host alone. `seats.Seats` counts the others too."""
     for model, count in Counter(unit.model for unit in spec.units).items():
@@ -60,7 +44,7 @@ def over_quota(
     return None
 
 
-def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[str, Policy]) -> None:
+def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[str, Rules]) -> None:
     """Refuses a spec that goes beyond what was published. `interfaces` is parallel to its units.
 
     The messages reach the customer, so they never tell an unpublished name from one that does not exist.
@@ -120,7 +104,7 @@ def _sound(feed: Feed, variable: Variable, spec: GroupSpec, outputs: Mapping[int
     )
 
 
-def _check_parameter(value: Value, variable: Variable, policy: Policy) -> None:
+def _check_parameter(value: Value, variable: Variable, policy: Rules) -> None:
     """The worker sets the value as it is, so it must already be what the broker's own check gives."""
     typed = parameters.typed(value, variable)
     if typed != value or type(typed) is not type(value):

@@ -9,6 +9,7 @@ from msgspec import Struct, field
 
 from convoy.errors import Refused, Unavailable
 from convoy.host.config import HostConfig
+from convoy.wire.terms import Shared
 
 STALE_S = 30.0
 
@@ -26,6 +27,8 @@ class Report(Struct, kw_only=True):
     models: list[str] = []
     problems: dict[str, str] = {}  # by model
     audit_problem: str | None = None  # it drains meanwhile
+    file_problem: str | None = None  # why a change to host.toml is not in force
+    shared: list[Shared] = []  # the terms of the supplier's other hosts
     written_at: float = field(default_factory=time.time)
 
 

@@ -8,10 +8,11 @@ least one about the other. Whose turn it is decides only who reaches.
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from convoy.host.config import HostConfig
+from convoy.host.config import HostConfig, Policy
 from convoy.host.shell import Shell
 from convoy.wire.seating import MOST_WAITING, Claim, Holding, Ledger, Quota, Tally
 from convoy.wire.stepping import Reserve
+from convoy.wire.terms import Terms
 
 _OUT_OF_REACH_S = 3.0  # a broker without a pulse for so long is not waited for
 
@@ -20,18 +21,31 @@ class Seats:
     def __init__(self, config: HostConfig, shell: Shell) -> None:
         self._config = config
         self._shell = shell
-        policies = (config.defaults, *config.policy.values())
-        self._in_force = any(each.seats is not None or each.instances is not None for each in policies)
         self._held: dict[str, tuple[Claim, int]] = {}  # by copy, with the first ledger that counts it
         self._waiting: dict[str, Claim] = {}
         self._ledger = Ledger(0, [], [], {})
         self._changed = False
         self._pulse_s: dict[str, float] = {}  # by connected broker
         self._tallies: dict[str, Tally] = {}
+        self._in_force = self._any_quota()
+
+    def _any_quota(self) -> bool:
+        config = self._config
+        others = (terms for each in config.elsewhere.values() for terms in each)
+        policies: list[Policy | Terms] = [config.defaults, *config.policy.values(), *others]
+        return any(each.seats is not None or each.instances is not None for each in policies)
+
+    def recount(self, holding: Iterable[Reserve], waiting: Iterable[Reserve]) -> None:
+        """After a change of policy. Copies that run count against a new quota, and keep their seats."""
+        self._in_force = self._in_force or self._any_quota()
+        for place in holding:
+            self.take(place)
+        for place in waiting:
+            self.wait(place)
 
     def _quota(self, model: str) -> Quota:
-        policy = self._config.policy_of(model)
-        return Quota(policy.seats, policy.instances)
+        rules = self._config.rules_of(model)
+        return Quota(rules.seats, rules.instances)
 
     def _claim(self, place: Reserve) -> Claim | None:
         if not self._in_force:

@@ -27,10 +27,11 @@ from convoy.host.audit import Audit
 from convoy.host.config import HostConfig
 from convoy.host.library import Library
 from convoy.host.processes import Nursery, Process
+from convoy.host.rulebook import Rulebook
 from convoy.host.shell import Transferred, WorkerEvents
 from convoy.host.snapshots import Snapshots
 from convoy.vault.access import discard, in_thread
-from convoy.wire.hosting import Brokers, Message
+from convoy.wire.hosting import Brokers, Elsewhere, Message
 from convoy.wire.identity import Credentials
 from convoy.wire.link import Dialer, Link, Route
 from convoy.wire.stepping import Guess, Inputs, Outputs, ToHost
@@ -42,7 +43,9 @@ _PROBE_SIZE = 10_000  # about 0.1 ms of work
 
 
 class Service:
-    def __init__(self, config: HostConfig) -> None:
+    def __init__(self, config: HostConfig, path: Path | None = None) -> None:
+        """`path` is the file that `config` came from, whose policy it follows."""
+        self._path = path
         self._config = config
         self._loop = asyncio.get_running_loop()
         self._credentials = Credentials.load(config.credentials)
@@ -50,8 +53,10 @@ class Service:
         self._audit = Audit(config)
         self._nursery = Nursery(self._work, self._audit.written)
         self._snapshots = Snapshots(config)
-        self._library = Library(config, lambda: self._agent.offer())
+        self._library = Library(config, lambda: self._rulebook.offer())
         self._agent = Agent(config, self._library, self)
+        self._rulebook = Rulebook(self._agent)
+        self._ungreeted: set[str] = set()
         self._dialers: dict[str, Dialer] = {}
         self._links: dict[str, Link] = {}
         self._brokers_version = -1
@@ -124,12 +129,19 @@ class Service:
     # What the links tell it.
 
     def connected(self, link: Link) -> None:
+        """Nothing is offered until the broker has spoken, as it begins with the other hosts' terms."""
+        self._agent.disconnected(link.peer.name)
         self._links[link.peer.name] = link
-        self._agent.connected(link.peer.name)
+        self._ungreeted.add(link.peer.name)
 
     def received(self, link: Link, message: ToHost) -> None:
         if self._links.get(link.peer.name) is not link:
             return
+        if type(message) is Elsewhere:
+            self._rulebook.hear(link.peer.name, message, self._links)
+        if link.peer.name in self._ungreeted:
+            self._ungreeted.remove(link.peer.name)
+            self._agent.connected(link.peer.name)
         self._agent.receive(link.peer.name, message)
         if isinstance(message, Inputs | Guess):
             return
@@ -159,7 +171,7 @@ class Service:
             await self._read_drain_order()
             self._dial(self._config.brokers)
             gc.freeze()
-            await asyncio.gather(self._beat(), self._do_chores(), self._watch_models())
+            await asyncio.gather(self._beat(), self._do_chores(), self._watch_models(), self._watch_policy())
         finally:
             for dialer in self._dialers.values():
                 dialer.stop()
@@ -196,6 +208,10 @@ class Service:
             await asyncio.to_thread(self._write, self._report(), list(self._nursery.processes.values()))
             await asyncio.sleep(_CHORES_S)
 
+    async def _watch_policy(self) -> None:
+        if self._path:
+            await self._rulebook.follow(self._path)
+
     async def _watch_models(self) -> None:
         while True:
             await asyncio.sleep(_CHORES_S)
@@ -225,6 +241,8 @@ class Service:
             models=sorted(offered.interface.name for offered in self._library.offers() if offered.current),
             problems=dict(self._library.problems),
             audit_problem=self._audit.problem,
+            file_problem=self._rulebook.problem,
+            shared=self._rulebook.shared,
         )
 
 
@@ -235,7 +253,7 @@ def _forbid_core_dumps() -> None:
         Path("/proc/self/coredump_filter").write_text("0")  # the limit does not hold for a piped dump
 
 
-def serve(config: HostConfig) -> None:
+def serve(config: HostConfig, path: Path) -> None:
     """Runs until SIGTERM or SIGINT."""
     config.data.mkdir(mode=0o700, parents=True, exist_ok=True)
     if not config.core_dumps:
@@ -244,7 +262,7 @@ def serve(config: HostConfig) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # two for each worker
 
     async def main() -> None:
-        task = asyncio.create_task(Service(config).run())
+        task = asyncio.create_task(Service(config, path).run())
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, task.cancel)
         with suppress(asyncio.CancelledError):

@@ -51,7 +51,6 @@ class Tenant:
         self.master: str | None = master
         self.epoch = place.epoch
         config, names = agent.config, [unit.model for unit in place.spec.units]
-        self._may_scout = all(chosen(config.scouts, name) for name in names)
         self.has_snapshots = start.snapshots and all(chosen(config.exact_state, name) for name in names)
         self._worker = shell.start_worker(self)
         self._dues = Dues(agent.meter)
@@ -105,8 +104,9 @@ class Tenant:
         elif type(message) is Guess and message.count:
             self._guessed_s = self._shell.now_s()
             message.share = share = self._agent.meter.scout_share
-            if not self._may_scout or share * message.count < min(message.count / 2, _LEAST_WINDOW_STEPS):
-                off = "the CPU that it allows scouts is used up" if self._may_scout else "not switched on"
+            allowed = all(self._agent.config.may_scout(unit.model) for unit in self.place.spec.units)
+            if not allowed or share * message.count < min(message.count / 2, _LEAST_WINDOW_STEPS):
+                off = "the CPU that it allows scouts is used up" if allowed else "not switched on"
                 self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off))
                 return
         elif type(message) is Guess:

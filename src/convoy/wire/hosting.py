@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from convoy.scenario.interface import Interface
+from convoy.wire.terms import Shared, Statement
 
 # Hosts are other companies' machines, and masters compute with their figures. The decoder enforces these
 # bounds, which also keep NaN out, and a figure beyond them closes the link.
@@ -29,11 +30,19 @@ class Offered(Struct):
 
 
 class Offer(Message):
-    """Host to broker: first on every connection, and again when its models change."""
+    """Host to broker: first on every connection, and again when its models or terms change."""
 
     models: list[Offered]
     cores: Annotated[float, Meta(ge=1e-6, le=1e12)]
     memory_bytes: int
+    statement: Statement | None = None  # None: what it stated last still stands
+
+
+class Elsewhere(Message):
+    """Broker to host: first on every connection, and again on a change. Its other hosts' terms."""
+
+    shared: list[Shared]
+    own: Statement | None  # the newest that the broker knows of this host
 
 
 class Load(Message):

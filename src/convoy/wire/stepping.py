@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 from xxhash import xxh3_64_intdigest
 
 from convoy.scenario.plan import GroupSpec
-from convoy.wire.hosting import Amount, Brokers, Count, Load, Message, Offer, Pulse, Remark
+from convoy.wire.hosting import Amount, Brokers, Count, Elsewhere, Load, Message, Offer, Pulse, Remark
 from convoy.wire.seating import Ledger, Tally
 
 SNAPSHOT_MARGIN_STEPS = 64
@@ -204,6 +204,19 @@ class Strays(Message):
     runs: Annotated[dict[str, str], Meta(max_length=20_000)]  # copy: run
 
 
-ToHost = Pulse | Brokers | Tally | Reserve | Start | Exchange | Attach | Inputs | Guess | Detach | Release
+ToHost = (
+    Pulse
+    | Brokers
+    | Elsewhere
+    | Tally
+    | Reserve
+    | Start
+    | Exchange
+    | Attach
+    | Inputs
+    | Guess
+    | Detach
+    | Release
+)
 FromCopy = Reserved | Declined | Reading | Attached | Outputs | Scouted | Failed | Lost | Outlook
 FromHost = Offer | Load | Ledger | Strays | FromCopy

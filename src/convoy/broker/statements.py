@@ -1,0 +1,91 @@
+"""The terms that hosts have stated: the newest of what this broker has heard and the directory holds."""
+
+from collections.abc import Callable, Iterator
+
+from convoy.broker.directory import Directory, Stated
+from convoy.wire.hosting import Elsewhere, Message
+from convoy.wire.terms import Shared, Statement, Terms
+
+_NAMED_HOSTS = 6  # of those that share the same terms
+
+Holders = dict[tuple[str, Terms], list[str]]  # by model and terms: the hosts that state them
+
+
+class Statements:
+    def __init__(self, directory: Directory) -> None:
+        self._directory = directory
+        self._heard: dict[str, dict[str, Statement]] = {}  # by supplier and host; it outlasts the link
+        self._told: dict[str, dict[str, Elsewhere]] = {}  # likewise, for hosts that have a link
+        self._holders: dict[str, Holders] = {}  # by supplier, until something changes
+        self._untold: set[str] = set()  # suppliers whose hosts may have news coming
+        self._version = directory.statements_version
+
+    def hear(self, supplier: str, host: str, statement: Statement) -> None:
+        known = self._known(supplier, host)
+        if known is None or statement.revision > known.revision:
+            self._heard.setdefault(supplier, {})[host] = statement
+            self._holders.pop(supplier, None)
+            self._untold.add(supplier)
+
+    def _known(self, supplier: str, host: str) -> Statement | None:
+        tables = self._directory.statements, self._heard
+        found = [table[supplier][host] for table in tables if host in table.get(supplier, ())]
+        return max(found, key=lambda statement: statement.revision, default=None)
+
+    def _follow_directory(self) -> None:
+        if self._version != self._directory.statements_version:
+            self._version = self._directory.statements_version
+            self._holders.clear()
+            self._untold.update(self._told)
+
+    def _holders_of(self, supplier: str) -> Holders:
+        self._follow_directory()
+        if supplier not in self._holders:
+            holders = self._holders[supplier] = {}
+            for host in sorted(
+                {*self._directory.statements.get(supplier, ()), *self._heard.get(supplier, ())}
+            ):
+                statement = self._known(supplier, host)
+                for key in statement.terms.items() if statement else ():
+                    holders.setdefault(key, []).append(host)
+        return self._holders[supplier]
+
+    def terms(self, supplier: str) -> dict[str, list[Terms]]:
+        """By model, all the different terms that the supplier's hosts state, whether they are up or not."""
+        terms: dict[str, list[Terms]] = {}
+        for model, each in self._holders_of(supplier):
+            terms.setdefault(model, []).append(each)
+        return terms
+
+    def news(self) -> Iterator[Stated]:
+        """What the directory lacks."""
+        for supplier, hosts in self._heard.items():
+            recorded = self._directory.statements.get(supplier, {})
+            for host, statement in hosts.items():
+                if host not in recorded or statement.revision > recorded[host].revision:
+                    yield Stated(supplier, host, statement)
+
+    def greet(self, supplier: str, host: str) -> Elsewhere:
+        """The first message on a host's link."""
+        message = self._told.setdefault(supplier, {})[host] = self._elsewhere(supplier, host)
+        return message
+
+    def part(self, supplier: str, host: str) -> None:
+        self._told.get(supplier, {}).pop(host, None)
+
+    def tell(self, send: Callable[[str, Message], None]) -> None:
+        """Tells the hosts that have a link what has changed for them."""
+        self._follow_directory()
+        for supplier in sorted(self._untold):
+            for host, before in list(self._told.get(supplier, {}).items()):
+                if (message := self.greet(supplier, host)) != before:
+                    send(host, message)
+        self._untold.clear()
+
+    def _elsewhere(self, supplier: str, host: str) -> Elsewhere:
+        shared = [
+            Shared(model, terms, others)
+            for (model, terms), hosts in self._holders_of(supplier).items()
+            if (others := tuple(name for name in hosts[:_NAMED_HOSTS] if name != host))
+        ]
+        return Elsewhere(shared, self._known(supplier, host))

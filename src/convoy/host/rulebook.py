@@ -1,0 +1,146 @@
+"""Keeps a running host's policy up to date with its file, and with what its supplier's other hosts state."""
+
+import asyncio
+import logging
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from msgspec import structs
+
+from convoy.errors import Refused
+from convoy.host import config as host_file
+from convoy.host.agent import Agent
+from convoy.host.config import HostConfig
+from convoy.scenario.wording import listed
+from convoy.vault.access import in_thread
+from convoy.wire.hosting import Elsewhere
+from convoy.wire.terms import Shared, Statement, Terms
+
+logger = logging.getLogger(__name__)
+
+LIVE_KEYS = ("defaults", "policy", "scouts", "scout_cores", "exact_state")
+_POLL_S = 0.5
+
+
+def by_model(shared: Iterable[Shared]) -> dict[str, frozenset[Terms]]:
+    terms: dict[str, set[Terms]] = {}
+    for each in shared:
+        terms.setdefault(each.model, set()).add(each.terms)
+    return {model: frozenset(each) for model, each in terms.items()}
+
+
+def disagreements(config: HostConfig, model: str, shared: Iterable[Shared]) -> Iterator[str]:
+    """A sentence for each way in which other hosts' terms for the model differ from this host's."""
+    own = config.terms_of(model)
+    hosts: dict[Terms, set[str]] = {}
+    for each in shared:
+        if each.model == model and each.terms != own:
+            hosts.setdefault(each.terms, set()).update(each.hosts)
+    for terms, names in hosts.items():
+        keys = [
+            f"{key} is {_shown(getattr(own, key))} here and {_shown(value)} there"
+            for key, value in structs.asdict(terms).items()
+            if value != getattr(own, key)
+        ]
+        yield f"its policy differs on {listed(sorted(names))}: {'; '.join(keys)}"
+
+
+def _shown(value: object) -> str:
+    if isinstance(value, tuple):
+        return f"[{listed(value)}]"
+    return "not set" if value is None else str(value).lower()
+
+
+class Rulebook:
+    """It changes the agent's `config` in place, so all who hold that see the policy in force."""
+
+    def __init__(self, agent: Agent) -> None:
+        self.problem: str | None = None  # why the file, or part of it, is not in force
+        self._agent = agent
+        self._config = agent.config
+        self._heard: dict[str, list[Shared]] = {}  # by broker
+        self._revision = 0
+        self._differences: set[str] = set()
+
+    @property
+    def shared(self) -> list[Shared]:
+        """What any broker says counts, so one that lags or lies cannot lift another host's limit."""
+        return list(dict.fromkeys(each for heard in self._heard.values() for each in heard))
+
+    def offer(self) -> None:
+        """Tells the brokers of this host's models and terms."""
+        self._restate()
+        self._agent.offer()
+
+    def _restate(self) -> bool:
+        """True if the brokers must be told. A host that cannot read its folder leaves its terms standing."""
+        held, before = self._agent.library.held(), self._agent.statement
+        if held is None:
+            return False
+        terms = {model: self._config.terms_of(model) for model in sorted(held | self._config.policy.keys())}
+        if before is None or before.terms != terms:
+            self._revision += 1
+            self._agent.statement = Statement(self._revision, terms)
+        shared = self.shared
+        differences = {f"{m}: {text}" for m in held for text in disagreements(self._config, m, shared)}
+        for text in sorted(differences - self._differences):
+            logger.warning("%s. The stricter holds", text)
+        self._differences = differences
+        return self._agent.statement is not before
+
+    def hear(self, broker: str, message: Elsewhere, connected: Iterable[str]) -> None:
+        self._heard = {name: self._heard[name] for name in connected if name in self._heard}
+        self._heard[broker] = message.shared
+        known, own = message.own, self._agent.statement
+        if known:  # it may be from an earlier life of this host, which the next statement must go past
+            self._revision = max(self._revision, known.revision)
+            if own and known.revision >= own.revision and known.terms != own.terms:
+                self._agent.statement = None
+        elsewhere = by_model(self.shared)
+        if elsewhere != self._config.elsewhere:
+            self._put_in_force(self._config, elsewhere)
+        elif self._restate():
+            self._agent.offer()
+
+    def _put_in_force(self, wanted: HostConfig, elsewhere: dict[str, frozenset[Terms]]) -> None:
+        before = structs.replace(self._config)
+        before.elsewhere = self._config.elsewhere
+        for key in LIVE_KEYS:
+            setattr(self._config, key, getattr(wanted, key))
+        self._config.elsewhere = elsewhere
+        self._agent.library.apply_policy()
+        self.offer()
+        self._agent.policy_changed(before)
+
+    async def follow(self, path: Path) -> None:
+        """A file that is half written may be valid, and laxer. So it counts once it is read twice alike."""
+        last: HostConfig | str = ""
+        while True:
+            await asyncio.sleep(_POLL_S)
+            found = await in_thread(lambda: _read(path))
+            if found == last:
+                self._take(found)
+            last = found
+            if self._restate():  # files may have come or gone that are not on offer
+                self._agent.offer()
+
+    def _take(self, found: HostConfig | str) -> None:
+        if isinstance(found, str):
+            problem: str | None = f"{found}. The policy from before this change still holds"
+        else:
+            changed = [k for k in found.__struct_fields__ if getattr(found, k) != getattr(self._config, k)]
+            if set(changed) & set(LIVE_KEYS):
+                logger.info("the policy has changed")
+                self._put_in_force(found, self._config.elsewhere)
+            waiting = [key for key in changed if key not in LIVE_KEYS]
+            problem = f"restart the agent for the change to {listed(waiting)}" if waiting else None
+        if problem and problem != self.problem:
+            logger.error("%s", problem)
+        self.problem = problem
+
+
+def _read(path: Path) -> HostConfig | str:
+    try:
+        return host_file.load(path)
+    except Refused as error:
+        return str(error)

@@ -1,0 +1,69 @@
+"""The terms on which a supplier's hosts offer a model. Where they differ, every host's limits hold.
+
+Hosts cannot reach each other. So each states its terms with its offer, the directory keeps them for the
+time that the host is down, and brokers pass them on. Another host's terms can only narrow a host's own.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import Annotated
+
+from msgspec import Meta, Struct, structs
+
+from convoy.scenario.interface import Interface, Variable
+from convoy.scenario.patterns import fits
+
+EVERYONE = "*"
+
+Names = tuple[str, ...]
+Number = Annotated[int, Meta(ge=0, le=1 << 52)]
+
+
+class Terms(Struct, frozen=True, omit_defaults=True):
+    """One host's, for one model. They are stored, so a field may be added but never changed or removed."""
+
+    customers: Names = ()
+    parameters: Names | None = None  # None: the top level
+    outputs: Names = ("*",)
+    paths: Names = ()
+    binaries: Names = ()
+    seats: Number | None = None
+    instances: Number | None = None
+    scouts: bool = False
+
+    def publishes(self, parameter: Variable) -> bool:
+        """By default only the top level: exporters list every inner component's parameters, with values."""
+        if self.parameters is None:
+            return "." not in parameter.name and parameter.type != "Binary"
+        return fits(parameter.name, self.parameters)
+
+
+class Statement(Struct, frozen=True):
+    """A host's terms for every model that it holds or names. The highest `revision` is the newest."""
+
+    revision: Number
+    terms: dict[str, Terms]
+
+
+class Shared(Struct, frozen=True):
+    """Terms for a model, and some of the hosts that state them."""
+
+    model: str
+    terms: Terms
+    hosts: Names
+
+
+def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
+    """What is left of the interface once all the terms hold."""
+    return structs.replace(
+        interface,
+        customers=_in_all([interface.customers, *(each.customers for each in terms)]),
+        parameters=tuple(v for v in interface.parameters if all(each.publishes(v) for each in terms)),
+        outputs=tuple(v for v in interface.outputs if all(fits(v.name, each.outputs) for each in terms)),
+        scouts=interface.scouts and all(each.scouts for each in terms),
+    )
+
+
+def _in_all(lists: Iterable[Names | None]) -> Names | None:
+    """The customers that every list admits. None is everyone."""
+    limited = [set(names) for names in lists if names is not None and EVERYONE not in names]
+    return tuple(sorted(set.intersection(*limited))) if limited else None
