@@ -266,3 +266,14 @@ def test_calls_out_of_order_are_errors_and_harm_nothing(bench):
     group.close()
     with pytest.raises(RuntimeError):
         take(group, [1.0])
+
+
+@pytest.mark.parametrize(("kind", "code"), [("Float64", "<d"), ("Float32", "<f4x")])
+def test_a_connection_inside_a_group_is_converted_and_then_rounded(bench, kind, code):
+    model, output = bench.model("echo", 3), [f"{kind}_out"]
+    rounded = Feed(f"{kind}_in", 0, inside=True, conversion=(3.0, 0.0), resolution=0.1)
+    group = started(
+        bench.group(unit(model, "a", [Feed(f"{kind}_in", 0)], output), unit(model, "b", [rounded], output))
+    )
+    sent = struct.pack(code, 0.123)
+    assert group.advance(sent * 2, 2, 1)[1][16:] == sent + struct.pack(code, 4 * 0.1)

@@ -39,6 +39,7 @@ def random_scenario(rng: random.Random) -> Scenario:
             sample_steps=rng.choice([1, 1, 3]),
             factor=rng.choice([None, None, 0.1]),
             offset=rng.choice([None, None, 7.0]),
+            resolution=rng.choice([None, None, 8.0, 1000.0]),
         )
         for name in names
         for variable in VARIABLES
@@ -61,6 +62,11 @@ def outputs(name: str, step: int, inputs: dict[str, list[float]]) -> dict[str, l
     }
 
 
+def finished(x, factor, offset, resolution):
+    x = factor * x + offset
+    return round(x / resolution) * resolution if resolution else x
+
+
 def plain_loop(scenario: Scenario) -> list[dict[str, list[float]]]:
     rows = []
     for k in range(STEPS + 1):
@@ -68,7 +74,9 @@ def plain_loop(scenario: Scenario) -> list[dict[str, list[float]]]:
         for each in scenario.connections if k else ():
             value = rows[max(k - each.delay_steps, 0) // each.sample_steps * each.sample_steps][each.source]
             name, variable = each.target.split(".", 1)
-            inputs[name][variable] = [(each.factor or 1.0) * x + (each.offset or 0.0) for x in value]
+            inputs[name][variable] = [
+                finished(x, each.factor or 1.0, each.offset or 0.0, each.resolution) for x in value
+            ]
         row = {f"{n}.{v}": value for n in scenario.units for v, value in outputs(n, k, inputs[n]).items()}
         rows.append(row | {f"table.{column}": [values[k]] for column, values in TABLE.items()})
     return rows
@@ -85,7 +93,9 @@ def by_plan(plan) -> list[list[float]]:
         ]
 
     def step(index, group, k):
-        input_row = [read(source.producer, source, k) for source in group.sources] if k else []
+        input_row = [
+            finished(read(s.producer, s, k), s.factor, s.offset, s.resolution) for s in group.sources if k
+        ]
         row = []
         for unit in group.spec.units:
             inputs = {}
@@ -93,7 +103,7 @@ def by_plan(plan) -> list[list[float]]:
                 cells = range(VARIABLES[feed.variable])
                 value = [read(index, feed, k, i) if feed.inside else input_row[feed.cell + i] for i in cells]
                 factor, offset = feed.conversion or (1.0, 0.0)
-                inputs[feed.variable] = [factor * x + offset for x in value]
+                inputs[feed.variable] = [finished(x, factor, offset, feed.resolution) for x in value]
             row += [x for variable in unit.outputs for x in outputs(unit.name, k, inputs)[variable]]
         assert len(row) == group.spec.output_cells and len(group.sources) == group.spec.input_cells
         rows[index].append(row)

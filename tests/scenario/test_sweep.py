@@ -157,3 +157,33 @@ def test_names_that_differ_only_in_signs_are_told_apart(folder):
     names = [plan.name.removeprefix("night-") for plan in plans(folder, vehicle(CASES))]
     assert names[:4] == ["SOC-lt-20", "SOC-gt-20", "SOC-20", "T-0"]
     assert len(set(names)) == 6 and names[4].startswith("a-b-")
+
+
+WIRED = wire("pack.voltage", "inverter.dc_voltage") + wire("pack.count", "inverter.count", "factor = 1")
+
+
+def test_resolutions_are_set_by_pattern_and_can_be_swept(folder):
+    own = wire("inverter.current", "pack.current", "resolution = 2")
+    (folder / "van.toml").write_text(vehicle(WIRED + own))
+    assert [c.resolution for c in plans(folder, vehicle(WIRED + own))[0].connections] == [None, None, 2]
+    batch = plans(
+        folder, 'base = "van.toml"\nresolutions."*" = 9\nsweep.grid.resolutions."*.dc_*" = [0.1, 1]'
+    )
+    assert [(plan.name, *(c.resolution for c in plan.connections)) for plan in batch] == [
+        ("night_resolution=0.1", 0.1, None, 2),
+        ("night_resolution=1", 1, None, 2),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("rest", "message"),
+    [
+        ("resolution = 1", "inverter.count is Int64, and only a floating-point input can have a resolution"),
+        ("resolution = 0", "connection 2: resolution: must be a finite number above 0"),
+        ("resolution = nan", "must be a finite number above 0"),
+        ('[resolutions]\n"*" = true', 'resolutions: "*": must be a finite number above 0'),
+        ("[resolutions]\ninverter.count = 1", 'no connected floating-point input fits "inverter.count"'),
+    ],
+)
+def test_a_bad_resolution_is_refused(folder, rest, message):
+    assert message in refusal(folder, vehicle(WIRED + rest))

@@ -1,9 +1,10 @@
 """What a scenario means, as a plain loop over FMPy calls, written from docs/scenarios.md.
 
-It knows numeric and Boolean scalars, parameters without units, `delay_steps`, `sample_steps`, `factor` and
-`offset`. `read` turns anything else away.
+It knows numeric and Boolean scalars, parameters without units, `delay_steps`, `sample_steps`, `factor`,
+`offset` and resolutions. `read` turns anything else away.
 """
 
+import fnmatch
 import re
 import tempfile
 import tomllib
@@ -17,9 +18,9 @@ from convoy.checker.instance import Instance
 Columns = dict[str, np.typing.NDArray[Any]]
 
 _KEYS = {
-    "scenario": {"step", "stop", "units", "connections"},
+    "scenario": {"step", "stop", "units", "connections", "resolutions"},
     "unit": {"model", "parameters"},
-    "connection": {"from", "to", "delay_steps", "sample_steps", "factor", "offset"},
+    "connection": {"from", "to", "delay_steps", "sample_steps", "factor", "offset", "resolution"},
 }
 _DTYPES = {"Real": "float64", "Integer": "int32", "Boolean": "bool", "Enumeration": "int64"}
 
@@ -33,6 +34,8 @@ def read(path: Path) -> dict[str, Any]:
             raise ValueError(f"{path}: the checker does not know the {kind} key {unknown[0]}")
     if any(not isinstance(v, int | float) for unit in units for v in unit.get("parameters", {}).values()):
         raise ValueError(f"{path}: the checker knows only plain numbers as parameters")
+    if any(isinstance(value, dict) for value in scenario.get("resolutions", {}).values()):
+        raise ValueError(f"{path}: the checker knows only quoted patterns in [resolutions]")
     return scenario
 
 
@@ -53,6 +56,10 @@ def run(path: Path, models: Path, count: int) -> Columns:
         wires = []
         for wire in scenario.get("connections", []):
             name, _, variable = wire["to"].partition(".")
+            if units[name].variables[variable].type in ("Real", "Float64", "Float32"):
+                for pattern, resolution in reversed(scenario.get("resolutions", {}).items()):
+                    if fnmatch.fnmatchcase(wire["to"], pattern.replace("[", "[[]")):
+                        wire.setdefault("resolution", resolution)
             wires.append((wire, list(outputs).index(wire["from"]), name, variable))
 
         def read_row() -> list[Any]:
@@ -65,6 +72,8 @@ def run(path: Path, models: Path, count: int) -> Columns:
                 value = rows[max(k - wire.get("delay_steps", 1), 0) // period * period][column]
                 if "factor" in wire or "offset" in wire:
                     value = wire.get("factor", 1.0) * value + wire.get("offset", 0.0)
+                if "resolution" in wire:
+                    value = float(np.rint(value / wire["resolution"])) * wire["resolution"] + 0.0
                 inputs[name][variable] = value
             for name, unit in units.items():
                 unit.set_inputs(inputs[name])

@@ -48,6 +48,7 @@ class Loop:
         converts: bool,
         factor: float,
         offset: float,
+        resolution: float,
         /,
     ) -> None: ...
     def assign(self, unit: int, batch: Batch, row: bytes, repeats: bool, /) -> None:

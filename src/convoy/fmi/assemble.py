@@ -94,7 +94,7 @@ def _add_feeds(loop: Loop, unit: UnitSpec, model: Model, inputs: list[Placed]) -
         factor, offset = feed.conversion or (1.0, 0.0)
         loop.add_feed(
             feed.inside, feed.cell, cell, variable.cells, feed.delay_steps, feed.sample_steps,
-            kind, feed.conversion is not None, factor, offset,
+            kind, bool(feed.conversion or feed.resolution), factor, offset, feed.resolution or 0.0,
         )  # fmt: skip
 
 

@@ -34,6 +34,7 @@ class _Wire(NamedTuple):
     delay_steps: int
     sample_steps: int
     conversion: tuple[float, float] | None
+    resolution: float | None
     narrow: bool  # a Float32
 
 
@@ -74,10 +75,13 @@ def _instantiate(
                 feeds.append(Feed(feed.variable, len(wires) - first))
                 for cell in range(feed.cell, feed.cell + variable.cells):
                     where = start + cell, feed.delay_steps, feed.sample_steps
+                    conversion, resolution = feed.conversion, feed.resolution
                     if not feed.inside:
                         source = group.sources[cell]
                         where = starts[source.producer] + source.cell, source.delay_steps, source.sample_steps
-                    wires.append(_Wire(*where, feed.conversion, variable.type == "Float32"))
+                        if source.resolution:
+                            conversion, resolution = (source.factor, source.offset), source.resolution
+                    wires.append(_Wire(*where, conversion, resolution, variable.type == "Float32"))
             output_cells = sum(variable.cells for variable in model.outputs if variable.name in unit.outputs)
             spec = GroupSpec(
                 plan.step_s, (replace(unit, feeds=tuple(feeds)),), len(wires) - first, output_cells
@@ -103,7 +107,9 @@ class _Wiring:
         self._width = plan.row_cells + sum(len(table.columns) for table in plan.tables)
         self._rows = memoryview(bytearray(self._depth * self._width * CELL_BYTES))
         self._flat: Cells = np.frombuffer(self._rows, np.uint64)
-        self._converted = [(index, wire) for index, wire in enumerate(wires) if wire.conversion]
+        self._converted = [
+            (index, wire) for index, wire in enumerate(wires) if wire.conversion or wire.resolution
+        ]
         self.block_steps = max(BLOCK_BYTES // (CELL_BYTES * max(self._width, len(wires), 1)), 1)
 
     def prepare(self, first_step: int, count: int) -> Iterator[tuple[NDArray[np.int64], bytes]]:
@@ -126,7 +132,10 @@ class _Wiring:
             factor, offset = wire.conversion or (1.0, 0.0)
             value = cells[index : index + 1].view(np.float32 if wire.narrow else np.float64)
             with np.errstate(over="ignore"):
-                value[0] = factor * float(value[0]) + offset
+                wide = factor * float(value[0]) + offset
+                value[0] = (
+                    np.rint(wide / wire.resolution) * wire.resolution + 0.0 if wire.resolution else wide
+                )
         return cells.tobytes()
 
 

@@ -35,6 +35,7 @@ class Wire(Struct, frozen=True, omit_defaults=True):
     convert: bool = False
     factor: float | None = None
     offset: float | None = None
+    resolution: float | None = None
 
 
 class Series(Struct, frozen=True):
@@ -59,6 +60,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     tables: dict[str, Series] = {}
     keep: tuple[str, ...] | None = None  # None keeps every output
     rules: Rules | None = None
+    resolutions: dict[str, float] = {}  # by a pattern for UNIT.INPUT
 
 
 @contextmanager

@@ -35,6 +35,7 @@ class _VehicleFile(Struct):
     tables: dict[str, TableEntry] = {}
     constants: dict[str, Any] = {}
     keep: tuple[str, ...] | None = None
+    resolutions: dict[str, Any] = {}
     sweep: SweepEntry | None = None
     checks: dict[str, Check] = {}
     figures: dict[str, Figure] = {}
@@ -43,9 +44,10 @@ class _VehicleFile(Struct):
 class _SweepFile(Struct):
     base: Path
     sweep: SweepEntry
-    step: float | None = None  # these three stand in for the base's
+    step: float | None = None  # these stand in for the base's
     stop: float | None = None
     keep: tuple[str, ...] | None = None
+    resolutions: dict[str, Any] = {}
     checks: dict[str, Check] = {}  # these two are added to the base's
     figures: dict[str, Figure] = {}
 
@@ -145,6 +147,8 @@ class _Vehicle:
         file = self._file
         times_s = {"step": file.step, "stop": file.stop}
         units, entries, constants = dict(self._units), dict(file.tables), dict(self.constants)
+        with at(f"{case.origin}: resolutions"):
+            resolutions = plain.flattened(file.resolutions)
         # Models come first, so that a case's own pin outlasts its change of model.
         for (kind, owner, parameter), value, spelled in sorted(
             case.settings, key=lambda setting: setting.key.kind != "model"
@@ -153,6 +157,8 @@ class _Vehicle:
                 times_s[kind] = value
             elif kind == "constant":
                 constants[parameter] = value
+            elif kind == "resolution":
+                resolutions[parameter] = value
             elif kind == "file":
                 entries[owner] = replace(entries[owner], file=value)
             elif kind == "version":
@@ -182,6 +188,9 @@ class _Vehicle:
                 tables,
                 file.keep,
                 self._rules or None,
+                resolutions={
+                    p: form.check_resolution(f"resolutions: {quoted(p)}", r) for p, r in resolutions.items()
+                },
             )
             form.check(scenario)
         return scenario

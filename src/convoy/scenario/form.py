@@ -76,7 +76,19 @@ def check(scenario: Scenario) -> int:
             _check_wire(wire)
         except Refused as error:
             raise placed(f"connection {number}", error) from None
+    for pattern, resolution in scenario.resolutions.items():
+        check_resolution(f"resolutions: {quoted(pattern)}", resolution)
     return steps
+
+
+def check_resolution(key: str, resolution: object) -> float:
+    if (
+        isinstance(resolution, bool)
+        or not isinstance(resolution, int | float)
+        or not 0 < resolution < math.inf
+    ):
+        raise Refused(f"{key}: must be a finite number above 0, not {quoted(resolution)}")
+    return float(resolution)
 
 
 def _check_wire(wire: Wire) -> None:
@@ -88,6 +100,8 @@ def _check_wire(wire: Wire) -> None:
             raise Refused(
                 f"{key}: must be at least 1 and at most {limits.HISTORY_CELLS:,}, not {quoted(count)}"
             )
+    if wire.resolution is not None:
+        check_resolution("resolution", wire.resolution)
     for key, number in (("factor", wire.factor), ("offset", wire.offset)):
         if number is not None and not math.isfinite(number):
             raise Refused(f"{key}: must be a finite number, not {number}")

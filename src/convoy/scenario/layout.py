@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from convoy.scenario import graph, limits
 from convoy.scenario.interface import Interface, Value
 from convoy.scenario.plan import Column, Feed, Group, GroupSpec, Source, Table, UnitSpec, plain_name
@@ -67,7 +69,7 @@ class Layout:
         self, index: int, stage: int, members: list[Member], step_s: float, output_cells: int
     ) -> Group:
         sources: list[Source] = []
-        input_cells: dict[tuple[str, int, int], int] = {}
+        input_cells: dict[tuple[str, Source], int] = {}
         units = []
         for name, interface, parameters in members:
             feeds = []
@@ -79,13 +81,21 @@ class Layout:
                 delay, sample = wire.delay_steps, wire.sample_steps
                 producer, cell = self._places[wire.source]
                 if producer == index:
-                    feeds.append(Feed(variable.name, cell, True, delay, sample, coupling.arithmetic))
+                    feeds.append(
+                        Feed(variable.name, cell, True, delay, sample, coupling.arithmetic, wire.resolution)
+                    )
                     continue
-                key = (wire.source, delay, sample)
+                source, conversion = Source(producer, cell, delay, sample), coupling.arithmetic
+                if wire.resolution is not None:
+                    factor, offset = conversion or (1.0, 0.0)
+                    narrow = variable.type == "Float32"
+                    source = Source(producer, cell, delay, sample, wire.resolution, factor, offset, narrow)
+                    conversion = None
+                key = (wire.source, source)
                 if key not in input_cells:
                     input_cells[key] = len(sources)
-                    sources.extend(Source(producer, cell + i, delay, sample) for i in range(variable.cells))
-                feeds.append(Feed(variable.name, input_cells[key], conversion=coupling.arithmetic))
+                    sources.extend(replace(source, cell=cell + i) for i in range(variable.cells))
+                feeds.append(Feed(variable.name, input_cells[key], conversion=conversion))
             pin = (interface.name, interface.sha256, interface.platform)
             outputs, namesakes = self._outputs[name], self._namesakes[name]
             units.append(UnitSpec(name, *pin, parameters, tuple(feeds), outputs, namesakes))

@@ -3,7 +3,7 @@
 import fnmatch
 import functools
 import re
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 from convoy.errors import Refused
 from convoy.scenario import limits
@@ -22,17 +22,24 @@ def _compiled(pattern: str) -> re.Pattern[str]:
 
 
 def select(patterns: Sequence[str], names: Collection[str]) -> set[str]:
-    """The names that fit any pattern. A pattern that fits none is refused, since it is likely a typo."""
-    known = set(names)
-    chosen = known.intersection(patterns)
-    others = [pattern for pattern in dict.fromkeys(patterns) if pattern not in known]
-    wildcards = sum("*" in pattern or "?" in pattern for pattern in others)
+    """The outputs' names that fit any pattern."""
+    return {name for _, fitting in select_each(patterns, names, "output") for name in fitting}
+
+
+def select_each(
+    patterns: Sequence[str], names: Collection[str], kind: str
+) -> Iterator[tuple[str, list[str]]]:
+    """Each pattern, and the names that fit it. One that fits none is refused, since it is likely a typo."""
+    known, distinct = set(names), dict.fromkeys(patterns)
+    wildcards = sum("*" in pattern or "?" in pattern for pattern in distinct if pattern not in known)
     limits.require(wildcards, limits.WILDCARD_PATTERNS, "patterns with wildcards")
-    limits.require(wildcards * len(known), limits.PATTERN_TRIES, "pairs of a wildcard pattern and an output")
-    for pattern in others:
+    limits.require(wildcards * len(known), limits.PATTERN_TRIES, "pairs of a wildcard pattern and a name")
+    for pattern in distinct:
+        if pattern in known:
+            yield pattern, [pattern]
+            continue
         limits.require(len(pattern), _LONGEST_PATTERN, "characters in a pattern")
         fitting = list(filter(_compiled(pattern).match, names))
         if not fitting:
-            raise Refused(f"no output fits {quoted(pattern)}{suggestion(pattern, names)}")
-        chosen.update(fitting)
-    return chosen
+            raise Refused(f"no {kind} fits {quoted(pattern)}{suggestion(pattern, names)}")
+        yield pattern, fitting

@@ -17,7 +17,8 @@ class Feed(Struct, frozen=True, omit_defaults=True):
 
     From outside the group, `cell` is its place in the group's input row, which the master has already
     delayed and sampled. From inside, `cell` is its place in the group's own output row, and the group
-    applies the delay and the sampling. Either way the group converts: `factor * x + offset`.
+    applies the delay and the sampling. Either way the group converts: `factor * x + offset`, then
+    rounds to `resolution`. But a value from outside that has a resolution arrives finished: see `Source`.
     """
 
     variable: str
@@ -26,6 +27,7 @@ class Feed(Struct, frozen=True, omit_defaults=True):
     delay_steps: int = 1
     sample_steps: int = 1
     conversion: tuple[float, float] | None = None  # factor, offset
+    resolution: float | None = None  # only inside
 
 
 class UnitSpec(Struct, frozen=True, omit_defaults=True):
@@ -60,13 +62,21 @@ class GroupSpec(Struct, frozen=True):
     output_cells: int
 
 
-class Source(Struct, frozen=True, array_like=True):
-    """One cell of a group's input row: for step k, row max(k - delay, 0) // sample * sample of a producer."""
+class Source(Struct, frozen=True, array_like=True, omit_defaults=True):
+    """One cell of a group's input row: for step k, row max(k - delay, 0) // sample * sample of a producer.
+
+    With a resolution, the master converts and rounds it, so that a guess which rounds alike is a match.
+    The fields after `producer` are those of a `Wiring` tap, in its order.
+    """
 
     producer: int  # a group's index; tables follow the groups
     cell: int
     delay_steps: int
     sample_steps: int
+    resolution: float = 0.0  # 0 for none, and then the rest does not apply
+    factor: float = 1.0
+    offset: float = 0.0
+    narrow: bool = False  # it is a Float32
 
 
 def last_fed_step(row: int, delay_steps: int, sample_steps: int) -> int:
@@ -109,7 +119,7 @@ class Column(Struct, frozen=True):
         return f"{self.unit}.{self.variable.name}"
 
 
-class Connection(Struct, frozen=True, array_like=True):
+class Connection(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A connection by name, for people. Stepping uses feeds and sources."""
 
     source: str  # UNIT.VARIABLE or TABLE.COLUMN
@@ -117,6 +127,7 @@ class Connection(Struct, frozen=True, array_like=True):
     delay_steps: int
     sample_steps: int
     conversion: tuple[float, float] | None = None  # factor, offset
+    resolution: float | None = None
 
 
 class Stated(Struct, frozen=True, omit_defaults=True):

@@ -48,4 +48,5 @@ def _wire(connection: Connection, convert: bool) -> Wire:
         convert=convert,
         factor=factor,
         offset=offset,
+        resolution=connection.resolution,
     )

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import checks, form, limits, parameters, patterns, timing, wiring
+from convoy.scenario import checks, form, limits, parameters, patterns, resolutions, timing, wiring
 from convoy.scenario.catalogue import Catalogue, Entry
 from convoy.scenario.definition import Scenario, Unit, at, placed
 from convoy.scenario.interface import Interface, Value, Variable
@@ -69,11 +69,21 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
     size_bytes = sum(parameters.size_bytes(value) for each in members for value in each.parameters.values())
     limits.require(size_bytes, limits.PARAMETER_BYTES, "bytes of parameters")
     couplings = wiring.couple(scenario, entries)
+    with at("resolutions"):
+        couplings = resolutions.applied(scenario.resolutions, couplings)
     tables = _tables(scenario, couplings, steps)
     layout = Layout(scenario.step_s, members, couplings, tables, _kept(scenario, members))
     connections = tuple(
-        Connection(wire.source, wire.target, wire.delay_steps, wire.sample_steps, coupling.conversion)
-        for wire, coupling in zip(scenario.connections, couplings.values(), strict=True)
+        Connection(
+            wire.source,
+            wire.target,
+            wire.delay_steps,
+            wire.sample_steps,
+            coupling.conversion,
+            wire.resolution,
+        )
+        for coupling in couplings.values()
+        for wire in [coupling.wire]
     )
     stated = Stated(
         tuple(wire.target for wire in scenario.connections if wire.convert),

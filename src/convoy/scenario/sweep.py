@@ -25,10 +25,11 @@ _NAME_HEADINGS = ("name", "case", "run")
 _IGNORED_HEADINGS = ("comment", "comments", "note", "notes", "remark", "remarks", "description")
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
 _SIGNS = {"<=": "le", ">=": "ge", "≤": "le", "≥": "ge", "<": "lt", ">": "gt", "=": "eq", "%": "pct"}
+_RESOLUTIONS = "resolutions"
 _TEXT_KINDS = ("model", "version", "file")
 _QUANTITY = re.compile(r"(.*\d)\s([^\s\d]\S*|1/\S+)")  # as a spreadsheet's number format writes it
 
-Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter"]
+Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter", "resolution"]
 
 
 class SweepEntry(Struct, frozen=True):
@@ -74,6 +75,8 @@ class Keys:
         if text in self._constants:
             return self._constants[text]
         owner, _, rest = text.partition(".")
+        if owner.casefold() == _RESOLUTIONS and _RESOLUTIONS not in self._folded and rest:
+            return Key("resolution", _RESOLUTIONS, rest)
         if owner not in self._units and owner not in self._tables:
             owner = self._folded.get(owner.casefold(), "")
         if owner in self._tables:
@@ -142,7 +145,10 @@ def _axes(grid: dict[str, Any], keys: Keys, path: Path) -> dict[Key, dict[str, S
         if len(set(map(repr, values))) < len(values):
             raise Refused(f"{quoted(text)}: lists a value twice")
         listed[key] = values
-    titles = {key: key.parameter or key.owner or key.kind for key in listed}
+    titles = {
+        key: key.kind if key.kind == "resolution" else key.parameter or key.owner or key.kind
+        for key in listed
+    }
     uses = Counter(titles.values())
     axes: dict[Key, dict[str, Setting]] = {}
     for key, values in listed.items():

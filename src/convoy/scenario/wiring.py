@@ -10,7 +10,7 @@ from convoy.scenario.definition import Scenario, Series, Wire, placed
 from convoy.scenario.interface import Variable
 from convoy.scenario.wording import listed, quoted, suggestion
 
-_FLOATS = ("Float64", "Float32")
+FLOATS = ("Float64", "Float32")
 
 
 class Coupling(NamedTuple):
@@ -26,7 +26,7 @@ class Coupling(NamedTuple):
     @property
     def arithmetic(self) -> tuple[float, float] | None:
         """What the host computes. On an integer, `factor = 1` only says that the units may differ."""
-        return self.conversion if self.input.type in _FLOATS else None
+        return self.conversion if self.input.type in FLOATS else None
 
 
 class _Column(NamedTuple):
@@ -96,6 +96,10 @@ def _couple(wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, _
         unit = _column_unit(wire, tables[producer][output_name], target)
         source = Variable(output_name, kind, unit=unit, items=target.items)
     _check_types(wire, source, target)
+    if wire.resolution is not None and target.type not in FLOATS:
+        raise Refused(
+            f"{wire.target} is {target.type}, and only a floating-point input can have a resolution"
+        )
     return Coupling(wire, producer, source, consumer, target, _conversion(wire, source, target))
 
 
@@ -151,7 +155,7 @@ def _conversion(wire: Wire, source: Variable, target: Variable) -> tuple[float, 
 
 
 def _for_floats(conversion: tuple[float, float], wire: Wire, target: Variable) -> tuple[float, float]:
-    if target.type in _FLOATS or conversion == (1.0, 0.0):
+    if target.type in FLOATS or conversion == (1.0, 0.0):
         return conversion
     raise Refused(f"{wire.target} is {target.type}, and only floating-point values can be converted")
 

@@ -23,9 +23,17 @@ class Rows:
         """Forget the rows before `first`, and those from `end` on."""
 
 class Wiring:
-    """Makes rows whose cells each tap a producer: (rows, cell, delay_steps, sample_steps)."""
+    """Makes rows whose cells each tap a producer: (rows, cell, delay_steps, sample_steps).
 
-    def __init__(self, taps: list[tuple[Rows, int, int, int]], /) -> None: ...
+    A tap may go on with (resolution, factor, offset, is a Float32). If its resolution is not 0, every call
+    works with the converted and rounded values.
+    """
+
+    def __init__(
+        self,
+        taps: list[tuple[Rows, int, int, int] | tuple[Rows, int, int, int, float, float, float, bool]],
+        /,
+    ) -> None: ...
     def gather(self, first: int, count: int, /) -> bytes:
         """The rows that these steps read. Past a producer's end, its last row is held."""
 

@@ -184,9 +184,9 @@ PyObject *add_feed(LoopObject *self, PyObject *args) {
     Py_ssize_t from, to, cells;
     long long delay, sample;
     int inside, type, converts;
-    double factor, offset;
-    if (!PyArg_ParseTuple(args, "pnnnLLipdd", &inside, &from, &to, &cells, &delay, &sample, &type, &converts, &factor,
-                          &offset) ||
+    double factor, offset, resolution;
+    if (!PyArg_ParseTuple(args, "pnnnLLipddd", &inside, &from, &to, &cells, &delay, &sample, &type, &converts, &factor,
+                          &offset, &resolution) ||
         !ready(self, ASSEMBLING))
         return NULL;
     if (!within(from, cells, inside ? loop->output_cells : loop->input_cells) || !within(to, cells, loop->staged_cells))
@@ -199,8 +199,9 @@ PyObject *add_feed(LoopObject *self, PyObject *args) {
     Feed *feeds = realloc(loop->feeds, (loop->feed_count + 1) * sizeof *feeds);
     if (!feeds) return PyErr_NoMemory();
     loop->feeds = feeds;
+    Conversion conversion = {factor, offset, resolution, type == FLOAT32};
     feeds[loop->feed_count++] =
-        (Feed){from, to, cells, inside, converts, type, factor, offset, delay, sample, loop->history_cells, depth};
+        (Feed){from, to, cells, inside, converts, conversion, delay, sample, loop->history_cells, depth};
     loop->history_cells += depth * cells;
     Py_RETURN_NONE;
 }

@@ -14,18 +14,6 @@ static Cell *ring_slot(Loop *loop, const Feed *feed, int64_t row) {
     return loop->history + feed->ring_cell + (size_t)(row / feed->sample_steps) % feed->ring_depth * feed->cells;
 }
 
-/* The build forbids fusing the product and the sum. A Float32 is widened, converted and narrowed. */
-static void convert(const Feed *feed, Cell *cell) {
-    union {
-        Cell bits;
-        double wide;
-        float narrow;
-    } from = {*cell}, to = {0};
-    if (feed->type == FLOAT64) to.wide = feed->factor * from.wide + feed->offset;
-    else to.narrow = (float)(feed->factor * from.narrow + feed->offset);
-    *cell = to.bits;
-}
-
 /* Gathers every unit's inputs for a step before any unit takes it. Step 0 is initialisation. */
 static void stage(Loop *loop, const char *input_row, int64_t step) {
     if (loop->applied) memcpy(loop->applied, loop->staged, loop->staged_cells * sizeof(Cell));
@@ -38,7 +26,7 @@ static void stage(Loop *loop, const char *input_row, int64_t step) {
         if (feed->cells == 1) memcpy(to, from, sizeof(Cell)); /* one move, not a call */
         else memcpy(to, from, feed->cells * sizeof(Cell));
         if (feed->converts)
-            for (size_t i = 0; i < feed->cells; i++) convert(feed, to + i);
+            for (size_t i = 0; i < feed->cells; i++) to[i] = converted(&feed->conversion, to[i]);
     }
 }
 

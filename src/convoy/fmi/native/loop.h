@@ -12,6 +12,8 @@
 
 #include "place.h"
 
+#include "../../wire/native/convert.h"
+
 typedef uint64_t Cell; /* see scenario/interface.py */
 
 /* In the order of layout.TYPES. */
@@ -75,8 +77,7 @@ typedef struct {
 typedef struct {
     size_t from_cell, to_cell, cells;
     bool inside, converts;
-    Type type;
-    double factor, offset;
+    Conversion conversion;
     int64_t delay_steps, sample_steps;
     size_t ring_cell, ring_depth; /* its sampled rows in `history`; none if it reads the row before */
 } Feed;

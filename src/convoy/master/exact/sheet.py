@@ -1,5 +1,7 @@
 """A sliding range of a run's rows, from which any group's input rows can be gathered."""
 
+from msgspec.structs import astuple
+
 from convoy.master.runlog import RunLog, Unreadable
 from convoy.scenario.plan import Plan
 from convoy.scenario.tables import table_rows
@@ -30,7 +32,7 @@ class Sheet:
         self._tabled_step = first - 1
         producers = self.rows + self._tables
         self.wirings = [
-            Wiring([(producers[s.producer], s.cell, s.delay_steps, s.sample_steps) for s in group.sources])
+            Wiring([(producers[source.producer], *astuple(source)[1:]) for source in group.sources])
             for group in plan.groups
         ]
         self._whole = Wiring([(rows, cell, 0, 1) for rows in self.rows for cell in range(rows.cells)])

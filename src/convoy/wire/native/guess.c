@@ -39,7 +39,9 @@ static void extrapolate(const Tap *tap, Size first, Size count, Cell *column, Si
         double strides = (double)ahead / stride, value = 0;
         for (int term = order; term > 0; term--) value = (value + differences[term]) * ((strides + term - 1) / term);
         value += differences[0];
-        if (isfinite(value)) memcpy(column + i * cells, &value, sizeof value);
+        Cell bits;
+        memcpy(&bits, &value, sizeof bits);
+        if (isfinite(value)) column[i * cells] = delivered(tap, bits);
     }
 }
 

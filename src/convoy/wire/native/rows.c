@@ -104,9 +104,10 @@ static PyObject *wiring_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     if (!wiring) return NULL;
     if (!(wiring->taps = PyMem_Calloc(cells + 1, sizeof(Tap)))) PyErr_NoMemory();
     for (Size i = 0; i < cells && !PyErr_Occurred(); i++) {
-        Tap tap;
-        if (!PyArg_ParseTuple(PyList_GET_ITEM(list, i), "O!nnn", &RowsType, &tap.rows, &tap.cell, &tap.delay,
-                              &tap.sample))
+        Tap tap = {.conversion.factor = 1};
+        Conversion *change = &tap.conversion;
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(list, i), "O!nnn|dddp", &RowsType, &tap.rows, &tap.cell, &tap.delay,
+                              &tap.sample, &change->resolution, &change->factor, &change->offset, &change->narrow))
             break;
         if (tap.cell < 0 || tap.cell >= tap.rows->cells || !is_range(tap.delay, 0) || tap.sample < 1) {
             refuse(NULL, "no such tap");
@@ -135,7 +136,7 @@ PyObject *wiring_gather(Wiring *wiring, PyObject *args) {
     Cell *to = (Cell *)PyBytes_AS_STRING(block);
     for (Size step = first; step < first + count; step++)
         for (const Tap *tap = wiring->taps; tap < wiring->taps + cells; tap++)
-            *to++ = row_at(tap->rows, tapped_step(tap, step))[tap->cell];
+            *to++ = tapped(tap, step);
     return block;
 }
 
@@ -146,9 +147,10 @@ static PyObject *wiring_matching(Wiring *wiring, PyObject *args) {
     if (!holds(&view, count, wiring->cells) || !can_tap(wiring, first, count))
         return refuse(&view, "those rows are not held");
     for (const char *given = view.buf; same < count; same++)
-        for (const Tap *tap = wiring->taps; tap < wiring->taps + wiring->cells; tap++, given += sizeof(Cell))
-            if (memcmp(given, row_at(tap->rows, tapped_step(tap, first + same)) + tap->cell, sizeof(Cell)))
-                goto differs;
+        for (const Tap *tap = wiring->taps; tap < wiring->taps + wiring->cells; tap++, given += sizeof(Cell)) {
+            Cell wanted = tapped(tap, first + same);
+            if (memcmp(given, &wanted, sizeof wanted)) goto differs;
+        }
 differs:
     PyBuffer_Release(&view);
     return PyLong_FromSsize_t(same);

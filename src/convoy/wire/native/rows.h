@@ -5,6 +5,8 @@
 #include <stdint.h>
 #include <string.h>
 
+#include "convert.h"
+
 typedef uint64_t Cell;
 typedef Py_ssize_t Size;
 
@@ -36,7 +38,11 @@ typedef struct {
 
 static inline Cell *row_at(const Rows *rows, Size step) { return rows->memory + (step - rows->base) * rows->cells; }
 
-typedef struct { Rows *rows; Size cell, delay, sample; } Tap;
+typedef struct {
+    Rows *rows;
+    Size cell, delay, sample;
+    Conversion conversion; /* applies only if it has a resolution; any other is the host's work */
+} Tap;
 typedef struct {
     PyObject_HEAD
     Tap *taps;
@@ -53,6 +59,15 @@ static inline Size read_step(const Tap *tap, Size step) {
 static inline Size tapped_step(const Tap *tap, Size step) {
     step = read_step(tap, step);
     return step < tap->rows->end ? step : tap->rows->end - 1;
+}
+
+/* What the consumer gets for a producer's value. */
+static inline Cell delivered(const Tap *tap, Cell cell) {
+    return tap->conversion.resolution ? converted(&tap->conversion, cell) : cell;
+}
+
+static inline Cell tapped(const Tap *tap, Size step) {
+    return delivered(tap, row_at(tap->rows, tapped_step(tap, step))[tap->cell]);
 }
 
 PyObject *wiring_gather(Wiring *wiring, PyObject *args);
