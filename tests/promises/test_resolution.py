@@ -4,6 +4,7 @@ import multiprocessing
 import struct
 from concurrent.futures import ProcessPoolExecutor
 
+import fmpy
 import pyarrow.parquet as pq
 import pytest
 from support import snippets
@@ -25,6 +26,12 @@ LOOP = (
     + wire("b.y", "c.u", "factor = 0.7\noffset = 0.1234")
     + wire("c.y", "a.u", "sample_steps = 3")
 )
+# FMPy loads no library that lacks one of these.
+UNUSED = """SetDebugLogging Reset GetInteger GetBoolean GetString SetInteger SetBoolean SetString GetFMUstate
+SetFMUstate FreeFMUstate SerializedFMUstateSize SerializeFMUstate DeSerializeFMUstate GetDirectionalDerivative
+SetRealInputDerivatives GetRealOutputDerivatives CancelStep GetStatus GetRealStatus GetIntegerStatus
+GetBooleanStatus GetStringStatus GetTypesPlatform GetVersion"""
+STUBS = "".join(f"int fmi2{name}(void) {{ return 0; }}" for name in UNUSED.split())
 
 
 def by_hand():
@@ -38,10 +45,11 @@ def by_hand():
     return {f"{unit}.y": list(values) for unit, values in zip("abc", zip(*rows, strict=True), strict=True)}
 
 
-def test_every_way_to_run_a_scenario_rounds_alike(tmp_path):
+def test_every_way_to_run_a_scenario_rounds_alike(tmp_path, monkeypatch):
+    monkeypatch.setattr(snippets, "BINARIES", f"binaries/{fmpy.platform}")  # where the checker looks
     for owner in "pq":
         snippets.build(
-            tmp_path / f"models/{owner}/m.fmu", start="y = u + 0.37;", step="y += h * (u - y + t);"
+            tmp_path / f"models/{owner}/m.fmu", STUBS, start="y = u + 0.37;", step="y += h * (u - y + t);"
         )
     (tmp_path / "fleet.toml").write_text(FLEET)
     (scenario := tmp_path / "loop.toml").write_text(LOOP)

@@ -92,6 +92,10 @@ def _sound(feed: Feed, variable: Variable, spec: GroupSpec, outputs: Mapping[int
         variable.type.startswith("Float") and all(map(math.isfinite, feed.conversion))
     ):
         return False
+    if feed.resolution is not None and not (
+        variable.type.startswith("Float") and 0 < feed.resolution < math.inf
+    ):
+        return False
     if not feed.inside:
         return 0 <= feed.cell <= spec.input_cells - variable.cells
     source = outputs.get(feed.cell)

@@ -66,7 +66,6 @@ class Source(Struct, frozen=True, array_like=True, omit_defaults=True):
     """One cell of a group's input row: for step k, row max(k - delay, 0) // sample * sample of a producer.
 
     With a resolution, the master converts and rounds it, so that a guess which rounds alike is a match.
-    The fields after `producer` are those of a `Wiring` tap, in its order.
     """
 
     producer: int  # a group's index; tables follow the groups

@@ -1,9 +1,7 @@
 """A sliding range of a run's rows, from which any group's input rows can be gathered."""
 
-from msgspec.structs import astuple
-
 from convoy.master.runlog import RunLog, Unreadable
-from convoy.scenario.plan import Plan
+from convoy.scenario.plan import Plan, Source
 from convoy.scenario.tables import table_rows
 from convoy.wire import blocks
 from convoy.wire._native import Rows, Wiring
@@ -19,6 +17,11 @@ def history_steps(plan: Plan) -> int:
     return max(reach, default=1)
 
 
+def _tap(source: Source, producers: list[Rows]) -> tuple[Rows, int, int, int, float, float, float, bool]:
+    place = producers[source.producer], source.cell, source.delay_steps, source.sample_steps
+    return *place, source.resolution, source.factor, source.offset, source.narrow
+
+
 class Sheet:
     """Holds, or can load, the rows from `floor_step` on and all that the steps after it read."""
 
@@ -32,8 +35,7 @@ class Sheet:
         self._tabled_step = first - 1
         producers = self.rows + self._tables
         self.wirings = [
-            Wiring([(producers[source.producer], *astuple(source)[1:]) for source in group.sources])
-            for group in plan.groups
+            Wiring([_tap(source, producers) for source in group.sources]) for group in plan.groups
         ]
         self._whole = Wiring([(rows, cell, 0, 1) for rows in self.rows for cell in range(rows.cells)])
 
