@@ -2,8 +2,8 @@
 
 import functools
 import math
-from collections import Counter
-from collections.abc import Iterator
+from collections import ChainMap, Counter
+from collections.abc import Iterator, Mapping
 
 import msgspec
 
@@ -54,6 +54,8 @@ def _is_sound(variable: Variable) -> bool:
 
 
 class Catalogue:
+    """The models that this broker knows of, and which of them a customer may use."""
+
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
         self.statements = Statements(directory)
@@ -61,21 +63,24 @@ class Catalogue:
         self._offers: dict[str, list[tuple[str, Version, bool]]] = {}  # by host: model, version, current
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
-        self._unrecorded: dict[str, tuple[Version, ...]] = {}  # its hosts left before the directory had it
+        self._pending: dict[str, tuple[Version, ...]] = {}  # until the directory has the model
+
+    @property
+    def _known(self) -> Mapping[str, tuple[Version, ...]]:
+        """Every model that was ever offered, whether or not its hosts are still there."""
+        return ChainMap(self._directory.models, self._pending)
 
     def offer(self, host: str, models: list[Offered]) -> None:
         """Replace what a host offers. A lost host offers nothing."""
-        before = self._offers.pop(host, [])
-        for model, _, current in () if models else before:
-            if current and model not in self._directory.models:
-                self._unrecorded[model] = self.versions(model)
-        self._count(before, -1)
+        self._count(self._offers.pop(host, []), -1)
         if models:
             self._offers[host] = [
                 (m.interface.model, msgspec.msgpack.encode(m.interface), m.current) for m in models
             ]
             self._count(self._offers[host], +1)
         self._narrowed.clear()
+        unrecorded = (self._pending.keys() | self._current.keys()) - self._directory.models.keys()
+        self._pending = {model: self.versions(model) for model in unrecorded}
 
     def _count(self, offers: list[tuple[str, Version, bool]], change: int) -> None:
         for model, version, current in offers:
@@ -96,13 +101,13 @@ class Catalogue:
         known = self._directory.models.get(model, ())
         votes = self._current.get(model)
         if not votes:
-            return known or self._unrecorded.get(model, ())
+            return self._known.get(model, ())
         current = known[0] if known and known[0] in votes else max(votes, key=lambda v: (votes[v], v))
         return (current, *sorted(version for version in self._offered[model] if version != current))
 
     def news(self) -> Iterator[ModelKnown]:
         """What the directory lacks. A version that merely went out of reach is no news."""
-        for model in sorted(self._current.keys() | self._unrecorded.keys()):
+        for model in sorted(self._current.keys() | self._pending.keys()):
             known = self._directory.models.get(model, ())
             versions = self.versions(model)[:_REMEMBERED_VERSIONS]
             if known[:1] != versions[:1] or not set(versions) <= set(known):
@@ -114,7 +119,7 @@ class Catalogue:
         The terms of all a supplier's hosts hold, whichever host made the offer.
         """
         visible, terms_of = {}, functools.cache(self.statements.terms)
-        for model in sorted(self._directory.models.keys() | self._current.keys() | self._unrecorded.keys()):
+        for model in sorted(self._known.keys() | self._current.keys()):
             supplier, _, name = model.partition("/")
             stated = terms_of(supplier)
             if customer is not None and stated and name not in stated:
