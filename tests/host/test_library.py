@@ -9,14 +9,16 @@ from collections import Counter
 
 import pytest
 from msgspec import structs
+from support import snippets
 from support.net import until
 from support.supplier import host_config
 
 from convoy.examples.build import build
 from convoy.host import library as library_module
+from convoy.host import workshop
 from convoy.host.config import Policy
 from convoy.host.library import Library
-from convoy.host.shelf import Shelf
+from convoy.host.shelf import Order
 from convoy.scenario.plan import GroupSpec, UnitSpec
 from convoy.vault import share
 
@@ -201,7 +203,8 @@ def test_an_fmu_that_ends_the_helper_does_not_stop_the_next(tmp_path, fmus, monk
         return helpers[-1]
 
     async def main():
-        return [answer async for answer in Shelf(tmp_path, "").prepare([(tmp_path / "lag.fmu", 256)] * 2)]
+        shop, order = workshop.Workshop(), Order(str(tmp_path / "lag.fmu"), 256, str(tmp_path), 0, 60)
+        return await asyncio.gather(shop.prepare(order), shop.prepare(order))
 
     monkeypatch.setattr(asyncio, "create_subprocess_exec", first_one_dies)
     died, prepared = asyncio.run(main())
@@ -261,3 +264,44 @@ def test_inner_parameters_and_paths_are_closed_until_the_owner_opens_them(tmp_pa
     assert [each.name for each in opened_up.parameters] == ["x0", "cell.r0"]
     assert opened_up.outputs == ()
     assert library.model("open", sha256(data)).guarded_text == ()
+
+
+def test_a_slow_model_holds_up_no_other(tmp_path, fmus, monkeypatch):
+    monkeypatch.setattr(workshop, "SLOW_S", 0.01)
+    config, gate = host_config(tmp_path), tmp_path / "gate"
+    snippets.build(config.models / "slow.fmu", start=f'while (access("{gate}", F_OK)) usleep(10000);')
+
+    async def main():
+        library = Library(config, lambda: None)
+        await library.refresh(0)
+        (config.models / "lag.fmu").write_bytes(fmus["lag2"])
+        while not library.offers():
+            await library.refresh(0.05)
+        assert [name for name, *_ in offered(library)] == ["lag"] and library.is_preparing
+        gate.touch()
+        await library.refresh()
+        assert [name for name, *_ in offered(library)] == ["lag", "slow"]
+        assert not library.prepared(*offered(library)[1][:2]).problem
+
+    asyncio.run(main())
+
+
+def test_damage_is_mended_though_no_run_meets_it(tmp_path, fmus, monkeypatch):
+    monkeypatch.setattr(library_module, "_SCRUB_EVERY_S", 0)
+    config = host_config(tmp_path)
+    (config.models / "lag.fmu").write_bytes(fmus["lag2"])
+
+    async def main():
+        library = await opened(config)
+        for pattern in "*.so", "model.fmu":
+            (path,) = config.data.glob(f"models/*/**/{pattern}")
+            sound = path.read_bytes()
+            path.write_bytes(sound[:-1])
+            while not (path.exists() and path.stat().st_size == len(sound)):
+                await library.refresh()
+                await asyncio.sleep(0.01)
+            assert path.read_bytes() == sound
+        assert offered(library) == [("lag", sha256(fmus["lag2"]), True)]
+        library.close()
+
+    asyncio.run(main())

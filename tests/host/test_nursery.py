@@ -1,11 +1,15 @@
 """The process that forks an agent's workers."""
 
 import asyncio
+import errno
 import os
 import signal
+import socket
 
 import psutil
+import pytest
 
+from convoy.fmi import progress
 from convoy.host import processes
 from convoy.host.processes import Nursery
 
@@ -87,3 +91,35 @@ def test_no_worker_is_forked_while_too_many_killed_ones_have_not_ended(tmp_path,
             nursery.close()
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("lacking", [(progress, "create"), (socket, "socketpair")], ids=["memory", "socket"])
+@pytest.mark.parametrize("lasts", [False, True])
+def test_a_worker_outwaits_a_lack_of_files_or_is_reported_lost(tmp_path, monkeypatch, lacking, lasts):
+    monkeypatch.setattr(processes, "_SHORTAGE_S", 0 if lasts else 600)
+
+    async def main():
+        nursery, events, refused = (
+            Nursery(tmp_path, lambda: asyncio.sleep(0, True)),
+            Events(),
+            asyncio.Event(),
+        )
+
+        def refuse():
+            refused.set()
+            raise OSError(errno.EMFILE, "Too many open files")
+
+        try:
+            with monkeypatch.context() as patch:
+                patch.setattr(*lacking, refuse)
+                worker = nursery.start(events)
+                await refused.wait()
+                assert worker.progress().calls == 0 and not worker.is_held_up()
+            while not (worker.folder.exists() or events.exit_code.done()):
+                await asyncio.sleep(0.01)
+            nursery.kill(1)
+            return await events.exit_code
+        finally:
+            nursery.close()
+
+    assert asyncio.run(main()) == (None if lasts else -signal.SIGKILL)

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 from msgspec import structs
@@ -17,6 +18,7 @@ from convoy.host.config import S3
 from convoy.host.snapshots import Snapshots
 from convoy.host.storage import open_store
 from convoy.vault import share
+from convoy.vault.access import discard
 from convoy.vault.store import DirectoryStore
 
 MB = 1_000_000
@@ -41,11 +43,21 @@ def config(request, tmp_path, monkeypatch):
     )
 
 
+def await_discards(folder):
+    """They are done in order."""
+    last = folder / secrets.token_hex(8)
+    last.touch()
+    discard(last)
+    while last.exists():
+        time.sleep(0.001)
+
+
 def store(config, step, data, run="b1-7", group=0):
     """As a host that has never seen the group."""
     file = config.models / "out"
     file.write_bytes(data)
     stored = asyncio.run(Snapshots(config).store(run, group, step, file))
+    await_discards(config.models)
     assert not file.exists()
     return stored
 
@@ -53,6 +65,7 @@ def store(config, step, data, run="b1-7", group=0):
 def fetch(config, at_most_step=10**9, run="b1-7", group=0):
     file = config.models / "in"
     fetched = asyncio.run(Snapshots(config).fetch(run, group, at_most_step, file))
+    await_discards(config.models)
     assert file.exists() == (fetched is not None)
     found = None if fetched is None else (fetched.step, file.read_bytes())
     file.unlink(missing_ok=True)
@@ -181,6 +194,7 @@ def test_a_group_is_busy_until_its_upload_ends_and_forgetting_ends_it(tmp_path):
         assert not snapshots.busy("run", 0)
 
     asyncio.run(main())
+    await_discards(tmp_path)
     assert not (tmp_path / "first").exists()
     assert snapshots.transfer_s(MB) == pytest.approx(9, rel=0.1)
 

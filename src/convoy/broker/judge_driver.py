@@ -7,6 +7,7 @@ from pathlib import Path
 
 from convoy.broker.directory import Directory
 from convoy.broker.tasks import Future
+from convoy.wire.background import Background
 from convoy.wire.identity import Identity
 from convoy.wire.liaison import AskBroker, Liaison
 from convoy.wire.verdicts import Case, Judgement
@@ -20,7 +21,7 @@ class JudgeDriver:
         self._liaison = Liaison(["convoy.judge", str(self._folder)], ask, Judgement)
         # It may read any run: whoever wants a verdict has been checked by then.
         self._who = Identity(role="operator", company="", name=name)
-        self._errands: set[asyncio.Task[None]] = set()
+        self._errands = Background()
 
     def judge(self, case: Case) -> Future[Judgement]:
         async def run() -> None:
@@ -30,8 +31,7 @@ class JudgeDriver:
             answer.set(judgement or Judgement(error="its judge failed; the broker's log has the details"))
 
         answer: Future[Judgement] = Future()
-        self._errands.add(errand := asyncio.create_task(run()))
-        errand.add_done_callback(self._errands.discard)
+        self._errands.start(run())
         return answer
 
     async def sweep(self, directory: Directory) -> None:

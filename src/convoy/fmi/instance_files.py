@@ -18,6 +18,8 @@ from convoy.fmi import pristine
 from convoy.fmi.model import File, Model
 
 COPIED_BYTES = 1 << 20  # of an instance's smallest files together
+_FEW_LINKS = 100  # each costs time in `check`, so more is copied to avoid more of them...
+_MOST_COPIED_BYTES = 32 << 20  # ...up to this
 _ALWAYS_REREAD_BYTES = 4 << 20
 _MOST_WRITTEN = 3  # a model that has written to so many linked files gets copies of all that are not code
 _WRITTEN = ".convoy-written"  # in the unpacked folder: a mark for each such file
@@ -53,11 +55,13 @@ def lay_out(model: Model, folder: Path, copied: Collection[str] = ()) -> None:
     except FileNotFoundError:
         written = []
     data_bytes = 0
-    for file in model.stock.files:  # smallest first
+    for index, file in enumerate(model.stock.files):  # smallest first
         links = file.path not in copied and _mark(file) not in written
         if not is_library(file.path):
             data_bytes += file.size_bytes
-            links &= data_bytes > COPIED_BYTES and len(written) < _MOST_WRITTEN
+            many = len(model.stock.files) - index > _FEW_LINKS
+            links &= data_bytes > (_MOST_COPIED_BYTES if many else COPIED_BYTES)
+            links &= len(written) < _MOST_WRITTEN
         if not _place(model, file, f"{folder}/{file.path}", links):
             pristine.mend(model, file)
             if not _place(model, file, f"{folder}/{file.path}", links=False):

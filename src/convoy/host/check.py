@@ -15,9 +15,11 @@ from msgspec import structs
 
 from convoy.errors import ConvoyError, Unavailable
 from convoy.fmi.model import Model
+from convoy.fmi.platform import platform_id
 from convoy.host import audit, report, rulebook
 from convoy.host.config import HostConfig, chosen
 from convoy.host.library import Library
+from convoy.host.shelf import Shelf
 from convoy.host.storage import Storage
 from convoy.scenario.patterns import fits
 from convoy.scenario.wording import listed, quoted, suggestion
@@ -157,12 +159,17 @@ async def audit_log(config: HostConfig) -> list[Finding]:
 
 
 async def models(config: HostConfig, shared: Sequence[Shared] = ()) -> list[Finding]:
+    advice = "No unit starts on it: the agent unpacks it again. If this recurs, check the disk"
+    found = [
+        Finding("problem", name, f"{path} is damaged. {advice}")
+        for name, path in Shelf(config.data.absolute() / "models", platform_id()).damage()
+    ]
     with tempfile.TemporaryDirectory(prefix="convoy-check-") as scratch:
         config = structs.replace(config, data=Path(scratch), models_in_vault=False)
         config.elsewhere = rulebook.by_model(shared)
         library = Library(config, lambda: None)
         await library.refresh()
-    found = [Finding("problem", name, problem) for name, problem in sorted(library.problems.items())]
+    found += [Finding("problem", name, problem) for name, problem in sorted(library.problems.items())]
     for offer in library.offers():
         found += _model(config, library, offer)
         found += _policy(config, library, offer, shared)
@@ -222,6 +229,8 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     )
     if chosen(config.exact_state, name) and not interface.exact_state:
         yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
+    if chosen(config.scouts, name) and prepared.scouts_problem:
+        yield Finding("note", name, f"it can have no scouts: {prepared.scouts_problem}")
     rules = config.rules_of(name)
     settable = (*interface.inputs, *interface.parameters)
     if closed := [v.name for v in settable if v.type == "Binary" and not rules.opens_binary(v.name)]:

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import os
-import shutil
 import tempfile
 import time
 from collections import Counter
@@ -22,12 +21,13 @@ from convoy.fmi.platform import platform_id
 from convoy.host import policy, shelf
 from convoy.host.archive import Archive
 from convoy.host.config import HostConfig, chosen, least
-from convoy.host.shelf import Prepared, Shelf
+from convoy.host.shelf import Order, Prepared, Shelf
+from convoy.host.workshop import Workshop
 from convoy.scenario import limits
 from convoy.scenario.interface import Interface
 from convoy.scenario.plan import GroupSpec
 from convoy.scenario.wording import printable, quoted, suggestion
-from convoy.vault.access import in_thread
+from convoy.vault.access import discard, in_thread, remove
 from convoy.vault.store import VaultDown
 from convoy.wire.hosting import Offered
 from convoy.wire.terms import narrowed
@@ -76,6 +76,10 @@ class Library:
         self._shelf = Shelf(config.data.absolute() / "models", platform_id())
         self._index = self._shelf.folder / "index"
         self._archive = Archive(config)
+        self._workshop = Workshop()
+        self._preparing: dict[tuple[str, Path], tuple[Version, asyncio.Task[None]]] = {}  # by model and file
+        self._untidy = False
+        self.reopened = False  # it took up models that an earlier life had prepared
         self._versions: dict[tuple[str, str], Version] = {}
         self._prepared: dict[tuple[str, str], Prepared] = {}
         self._offers: dict[tuple[str, str], Offered] = {}
@@ -147,8 +151,15 @@ class Library:
             return str(error)
         return policy.over_quota(spec, policies, running, running if of_customer is None else of_customer)
 
-    async def refresh(self) -> None:
-        """Brings the offers up to date with the folder. Work with the vault goes on in the background."""
+    @property
+    def is_preparing(self) -> bool:
+        return bool(self._preparing)
+
+    async def refresh(self, patience_s: float | None = None) -> None:
+        """Brings the offers up to date with the folder.
+
+        Work with the vault goes on in the background, and so does preparing what takes over `patience_s`.
+        """
         try:
             async with self._turn:
                 await self._follow_folder()
@@ -156,6 +167,8 @@ class Library:
             self._report(FOLDER, f"the models cannot be read or kept: {error}")
             return
         self.problems.pop(FOLDER, None)
+        if self._preparing:
+            await asyncio.wait([task for _, task in self._preparing.values()], timeout=patience_s)
         size_bytes = sum(
             file.size_bytes for each in self._prepared.values() for file in each.model.stock.files
         )
@@ -168,8 +181,9 @@ class Library:
             self._in_background("adopt", self._adopt, _ARCHIVE_EVERY_S)
 
     def close(self) -> None:
-        for task in self._tasks.values():
+        for task in *self._tasks.values(), *(task for _, task in self._preparing.values()):
             task.cancel()
+        self._workshop.close()
 
     async def _follow_folder(self) -> None:
         files = await in_thread(lambda: scan(self._config.models))
@@ -179,9 +193,8 @@ class Library:
         self._seen = files
         await self._withdraw_spoilt(files)
         current = {version.name: version for version in self._versions.values() if version.stamp}
-        missing = (
-            self._config.named_models() - files.keys()
-        )  # a misspelt policy leaves its model to [defaults]
+        # A misspelt policy leaves its model to [defaults].
+        missing = self._config.named_models() - files.keys()
         for name in self.problems.keys() - files.keys() - missing - {FOLDER}:
             del self.problems[name]
         for name in missing:
@@ -190,14 +203,13 @@ class Library:
             )
         for name in current.keys() - files.keys():
             self._retire(current[name])
-        changed = [
-            (Version(name, "", stamp), path)
-            for name, (path, stamp) in files.items()
-            if before.get(name) == files[name]  # else it may be on its way in
-            and not (name in current and current[name].stamp == stamp and self._fits_policy(name))
-            and not self._known_broken(name, stamp)
-        ]
-        await self._prepare(changed)
+        for name, (path, stamp) in files.items():
+            if (
+                before.get(name) == files[name]  # else it may be on its way in
+                and not (name in current and current[name].stamp == stamp and self._fits_policy(name))
+                and not self._known_broken(name, stamp)
+            ):
+                self._prepare(Version(name, "", stamp), path)
         for key, version in list(self._versions.items()):
             if version.stamp or version.sha256 in self._in_use:
                 version.needed_at = time.time()
@@ -218,18 +230,14 @@ class Library:
         models = {key: prepared.model for key, prepared in self._prepared.items()}
         spoilt = await in_thread(lambda: {key for key in models if pristine.is_beyond_mending(models[key])})
         spoilt, self._spoilt = spoilt | (self._spoilt & models.keys()), set()
-        if not spoilt:
-            return
-        stale = []
         for name, sha256 in spoilt:
             logger.error("%s: its files on this host are damaged, so it is prepared again", printable(name))
             version = self._versions.pop((name, sha256))
             del self._prepared[name, sha256]
             self._offers.pop((name, sha256), None)
             if name not in files or version.stamp != files[name][1]:
-                stale.append((Version(name, "", None), self._shelf.fmu(sha256)))
-        self._on_change()
-        await self._prepare(stale)
+                self._prepare(Version(name, sha256, None), self._shelf.fmu(sha256))
+            self._offers_stale = True
 
     def _fits_policy(self, name: str) -> bool:
         return self._text_bytes_of[name] == self._text_bytes(name)
@@ -241,43 +249,50 @@ class Library:
     async def _reopen(self, files: dict[str, tuple[Path, Stamp]]) -> None:
         """Takes up what an earlier life of this host left on the shelf."""
         self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        stale = []
         for version in shelf.read(self._index, list[Version]) or ():
             version.needed_at = time.time()  # runs may have waited for this host
             text_bytes = self._text_bytes(version.name)
             prepared = self._shelf.load(version.sha256, text_bytes)
             if prepared and not prepared.problem and await in_thread(partial(self._shelf.mend, prepared)):
-                self._add(version, prepared)
+                self._add(version, prepared, text_bytes)
+                self.reopened = True
                 continue
             self._shelf.record(version.sha256, text_bytes).unlink(missing_ok=True)  # probe it again
             if version.name not in files or version.stamp != files[version.name][1]:
-                stale.append((Version(version.name, "", None), self._shelf.fmu(version.sha256)))
-        await self._prepare(stale)
+                self._prepare(Version(version.name, version.sha256, None), self._shelf.fmu(version.sha256))
 
-    async def _prepare(self, wanted: list[tuple[Version, Path]]) -> None:
-        for version, _ in wanted:
-            if not version.name.isprintable():
-                self._report(version.name, "its name is not printable text; rename the file")
-        wanted = [(version, path) for version, path in wanted if version.name.isprintable()]
-        versions = (version for version, _ in wanted)
-        orders = [(path, self._text_bytes(version.name)) for version, path in wanted]
-        async with contextlib.aclosing(self._shelf.prepare(orders)) as answers:
-            async for answer in answers:
-                version = next(versions)
-                load = partial(self._shelf.load, answer.sha256, self._text_bytes(version.name))
-                prepared = None if answer.problem else await in_thread(load)
+    def _prepare(self, version: Version, fmu: Path) -> None:
+        """Call it during a turn. The version is offered once it is ready, and holds up no other."""
+        if not version.name.isprintable():
+            self._report(version.name, "its name is not printable text; rename the file")
+        elif (version.name, fmu) not in self._preparing:
+            self._preparing[version.name, fmu] = version, asyncio.create_task(self._take_in(version, fmu))
+
+    async def _take_in(self, version: Version, fmu: Path) -> None:
+        name, text_bytes, where = version.name, self._text_bytes(version.name), self._shelf
+        order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, self.hang_timeout_s(name))
+        try:
+            answer = await self._workshop.prepare(order)
+            load = partial(where.load, answer.sha256, text_bytes)
+            prepared = None if answer.problem else await in_thread(load)
+            async with self._turn:
                 if prepared:
-                    self._add(Version(version.name, answer.sha256, version.stamp, time.time()), prepared)
+                    self._add(Version(name, answer.sha256, version.stamp, time.time()), prepared, text_bytes)
                 elif version.stamp:
-                    self._broken[version.name] = version.stamp, time.monotonic() + _RETRY_BROKEN_S
-                    self._report(version.name, answer.problem or "it was prepared for another platform")
-        if wanted:
-            await in_thread(lambda: shelf.write(self._index, list(self._versions.values())))
+                    self._broken[name] = version.stamp, time.monotonic() + _RETRY_BROKEN_S
+                    self._report(name, answer.problem or "it was prepared for another platform")
+                await self._publish(finished=version)
+        except OSError as error:  # the next refresh tries again
+            self._report(name, f"it cannot be prepared just now: {error}")
+        finally:
+            del self._preparing[name, fmu]
 
-    def _add(self, version: Version, prepared: Prepared) -> None:
+    def _add(self, version: Version, prepared: Prepared, text_bytes: int) -> None:
+        if not version.stamp and (version.name, version.sha256) in self._versions:
+            return
         if version.stamp:
             self.problems.pop(version.name, None)
-            self._text_bytes_of[version.name] = self._text_bytes(version.name)
+            self._text_bytes_of[version.name] = text_bytes
             self._offers_stale = True
             for other in self._versions.values():
                 if other.name == version.name and other.stamp:
@@ -296,21 +311,25 @@ class Library:
     def _text_bytes(self, name: str) -> int:
         return self._config.policy_of(name).text_bytes or TEXT_BYTES
 
-    async def _publish(self) -> None:
+    async def _publish(self, finished: Version | None = None) -> None:
+        """Call it during a turn. `finished` is no longer being prepared."""
+        coming = [version for version, _ in self._preparing.values() if version is not finished]
         wanted = {key: version.stamp is not None for key, version in self._versions.items()}
-        if not self._offers_stale and wanted == {key: offer.current for key, offer in self._offers.items()}:
-            return
-        self._offers_stale = False
-        self._offers = {key: self._offer(*key, current) for key, current in wanted.items()}
-        self._on_change()
-        await in_thread(self._tidy)
+        if self._offers_stale or wanted != {key: offer.current for key, offer in self._offers.items()}:
+            self._offers_stale, self._untidy = False, True
+            self._offers = {key: self._offer(*key, current) for key, current in wanted.items()}
+            self._on_change()
+            known = [*self._versions.values(), *(version for version in coming if version.sha256)]
+            await in_thread(partial(shelf.write, self._index, known))
+        if self._untidy and not coming:
+            self._untidy = False
+            await in_thread(self._tidy)
 
     def _tidy(self) -> None:
-        shelf.write(self._index, list(self._versions.values()))
         kept = {sha256 for _, sha256 in self._versions}
         for folder in self._shelf.folder.iterdir():
             if folder.is_dir() and folder.name not in kept:
-                shutil.rmtree(folder, ignore_errors=True)
+                remove(folder)
 
     def _offer(self, name: str, sha256: str, current: bool) -> Offered:
         config, prepared = self._config, self._prepared[name, sha256]
@@ -327,7 +346,7 @@ class Library:
             version=model.version,
             description=model.description,
             timing=model.timing,
-            scouts=chosen(config.scouts, name),
+            scouts=chosen(config.scouts, name) and not prepared.scouts_problem,
             exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
             repeatable=prepared.repeatable,
         )
@@ -359,7 +378,7 @@ class Library:
 
     async def _adopt(self) -> None:
         """Fetches the versions that runs use and this host lacks, of the models in its own folder."""
-        for name, sha256 in await self._archive.in_use(self._seen or ()):
+        for name, sha256 in await self._archive.in_use([*filter(str.isprintable, self._seen or ())]):
             if version := self._versions.get((name, sha256)):
                 version.needed_at = max(version.needed_at, time.time() - self._config.keep_replaced_s / 2)
                 continue
@@ -370,10 +389,10 @@ class Library:
                 fmu = Path(scratch) / "model.fmu"
                 if await self._archive.fetch(name, sha256, fmu):
                     async with self._turn:
-                        if (name, sha256) not in self._versions:
-                            await self._prepare([(Version(name, "", None), fmu)])
-                            await self._publish()
-                        if (name, sha256) not in self._versions:
-                            self._unusable.add((name, sha256))
+                        self._prepare(Version(name, sha256, None), fmu)
+                        _, task = self._preparing[name, fmu]
+                    await task
+                    if (name, sha256) not in self._versions:
+                        self._unusable.add((name, sha256))
             finally:
-                await asyncio.to_thread(shutil.rmtree, scratch, True)
+                discard(Path(scratch))

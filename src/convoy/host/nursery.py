@@ -5,6 +5,7 @@ ends with its agent, and its workers end with it.
 """
 
 import ctypes
+import errno
 import gc
 import os
 import select
@@ -74,8 +75,10 @@ def main() -> None:
                 os.kill(pid, signal.SIGKILL)
             continue
         try:
+            if len(fds) < 2:
+                raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
             pid = os.fork()
-        except OSError as error:  # a limit on processes or memory must not cost the host its other workers
+        except OSError as error:  # a limit on processes, files or memory must not cost the other workers
             print(f"cannot start a worker: {error}", file=sys.stderr)
             agent.send(msgspec.msgpack.encode((number, None)))
         else:

@@ -9,10 +9,11 @@ import os
 import shutil
 import sys
 import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from convoy.errors import ConvoyError
 from convoy.fmi import pristine
@@ -27,29 +28,31 @@ _NICENESS = 10
 def prepare(order: Order) -> Answer:
     shelf = Shelf(Path(order.shelf), platform_id())
     shelf.installed_ns = order.installed_ns  # the agent's, should Convoy be upgraded under it
-    with tempfile.TemporaryDirectory(prefix="copy-", dir=shelf.folder) as scratch:
+    with ExitStack() as stack:
+        scratch = stack.enter_context(tempfile.TemporaryDirectory(prefix="copy-", dir=shelf.folder))
         # What is hashed and unpacked is a copy, which nobody can change in between.
         copy = Path(scratch) / Path(order.fmu).name
         shutil.copyfile(order.fmu, copy)
         with copy.open("rb") as file:
             sha256 = hashlib.file_digest(file, "sha256").hexdigest()
+        (shelf.folder / sha256).mkdir(exist_ok=True)
+        lock = stack.enter_context((shelf.folder / sha256 / "lock").open("w"))
+        fcntl.flock(lock, fcntl.LOCK_EX)  # the same file under another name, or a killed agent's helper
         if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.mend(prepared):
             return Answer(sha256)
         folder = shelf.unpacked(sha256, order.text_bytes)
+        shelf.record(sha256, order.text_bytes).unlink(missing_ok=True)
         shutil.rmtree(folder, ignore_errors=True)
-        folder.parent.mkdir(exist_ok=True)
         try:
             model = unpack(copy, folder, order.text_bytes)
-            found = probe(model)
+            found = probe(model, order.hang_timeout_s)
             for written in pristine.damaged(model):  # by the probed instances
                 pristine.mend(model, written)
         except ConvoyError as error:
             return Answer(problem=str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: "))
         copy.replace(shelf.fmu(sha256))
-    model = replace(model, stock=replace(model.stock, archive=str(shelf.fmu(sha256))))
-    shelf.save(
-        order.text_bytes, Prepared(model, shelf.platform, shelf.installed_ns, **msgspec.structs.asdict(found))
-    )
+        model = replace(model, stock=replace(model.stock, archive=str(shelf.fmu(sha256))))
+        shelf.save(order.text_bytes, Prepared(model, shelf.platform, shelf.installed_ns, **asdict(found)))
     return Answer(sha256)
 
 
@@ -60,11 +63,7 @@ def main() -> None:
     for line in sys.stdin.buffer:
         order = msgspec.json.decode(line, type=Order)
         try:
-            with (Path(order.shelf) / "lock").open(
-                "w"
-            ) as lock:  # against the helper of an agent that was killed
-                fcntl.flock(lock, fcntl.LOCK_EX)
-                answer = prepare(order)
+            answer = prepare(order)
         except OSError as error:
             answer = Answer(problem=f"it cannot be read or unpacked: {error}")
         answers.write(msgspec.json.encode(answer) + b"\n")

@@ -1,15 +1,15 @@
 """The agent's end of its worker processes: starts, feeds, watches and ends them."""
 
 import asyncio
+import logging
 import os
-import shutil
 import signal
 import socket
 import subprocess
 import sys
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine
-from contextlib import suppress
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack, suppress
 from itertools import count
 from pathlib import Path
 
@@ -18,13 +18,18 @@ import msgspec
 from convoy.fmi import progress
 from convoy.host.pipe import OUTPUT, FromWorker, Reader, ToWorker, frame
 from convoy.host.shell import WorkerEvents
+from convoy.vault.access import discard, remove
+from convoy.wire.background import Background
 
+logger = logging.getLogger(__name__)
 _DECODER = msgspec.msgpack.Decoder(FromWorker)
 _GOODBYE_S = 5.0  # a model may take this long to terminate
 _OUTPUT_BYTES = 16 << 20  # a worker's output is emptied when it grows past this
 _TAIL_BYTES = 8000
 _MOST_DYING = 64  # a killed worker keeps its memory for as long as it waits for the disk
 _DYING_POLL_S = 0.1
+_SHORTAGE_POLL_S = 0.2
+_SHORTAGE_S = 3.0  # a worker waits this long for files to open; then another host may try
 
 
 class Process(asyncio.Protocol):
@@ -37,7 +42,7 @@ class Process(asyncio.Protocol):
         self._early: list[bytes] = []
         self._transport: asyncio.Transport | None = None
         self._has_folder = False  # known once it has spoken or ended
-        self.progress_fd = progress.create()
+        self.progress_fd: int | None = None  # until the agent has one to spare
 
     @property
     def wanted(self) -> bool:
@@ -63,13 +68,13 @@ class Process(asyncio.Protocol):
             self._transport.write(frame(message))
 
     def progress(self) -> progress.Progress:
-        return progress.read(self.progress_fd)
+        return progress.Progress(-1, 0, 0) if self.progress_fd is None else progress.read(self.progress_fd)
 
     def runnable_cpu_s(self) -> float | None:
-        return progress.runnable_cpu_s(self.progress_fd)
+        return None if self.progress_fd is None else progress.runnable_cpu_s(self.progress_fd)
 
     def is_held_up(self) -> bool:
-        return progress.is_held_up(self.progress_fd)
+        return self.progress_fd is not None and progress.is_held_up(self.progress_fd)
 
     def output(self) -> Callable[[], str]:
         # It may be waiting for the disk to make its folder, and so would a look into that.
@@ -99,14 +104,16 @@ class Process(asyncio.Protocol):
         self._events = None
         if self._transport:
             self._transport.abort()
-        os.close(self.progress_fd)
+        if self.progress_fd is not None:
+            os.close(self.progress_fd)
+        self.progress_fd = None
 
 
 class Nursery:
     def __init__(self, folder: Path, cleared: Callable[[], Awaitable[bool]]) -> None:
         """`cleared` is asked in a later turn. A worker is forked, and its folder removed, only after that."""
         self._cleared = cleared
-        shutil.rmtree(folder, ignore_errors=True)  # what an earlier life left
+        remove(folder)  # what an earlier life left
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._folder = folder
         self._loop = asyncio.get_running_loop()
@@ -114,52 +121,73 @@ class Nursery:
         self.processes: dict[int, Process] = {}
         self._dying: set[int] = set()
         self._orders: deque[tuple[bytes, socket.socket | None, int]] = deque()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = Background()
+        self._is_open = False
         self._open()
 
     def _open(self) -> None:
-        self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
-            self._process = subprocess.Popen(
-                [sys.executable, "-m", "convoy.host.nursery"], stdin=theirs.fileno()
-            )
+            try:
+                command = [sys.executable, "-m", "convoy.host.nursery"]
+                self._process = subprocess.Popen(command, stdin=theirs.fileno())
+            except OSError:
+                ours.close()
+                raise
+        self._socket, self._is_open = ours, True
         self._socket.setblocking(False)
         self._loop.add_reader(self._socket, self._read)
 
     def start(self, events: WorkerEvents) -> Process:
         number = next(self._numbers)
         process = self.processes[number] = Process(self, number, self._folder / str(number), events)
-        self._spawn(self._fork(number, process))
+        self._tasks.start(self._fork(number, process))
         return process
-
-    def _spawn(self, work: Coroutine[None, None, None]) -> None:
-        task = self._loop.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
 
     async def _fork(self, number: int, process: Process) -> None:
         cleared = await self._cleared()
         while cleared and process.wanted and len(self._dying) >= _MOST_DYING:
             await asyncio.sleep(_DYING_POLL_S)
-        if cleared and process.wanted:
-            ours, theirs = socket.socketpair()
-            self._order((number, str(process.folder)), theirs, process.progress_fd)
+        deadline_s = self._loop.time() + _SHORTAGE_S
+        while cleared and process.wanted:
+            try:
+                if await self._connect(number, process):
+                    return
+            except OSError as error:
+                if self._loop.time() >= deadline_s:
+                    logger.error("cannot start a worker: %s", error)
+                    break
+                await asyncio.sleep(_SHORTAGE_POLL_S)
+        self._end(number, None)
+
+    async def _connect(self, number: int, process: Process) -> bool:
+        """Opens all that a worker needs, and orders it unless it is no longer wanted by then."""
+        if not self._is_open:
+            self._open()
+        if process.progress_fd is None:
+            process.progress_fd = progress.create()
+        with ExitStack() as unused:
+            ours, theirs = map(unused.enter_context, socket.socketpair())
             await self._loop.connect_accepted_socket(lambda: process, ours)
-        else:
-            self._end(number, None)
+            unused.pop_all()
+        if not process.wanted:
+            theirs.close()
+            return False
+        self._order((number, str(process.folder)), theirs, process.progress_fd)
+        return True
 
     def _end(self, number: int, exit_code: int | None) -> None:
         self._dying.discard(number)
         if process := self.processes.pop(number, None):
             process.ended(exit_code)
-            self._spawn(self._remove(process.folder))
+            self._tasks.start(self._remove(process.folder))
 
     async def _remove(self, folder: Path) -> None:
         await self._cleared()  # the audit log may want its output
-        await asyncio.to_thread(shutil.rmtree, folder, True)
+        discard(folder)
 
     def kill(self, number: int) -> None:
-        if number in self.processes:
+        if number in self.processes and self._is_open:
             self._dying.add(number)
             self._order((number, None))
 
@@ -171,7 +199,7 @@ class Nursery:
             self._loop.add_writer(self._socket, self._write)
 
     def _write(self) -> None:
-        with suppress(BlockingIOError, ConnectionError):
+        with suppress(OSError):  # too many files may be on their way, or the nursery has died
             while self._orders:
                 data, theirs, fd = self._orders[0]
                 if theirs:
@@ -193,12 +221,14 @@ class Nursery:
             number, exit_code = msgspec.msgpack.decode(data, type=tuple[int, int | None])
             self._end(number, exit_code)
             return
-        self.close()
-        self._open()
+        self.close()  # the next worker that is wanted opens another
         for number in list(self.processes):
             self._end(number, None)
 
     def close(self) -> None:
+        if not self._is_open:
+            return
+        self._is_open = False
         self._loop.remove_reader(self._socket)
         self._loop.remove_writer(self._socket)
         self._socket.close()

@@ -12,11 +12,11 @@ import os
 import resource
 import signal
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
-from typing import Any
 
 import uvloop
 
@@ -31,6 +31,7 @@ from convoy.host.rulebook import Rulebook
 from convoy.host.shell import Transferred, WorkerEvents
 from convoy.host.snapshots import Snapshots
 from convoy.vault.access import discard, in_thread
+from convoy.wire.background import Background
 from convoy.wire.hosting import Brokers, Elsewhere, Message
 from convoy.wire.identity import Credentials
 from convoy.wire.link import Dialer, Link, Route
@@ -39,6 +40,8 @@ from convoy.wire.stepping import Guess, Inputs, Outputs, ToHost
 logger = logging.getLogger(__name__)
 
 _CHORES_S = 2.0
+_START_PATIENCE_S = 5.0  # for models to be prepared, before it goes online with those that are
+_READY_PATIENCE_S = 240.0  # the same, before a new host counts as ready
 _PROBE_SIZE = 10_000  # about 0.1 ms of work
 
 
@@ -61,7 +64,7 @@ class Service:
         self._links: dict[str, Link] = {}
         self._brokers_version = -1
         self._files = count()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = Background()
         self._fetches: dict[Path, asyncio.Task[None]] = {}
         self._ready = self._told_to_drain = False
 
@@ -105,7 +108,7 @@ class Service:
         async def find() -> None:
             done(await self._snapshots.newest_step(run, group, at_most_step))
 
-        self._spawn(find())
+        self._tasks.start(find())
 
     def store(
         self, run: str, group: int, step: int, file: Path, origin: Path | None, done: Transferred
@@ -113,18 +116,13 @@ class Service:
         async def store() -> None:
             done(await self._snapshots.store(run, group, step, file, origin))
 
-        self._spawn(store())
+        self._tasks.start(store())
 
     def transfer_s(self, size_bytes: int) -> float:
         return self._snapshots.transfer_s(size_bytes)
 
     def forget(self, run: str, group: int) -> None:
         self._snapshots.forget(run, group)
-
-    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
-        task = self._loop.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
 
     # What the links tell it.
 
@@ -167,7 +165,7 @@ class Service:
 
     async def run(self) -> None:
         try:
-            await self._library.refresh()
+            await self._library.refresh(_START_PATIENCE_S)
             await self._read_drain_order()
             self._dial(self._config.brokers)
             gc.freeze()
@@ -191,6 +189,7 @@ class Service:
         self._agent.draining = bool(problem) or self._told_to_drain
 
     async def _beat(self) -> None:
+        ready_by_s = time.monotonic() + (0 if self._library.reopened else _READY_PATIENCE_S)
         while True:
             await asyncio.sleep(TICK_S)
             self._review_draining()
@@ -198,14 +197,15 @@ class Service:
             sum(range(_PROBE_SIZE))
             self._agent.meter.note_probe(time.thread_time() - began_s)
             self._agent.tick()
-            if not self._ready and self._agent.heard_from(self._dialers):
+            settled = not self._library.is_preparing or time.monotonic() > ready_by_s
+            if not self._ready and settled and self._agent.heard_from(self._dialers):
                 self._ready = True
                 in_thread((self._config.data / "ready").touch)
 
     async def _do_chores(self) -> None:
         while True:
             await self._read_drain_order()
-            await asyncio.to_thread(self._write, self._report(), list(self._nursery.processes.values()))
+            await in_thread(partial(self._write, self._report(), list(self._nursery.processes.values())))
             await asyncio.sleep(_CHORES_S)
 
     async def _watch_policy(self) -> None:
@@ -217,7 +217,7 @@ class Service:
             await asyncio.sleep(_CHORES_S)
             tenants = self._agent.tenants.values()
             self._library.keep({unit.sha256 for tenant in tenants for unit in tenant.place.spec.units})
-            await self._library.refresh()
+            await self._library.refresh(0)
 
     def _write(self, now: report.Report, processes: list[Process]) -> None:
         for process in processes:

@@ -1,15 +1,12 @@
-"""Where a host keeps the versions of its models, and how it has new ones prepared in another process.
+"""Where a host keeps the versions of its models.
 
 DATA/models/SHA256/model.fmu       the file as it was when it was hashed
 DATA/models/SHA256/unpacked-N/     for texts of N bytes
 DATA/models/SHA256/prepared-N      written last, after all else is on the disk
 """
 
-import asyncio
-import contextlib
 import os
-import sys
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -23,9 +20,7 @@ from convoy.fmi.model import Model
 
 T = TypeVar("T")
 
-PREPARE_TIMEOUT_S = 1800  # for one model, building it from source included
 _CHECKSUM_BYTES = 8
-_LONGEST_ANSWER_BYTES = 1 << 20
 
 
 class Prepared(Struct):
@@ -51,6 +46,7 @@ class Order(Struct):
     text_bytes: int
     shelf: str
     installed_ns: int
+    hang_timeout_s: float
 
 
 class Answer(Struct):
@@ -137,31 +133,3 @@ class Shelf:
             return pristine.checksum(self.fmu(prepared.model.sha256)) == prepared.fmu_checksum
         except FileNotFoundError:
             return False
-
-    async def prepare(self, fmus: Sequence[tuple[Path, int]]) -> AsyncGenerator[Answer, None]:
-        """One answer for each (FMU, text_bytes), in order, from one process unless an FMU ends it."""
-        orders = [
-            Order(str(fmu), text_bytes, str(self.folder), self.installed_ns) for fmu, text_bytes in fmus
-        ]
-        while orders:
-            process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", "convoy.host.prepare"),
-                stdin=asyncio.subprocess.PIPE,
-                stdout=asyncio.subprocess.PIPE,
-                env=os.environ
-                | {"OPENBLAS_NUM_THREADS": "1"},  # FMPy imports numpy, which starts a thread a core
-                limit=_LONGEST_ANSWER_BYTES,
-            )
-            assert process.stdin and process.stdout
-            try:
-                while orders:
-                    process.stdin.write(msgspec.json.encode(orders.pop(0)) + b"\n")
-                    async with asyncio.timeout(PREPARE_TIMEOUT_S):
-                        line = await process.stdout.readline()
-                    yield msgspec.json.decode(line, type=Answer)
-            except (TimeoutError, msgspec.DecodeError):
-                yield Answer(problem="preparing it crashed or hung; run `convoy qualify` on it to see why")
-            finally:
-                with contextlib.suppress(ProcessLookupError):
-                    process.kill()
-                await process.wait()

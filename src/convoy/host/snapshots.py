@@ -15,6 +15,7 @@ from convoy.vault.access import discard, in_thread
 from convoy.vault.series import WHOLE_BYTES, Series, Version, series_name, sweep
 from convoy.vault.share import Share
 from convoy.vault.store import VaultDown
+from convoy.wire.background import Background
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +42,7 @@ class Snapshots:
         self._large = self._storage.share(weight=8), asyncio.Semaphore(1)
         self._removals = asyncio.Semaphore(4)
         self._uploads: dict[tuple[str, int], asyncio.Task[bool]] = {}
-        self._tasks: set[asyncio.Task[bool]] = set()
+        self._tasks = Background()
         self._next_sweep_s = time.monotonic() + random.uniform(0, _SWEEP_EVERY_S)
         self._next_complaint_s = 0.0
 
@@ -115,12 +116,10 @@ class Snapshots:
 
     async def idle(self) -> None:
         """Returns once no upload or deletion is left."""
-        while self._tasks:
-            await asyncio.wait(self._tasks)
+        await self._tasks.idle()
 
     def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
+        self._tasks.cancel()
 
     def _series(self, run: str, group: int, share: Share | None = None) -> Series:
         return Series(share or self._storage.vault, KIND, series_name(f"{run}/{group}"))
@@ -148,9 +147,7 @@ class Snapshots:
                 return False
             return True
 
-        task = asyncio.create_task(attempt())
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        task = self._tasks.start(attempt())
         task.add_done_callback(lambda _: work.close())  # if it was cancelled before it began
         return task
 

@@ -78,3 +78,4 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
                 frames.clear()
     if stepper:
         stepper.close()
+        instance_files.check()  # so that a file which it wrote at its end is copied for the next

@@ -3,9 +3,13 @@
 import _thread
 import asyncio
 import contextlib
+import functools
+import os
+import shutil
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from queue import SimpleQueue
 from typing import Any, TypeVar
 
 from convoy.vault.store import Entry, Store, VaultDown
@@ -42,9 +46,35 @@ def in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
     return future
 
 
-def discard(file: Path) -> None:
-    """Deletes it soon, if it is there. Its name must not be used again."""
-    asyncio.get_running_loop().run_in_executor(None, file.unlink, True)
+def remove(path: Path) -> None:
+    """Deletes a file or a folder, as far as it can. A model may have left folders that are read-only."""
+    try:
+        path.unlink(True)
+    except OSError:
+        shutil.rmtree(path, ignore_errors=True)
+        for parent, folders, _ in os.walk(path):
+            for folder in (Path(parent, name) for name in (".", *folders)):
+                with contextlib.suppress(OSError):
+                    if not folder.is_symlink():
+                        folder.chmod(0o700)
+        shutil.rmtree(path, ignore_errors=True)
+
+
+def discard(path: Path) -> None:
+    """Has it removed soon, by a thread that nobody waits for. Its name must not be used again."""
+    _discarded().put(path)
+
+
+@functools.cache
+def _discarded() -> SimpleQueue[Path]:
+    paths: SimpleQueue[Path] = SimpleQueue()
+
+    def keep_removing() -> None:
+        while True:
+            remove(paths.get())
+
+    _thread.start_new_thread(keep_removing, ())
+    return paths
 
 
 class Vault:

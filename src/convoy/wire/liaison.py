@@ -12,6 +12,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
 
+from convoy.wire.background import Background
 from convoy.wire.errands import LENGTH, Answer, Ask, Errand, Told, frame, raw
 from convoy.wire.identity import Identity
 from convoy.wire.requests import AnyRequest, Failure, Reply
@@ -46,7 +47,7 @@ class Liaison(Generic[T]):
         self._numbers = itertools.count()
         self._open: dict[int, _Open[T]] = {}
         self._line: asyncio.Future[asyncio.StreamWriter] | None = None
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = Background()
 
     def start(self) -> asyncio.Future[asyncio.StreamWriter]:
         if self._line is None:
@@ -58,7 +59,7 @@ class Liaison(Generic[T]):
                     env=os.environ | {"MALLOC_ARENA_MAX": "2", "OPENBLAS_NUM_THREADS": "1"},
                 )
             self._line = asyncio.get_running_loop().create_future()
-            self._spawn(self._listen(process, ours, self._line))
+            self._tasks.start(self._listen(process, ours, self._line))
         return self._line
 
     async def run(self, who: Identity, task: object) -> T | None:
@@ -76,11 +77,6 @@ class Liaison(Generic[T]):
     def errands_of(self, company: str) -> int:
         return sum(each.who.company == company for each in self._open.values())
 
-    def _spawn(self, work: Awaitable[None]) -> None:
-        task = asyncio.ensure_future(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-
     async def _listen(
         self, process: subprocess.Popen[bytes], end: socket.socket, line: asyncio.Future[asyncio.StreamWriter]
     ) -> None:
@@ -93,7 +89,7 @@ class Liaison(Generic[T]):
                         (size,) = LENGTH.unpack(await reader.readexactly(LENGTH.size))
                         message = _decode(await reader.readexactly(size))
                     if isinstance(message, Ask):
-                        self._spawn(self._relay(message, writer))
+                        self._tasks.start(self._relay(message, writer))
                     else:
                         self._deliver(message.errand, self._decode(message.value))
         finally:

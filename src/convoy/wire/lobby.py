@@ -14,6 +14,7 @@ from contextlib import suppress
 
 import aiofastnet
 
+from convoy.wire.background import Background
 from convoy.wire.channel import HANDSHAKE_LIMIT_S
 
 log = logging.getLogger(__name__)
@@ -53,7 +54,7 @@ class Lobby:
         self._most = min(MOST_STRANGERS, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
         self._visitors: dict[str, list[Visitor]] = {}  # by source, the oldest first; some may have left
         self._count = 0
-        self._handshakes: set[asyncio.Task[None]] = set()
+        self._handshakes = Background()
         self._complained_s = float("-inf")
         self.listeners: list[socket.socket] = []
 
@@ -119,9 +120,7 @@ class Lobby:
             )
             with suppress(OSError):
                 oldest.connection.shutdown(socket.SHUT_RDWR)  # its transport sees the end, and closes it
-        task = self._loop.create_task(self._shake_hands(visitor))
-        self._handshakes.add(task)
-        task.add_done_callback(self._handshakes.discard)
+        self._handshakes.start(self._shake_hands(visitor))
 
     async def _shake_hands(self, visitor: Visitor) -> None:
         try:
