@@ -49,19 +49,23 @@ class Verdicts:
             Case(run, max(-1, min(last_step, limits.STEPS)), request.rules, request.plots)
             for run, last_step in request.last_steps.items()
         ]
-        judged = [self._cluster.tasks.spawn(self._ask(case)) for case in cases]
+        judged = [self._cluster.tasks.spawn(self._ask(case, request.brief)) for case in cases]
         judgements = [await each for each in judged]
         for case, judgement in zip(cases, judgements, strict=True):
             if judgement.error and not judgement.refused:
                 raise Unavailable(f"run {case.run} cannot be judged now: {judgement.error}")
         return rq.Verdicts(judgements)
 
-    async def _ask(self, case: Case) -> Judgement:
+    async def _ask(self, case: Case, brief: bool) -> Judgement:
         cluster, answer = self._cluster, None
         if cluster.directory.fate(case.run) != "committed":
             return Judgement(error=f"{case.run} was deleted", refused=True)
-        members = cluster.directory.slot(case.run)[1].members
-        for peer in dict.fromkeys([*filter(cluster.peers.willing().__contains__, members), cluster.name]):
+        _, slot = cluster.directory.slot(case.run)
+        if brief and not (slot.has_rules or case.rules):
+            return Judgement()
+        for peer in dict.fromkeys(
+            [*filter(cluster.peers.willing().__contains__, slot.members), cluster.name]
+        ):
             answer = await cluster.peers.ask(peer, Judge(case), Judgement, _JUDGING_S)
             if answer is not None and (answer.refused or not answer.error):
                 break

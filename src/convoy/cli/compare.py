@@ -9,12 +9,15 @@ import typer
 from convoy.cli import options
 from convoy.cli.output import print_json, say, table
 from convoy.client.api import Client
+from convoy.client.tolerances import by_pattern
 from convoy.client.wording import count
 from convoy.errors import Refused
+from convoy.scenario.wording import listed
 
 if TYPE_CHECKING:
-    from convoy.client.comparison import Comparison
+    from convoy.client.comparison import Comparison, Difference
 
+_AMOUNT = "[PATTERN=]X"
 _SHOWN = 15
 _VALUE_CHARACTERS = 40
 
@@ -26,37 +29,57 @@ def compare(
     ] = None,
     after: Annotated[str | None, typer.Argument(help="A run or batch [default: last].")] = None,
     signals: options.Signals = None,
+    abs_tol: Annotated[
+        list[str] | None, typer.Option(metavar=_AMOUNT, help="Allow this distance, as in 0.01 or '5 mV'.")
+    ] = None,
+    rel_tol: Annotated[
+        list[str] | None,
+        typer.Option(metavar=_AMOUNT, help="And this share of the earlier value: 1e-4, 0.1%."),
+    ] = None,
+    time_tol: Annotated[
+        list[str] | None, typer.Option(metavar=_AMOUNT, help="Let values come so many seconds early or late.")
+    ] = None,
     exit_code: Annotated[
-        bool, typer.Option("--exit-code", help="Exit with 1 unless all are identical.")
+        bool, typer.Option("--exit-code", help="Exit with 1 unless all are identical or within tolerance.")
     ] = False,
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:
-    """Show which models and settings changed, and where the results first differ, bit for bit.
+    """Show which models and settings changed, and where and how far the results differ.
 
     The runs of two batches are paired by name. `previous` as BEFORE is the batch that came before AFTER.
+    Each tolerance may be repeated, for other signals. Without one, bits must be equal.
     """
+    from convoy.client.comparison import ALIKE
+
     with Client(profile) as client:
-        if before in (None, "previous"):
-            after = client.status(after or "last")[0].batch
+        if before is None:
+            after = client.status("last")[0].batch
             before = client.batch_before(after)
         elif before == "last" and after is None:
             raise Refused(
                 "that compares the last batch with itself; leave out `last` to compare it with an earlier one"
             )
         after = after or "last"
-        comparisons = client.compare(before, after, signals=signals or ())
+        comparisons = client.compare(
+            before,
+            after,
+            signals=signals or (),
+            abs_tol=by_pattern(abs_tol or ()),
+            rel_tol=by_pattern(rel_tol or ()),
+            time_tol=by_pattern(time_tol or ()),
+        )
     if as_json:
         print_json({"before": before, "after": after, "runs": comparisons})
     elif len(comparisons) == 1:
-        _show_pair(comparisons[0])
+        _show_pair(comparisons[0], tolerant=bool(abs_tol or rel_tol or time_tol))
     else:
         verdicts = Counter(each.verdict for each in comparisons)
         say(
             f"{before} → {after}: {', '.join(f'{n} {verdict}' for verdict, n in verdicts.items())}", bold=True
         )
         _show_batches(comparisons)
-    if exit_code and any(each.verdict != "identical" for each in comparisons):
+    if exit_code and any(each.verdict not in ALIKE for each in comparisons):
         raise typer.Exit(1)
 
 
@@ -73,7 +96,7 @@ def _section(headings: Sequence[str], rows: Sequence[Sequence[object]]) -> None:
         say(f"  and {len(rows) - _SHOWN:,} more; --json has them all")
 
 
-def _show_pair(pair: "Comparison") -> None:
+def _show_pair(pair: "Comparison", tolerant: bool) -> None:
     say(f"{pair.name} ({pair.before} → {pair.after}): {pair.verdict}", bold=True)
     if pair.differences:
         first = pair.differences[0]
@@ -83,19 +106,34 @@ def _show_pair(pair: "Comparison") -> None:
     for heading, changes in (("unit", pair.models), ("setting", pair.changes)):
         _section([heading, "before", "after"], [[c.what, c.before or "-", c.after or "-"] for c in changes])
     _section(
-        ["signal", ">from step", "before", "after", ">rows", ">by at most"],
+        ["signal", ">from step", "before", "after", ">rows", ">by at most", ">moved", "tolerance"],
         [
-            [d.signal, f"{d.step:,}", _value(d.before), _value(d.after), f"{d.rows:,}", _largest(d.largest)]
-            for d in pair.differences
+            [
+                *(d.signal, f"{d.step:,}", _value(d.before), _value(d.after), f"{d.rows:,}"),
+                *(_largest(d), _share(d), _outside(d) if tolerant else None),
+            ]
+            for d in sorted(pair.differences, key=lambda each: not each.rows_outside)
         ],
     )
 
 
-def _largest(distance: float | None) -> str | None:
-    return None if distance is None else f"{distance:.3g}"
+def _largest(difference: "Difference") -> str | None:
+    return None if difference.largest is None else f"{difference.largest:.3g} {difference.unit or ''}".strip()
+
+
+def _share(difference: "Difference") -> str:
+    return f"{float(f'{100 * difference.moved:.2g}'):g}%"
+
+
+def _outside(difference: "Difference") -> str:
+    if difference.step_outside is None:
+        return "within"
+    return f"{count(difference.rows_outside, 'row')} outside, from step {difference.step_outside:,}"
 
 
 def _show_batches(comparisons: Sequence["Comparison"]) -> None:
+    from convoy.client.comparison import ranked
+
     builds = Counter(pair for each in comparisons for pair in {(c.before, c.after): 0 for c in each.models})
     _section(
         ["model before", "model after", ">runs"],
@@ -103,11 +141,15 @@ def _show_batches(comparisons: Sequence["Comparison"]) -> None:
     )
     settings = Counter(change.what for each in comparisons for change in each.changes)
     _section(["changed", ">runs"], settings.most_common())
-    rows = []
-    for each in sorted(comparisons, key=lambda each: not each.differences):
-        if each.verdict != "identical":
-            where = next((f"{d.signal} at {d.time_s:g} s" for d in each.differences), None)
-            rows.append(
-                [each.name, each.before, each.after, each.verdict, where, len(each.differences) or None]
-            )
-    _section(["name", "before", "after", "result", "first difference", ">signals"], rows)
+    _section(
+        ["name", "before", "after", "result", ">moved", "most in", ">by", "first difference", "new models"],
+        [_batch_row(each) for each in ranked(comparisons) if each.verdict != "identical"],
+    )
+
+
+def _batch_row(pair: "Comparison") -> list[object]:
+    furthest = pair.furthest
+    size = [_share(furthest), furthest.signal, _largest(furthest)] if furthest else [None] * 3
+    first = next((f"{d.signal} at {d.time_s:g} s" for d in pair.differences), None)
+    models = dict.fromkeys(change.after.partition(" ")[0] for change in pair.models if change.after)
+    return [pair.name, pair.before, pair.after, pair.verdict, *size, first, listed(models, 3)]

@@ -28,6 +28,7 @@ COMMANDS = {
     "example": Command("example", "example", "Write an example's fleet, models and scenarios."),
     "submit": Command("runs", "submit", "Submit scenarios as one batch."),
     "status": Command("runs", "status", "Show how runs are doing."),
+    "report": Command("report", "report", "Say which runs broke a limit, with their figures."),
     "results": Command("results", "results", "Write results as Parquet, CSV or MDF4."),
     "dashboard": Command("dashboard", "dashboard", "Open the dashboard in a browser."),
     "cancel": Command("runs", "cancel", "End runs and free their places."),
@@ -50,7 +51,11 @@ COMMANDS = {
     "revoke": Command("invite", "revoke", "Void a party's credentials."),
     "qualify": Command("host", "qualify", "Test whether a model repeats and restores exactly."),
 }
-_TIDY_COMMANDS = ("demo", "results")  # they unwind when terminated, to leave no fleet or scratch file behind
+_TIDY_COMMANDS = (
+    "demo",
+    "results",
+    "report",
+)  # they unwind when terminated, to leave no fleet or scratch file behind
 
 
 def _show_version(asked: bool) -> None:
@@ -71,7 +76,7 @@ def _root(
 ) -> None:
     """Run one FMI co-simulation out of models that stay on their owners' machines.
 
-    Exit status: 0 success, 1 a run did not finish or the cluster did not answer, 2 refused input.
+    Exit status: 0 success, 1 a run did not finish or pass, or the cluster did not answer, 2 refused input.
     """
     if profile is not None:
         os.environ["CONVOY_PROFILE"] = str(profile)

@@ -19,6 +19,10 @@ Target = Annotated[str, typer.Argument(metavar="RUN|BATCH", help="An id, a run's
 Id = Annotated[str, typer.Argument(metavar="RUN|BATCH", help="The id of a run or a batch.")]
 NoScouts = Annotated[bool, typer.Option("--no-scouts", help="Step in lockstep: no model ever sees a guess.")]
 Wait = Annotated[bool, typer.Option("--wait", help="Show progress until every run has ended.")]
+Timeout = Annotated[
+    str | None,
+    typer.Option(metavar="SECONDS", help="Wait, but at most so long, as in 600 or '8 h'. The runs go on."),
+]
 Priority = Annotated[int, typer.Option(min=-1000, max=1000, help="Higher goes first.")]
 
 Output = Annotated[

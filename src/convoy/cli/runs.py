@@ -8,10 +8,12 @@ from typing import Annotated
 import typer
 
 from convoy.cli import options
+from convoy.cli.deadline import deadline, seconds
 from convoy.cli.output import complain, print_json, say, show_notes
 from convoy.cli.progress import follow
 from convoy.cli.status_view import headline, show_run, show_runs
 from convoy.client.api import Client
+from convoy.client.report import Report
 from convoy.client.wording import count
 from convoy.errors import ConvoyError, Refused
 from convoy.wire.requests import Submitted
@@ -21,6 +23,7 @@ from convoy.wire.status import ENDED, RunStatus
 def submit(
     files: options.Files,
     wait: options.Wait = False,
+    timeout: options.Timeout = None,
     no_scouts: options.NoScouts = False,
     priority: options.Priority = 0,
     key: Annotated[
@@ -33,16 +36,18 @@ def submit(
 ) -> None:
     """Submit scenarios as one batch: all are accepted, or none.
 
-    With --wait, the exit status is 1 unless every run finished. Interrupting the wait leaves the runs going.
+    With --wait, the exit status is 1 unless every run finished and passed its checks. Interrupting the wait
+    leaves the runs going.
     """
     if only_id and as_json:
         raise Refused("give either --id or --json")
+    timeout_s = seconds(timeout)
     with Client(profile) as client:
         accepted = client.submit(files, priority=priority, scouts=not no_scouts, key=key)
         if only_id:
             say(accepted.batch)
         with contextlib.redirect_stdout(sys.stderr) if only_id else contextlib.nullcontext():
-            _report_batch(client, accepted, wait, as_json)
+            _report_batch(client, accepted, wait, timeout_s, as_json)
 
 
 def rerun(
@@ -50,34 +55,50 @@ def rerun(
     current_models: Annotated[
         bool, typer.Option("--current-models", help="Use what suppliers offer today, not the same builds.")
     ] = False,
+    failed: Annotated[
+        bool,
+        typer.Option(
+            "--failed",
+            help="Only runs that failed or were cancelled; on current models, also those that broke a limit.",
+        ),
+    ] = False,
     wait: options.Wait = False,
+    timeout: options.Timeout = None,
     no_scouts: options.NoScouts = False,
     priority: options.Priority = 0,
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:
     """Submit a run or a batch again, with the same tables, model builds and platforms: the same bits."""
+    timeout_s = seconds(timeout)
     with Client(profile) as client:
-        accepted = client.rerun(
-            target, current_models=current_models, priority=priority, scouts=not no_scouts
-        )
-        _report_batch(client, accepted, wait, as_json)
+        runs = client.failed(target, limits=current_models) if failed else client.status(target)
+        if not runs:
+            hint = "" if current_models else " A run that broke a limit would give the same bits again."
+            say(f"Nothing was submitted, as no run of {target} failed or was cancelled.{hint}", err=as_json)
+            if as_json:
+                print_json({"batch": None, "runs": [], "notes": []})
+            return
+        accepted = client.rerun(runs, current_models=current_models, priority=priority, scouts=not no_scouts)
+        _report_batch(client, accepted, wait, timeout_s, as_json)
 
 
-def _report_batch(client: Client, accepted: Submitted, wait: bool, as_json: bool) -> None:
+def _report_batch(
+    client: Client, accepted: Submitted, wait: bool, timeout_s: float | None, as_json: bool
+) -> None:
     """Say what was accepted and, if asked, follow it to its end."""
     document: dict[str, object] = {"batch": accepted.batch, "runs": accepted.runs, "notes": accepted.notes}
     what = f"run {accepted.runs[0].id}" if len(accepted.runs) == 1 else count(len(accepted.runs), "run")
     say(f"Submitted batch {accepted.batch}: {what}.", err=as_json)
     show_notes(accepted.notes)
-    if not wait:
+    if not (wait or timeout_s):
         if as_json:
             print_json(document)
         else:
             say(f"Follow it with: convoy status {accepted.batch} --wait")
         return
     try:
-        runs = follow(client.watch(accepted.batch))
+        runs, verdicts = _wait(client, [accepted.batch], timeout_s)
     except (ConvoyError, KeyboardInterrupt) as error:
         reason = str(error) or "interrupted"
         complain(f"Stopped waiting for batch {accepted.batch}, which is not cancelled: {reason}")
@@ -88,13 +109,29 @@ def _report_batch(client: Client, accepted: Submitted, wait: bool, as_json: bool
         print_json(document | {"runs": runs})
     else:
         show_runs(runs)
-    _require_finished(runs)
+    _require_passed(runs, verdicts)
 
 
-def _require_finished(runs: Sequence[RunStatus]) -> None:
+def _wait(client: Client, targets: Sequence[str], timeout_s: float | None) -> tuple[list[RunStatus], Report]:
+    """The runs once all have ended, and the verdicts on those that finished."""
+    with deadline(timeout_s):
+        runs = follow(client.watch(*targets))
+        return runs, client.verdicts([run for run in runs if run.state == "finished"])
+
+
+def _require_passed(runs: Sequence[RunStatus], verdicts: Report) -> None:
+    all_runs = count(len(runs), "run")
     if others := [run for run in runs if run.state != "finished"]:
         first = f"{others[0].name}: {others[0].error or others[0].state}"
-        say(f"{len(others):,} of {count(len(runs), 'run')} did not finish. {first}", err=True, colour="red")
+        say(f"{len(others):,} of {all_runs} did not finish. {first}", err=True, colour="red")
+    if broken := [run for run in verdicts.runs if not run.passed]:
+        say(
+            f"{len(broken):,} of {all_runs} did not pass. {broken[0].name}: {broken[0].reason}",
+            err=True,
+            colour="red",
+        )
+        say(f"See them with: convoy report {broken[0].id.partition('-')[0]}", err=True)
+    if others or broken:
         raise typer.Exit(1)
 
 
@@ -107,17 +144,18 @@ def status(
     ] = None,
     everything: Annotated[bool, typer.Option("--all", help="List every run of a large batch.")] = False,
     wait: options.Wait = False,
+    timeout: options.Timeout = None,
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:
     """Show how runs are doing: batches at a glance, or one run with its units, loops and recoveries.
 
-    With --wait, the exit status is 1 unless every run finished.
+    With --wait, the exit status is 1 unless every run finished and passed its checks.
     """
-    older_runs = 0
+    older_runs, verdicts, timeout_s = 0, None, seconds(timeout)
     with Client(profile) as client:
-        if wait:
-            runs = follow(client.watch(*targets or ()))
+        if wait or timeout_s:
+            runs, verdicts = _wait(client, targets or (), timeout_s)
         elif targets:
             runs = client.status(*targets, brief=not as_json)
         else:
@@ -135,8 +173,8 @@ def status(
         show_runs(runs, everything)
         if older_runs:
             say(f"Not shown: {count(older_runs, 'older run')}. `convoy batches` lists every batch.")
-    if wait:
-        _require_finished(runs)
+    if verdicts:
+        _require_passed(runs, verdicts)
 
 
 def cancel(target: options.Id, as_json: options.Json = False, profile: options.Profile = None) -> None:

@@ -1,5 +1,6 @@
 """The Python API. Every call blocks, may be made from any thread, and carries on through a failover."""
 
+import functools
 import itertools
 import os
 import secrets
@@ -14,17 +15,21 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 from convoy.client import profile as profiles
 from convoy.client.files import Format, Written, destinations
 from convoy.client.session import Session
+from convoy.client.tolerances import Amounts, Tolerances
 from convoy.errors import Refused, Unavailable
-from convoy.scenario.definition import Scenario
+from convoy.scenario.definition import Scenario, placed
+from convoy.scenario.rules import Rules
 from convoy.scenario.wording import quoted
 from convoy.wire import requests
 from convoy.wire.records import Job
 from convoy.wire.status import ENDED, HostStatus, RunStatus
+from convoy.wire.verdicts import Judgement
 
 if TYPE_CHECKING:
     from convoy.client.comparison import Comparison
     from convoy.client.forecast import Forecast
     from convoy.client.pace import Conditions
+    from convoy.client.report import Report
     from convoy.client.result import Result
 
 Source = str | PathLike[str] | Scenario
@@ -41,6 +46,9 @@ _RUNS_AT_ONCE = 4
 _DIGESTS_AT_ONCE = 16
 _FIRST_DIGEST_STEPS = 4096
 _JOBS_AT_ONCE = 32
+_JUDGED_RUNS = 16  # in one request
+_JUDGED_REQUESTS = 8
+_PLOTTED_RUNS = 30
 _BATCHES_SEARCHED = 100
 
 T = TypeVar("T")
@@ -125,7 +133,12 @@ class Client:
             ) from None
 
     def rerun(
-        self, target: Target, *, current_models: bool = False, priority: int = 0, scouts: bool = True
+        self,
+        target: Target | Sequence[RunStatus],
+        *,
+        current_models: bool = False,
+        priority: int = 0,
+        scouts: bool = True,
     ) -> requests.Submitted:
         """Submit the target's runs again, on the same model builds and platforms, which gives the same bits.
 
@@ -133,9 +146,20 @@ class Client:
         """
         from convoy.scenario.render import pinned
 
-        jobs = self.jobs(self.status(target))
+        jobs = self.jobs(self.status(target) if isinstance(target, Target) else target)
         scenarios = [pinned(job.plan, current_models=current_models) for job in jobs]
         return self.submit(scenarios, priority=priority, scouts=scouts and all(job.scouts for job in jobs))
+
+    def failed(self, target: Target, *, limits: bool = False) -> list[RunStatus]:
+        """The runs that ended without finishing; with `limits`, also those that broke one. For `rerun`."""
+        runs = [run for run in self.status(target, brief=True) if run.state in ENDED]
+        finished = [run for run in runs if run.state == "finished"]
+        good = (
+            {each.id for each in self.verdicts(finished).runs if each.passed}
+            if limits
+            else {run.id for run in finished}
+        )
+        return [run for run in runs if run.id not in good]
 
     def status(self, *targets: Target, brief: bool = False) -> list[RunStatus]:
         """The runs of the targets, or those of the newest batches.
@@ -266,13 +290,74 @@ class Client:
             "name one to compare"
         )
 
+    def report(
+        self,
+        target: Target = "last",
+        *,
+        checks: str | PathLike[str] | Rules | None = None,
+        plots: bool = False,
+    ) -> "Report":
+        """Each run's verdict, parameters and figures. The brokers work them out, so no rows are fetched.
+
+        `checks` stands in for the checks and figures that were submitted. `plots` adds what an HTML file
+        draws, for the first runs that broke a limit.
+        """
+        from convoy.client.report import assemble
+        from convoy.scenario.file import load_rules
+
+        rules = checks if checks is None or isinstance(checks, Rules) else load_rules(Path(checks))
+        runs = self.status(target, brief=True)
+        found = self.judge(runs, rules)
+        if rules and found and all(each.refused for each in found.values()):
+            place = "checks" if isinstance(checks, Rules) else str(checks)
+            raise placed(place, Refused(next(iter(found.values())).error))
+        if plots:
+            broken = {id for id, each in found.items() if not all(check.passed for check in each.checks)}
+            found |= self.judge([run for run in runs if run.id in broken][:_PLOTTED_RUNS], rules, plots=True)
+        return assemble(runs, found.get)
+
+    def verdicts(self, runs: Sequence[RunStatus]) -> "Report":
+        """Like `report`, for statuses at hand. Runs with no checks or figures cost nothing here."""
+        from convoy.client.report import assemble
+
+        return assemble(runs, self.judge(runs, brief=True).get)
+
+    def judge(
+        self,
+        runs: Sequence[RunStatus],
+        rules: Rules | None = None,
+        *,
+        plots: bool = False,
+        brief: bool = False,
+    ) -> dict[str, Judgement]:
+        """By id, what the rows that these statuses show come to. Those without a majority are left out."""
+        known = [(run.id, run.served_step) for run in runs if run.served_step is not None]
+        pages = [dict(known[first : first + _JUDGED_RUNS]) for first in range(0, len(known), _JUDGED_RUNS)]
+
+        def ask(page: dict[str, int]) -> Iterable[tuple[str, Judgement]]:
+            reply = self.session.ask(requests.GetVerdicts(page, rules, plots, brief), requests.Verdicts)
+            return zip(page, reply.judgements, strict=True)
+
+        return dict(itertools.chain(*in_parallel(ask, pages, at_once=_JUDGED_REQUESTS)))
+
     def compare(
-        self, before: Target, after: Target, *, signals: str | Iterable[str] = ()
+        self,
+        before: Target,
+        after: Target,
+        *,
+        signals: str | Iterable[str] = (),
+        abs_tol: Amounts = None,
+        rel_tol: Amounts = None,
+        time_tol: Amounts = None,
     ) -> list["Comparison"]:
-        """What changed between two runs, or between the like-named runs of two batches."""
+        """What changed between two runs, or between the like-named runs of two batches.
+
+        A tolerance is one amount for all signals, or one for each pattern, as in `{"pack.*": "5 mV"}`.
+        """
         from convoy.client.comparison import Comparison, compare, paired
 
         wanted, streaming = _patterns(signals), threading.Semaphore(_RUNS_AT_ONCE)
+        tolerances = Tolerances(abs_tol, rel_tol, time_tol)
 
         def of_pair(pair: tuple[RunStatus | None, RunStatus | None]) -> Comparison:
             old, new = pair
@@ -281,14 +366,19 @@ class Client:
             results = {run.id: self.result(run, partial=True) for run in (old, new)}
             same_rows = self._have_same_rows(results[old.id], results[new.id])
             with streaming:
-                return compare(old, new, lambda run: results[run.id], wanted, same_rows)
+                return compare(old, new, lambda run: results[run.id], wanted, same_rows, tolerances)
 
         pairs = paired(self.status(before), self.status(after))
-        return in_parallel(of_pair, pairs, at_once=_DIGESTS_AT_ONCE)
+        comparisons = in_parallel(of_pair, pairs, at_once=_DIGESTS_AT_ONCE)
+        if any(each.rows for each in comparisons):
+            tolerances.require_all_used()
+        return comparisons
 
     def _have_same_rows(self, old: "Result", new: "Result") -> bool:
         """Whether the brokers' digests show that, for all the steps of both. It spares fetching them."""
         if (old.columns, old.plan.row_cells) != (new.columns, new.plan.row_cells):
+            return False
+        if old.has_table_columns and old.plan.tables != new.plan.tables:
             return False
 
         def sha256(result: "Result", first_step: int, count: int) -> bytes:
@@ -384,15 +474,11 @@ class Client:
 
     def blocks_of(self, run_id: str) -> Callable[[int], Iterator[tuple[int, int, bytes]]]:
         """A function that, given a step, streams the run's saved rows from there: see `result.Blocks`."""
-        from convoy.wire.blocks import unpack
+        from convoy.wire.pages import stream
 
-        def blocks(step: int) -> Iterator[tuple[int, int, bytes]]:
-            while (page := self.session.ask(requests.GetRows(run_id, step), requests.Rows)).blocks:
-                for block in map(unpack, page.blocks):
-                    yield block.first_step, block.count, block.rows
-                step = page.next_step
-
-        return blocks
+        return functools.partial(
+            stream, lambda step: self.session.ask(requests.GetRows(run_id, step), requests.Rows)
+        )
 
 
 def _word(target: Target) -> str:

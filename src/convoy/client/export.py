@@ -12,7 +12,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from convoy.client import columns
-from convoy.client.files import atomic, format_of
+from convoy.client.files import FORMULA, atomic, format_of
 from convoy.client.manifest import MANIFEST_KEY
 from convoy.errors import Refused
 from convoy.scenario.interface import Variable
@@ -20,7 +20,6 @@ from convoy.scenario.interface import Variable
 if TYPE_CHECKING:
     from convoy.client.result import Result
 
-_FORMULA = r"^('*[=+\-@\t\r])"  # text that a spreadsheet would run, or that would read as such text escaped
 _TIME = Variable("time", unit="s")
 
 
@@ -71,7 +70,7 @@ def _write_csv(result: "Result", path: Path) -> None:
     options = pyarrow.csv.WriteOptions(include_header=False)
     with path.open("wb") as file:
         for index, scalars in enumerate(_scalar_batches(result)):
-            names = [re.sub(_FORMULA, r"'\1", name) for name, _, _ in scalars]
+            names = [re.sub(FORMULA, r"'\1", name) for name, _, _ in scalars]
             if index == 0:
                 header = io.StringIO()
                 csv.writer(header).writerow(names)
@@ -91,7 +90,7 @@ def _csv_values(variable: Variable, values: pa.Array) -> pa.Array:
         case "String":
             import pyarrow.compute
 
-            return pyarrow.compute.replace_substring_regex(values, _FORMULA, r"'\1")
+            return pyarrow.compute.replace_substring_regex(values, FORMULA, r"'\1")
     return values
 
 

@@ -14,6 +14,7 @@ from convoy.errors import ConvoyError, Refused
 
 Format = Literal["parquet", "csv", "mf4"]
 FORMATS: tuple[Format, ...] = get_args(Format)
+FORMULA = r"^('*[=+\-@\t\r])"  # text that a spreadsheet would run, or that would read as such text escaped
 _MAX_STEM_BYTES = 180
 
 

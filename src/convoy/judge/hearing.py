@@ -94,7 +94,7 @@ class _Hearing:
             base = envelope.next_step - envelope.next_step % CHUNK_ROWS
             envelope.take(base, self._values(probe, base))
         points = (self._end - 1) // envelope.stride + 1
-        return Plot(envelope.stride, envelope.low[:points], envelope.high[:points])
+        return Plot(envelope.stride, self._end - 1, envelope.low[:points], envelope.high[:points])
 
     def _summary(self, probe: Probe, base: int) -> Summary:
         known, index = self._notes.summaries.get(probe, []), base // CHUNK_ROWS

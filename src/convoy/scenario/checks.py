@@ -152,14 +152,16 @@ def _figure(figure: Figure, plan: Plan, columns: dict[str, Column]) -> Watch:
 
 def _integrated(variable: Variable) -> Variable:
     """A variable in the unit of this one's integral over time."""
-    base = variable.base_unit or measures.usual(variable.unit or "")
+    if not variable.unit:
+        return _SECONDS if variable.type == "Boolean" else Variable("")
+    base = variable.base_unit or measures.usual(variable.unit)
     if base is not None:
         powers = [
             power + (name == "s") for name, power in zip(measures.DIMENSIONS, base.exponents, strict=True)
         ]
         base = replace(base, exponents=tuple(powers), offset=0.0)
     known = (name for name, usual in measures.COMMON.items() if usual == base)
-    return Variable("", unit=next(known, f"{variable.unit}.s" if variable.unit else "s"), base_unit=base)
+    return Variable("", unit=next(known, f"{variable.unit}.s"), base_unit=base)
 
 
 def _level(key: str, value: Level | None, variable: Variable) -> Number | None:

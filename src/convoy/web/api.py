@@ -24,6 +24,7 @@ from convoy.web import outline
 from convoy.web.cache import Cache
 from convoy.web.messages import failure, json_response
 from convoy.web.night import Nights
+from convoy.web.verdicts import Verdicts
 from convoy.wire.http import Response
 from convoy.wire.records import Job
 from convoy.wire.requests import BrokerList, GetBrokers, Models
@@ -45,6 +46,10 @@ Step = Annotated[int, Meta(ge=0, le=limits.STEPS)]
 
 class _Target(Struct):
     id: str
+
+
+class _Pair(_Target):
+    base: str  # a run, or "earlier" for the like-named one of an earlier batch
 
 
 class _Range(_Target):
@@ -77,6 +82,7 @@ def _read(query: dict[str, str], shape: type[Q]) -> Q:
 class Api:
     def __init__(self) -> None:
         self._nights = Nights()
+        self._verdicts = Verdicts()
         self._jobs: Cache[str, Job] = Cache(_JOBS_BYTES)
         self._plotter: Plotter | None = None
         self._readers = threading.Semaphore(_READERS)
@@ -97,6 +103,19 @@ class Api:
             case "/api/outline":
                 status = _status(client, _read(query, _Target).id)
                 document = outline.outline(self._job(client, status).plan)
+            case "/api/verdicts":
+                document = self._verdicts.sheet(
+                    client, self._nights.statuses(client, _read(query, _Target).id)
+                )
+            case "/api/verdict":
+                report = self._verdicts.report(client, [_status(client, _read(query, _Target).id)])
+                document = next(iter(report.runs), None)
+            case "/api/baseline":
+                document, _ = _pair(client, _read(query, _Pair))
+            case "/api/comparison":
+                document = self._verdicts.comparison(
+                    client, *_pair(client, _read(query, _Pair)), self._readers
+                )
             case "/api/series":
                 document = self._series(client, _read(query, _Plot))
             case "/api/download":
@@ -177,3 +196,12 @@ def _status(client: Client, run: str) -> RunStatus:
     if "-" not in run or not (runs := client.statuses([run]).runs):  # a batch's id has no dash
         raise Refused(f"there is no run with the id {quoted(run)}")
     return runs[0]
+
+
+def _pair(client: Client, asked: _Pair) -> tuple[RunStatus, RunStatus]:
+    """The baseline, and the run."""
+    run = _status(client, asked.id)
+    if asked.base != "earlier":
+        return _status(client, asked.base), run
+    earlier = client.status(client.batch_before(run), brief=True)
+    return next(each for each in earlier if each.name == run.name), run

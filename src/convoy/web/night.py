@@ -39,6 +39,8 @@ class Row(Struct, omit_defaults=True):
     error: str | None = None
     recoveries: int = 0
     moves: int = 0
+    cancelled_by: str | None = None
+    cancelled_at: float | None = None
 
 
 class Rebuild(Struct):
@@ -85,6 +87,9 @@ class Nights:
             _rebuilds(runs),
             [_row(e.status, e.gain, left_s, now) for e, left_s in zip(seen, times_left_s(runs), strict=True)],
         )
+
+    def statuses(self, client: Client, batch: str) -> list[RunStatus]:
+        return [each.status for each in self._gather(client, batch)]
 
     def rivals(self, client: Client, run: RunStatus) -> list[RunStatus]:
         """The rest of its batch, if it waits for CPU: its forecast then depends on them."""
@@ -133,6 +138,8 @@ def _row(run: RunStatus, gain: float | None, left_s: float | None, now: float) -
         error=run.error,
         recoveries=len(run.recoveries),
         moves=len(run.moves),
+        cancelled_by=run.cancelled_by,
+        cancelled_at=run.cancelled_at,
     )
 
 

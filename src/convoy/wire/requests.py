@@ -283,6 +283,7 @@ class GetVerdicts(Request):
     last_steps: dict[str, int]  # by run
     rules: Rules | None = None  # instead of each run's own
     plots: bool = False
+    brief: bool = False  # a run with no rules needs no settings either, and so no judge
 
 
 class Verdicts(Reply):

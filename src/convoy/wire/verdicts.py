@@ -20,6 +20,7 @@ class Plot(Struct):
     """Point i holds the least and the greatest value of the `stride` steps from `i * stride`."""
 
     stride: int
+    last_step: int
     low: list[float]
     high: list[float]
 

@@ -34,11 +34,24 @@ function switchTheme() {
   dispatchEvent(new Event("repaint"));
 }
 
+/** Only a broker can remove the cookie, so the wish is kept until one has. */
+async function signOut() {
+  localStorage.leaving = "yes";
+  byId("sign-out").disabled = true;
+  while (!(await post("/logout", null).catch(() => null))?.ok) {
+    byId("leaving").hidden = false;
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+    if (!localStorage.leaving) return location.reload(); // another tab has signed out, or in
+  }
+  for (const key of ["leaving", "baseline"]) localStorage.removeItem(key);
+  location.replace("/");
+}
+
 dark.addEventListener("change", () => dispatchEvent(new Event("repaint")));
 byId("theme").onclick = switchTheme;
 byId("keys").onclick = () => byId("help").showModal();
 byId("help").onclick = () => byId("help").close();
-byId("sign-out").onclick = () => post("/logout", null).then(() => location.replace("/"));
+byId("sign-out").onclick = signOut;
 onKeys(forever, {
   r: () => byId("to-runs").click(),
   s: () => byId("to-suppliers").click(),
@@ -46,7 +59,8 @@ onKeys(forever, {
   "?": () => byId("keys").click(),
 });
 addEventListener("hashchange", route);
-route();
+if (localStorage.leaving && !location.hash.startsWith("#login=")) signOut();
+else route();
 poll(forever, 20_000, async () => {
   const { user, broker } = await get("session", {}, forever);
   byId("who").textContent =

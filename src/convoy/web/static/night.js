@@ -4,7 +4,8 @@ import { get, link, poll, remember } from "./data.js";
 import { bar, dim, empty, figure, h, onChoice, show, state } from "./dom.js";
 import { loadSummary } from "./load.js";
 import { STATES, listing, runList, runMap } from "./runs.js";
-import { count, duration, isEnded, moment, percent, progress, whole } from "./words.js";
+import { scatter } from "./scatter.js";
+import { count, duration, isBroken, isEnded, moment, percent, progress, whole } from "./words.js";
 
 const LISTED = 5;
 const LISTED_REBUILDS = 3;
@@ -37,12 +38,15 @@ function finish({ now, started_at, ended_at, overview, others_remaining_s: other
 function figures(night) {
   const { runs, overview } = night;
   const steps = total(runs, (run) => run.steps);
-  const savedBy = (name) => total(runs, (run) => (run.state === name ? progress(run) * run.steps : 0));
+  // As in `convoy status`, steps that will never run are done.
+  const doneBy = (name) =>
+    total(runs, (run) => (run.state === name ? (isEnded(run) ? 1 : progress(run)) * run.steps : 0));
   const parts = ["finished", "running", "stalled", "failed", "cancelled"].map((name) => [
-    savedBy(name) / steps,
+    doneBy(name) / steps,
     name,
   ]);
-  const saved = total(parts, ([share]) => share);
+  const saved = total(runs, (run) => progress(run) * run.steps);
+  const [passed, broken] = [(run) => run.verdict === "passed", isBroken].map((is) => runs.filter(is).length);
   const { finished = 0, failed = 0, stalled = 0, cancelled = 0 } = overview.states;
   const others = Object.entries({ failed, stalled, cancelled }).filter(([, number]) => number);
   const pace = total(runs, (run) => run.steps_per_s);
@@ -51,14 +55,16 @@ function figures(night) {
     ? `not known for ${count(unknown, "run")}`
     : pace
       ? `${whole(pace)} steps a second`
-      : `${whole(saved * steps)} of ${whole(steps)}`;
+      : `${whole(saved)} of ${whole(steps)} steps saved`;
   return [
     figure(
       "Finished",
       `${whole(finished)} of ${count(runs.length, "run")}`,
       others.map(([name, n]) => `${whole(n)} ${name}`).join(", ") || "none failed",
     ),
-    figure("Steps saved", h(".line", h("b", percent(saved)), bar(...parts)), note),
+    passed + broken > 0 &&
+      figure("Passed", `${whole(passed)} of ${count(runs.length, "run")}`, `${broken ? whole(broken) : "none"} broke a limit`),
+    figure("Done", h(".line", h("b", percent(overview.done)), bar(...parts)), note),
     finish(night),
     figure(
       "Recoveries",
@@ -102,8 +108,18 @@ function attention({ runs, overview }, batch) {
   const rest =
     causes.length > LISTED &&
     h(".item.dim", `and ${count(causes.length - LISTED, "other cause")} of failure`);
-  return stalls.length || failures.length
-    ? [stalls, failures, rest]
+  const breaches = runs.filter(isBroken).flatMap((run) => (run.broken.length ? run.broken : [null]).map((check) => ({ run, check })));
+  const limits = [...Map.groupBy(breaches, ({ check }) => check)]
+    .sort(([, a], [, b]) => b.length - a.length)
+    .slice(0, LISTED)
+    .map(([check, [{ run }, ...alike]]) => {
+      const filter = link("batch", batch, { state: "broken", find: check ? `${check}:` : "" });
+      const more = alike.length > 0 && [" and ", h("a", { href: filter }, `${whole(alike.length)} more`)];
+      const what = check ? [" broke ", h("b", check)] : " could not be judged";
+      return h(".item", state("failed", h("span", runLink(run), more, what)), h("p.dim", run.reason));
+    });
+  return stalls.length || failures.length || limits.length
+    ? [stalls, failures, rest, limits]
     : h(".item", state("finished", "Nothing is stalled, and nothing has failed."));
 }
 
@@ -123,24 +139,23 @@ function rebuilds({ rebuilds }) {
   return [rebuilds.slice(0, LISTED_REBUILDS).map(item), more];
 }
 
-function chips({ states }, chosen) {
+function chips({ overview, runs }, chosen) {
+  const states = { broken: runs.filter(isBroken).length, ...overview.states };
   const chip = (name) =>
     h(
       "button.state",
       { class: name, "data-state": name, "aria-pressed": `${name === chosen}` },
       h("b", whole(states[name] ?? 0)),
-      name,
+      name === "broken" ? "broke a limit" : name,
     );
-  return STATES.filter((name) => states[name] || name === chosen).map(chip);
+  return ["broken", ...STATES].filter((name) => states[name] || name === chosen).map(chip);
 }
 
 function batchPage(view, signal, batch, given, picker) {
-  const settings = {
-    state: given.get("state") ?? "",
-    find: given.get("find") ?? "",
-    sort: given.get("sort") ?? "",
-  };
-  let night;
+  const keys = ["state", "find", "sort", "view", "x", "y"];
+  const settings = Object.fromEntries(keys.map((key) => [key, given.get(key) ?? ""]));
+  let [night, sheet, judged] = [null, { figures: [], parameters: [], runs: {} }, 0];
+  const loaded = Promise.withResolvers();
   Object.assign(listing, { batch, settings });
 
   function change(changes) {
@@ -151,12 +166,19 @@ function batchPage(view, signal, batch, given, picker) {
   }
 
   function drawRuns() {
-    list.update(night.runs);
+    for (const run of night.runs) Object.assign(run, sheet.runs[run.id]);
+    const { failed, stalled } = night.overview.states;
+    const warning = failed || stalled || night.runs.some(isBroken) ? "⚠ " : "";
+    document.title = `${warning}${percent(night.overview.done)} · ${batch} · Convoy`;
+    show(top, figures(night));
+    show(needs, attention(night, batch));
+    sweep.update(list.update(night.runs, sheet), sheet);
     map.update(night.runs);
-    show(filters, chips(night.overview, settings.state));
+    show(filters, chips(night, settings.state));
   }
 
   const [list, map] = [runList(signal, settings, change), runMap(signal)];
+  const sweep = scatter(settings, change);
   const filters = onChoice(h(".line.wrap.chips.push"), "state", (name) =>
     change({ state: settings.state === name ? "" : name }),
   );
@@ -175,6 +197,7 @@ function batchPage(view, signal, batch, given, picker) {
     h(
       ".stack.scroll",
       side("Needs attention", needs),
+      sweep.element,
       rebuiltCard,
       side("Supplier load", load, h("a.push", { href: "#/suppliers" }, "Details")),
     ),
@@ -184,16 +207,26 @@ function batchPage(view, signal, batch, given, picker) {
   async function refresh() {
     night = await get("night", { id: batch }, signal);
     if (!page.isConnected) title.nextSibling.replaceWith(top, page);
-    const { failed, stalled } = night.overview.states;
-    document.title = `${failed || stalled ? "⚠ " : ""}${percent(night.overview.done)} · ${batch} · Convoy`;
-    show(top, figures(night));
-    show(needs, attention(night, batch));
+    loaded.resolve();
     show(rebuilt, rebuilds(night));
     rebuiltCard.hidden = !night.rebuilds.length;
     drawRuns();
     return !night.runs.every(isEnded);
   }
 
+  /** Judging can take long, so it holds up nothing else. */
+  async function judge() {
+    await loaded.promise;
+    const [ended, isOver] = [night.runs.filter(isEnded).length, night.runs.every(isEnded)];
+    if (ended !== judged) {
+      sheet = await get("verdicts", { id: batch }, signal);
+      judged = ended;
+      drawRuns();
+    }
+    return !isOver;
+  }
+
+  poll(signal, 1500, judge, () => {});
   poll(signal, 1500, refresh, (reason) => view.replaceChildren(title, empty("No such batch", reason)));
   poll(signal, 3000, async () => show(load, loadSummary((await get("load", {}, signal)).hosts)));
 }

@@ -5,13 +5,51 @@ import { bar, card, dim, empty, figure, h, onKeys, show, state, table } from "./
 import { couplingTab } from "./graph.js";
 import { listing } from "./runs.js";
 import { signalsTab } from "./signals.js";
-import { count, duration, isEnded, moment, percent, progress, rough, whole } from "./words.js";
+import { count, duration, isEnded, moment, percent, progress, rough, toneOf, value, whole } from "./words.js";
 
 const TABS = {
   signals: ["Signals", signalsTab],
   coupling: ["Coupling", couplingTab],
   units: ["Units and recoveries", unitsTab],
+  checks: ["Checks and figures", checksTab],
 };
+
+/** The run's signals, around where a check first failed. */
+function breachLink(id, check, step_s, steps) {
+  const seconds = (step) => +(step * step_s).toPrecision(12);
+  const [from, to] = [-1, 1].map((side) => seconds(check.first_step + side * Math.ceil(steps / 20)));
+  const settings = [...check.signal.split(" - ").map((name) => ["s", name]), ["from", from], ["to", to]];
+  return h("a", { href: link("run", id, settings) }, `${seconds(check.first_step)} s`);
+}
+
+function checksTab(signal, id, outline) {
+  const element = h(".stack.scroll");
+  const results = { true: ["finished", "passed"], false: ["failed", "broken"], null: ["queued", "open"] };
+
+  const checkRow = (check) => [
+    h("b", check.name),
+    state(...results[check.passed]),
+    check.signal,
+    ...[check.min, check.max, check.worst].map(value),
+    check.unit,
+    check.first_step !== null && breachLink(id, check, outline.step_s, outline.steps),
+  ];
+
+  function update({ status, report }) {
+    if (!isEnded(status)) return show(element, empty(null, "It is judged when it has ended."));
+    if (report === undefined) return show(element, empty(null, "Judging…"));
+    if (!report) return show(element, empty("No checks", "Its scenario has no checks and no figures."));
+    const headings = ["Check", "Result", "Signal", ">Min", ">Max", ">Worst", "Unit", ">Outside from"];
+    const figures = report.figures.map((each) => [h("b", each.name), value(each.value ?? "none"), each.unit]);
+    show(
+      element,
+      report.checks.length > 0 && card("Checks", h(".scroll", table(headings, report.checks.map(checkRow)))),
+      figures.length > 0 && card("Figures", table(["Figure", ">Value", "Unit"], figures)),
+    );
+  }
+
+  return { element, update };
+}
 
 function unitsTab(signal, id, outline) {
   const element = h(".stack.scroll");
@@ -116,12 +154,19 @@ function figures(run) {
   ];
 }
 
-function notices(status) {
+function notices({ status, report }) {
+  const { cancelled_by, cancelled_at, ended_at } = status;
+  const when = cancelled_at ?? ended_at;
+  const cancelled =
+    status.state === "cancelled" &&
+    `Cancelled${cancelled_by ? ` by ${cancelled_by}` : ""}${when ? ` on ${moment(when, true)}` : ""}.`;
   const waiting =
     status.waiting_for.length > 0 &&
     `Waiting for ${status.waiting_for.join(", ")}. Its saved steps are kept, and it goes on by itself.`;
   return [
     status.error && h("p.notice.failed", status.error),
+    cancelled && h("p.notice.cancelled", cancelled),
+    status.state === "finished" && report?.reason && h("p.notice.failed", report.reason),
     waiting && h("p.notice.stalled", waiting),
     status.notes.map((note) => h("p.notice.queued", note)),
   ];
@@ -176,7 +221,14 @@ export function runPage(view, signal, id = "", settings) {
       get("run", { id }, signal),
       content ? null : outlineOf(id, signal),
     ]);
-    const { status } = run;
+    present(run, outline);
+    if (!content || !isEnded(run.status)) return true;
+    present({ ...run, report: await get("verdict", { id }, signal) });
+    return false;
+  }
+
+  function present(run, outline) {
+    const { status, report } = run;
     document.title = `${status.name} · Convoy`;
     const about = [
       id,
@@ -187,10 +239,13 @@ export function runPage(view, signal, id = "", settings) {
       title,
       h("h1.cut", status.name),
       h("span.pill", { class: status.state }, state(status.state)),
+      status.state === "finished" &&
+        report?.checks.length > 0 &&
+        h("span.pill", { class: toneOf(report) }, state(toneOf(report), report.verdict)),
       h("span.dim.cut", about.filter(Boolean).join(" · ")),
     );
     show(top, figures(run));
-    show(remarks, notices(status));
+    show(remarks, notices(run));
     if (!content) {
       content = outline && TABS[tab][1](signal, id, outline, settings);
       body =
@@ -199,7 +254,6 @@ export function runPage(view, signal, id = "", settings) {
       view.replaceChildren(head, top, remarks, h("nav", tabs), body);
     }
     content?.update(run);
-    return !(content && isEnded(status));
   }
 
   poll(signal, 1500, refresh, (reason) => {

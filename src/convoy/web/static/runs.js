@@ -16,10 +16,11 @@ import {
   show,
   state,
 } from "./dom.js";
-import { count, duration, isEnded, percent, progress, rough, whole } from "./words.js";
+import { count, duration, isBroken, isEnded, moment, percent, progress, rough, sentence, toneOf, value, whole } from "./words.js";
 
 export const STATES = ["failed", "stalled", "running", "queued", "finished", "cancelled"];
 const ROW_PX = 28;
+const [NAME_PX, REMARK_PX, GAP_PX, PADDING_PX] = [130, 130, 10, 14];
 const MAP_PX = 150;
 const names = new Intl.Collator("en", { numeric: true });
 
@@ -29,6 +30,8 @@ export const listing = { batch: null, ids: [], chosen: null, settings: {} };
 function remark(run) {
   if (run.error) return run.error;
   if (run.waiting_for) return `waiting for ${run.waiting_for.join(", ")}`;
+  if (run.cancelled_by) return `by ${run.cancelled_by}, ${moment(run.cancelled_at)}`;
+  if (isBroken(run)) return run.reason;
   const rebuilt = [
     run.recoveries && count(run.recoveries, "recovery", "recoveries"),
     run.moves && count(run.moves, "move"),
@@ -36,53 +39,90 @@ function remark(run) {
   return rebuilt.filter(Boolean).join(", ");
 }
 
-const COLUMNS = {
-  Run: { key: (run) => run.name },
-  State: { key: (run) => STATES.indexOf(run.state) - (isEnded(run) ? 0 : progress(run) / 2) },
-  Saved: { key: progress },
-  "Steps/s": { key: (run) => run.steps_per_s, text: whole },
-  "Steps/trip": {
-    key: (run) => run.gain,
-    text: rough,
-    title: "Steps a round trip in its slowest loop: scouts' gain",
+const urgency = (run) =>
+  STATES.indexOf(run.state) - (isBroken(run) ? 3.5 : isEnded(run) ? 0 : progress(run) / 2);
+const numeric = (key, text, width, title) => ({
+  key,
+  width,
+  title,
+  cell: (run) => h("span.number.cut", key(run) == null ? "" : text(key(run))),
+  isNumber: true,
+});
+
+// A sweep's names differ only at their ends, so a long one loses its start.
+const NAME = {
+  key: (run) => run.name,
+  cell: (run) => h("span.cut.name", { title: run.name }, h("bdi", run.name)),
+};
+const REMARK = {
+  key: (run) => remark(run) || null,
+  cell(run) {
+    const tone = run.error || run.waiting_for || isBroken(run) ? ["toned", toneOf(run)] : "dim";
+    return h("span.cut.remark", { class: tone, title: remark(run) }, remark(run));
   },
-  Took: { key: (run) => run.took_s, text: duration },
-  Left: { key: (run) => run.remaining_s, text: duration },
-  Remark: { key: (run) => remark(run) || null },
 };
 
-function sorted(runs, order) {
+const PROGRESS = {
+  Run: NAME,
+  State: { key: urgency, width: 76, cell: (run) => state(run.state) },
+  Saved: {
+    key: progress,
+    width: 84,
+    cell: (run) =>
+      h(
+        "span.line",
+        bar([progress(run), run.state]),
+        h("span.percent.number.dim", run.saved_step === null ? "?" : percent(progress(run))),
+      ),
+  },
+  "Steps/s": numeric((run) => run.steps_per_s, whole, 58),
+  "Steps/trip": numeric((run) => run.gain, rough, 72, "Steps a round trip in its slowest loop: scouts' gain"),
+  Took: numeric((run) => run.took_s, duration, 72),
+  Left: numeric((run) => run.remaining_s, duration, 72),
+  Remark: REMARK,
+};
+
+/** Each figure and parameter is a column, named with a colon so that none takes another's place. */
+function resultColumns({ figures, parameters }) {
+  const verdict = (run) => state(toneOf(run), run.state === "finished" ? (run.verdict ?? run.state) : run.state);
+  const column = (name, index) => {
+    const width = Math.min(Math.max(7 * name.length + 16, 72), 150);
+    return [`${index}:${name}`, numeric((run) => run.values?.[index], value, width, name)];
+  };
+  return {
+    Run: NAME,
+    Verdict: { key: urgency, width: 104, cell: verdict },
+    ...Object.fromEntries([...figures, ...parameters].map(column)),
+    Remark: REMARK,
+  };
+}
+
+function sorted(runs, order, columns) {
   const sign = order.startsWith("-") ? -1 : 1;
-  const { key } = COLUMNS[order.replace("-", "")] ?? {};
-  const keyed = runs.map((run) => [(key ?? COLUMNS.State.key)(run), run]);
+  const key = columns[order.replace(/^-/, "")]?.key ?? urgency;
+  const keyed = runs.map((run) => [key(run), run]);
   keyed.sort(([a], [b]) => {
     if (a == null || b == null) return (a == null) - (b == null);
-    return sign * (typeof a === "string" ? names.compare(a, b) : a - b);
+    return sign * (typeof a === "string" || typeof b === "string" ? names.compare(a, b) : a - b);
   });
   return keyed.map(([, run]) => run);
 }
 
-function row(run) {
-  const saved = run.saved_step === null ? "?" : percent(progress(run));
-  const numbers = Object.values(COLUMNS).filter((column) => column.text);
+/** A run that waits or has failed has no pace to show, so its remark takes the numbers' room. */
+function row(run, columns) {
+  const isWide = run.error || run.waiting_for;
+  const shown = Object.values(columns).filter((column) => !(isWide && column.isNumber));
   return h(
     "a.run-row",
-    { href: link("run", run.id), class: run.id === listing.chosen && "chosen" },
-    h("span.cut", { title: run.name }, run.name),
-    state(run.state),
-    h("span.line", bar([progress(run), run.state]), h("span.percent.number.dim", saved)),
-    numbers.map(({ key, text }) => h("span.number", key(run) == null ? "" : text(key(run)))),
-    h(
-      "span.cut",
-      { class: run.error || run.waiting_for ? ["toned", run.state] : "dim", title: remark(run) },
-      remark(run),
-    ),
+    { href: link("run", run.id), class: [run.id === listing.chosen && "chosen", isWide && "wide"] },
+    shown.map(({ cell }) => cell(run)),
   );
 }
 
-/** `settings` holds `state`, `find` and `sort`; `changed` is told when the user alters them. */
+/** `settings` holds `state`, `find`, `sort` and `view`; `changed` is told when the user alters them. */
 export function runList(signal, settings, changed) {
-  let [all, shown] = [[], []];
+  let [all, shown, columns] = [[], [], PROGRESS];
+  const views = onChoice(h(".line.chips"), "view", (view) => changed({ view, sort: "" }));
   const head = onChoice(h(".run-row.head"), "sort", (name) =>
     changed({ sort: settings.sort === name ? `-${name}` : name }),
   );
@@ -100,7 +140,7 @@ export function runList(signal, settings, changed) {
     const first = Math.max(Math.min(Math.floor(scroller.scrollTop / ROW_PX), shown.length) - 5, 0);
     const rows = shown.slice(first, first + Math.ceil(scroller.clientHeight / ROW_PX) + 10);
     body.style.padding = `${first * ROW_PX}px 0 ${(shown.length - first - rows.length) * ROW_PX}px`;
-    show(body, shown.length ? rows.map(row) : empty(null, "No run fits the filter."));
+    show(body, shown.length ? rows.map((run) => row(run, columns)) : empty(null, "No run fits the filter."));
   }
 
   function choose(step) {
@@ -112,26 +152,43 @@ export function runList(signal, settings, changed) {
     scroller.scrollTop = Math.min(Math.max(scroller.scrollTop, lowest), highest);
   }
 
-  function update(runs) {
+  /** Gives the runs that fit the filter. `sheet` has the headings of the runs' `values`. */
+  function update(runs, sheet) {
     const fits = matcher(settings.find);
+    const isJudged = sheet.figures.length > 0;
+    const view = !isJudged ? "progress" : settings.view || (runs.every(isEnded) ? "results" : "progress");
+    columns = view === "results" ? resultColumns(sheet) : PROGRESS;
+    const chip = (name) => h("button", { "data-view": name, "aria-pressed": `${name === view}` }, sentence(name));
+    show(views, isJudged && ["progress", "results"].map(chip));
     const wanted = (run) =>
-      (!settings.state || run.state === settings.state) && fits(`${run.name} ${run.id} ${remark(run)}`);
+      (!settings.state || (settings.state === "broken" ? isBroken(run) : run.state === settings.state)) &&
+      fits(`${run.name} ${run.id} ${remark(run)}`);
     const isFirst = !all.length;
-    [all, shown] = [runs, sorted(runs.filter(wanted), settings.sort)];
+    [all, shown] = [runs, sorted(runs.filter(wanted), settings.sort, columns)];
     listing.ids = shown.map((run) => run.id);
-    // A sweep's names differ only at their ends.
     const longest = runs.reduce((most, run) => Math.max(most, run.name.length), 0);
-    scroller.style.setProperty("--name", `clamp(130px, ${longest}ch, 40vw)`);
+    const widths = Object.values(columns).flatMap(({ width }) => width ?? []);
+    const fixed = widths.reduce((sum, width) => sum + width + GAP_PX, GAP_PX + 2 * PADDING_PX + REMARK_PX);
+    const name = `clamp(${NAME_PX}px, 100% - ${fixed - 2 * PADDING_PX}px, ${longest + 1}ch)`;
+    const sizes = [name, ...widths.map((width) => `${width}px`), "minmax(0, 1fr)"];
+    scroller.style.setProperty("--columns", sizes.join(" "));
+    scroller.style.setProperty("--least", `${NAME_PX + fixed}px`);
+    scroller.style.setProperty("--numbers", Object.values(columns).findIndex((each) => each.isNumber) + 1);
     if (field.value !== settings.find) field.value = settings.find;
     tally.textContent =
       shown.length < all.length ? `${whole(shown.length)} of ${whole(all.length)}` : whole(all.length);
-    const heading = ([name, { text, title }]) => {
+    const heading = ([name, { isNumber, title }]) => {
       const order = { [name]: "↑", [`-${name}`]: "↓" }[settings.sort];
-      return h("button", { "data-sort": name, "data-order": order, class: text && "number", title }, name);
+      return h(
+        "button.cut",
+        { "data-sort": name, "data-order": order, class: isNumber && "number", title },
+        name.replace(/^\d+:/, ""),
+      );
     };
-    show(head, Object.entries(COLUMNS).map(heading));
+    show(head, Object.entries(columns).map(heading));
     draw();
     if (isFirst && listing.ids.includes(listing.chosen)) choose(0);
+    return shown;
   }
 
   onRepaint(scroller, signal, draw);
@@ -142,7 +199,7 @@ export function runList(signal, settings, changed) {
   });
   return {
     update,
-    element: h("section.card.fill", h("header", h("h2", "Runs"), tally, h("span.push", field)), scroller),
+    element: h("section.card.fill", h("header", h("h2", "Runs"), tally, views, h("span.push", field)), scroller),
   };
 }
 
@@ -155,7 +212,7 @@ export function runMap(signal) {
   const caption = h("p.dim.cut", hint);
   const describe = (run) => [
     h("b", run.name),
-    ` · ${run.state} · ${percent(progress(run))}`,
+    ` · ${isBroken(run) ? run.verdict : run.state} · ${percent(progress(run))}`,
     remark(run) && ` · ${remark(run)}`,
   ];
   const canvas = h("canvas", {
@@ -177,7 +234,7 @@ export function runMap(signal) {
       const [x, y] = [(index % across) * pitch, Math.floor(index / across) * pitch];
       const strength = lit.has(run.id) ? 1 : 0.2;
       const share = run.state === "failed" ? 1 : progress(run);
-      pen.fillStyle = colour(run.state === "stalled" ? "amber" : run.state);
+      pen.fillStyle = colour(run.state === "stalled" ? "amber" : toneOf(run));
       pen.globalAlpha = strength * ({ queued: 0.2, stalled: 0.5 }[run.state] ?? 0.3);
       pen.fillRect(x, y, side, side);
       pen.globalAlpha = strength * (run.state === "finished" ? 0.75 : 1);

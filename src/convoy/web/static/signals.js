@@ -1,7 +1,9 @@
 // A run's signals: choosing them, zooming, and fetching the rows that the view needs.
 
-import { Refusal, ask, get, remember } from "./data.js";
+import { baselineOf } from "./baseline.js";
+import { get, remember } from "./data.js";
 import { dim, empty, h, onChoice, onKeys, onRepaint, show } from "./dom.js";
+import { fetchFile } from "./download.js";
 import { firstChoice, picker } from "./picker.js";
 import { LEFT_PX, RIGHT_PX, drawAxis, drawLane, indexAt } from "./plot.js";
 import { count, sentence, whole } from "./words.js";
@@ -43,7 +45,7 @@ export function signalsTab(signal, id, outline, settings) {
     cursor: null,
     brush: null,
   };
-  let [baseline, base, zoomed] = [settings.get("base"), null, false];
+  let zoomed = false;
   let [traces, lanes, fetched, fetching, settling, problem, drag] = [[], [], {}, null, 0, null, null];
 
   // The view
@@ -72,7 +74,7 @@ export function signalsTab(signal, id, outline, settings) {
       s: wanted.length ? wanted : "",
       from: seconds(view.first),
       to: seconds(view.last),
-      base: baseline,
+      base: baseline.choice(),
     });
     fetchRows();
   }
@@ -130,23 +132,11 @@ export function signalsTab(signal, id, outline, settings) {
     return traces.map((trace) => ({ ...series, ...trace, scale, baseline: run !== id }));
   }
 
-  async function baselineTraces(stop) {
-    if (!baseline || baseline === id) return [];
-    try {
-      base ??= await Promise.all([
-        get("outline", { id: baseline }, stop),
-        get("run", { id: baseline }, stop),
-      ]);
-    } catch (error) {
-      if (!(error instanceof Refusal)) throw error;
-      baseline = null; // it was deleted
-      return [];
-    }
-    const names = chosen().filter((name) =>
-      base[0].signals.some((each) => each.name === name && each.cell !== null),
-    );
-    return tracesOf(baseline, names, base[0].step_s / view.step_s, stop);
-  }
+  const baselineTraces = (stop) =>
+    baseline.traces((run, { signals, step_s }) => {
+      const names = chosen().filter((name) => signals.some((each) => each.name === name && each.cell !== null));
+      return tracesOf(run, names, step_s / view.step_s, stop);
+    });
 
   async function fetchRows() {
     fetching?.abort();
@@ -154,7 +144,13 @@ export function signalsTab(signal, id, outline, settings) {
     const [stop, saved] = [AbortSignal.any([signal, mine.signal]), view.saved];
     draw();
     try {
-      traces = (await Promise.all([baselineTraces(stop), tracesOf(id, chosen(), 1, stop)])).flat();
+      const behind = baselineTraces(stop);
+      const own = await tracesOf(id, chosen(), 1, stop);
+      traces = [...traces.filter((trace) => trace.baseline && baseline.choice()), ...own];
+      draw();
+      const others = await behind;
+      if (stop.aborted) return;
+      traces = [...others, ...own];
       [fetched, problem] = [{ saved, width: inner() }, null];
     } catch (error) {
       if (stop.aborted) return;
@@ -171,15 +167,11 @@ export function signalsTab(signal, id, outline, settings) {
     downloads.inert = true;
     show(message, h("p.notice.running", "Preparing the file…"));
     try {
-      const response = await ask(
-        "download",
-        { id, format, signals: JSON.stringify(signals), ...range },
-        signal,
-        600_000,
+      const file = await fetchFile({ id, format, signals: JSON.stringify(signals), ...range }, signal, (reason) =>
+        show(message, h("p.notice.stalled", `${sentence(reason)}. Trying again…`)),
       );
-      const name = decodeURIComponent(response.headers.get("Content-Disposition").split("''")[1]);
-      const href = URL.createObjectURL(await response.blob());
-      h("a", { href, download: name }).click();
+      const href = URL.createObjectURL(file);
+      h("a", { href, download: file.name }).click();
       setTimeout(() => URL.revokeObjectURL(href), 60_000);
       show(message);
     } catch (error) {
@@ -200,9 +192,12 @@ export function signalsTab(signal, id, outline, settings) {
     settle();
   }
 
-  function pin() {
-    [baseline, base] = [baseline ? null : id, null];
-    settle();
+  /** Plots a signal, or the first element of an array, around a step. */
+  function point(column, step) {
+    const { name } = [...known.values()].find((each) => each.column === column) ?? {};
+    if (name && !wanted.includes(name)) toggle(name);
+    const reach = Math.max(outline.steps / 40, LEAST_STEPS);
+    look(step - reach, step + reach);
   }
 
   /** Signals in the same unit share a lane. */
@@ -282,10 +277,6 @@ export function signalsTab(signal, id, outline, settings) {
     area.ariaBusy = `${Boolean(fetching)}`;
     drawAxis(axis, view, area.clientWidth);
     show(caption, summary());
-    pinned.ariaPressed = `${Boolean(baseline)}`;
-    pinned.textContent = !baseline
-      ? "Set as baseline"
-      : `Baseline: ${baseline === id ? "this run" : (base?.[1].status.name ?? "…")}`;
   }
 
   const choices = picker(signal, outline.signals, chosen, toggle);
@@ -296,7 +287,7 @@ export function signalsTab(signal, id, outline, settings) {
     h("div"),
   ];
   const button = (label, title, onclick) => h("button", { title, onclick }, label);
-  const pinned = button("", "Draw this run faintly behind the runs that you open next (b)", pin);
+  const baseline = baselineOf(signal, id, settings, settle, point);
   const scope = h(
     "select",
     { "aria-label": "What to download" },
@@ -318,7 +309,8 @@ export function signalsTab(signal, id, outline, settings) {
   caption.style.marginLeft = "6px";
   const plots = h(
     "section.card.fill",
-    h("header.toolbar", zooms, caption, pinned, downloads),
+    h("header.toolbar", zooms, caption, baseline.buttons, downloads),
+    baseline.element,
     message,
     area,
     axis,
@@ -333,7 +325,7 @@ export function signalsTab(signal, id, outline, settings) {
     0: reset,
     ArrowLeft: nudge(-1),
     ArrowRight: nudge(1),
-    b: pin,
+    ...baseline.keys,
   });
   const [from, to] = ["from", "to"].map((name) => parseFloat(settings.get(name)) / view.step_s);
   if (from < to && from < outline.steps && to > 0) {
@@ -345,7 +337,8 @@ export function signalsTab(signal, id, outline, settings) {
   const isBehind = () => !(fetched.saved >= Math.min(view.saved, view.last));
 
   function update({ status }) {
-    view.saved = status.saved_step ?? view.saved;
+    view.saved = Math.min(status.saved_step ?? view.saved, status.confirmed_step ?? Infinity);
+    baseline.update(status);
     if (!zoomed) [view.first, view.last] = [0, everything()];
     if (isBehind() && !fetching) settle();
   }

@@ -13,6 +13,11 @@ export const sentence = (text) => text[0].toUpperCase() + text.slice(1);
 export const isEnded = (run) => ["finished", "failed", "cancelled"].includes(run.state);
 export const progress = (run) => Math.max(run.saved_step ?? 0, 0) / run.steps;
 
+export const isBroken = (run) => ["broke a limit", "not judged"].includes(run.verdict);
+export const toneOf = (run) => (isBroken(run) ? "failed" : run.state);
+export const value = (each) =>
+  typeof each === "number" && !Number.isSafeInteger(each) ? `${+each.toPrecision(6)}` : `${each ?? ""}`;
+
 export function duration(seconds) {
   if (seconds == null) return "";
   if (seconds <= 0) return "0 s";

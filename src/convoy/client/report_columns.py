@@ -1,0 +1,47 @@
+"""A report's columns. Runs of different scenarios need not have the same ones."""
+
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from convoy.client.report import Report, RunReport
+from convoy.scenario.settings import Setting
+
+_Cells = Iterable[tuple[str, str | None, Setting | None]]
+
+
+class Column(NamedTuple):
+    name: str
+    unit: str | None
+    values: list[Setting | None]  # one a run
+
+    @property
+    def heading(self) -> str:
+        return f"{self.name} [{self.unit}]" if self.unit else self.name
+
+
+def parameters(report: Report) -> list[Column]:
+    return _columns(report, lambda run: ((name, None, value) for name, value in run.parameters.items()))
+
+
+def figures(report: Report) -> list[Column]:
+    return _columns(report, lambda run: ((each.name, each.unit, each.value) for each in run.figures))
+
+
+def checks(report: Report) -> list[Column]:
+    def cells(run: RunReport) -> _Cells:
+        for check in run.checks:
+            yield f"{check.name}.passed", None, check.passed
+            yield f"{check.name}.worst", check.unit, check.worst
+            yield f"{check.name}.first_step", None, check.first_step
+
+    return _columns(report, cells)
+
+
+def _columns(report: Report, cells: Callable[[RunReport], _Cells]) -> list[Column]:
+    found: dict[tuple[str, str | None], Column] = {}
+    for index, run in enumerate(report.runs):
+        for name, unit, value in cells(run):
+            if (name, unit) not in found:
+                found[name, unit] = Column(name, unit, [None] * len(report.runs))
+            found[name, unit].values[index] = value
+    return list(found.values())

@@ -1,0 +1,107 @@
+"""A report as one HTML file, which needs no script and no network."""
+
+import math
+from collections.abc import Iterable
+from html import escape
+
+from convoy.client import report_columns
+from convoy.client.report import Report, RunReport, breach, number
+from convoy.scenario.wording import printable
+from convoy.wire.verdicts import CheckResult, Plot
+
+_WIDTH, _HEIGHT, _LEFT, _BOTTOM, _MARGIN = 760, 200, 84, 24, 10
+_HEAD = """<!doctype html>
+<html lang="en">
+<meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+<style>
+body { margin: 24px; font: 14px/1.45 system-ui, sans-serif; color: #1a202b; background: #fff; }
+table { border-collapse: collapse; font-variant-numeric: tabular-nums; }
+th, td { padding: 4px 10px; border-bottom: 1px solid #dfe3e9; text-align: left; white-space: nowrap; }
+td:last-child { min-width: 30em; white-space: normal; }
+th { position: sticky; top: 0; background: #fff; }
+.passed { color: #2b8560; } .failed { color: #cb2f36; }
+figure { margin: 8px 0 20px; } figcaption, text { color: #5f6b7c; fill: #5f6b7c; font-size: 12px; }
+svg { max-width: 100%; } rect { fill: none; stroke: #dfe3e9; }
+polygon { fill: #2563c9; stroke: #2563c9; stroke-width: 1.2; stroke-linejoin: round; }
+line { stroke: #cb2f36; } line.limit { stroke-dasharray: 5 4; }
+</style>
+"""
+
+
+def page(report: Report) -> str:
+    """A row for each run, those that did not pass first, and then the plots of the failures."""
+    columns = [*report_columns.parameters(report), *report_columns.figures(report)]
+    parts = [_HEAD, _tag("title", f"Convoy report: {report.headline()}"), _tag("h1", report.headline())]
+    plotted = [run for run in report.runs if any(check.plot for check in run.checks)]
+    headings = ["run", "id", "verdict", *(column.heading for column in columns), "reason"]
+    parts.append(f"<table><tr>{''.join(_tag('th', heading) for heading in headings)}</tr>")
+    linked = {run.id for run in plotted}
+    for index, run in sorted(enumerate(report.runs), key=lambda pair: pair[1].passed):
+        name = _tag("a", run.name, href=f"#{run.id}") if run.id in linked else _text(run.name)
+        verdict = _tag("td", run.verdict, **{"class": "passed" if run.passed else "failed"})
+        values = "".join(_tag("td", number(column.values[index])) for column in columns)
+        parts.append(
+            f"<tr><td>{name}</td>{_tag('td', run.id)}{verdict}{values}{_tag('td', run.reason or '')}</tr>"
+        )
+    parts.append("</table>")
+    for run in plotted:
+        parts += _failure(run)
+    if rest := sum(run.verdict == "broke a limit" for run in report.runs) - len(plotted):
+        parts.append(
+            _tag("p", f"{rest:,} more broke a limit; `convoy report RUN -o FILE.html` plots any one.")
+        )
+    return "\n".join([*parts, "</html>\n"])
+
+
+def _text(text: str) -> str:
+    return escape(printable(text))
+
+
+def _tag(name: str, text: str = "", **attributes: object) -> str:
+    pairs = "".join(f' {key.replace("_", "-")}="{escape(str(value))}"' for key, value in attributes.items())
+    return f"<{name}{pairs}>{_text(text)}</{name}>"
+
+
+def _failure(run: RunReport) -> Iterable[str]:
+    yield _tag("h2", run.name, id=run.id)
+    for check in run.checks:
+        if check.plot:
+            caption = _tag("figcaption", breach(check, run.step_s))
+            yield f"<figure>{_plot(check, check.plot, run.step_s)}{caption}</figure>"
+
+
+def _plot(check: CheckResult, plot: Plot, step_s: float) -> str:
+    """The signal's least and greatest values over time, its limits, and where it first broke one."""
+    limits = [limit for limit in (check.min, check.max) if limit is not None]
+    finite = [value for value in (*plot.low, *plot.high, *limits) if math.isfinite(value)]
+    low, high, last_step = min(finite), max(finite), max(plot.last_step, 1)
+    right, bottom = _WIDTH - _MARGIN, _HEIGHT - _BOTTOM
+
+    def x(step: float) -> float:
+        return round(_LEFT + (right - _LEFT) * min(step / last_step, 1), 1)
+
+    def y(value: float) -> float:
+        share = (min(max(value, low), high) / 2 - low / 2) / (high / 2 - low / 2 or 1)
+        return round(bottom - _MARGIN - (bottom - 3 * _MARGIN) * share, 1)
+
+    middles = [x(index * plot.stride + (plot.stride - 1) / 2) for index in range(len(plot.low))]
+    outline = [*zip(middles, plot.high, strict=True), *zip(middles[::-1], plot.low[::-1], strict=True)]
+    broken_at = x(check.first_step or 0)
+    shapes = [
+        _tag("rect", x=_LEFT, y=_MARGIN, width=right - _LEFT, height=bottom - _MARGIN),
+        _tag("polygon", points=" ".join(f"{at},{y(value)}" for at, value in outline)),
+        _tag("line", x1=broken_at, x2=broken_at, y1=_MARGIN, y2=bottom),
+        *(_tag("line", x1=_LEFT, x2=right, y1=y(each), y2=y(each), **{"class": "limit"}) for each in limits),
+    ]
+    labelled: list[float] = []
+    for value in (*limits, high, low):
+        if all(abs(y(value) - other) > 12 for other in labelled):
+            labelled.append(y(value))
+            label = f"{number(value)} {check.unit or ''}"
+            shapes.append(_tag("text", label, x=_LEFT - 6, y=y(value) + 4, text_anchor="end"))
+    for share, anchor in ((0, "start"), (0.25, "middle"), (0.5, "middle"), (0.75, "middle"), (1, "end")):
+        label = f"{share * last_step * step_s:g} s"
+        shapes.append(_tag("text", label, x=x(share * last_step), y=_HEIGHT - 6, text_anchor=anchor))
+    return f'<svg role="img" width="{_WIDTH}" viewBox="0 0 {_WIDTH} {_HEIGHT}">{"".join(shapes)}</svg>'

@@ -1,0 +1,90 @@
+// A figure against a swept parameter: one point a run.
+
+import { link } from "./data.js";
+import { empty, h, show, svg } from "./dom.js";
+import { ticks } from "./plot.js";
+import { toneOf, value } from "./words.js";
+
+const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [366, 210, 62, 22, 10, 26];
+const MOST_POINTS = 2000;
+const LABEL_CHARACTERS = 12;
+
+/** The share of the axis at which each value lies, and the labels. Text is spaced evenly. */
+function scale(values, wanted) {
+  if (!values.every((each) => typeof each === "number")) {
+    const kinds = [...new Set(values)];
+    const at = (each) => (kinds.indexOf(each) + 0.5) / kinds.length;
+    const gap = Math.ceil(kinds.length / 4);
+    const labelled = kinds.filter((_, index) => index % gap === 0);
+    return { at, labels: labelled.map((each) => [each, value(each).slice(-LABEL_CHARACTERS)]) };
+  }
+  const [least, most] = [Math.min(...values), Math.max(...values)];
+  const room = most * 0.06 - least * 0.06 || Math.abs(most) * 0.01 || 1;
+  const [low, high] = [least - room, most + room];
+  return { at: (each) => (each / 2 - low / 2) / (high / 2 - low / 2), labels: ticks(low, high, wanted) };
+}
+
+function plot(points, names) {
+  const [across, up] = [0, 1].map((axis) =>
+    scale(
+      points.map((point) => point.pair[axis]),
+      5,
+    ),
+  );
+  const x = (each) => LEFT + across.at(each) * (WIDTH - LEFT - RIGHT);
+  const y = (each) => HEIGHT - BOTTOM - up.at(each) * (HEIGHT - BOTTOM - TOP);
+  return svg(
+    "svg.scatter",
+    { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${names[1]} against ${names[0]}` },
+    up.labels.map(([each, label]) => [
+      svg("line", { x1: LEFT, x2: WIDTH - RIGHT, y1: y(each), y2: y(each) }),
+      svg("text", { x: LEFT - 6, y: y(each) + 4, "text-anchor": "end" }, label),
+    ]),
+    across.labels.map(([each, label]) => svg("text", { x: x(each), y: HEIGHT - 8, "text-anchor": "middle" }, label)),
+    points.map(({ run, pair }) =>
+      svg(
+        "a",
+        { href: link("run", run.id), class: toneOf(run) },
+        svg("title", `${run.name}\n${names.map((name, axis) => `${name} = ${value(pair[axis])}`).join("\n")}`),
+        svg("circle", { cx: x(pair[0]), cy: y(pair[1]), r: points.length > 200 ? 2.5 : 4 }),
+      ),
+    ),
+  );
+}
+
+/** `settings` holds `x` and `y`; `changed` is told when the user alters them. */
+export function scatter(settings, changed) {
+  const chooser = (key, label) =>
+    h("select.cut", { "aria-label": label, onchange: ({ target }) => changed({ [key]: target.value }) });
+  const [up, across, body] = [chooser("y", "Figure"), chooser("x", "Parameter"), h("div")];
+  const element = h("section.card", { hidden: true }, h("header", up, h("span.dim", "against"), across), body);
+
+  function update(runs, { figures, parameters }) {
+    element.hidden = !figures.length || !parameters.length;
+    if (element.hidden) return;
+    const choose = (select, names, wanted) => {
+      show(
+        select,
+        names.map((name) => h("option", { value: name }, name)),
+      );
+      return (select.selectedIndex = Math.max(names.indexOf(wanted), 0));
+    };
+    const places = [figures.length + choose(across, parameters, settings.x), choose(up, figures, settings.y)];
+    // The figures of a run that did not finish cover only some of its rows.
+    const all = runs
+      .filter((run) => run.values && run.state === "finished")
+      .map((run) => ({ run, pair: places.map((place) => run.values[place]) }))
+      .filter(({ pair }) => !pair.includes(null));
+    const gap = Math.ceil(all.length / MOST_POINTS);
+    const points = all.filter((_, index) => index % gap === 0);
+    show(
+      body,
+      points.length
+        ? plot(points, [across.value, up.value])
+        : empty(null, "No finished run in the list has both values."),
+      gap > 1 && h("p.item.dim", `One run in ${gap} is drawn; filter the list to see them all.`),
+    );
+  }
+
+  return { element, update };
+}
