@@ -5,7 +5,6 @@ a parameter, so placement cannot know it beforehand. The host is slowed fivefold
 for four fifths of the time. The runs are then cancelled, and their saved rows checked.
 """
 
-import argparse
 import os
 import signal
 import threading
@@ -17,8 +16,7 @@ from pathlib import Path
 from random import Random
 from statistics import mean, median
 
-from support import Fleet, machine, running
-
+from bench.support import Fleet, arguments, machine, running
 from convoy.client.api import Client
 from convoy.examples.layout import Connection, Example, Scenario, Supplier, Unit
 from convoy.fleet.fleet import Fleet as Nodes
@@ -110,7 +108,7 @@ def check(fleet: Fleet, run: RunStatus, scenario: Path) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = arguments(__doc__)
     parser.add_argument("--runs", type=int, default=300)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
@@ -134,7 +132,3 @@ def main() -> None:
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
             list(pool.map(partial(check, fleet), runs, fleet.scenarios))
     print(f"all {len(runs)} runs equal the reference, in {sum(run.saved_step + 1 for run in runs)} rows")
-
-
-if __name__ == "__main__":
-    main()

@@ -5,14 +5,12 @@ is passing messages. The brokers are confined to a few cores. The runs are then 
 of some are checked.
 """
 
-import argparse
 import os
 import time
 from collections import Counter
 from random import Random
 
-from support import machine, running
-
+from bench.support import arguments, machine, running
 from convoy.client.api import Client
 from convoy.examples.layout import Connection, Example, Scenario, Supplier, Unit
 from convoy.examples.write import make
@@ -49,7 +47,7 @@ def watch(client: Client, batch: str, spans: int, span_s: float) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = arguments(__doc__)
     parser.add_argument("--runs", type=int, default=800)
     parser.add_argument("--brokers", type=int, default=3)
     parser.add_argument("--cores", type=int, default=1, help="that all the brokers share")
@@ -72,7 +70,3 @@ def main() -> None:
         for run, scenario in Random(options.seed).sample(stepped, CHECKED_RUNS):
             fleet.check_saved(client, run, scenario)
     print(f"{CHECKED_RUNS} runs drawn at random equal the reference")
-
-
-if __name__ == "__main__":
-    main()

@@ -1,117 +1,158 @@
-"""Times an engineer's commands and the dashboard's requests on a cluster that is already there.
+"""Times a batch on a cluster that is already there, such as one on separate machines, and checks it.
 
-    python bench/deployed.py PROFILE [--batch ID] [--before ID] [--scratch DIR]
+python -m bench deployed PROFILE DIR                 # DIR holds models/ and scenarios/
+python -m bench deployed PROFILE DIR --no-check      # then, on each of N machines that have DIR and PROFILE:
+python -m bench deployed PROFILE DIR --check BATCH --share I N
 
-It only reads. While the batch runs, it times what one does in the evening; once it has finished, the export
-and `compare` too. Exported files are deleted as they appear, so a small disk will do. Lines are as in
-bench/client.py. The dashboard's have the seconds of a first request, then the median and the worst of five.
+Times count from just before submitting. A pause is the time between two status answers in which a run that
+has begun shows a new step, so it is only as exact as --poll-s and the answers' own time. Suppliers' CPU is
+what their hosts report, and leaves out a host that is gone by the end. The benchmark uses the Convoy that
+this Python imports, so it can time a release too.
 """
 
 import argparse
 import json
-import math
-import statistics
-import sys
-import tempfile
 import time
 from collections import Counter
 from pathlib import Path
+from statistics import median
 
-from stopwatch import Stopwatch, median_s
-from support import every, machine
+import msgspec
+import numpy as np
 
-sys.path.append(str(Path(__file__).parent.parent / "tests" / "support"))
+from bench.support import Fleet, arguments, machine
+from convoy import Client
+from convoy.errors import Unavailable
+from convoy.wire.status import ENDED, HostStatus, RunStatus
 
-from web import Visitor
-
-REPEATS = 6
-SHARED_S = 1.1  # the dashboard shares a status between viewers for a second
-
-
-def commands(watch, batch):
-    client = watch.client
-    watch.time("--help", ["--help"], repeats=7)
-    watch.statuses(batch)
-    watch.time("hosts", ["hosts"], client.hosts)
-    watch.time("batches", ["batches"], client.batches)
-    watch.time("models", ["models"], client.models)
-    watch.command("explain", f"{batch}-1")
-    watch.time("explain RUN", ["explain", f"{batch}-1"], lambda: client.explain(f"{batch}-1"))
-    watch.time("explain BATCH", ["explain", batch], lambda: client.explain(batch))
+PROGRESS_GAP_S = 15
 
 
-def dashboard(visitor, batch, run):
+class Pauses:
+    """Each run's longest time without a newly saved step, from its first saved row on."""
 
-    def measure(label, path, rest_s=0.0, **query):
-        seconds = []
-        for _ in range(REPEATS):
-            time.sleep(rest_s)
-            began_s = time.monotonic()
-            response = visitor.request(f"/api/{path}", headers={"Accept-Encoding": "gzip"}, **query)
-            seconds.append(time.monotonic() - began_s)
-            if response.status != 200:
-                raise SystemExit(f"{path}: HTTP {response.status}")
-        first_s, *later_s = seconds
+    def __init__(self) -> None:
+        self.longest_s: dict[str, float] = {}
+        self.began_s: dict[str, float] = {}  # of that pause
+        self._latest: dict[str, tuple[float, int]] = {}  # when each run last showed a new step, and which
+
+    def note(self, now_s: float, runs: list[RunStatus]) -> None:
+        for run in runs:
+            since_s, step = self._latest.get(run.name, (now_s, -1))
+            if 0 <= step < run.steps and now_s - since_s > self.longest_s.get(run.name, 0):
+                self.longest_s[run.name], self.began_s[run.name] = now_s - since_s, since_s
+            if run.saved_step is not None and run.saved_step > step:
+                self._latest[run.name] = now_s, run.saved_step
+            if run.state in ENDED:
+                self._latest[run.name] = now_s, run.steps
+
+
+def watch(client: Client, batch: str, began_s: float, options: argparse.Namespace) -> Pauses:
+    """Follows the batch until it has ended, or has been cancelled for taking too long."""
+    pauses, shown_s, shown_steps = Pauses(), 0.0, 0
+    while True:
+        time.sleep(options.poll_s)
+        try:
+            runs = list(client.status(batch, brief=True))
+        except Unavailable as error:
+            print(f"no status: {error}")
+            continue
+        now_s = time.monotonic() - began_s
+        pauses.note(now_s, runs)
+        if all(run.state in ENDED for run in runs):
+            return pauses
+        if now_s - shown_s >= PROGRESS_GAP_S:
+            steps, states = sum(run.saved_step or 0 for run in runs), Counter(run.state for run in runs)
+            share, pace = steps / sum(run.steps for run in runs), (steps - shown_steps) / (now_s - shown_s)
+            print(f"{now_s:5.0f} s: {share:6.1%} saved, {pace:,.0f} steps a second; {dict(states)}")
+            shown_s, shown_steps = now_s, steps
+        if now_s > options.most_s:
+            client.cancel(batch)
+
+
+def report_runs(runs: list[RunStatus], pauses: Pauses) -> None:
+    submitted_at = min(run.submitted_at or 0 for run in runs)
+    seconds = {run.name: (run.ended_at or 0) - submitted_at for run in runs}
+    slowest = sorted(seconds, key=seconds.__getitem__, reverse=True)[:4]
+    print(
+        f"runs: median {median(seconds.values()):.1f} s; the slowest 1% took over",
+        f"{np.quantile(list(seconds.values()), 0.99):.1f} s;",
+        ", ".join(f"{name} {seconds[name]:.0f} s" for name in slowest),
+    )
+    if longest_s := pauses.longest_s:
+        name = max(longest_s, key=longest_s.__getitem__)
         print(
-            f"web: {label:17} {first_s:.3f} {statistics.median(later_s):.3f} {max(later_s):.3f}", flush=True
+            f"the longest pause: {longest_s[name]:.1f} s, of {name} from {pauses.began_s[name]:.0f} s;",
+            f"the median run's is {median(longest_s.values()):.1f} s",
         )
-
-    measure("batches", "batches")
-    measure("the night", "night", SHARED_S, id=batch)
-    measure("load", "load")
-    measure("a run", "run", id=run.id)
-    names = [signal["name"] for signal in visitor.get("outline", id=run.id)["signals"]]
-    plot = {"id": run.id, "signals": json.dumps(names[:4]), "points": 1500}
-    print(f"the plotted run has {len(names)} signals and {run.saved_step + 1:,} rows")
-    measure("plot of 4", "series", **plot)
-    measure("plot of 24", "series", **plot | {"signals": json.dumps(names[-24:])})
-    measure("zoom to 1,000", "series", first=run.saved_step // 2, last=run.saved_step // 2 + 999, **plot)
-
-
-def results(watch, batch, before, run):
-    for suffix in ("parquet", "csv", "mf4"):
-        words = ["results", run.id, "-o", f"run.{suffix}"]
-        watch.command(*words)
-        watch.time(f"results RUN, {suffix}", words)
-        print(f"  {(watch.folder / words[-1]).stat().st_size / 1e6:.0f} MB")
-    print(f"{'dataframe':22} | {median_s(watch.client.result(run).dataframe, 3):.3f}")
-    watch.command("compare", run.id, run.id)
-    watch.time("compare RUN", ["compare", run.id, run.id])
-    sizes_bytes = {}
-
-    def count_files():
-        for file in (watch.folder / "all").glob("[!.]*.parquet"):
-            sizes_bytes[file.name] = file.stat().st_size
-            file.unlink()
-
-    with every(0.5, count_files):
-        watch.time("results BATCH", ["results", batch, "-o", "all"], repeats=1)
-    count_files()
-    print(f"  {len(sizes_bytes)} files, {sum(sizes_bytes.values()) / 1e9:.2f} GB")
-    watch.time("compare BATCH", ["compare", before, batch], repeats=1)
+    if loops := [loop for run in runs for loop in run.loops]:
+        largest = [max(run.loops, key=lambda loop: len(loop.units)) for run in runs if run.loops]
+        low, middle, high = np.quantile([loop.steps_per_round_trip for loop in largest], [0, 0.5, 1])
+        print(
+            f"scouts: {sum(loop.scout_bytes for loop in loops) / 1e9:.2f} GB; each run's largest loop made",
+            f"{middle:.1f} steps a round trip ({low:.1f} to {high:.1f}), with",
+            f"{median(loop.scout_steps_per_step for loop in largest):.1f} scout steps a step",
+        )
+    for reason, count in Counter(loop.scouts_off for loop in loops if loop.scouts_off).most_common(5):
+        print(f"{count} loops ended with scouts off: {reason}")
+    rebuilt_s = [each.seconds for run in runs for each in run.recoveries]
+    caught_up = f", in {median(rebuilt_s):.1f} s (worst {max(rebuilt_s):.1f})" if rebuilt_s else ""
+    print(f"{sum(len(run.moves) for run in runs)} units moved, {len(rebuilt_s)} rebuilt{caught_up}")
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("profile", type=lambda path: Path(path).resolve())
-    parser.add_argument("--batch", default="last")
-    parser.add_argument("--before", help="the batch to compare with [default: the batch itself]")
-    parser.add_argument("--scratch", help="where files are written [default: the temporary folder]")
+def report_hosts(before: list[HostStatus], after: list[HostStatus], batch_s: float) -> None:
+    steps_s, scouts_s, cores = Counter[str](), Counter[str](), Counter[str]()
+    earlier = {host.name: (host.step_cpu_s, host.scout_cpu_s) for host in before}
+    for host in after:
+        step_s, scout_s = earlier.get(host.name, (0, 0))
+        steps_s[host.supplier] += max(host.step_cpu_s - step_s, 0)
+        scouts_s[host.supplier] += max(host.scout_cpu_s - scout_s, 0)
+        cores[host.supplier] += host.cores
+    busy = Counter({name: (steps_s[name] + scouts_s[name]) / cores[name] / batch_s for name in +cores})
+    print(
+        f"suppliers' CPU: {steps_s.total():.0f} s in real steps, {scouts_s.total():.0f} s in scouts;",
+        "busiest:",
+        ", ".join(f"{name} {share:.0%}" for name, share in busy.most_common(4)),
+    )
+
+
+def time_batch(client: Client, fleet: Fleet, options: argparse.Namespace) -> list[RunStatus]:
+    hosts = client.hosts()
+    print(f"{len(fleet.scenarios)} runs, {sum(host.connected for host in hosts)} hosts; here {machine()}")
+    began_s = time.monotonic()
+    batch = client.submit(fleet.scenarios, scouts=not options.no_scouts).batch
+    accepted_s = time.monotonic() - began_s
+    print(f"batch {batch} was accepted after {accepted_s:.1f} s")
+    pauses = watch(client, batch, began_s, options)
+    batch_s = time.monotonic() - began_s
+    runs = list(client.status(batch))
+    if options.runs_to:
+        options.runs_to.write_text(json.dumps(msgspec.to_builtins(runs)))
+    report_runs(runs, pauses)
+    report_hosts(hosts, client.hosts(), batch_s)
+    print(f"the batch: {batch_s:.1f} s; {dict(Counter(run.state for run in runs))}")
+    return runs
+
+
+def main() -> None:
+    parser = arguments(__doc__)
+    parser.add_argument("profile", type=Path)
+    parser.add_argument("folder", type=Path, metavar="DIR")
+    parser.add_argument("--no-scouts", action="store_true")
+    parser.add_argument("--poll-s", type=float, default=0.5, help="between status requests")
+    parser.add_argument("--most-s", type=float, default=float("inf"), help="then cancel the batch")
+    parser.add_argument("--runs-to", type=Path, help="write each run's last status to this JSON file")
+    parser.add_argument("--no-check", action="store_true", help="leave the check to --check")
+    parser.add_argument("--check", metavar="BATCH", help="only check the results of this batch, or `last`")
+    parser.add_argument(
+        "--share", type=int, nargs=2, default=(0, 1), metavar=("I", "N"), help="check every N-th run from I"
+    )
     options = parser.parse_args()
-    print(machine())
-    with tempfile.TemporaryDirectory(dir=options.scratch) as folder:
-        watch = Stopwatch(options.profile, Path(folder).resolve())
-        with watch.client:
-            runs = watch.client.status(options.batch)
-            batch, states = runs[0].batch, Counter(run.state for run in runs)
-            print(f"{batch}: {dict(states)}, {sum(run.saved_step + 1 for run in runs):,} rows saved")
-            largest = max(runs, key=lambda run: (run.saved_step + 1) * len(run.units))
-            latest = max((run for run in runs if run.master), key=lambda run: run.ended_at or math.inf)
-            commands(watch, batch)
-            dashboard(Visitor(options.profile, latest.master).sign_in(), batch, largest)  # a live broker
-            if set(states) == {"finished"}:
-                results(watch, batch, options.before or batch, largest)
-
-
-if __name__ == "__main__":
-    main()
+    scenarios = sorted(options.folder.glob("scenarios/*.toml"))
+    fleet = Fleet(options.folder, scenarios, deployed_profile=options.profile)
+    with Client(options.profile) as client:
+        runs = list(client.status(options.check)) if options.check else time_batch(client, fleet, options)
+    if not options.no_check:
+        share = runs[options.share[0] :: options.share[1]]
+        fleet.check(msgspec.to_builtins(share))
+        print(f"{len(share)} of {len(runs)} results checked, and equal to the reference")

@@ -1,19 +1,17 @@
 """What a loop that gains nothing costs over --no-scouts, also if its scouts hang or crash on guesses.
 
-python bench/gainless.py [--seed S] STEPS...
+python -m bench gainless [--seed S] STEPS...
 
 Each of two units, 60 ms away, repeats its input, so no guess converges. `spin_over_limit` and `crash` do
 that on any input beyond the greatest real one. All the runs of one length go at once, and each is checked.
 """
 
-import argparse
 import math
 import runpy
-import tempfile
 from pathlib import Path
 from random import Random
 
-from support import Fleet, convoy, machine
+from bench.support import Fleet, arguments, machine, scratch_folder
 
 FMUS = runpy.run_path(str(Path(__file__).parents[1] / "tests" / "support" / "fmus.py"))
 MODELS = ["plain", "spin_over_limit", "crash"]
@@ -36,10 +34,9 @@ def scenario(model: str, steps: int, gain: float) -> str:
 
 
 def measure(fleet: Fleet, steps: int, gain: float) -> None:
-    files = [fleet.folder / f"{model}.toml" for model in MODELS]
-    for file in files:
+    for file in fleet.scenarios:
         file.write_text(scenario(file.stem, steps, gain))
-    plain, scouted = (fleet.submit(files, scouts) for scouts in (False, True))
+    plain, scouted = (fleet.submit(scouts=scouts) for scouts in (False, True))
     for before, run in zip(plain.runs, scouted.runs, strict=True):
         before_s, run_s = (each["ended_at"] - each["started_at"] for each in (before, run))
         print(
@@ -47,30 +44,20 @@ def measure(fleet: Fleet, steps: int, gain: float) -> None:
             f" {run_s / before_s - 1:+.1%}; scouts took {run['loops'][0]['scout_cpu_s']:.2f} s of CPU",
             flush=True,
         )
-    for file, run in zip(files, scouted.runs, strict=True):
-        if not fleet.result(run).equals(fleet.reference(file)):
-            raise SystemExit(f"{file.stem} differs from the reference")
+    fleet.check(scouted.runs)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = arguments(__doc__)
     parser.add_argument("steps", type=int, nargs="+")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     print(machine(), flush=True)
-    with tempfile.TemporaryDirectory(prefix="convoy-bench-") as scratch:
-        fleet = Fleet(folder := Path(scratch), [])
+    with scratch_folder() as folder:
         for supplier in ("ash", "birch"):
             for model in MODELS:
                 FMUS["build"](model, folder / "models" / supplier)
         (folder / "fleet.toml").write_text(SUPPLIER.format("ash") + SUPPLIER.format("birch"))
-        try:
-            convoy("fleet", "up", folder / "fleet.toml", "--dir", fleet.directory)
+        with Fleet(folder, [folder / f"{model}.toml" for model in MODELS]).up() as fleet:
             for steps in options.steps:
                 measure(fleet, steps, Random(options.seed).uniform(0.97, 0.99))
-        finally:
-            convoy("fleet", "down", "--dir", fleet.directory)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,7 +1,7 @@
 """Kills one of a supplier's two busy one-core hosts, so that the other must replay all its units.
 
 Each run is a one-step loop of a pack and another supplier's lag. Some packs cost over a millisecond a step,
-and half the runs have scouts. It needs four cores, and seaweedfs as recovery.py does. The runs are then
+and half the runs have scouts. It needs four cores, and seaweedfs as `recovery` does. The runs are then
 cancelled, and their saved rows checked.
 """
 
@@ -19,9 +19,9 @@ from random import Random
 
 import psutil
 import tomli_w
-from recovery import Tap, s3_vault, show
-from support import Fleet, machine, running
 
+from bench.recovery import Tap, s3_vault, show
+from bench.support import Fleet, arguments, machine, running
 from convoy.client.api import Client
 from convoy.examples.layout import Connection, Example, Scenario, Supplier, Unit
 from convoy.fleet.fleet import Fleet as Nodes
@@ -113,7 +113,7 @@ def cancel_and_check(fleet: Fleet, client: Client, made: Example, batches: list[
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = arguments(__doc__)
     parser.add_argument("--runs", type=int, default=160)
     parser.add_argument("--costly", type=int, default=70, help="of the runs")
     parser.add_argument("--substeps", type=int, default=2500, help="of a costly pack")
@@ -126,7 +126,7 @@ def main() -> None:
     options = parser.parse_args()
     print(machine())
     cores = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, cores[2:])
+    os.sched_setaffinity(0, cores[2:] or cores)
     with ExitStack() as stack:
         vault = stack.enter_context(s3_vault())
         valve = Valve(vault["s3"]["endpoint"])
@@ -146,7 +146,3 @@ def main() -> None:
         kill_and_watch(fleet, client, batches, 15)
         os.sched_setaffinity(0, cores)
         cancel_and_check(fleet, client, made, batches)
-
-
-if __name__ == "__main__":
-    main()

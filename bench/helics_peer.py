@@ -1,7 +1,5 @@
 """HELICS as the master of the `ring` or `chain` example, across the same wide-area delay.
 
-    python bench/helics_peer.py ring|chain [--steps N] [--seed S]      needs `pip install -e .[bench]`
-
 Each unit is a value federate in its own process. It dials out to one broker through a relay that adds
 half the round trip each way, all on 127.0.0.1. Step k uses the upstream neighbour's step k-1 output.
 Final values must match a local loop bit for bit. The clock runs from the moment all units are in
@@ -9,7 +7,6 @@ executing mode until the last one finishes, so it leaves out start-up but includ
 pipeline. HELICS records nothing here, and its units are a line of Python, not FMUs.
 """
 
-import argparse
 import asyncio
 import multiprocessing
 import socket
@@ -21,7 +18,6 @@ from typing import NamedTuple
 import helics as h
 
 from convoy.examples.layout import STEP_S, Example
-from convoy.examples.write import make
 
 HOST = "127.0.0.1"
 # zmq_ss is about 20% faster on a long chain, but in HELICS 3.6.1 it sometimes fails the check.
@@ -145,14 +141,3 @@ def run(example: Example) -> Timing:
     if final_values != plain_loop(lags, steps):
         raise SystemExit("HELICS's final values differ from the local loop")
     return Timing(max(ends) - min(starts), final_values)
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("shape", choices=("ring", "chain"))
-    parser.add_argument("--steps", type=int, default=300)
-    parser.add_argument("--seed", type=int, default=1)
-    arguments = parser.parse_args()
-    timing = run(make(arguments.shape, steps=arguments.steps, seed=arguments.seed))
-    print(f"HELICS {h.helicsGetVersion()}, {CORE}: all final values match bit for bit")
-    print(f"{timing.seconds * 1000 / arguments.steps:.3f} ms a step")

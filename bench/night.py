@@ -1,12 +1,11 @@
 """Times a batch from submission to its last saved run, with what it cost, and checks every result.
 
-python bench/night.py --steps 1000 --no-scouts --alone    # 400 runs at once, against the slowest alone
-python bench/night.py --steps 10000                       # a shortened night
-python bench/night.py --runs 20 --steps 10000 --host-cores 2     # its hosts short of CPU
-python bench/night.py --runs 20 --steps 2000 --link-mbit-s 1     # a short link
+python -m bench night --steps 1000 --no-scouts --alone    # 400 runs at once, against the slowest alone
+python -m bench night --steps 10000                       # a shortened night
+python -m bench night --runs 20 --steps 10000 --host-cores 2     # its hosts short of CPU
+python -m bench night --runs 20 --steps 2000 --link-mbit-s 1     # a short link
 """
 
-import argparse
 import json
 import os
 import sys
@@ -18,8 +17,8 @@ from statistics import median, quantiles
 from typing import Any
 
 import psutil
-from support import Batch, Fleet, machine, running
 
+from bench.support import Batch, Fleet, add_program, arguments, machine, running
 from convoy.examples.write import make
 from convoy.fleet.fleet import Fleet as Nodes
 
@@ -75,7 +74,7 @@ def describe(batch: Batch) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = arguments(__doc__)
     parser.add_argument("--example", default="night")
     parser.add_argument("--runs", type=int)
     parser.add_argument("--steps", type=int)
@@ -88,6 +87,7 @@ def main() -> None:
     parser.add_argument("--no-scouts", action="store_true")
     parser.add_argument("--alone", action="store_true", help="then time the batch's slowest run by itself")
     parser.add_argument("--runs-to", type=Path, help="write each run's last status to this JSON file")
+    add_program(parser)
     options = parser.parse_args()
     example = make(options.example, options.runs, options.steps, options.seed)
     example.brokers = options.brokers or example.brokers
@@ -95,7 +95,7 @@ def main() -> None:
         name, supplier = next(iter(example.suppliers.items()))
         example.suppliers[name] = replace(supplier, link_mbit_s=options.link_mbit_s)
     print(f"{len(example.scenarios)} runs of {example.steps} steps, {example.brokers} brokers; {machine()}")
-    with running(example) as fleet:
+    with running(example, options.convoy) as fleet:
         if options.host_cores:
             pin_hosts(fleet, options.host_cores)
         before = cpu_by_role(fleet)
@@ -115,10 +115,6 @@ def main() -> None:
             alone = fleet.submit([f for f in batch.files if f.stem == slowest], not options.no_scouts)
             ratio = batch.seconds / alone.seconds
             print(f"{slowest} alone: {alone.seconds:.1f} s; the batch took {ratio:.2f} times that")
-            fleet.check(alone)
-        fleet.check(batch)
+            fleet.check(alone.runs)
+        fleet.check(batch.runs)
     print(f"every result equals the reference; the batch took {batch.seconds:.1f} s")
-
-
-if __name__ == "__main__":
-    main()

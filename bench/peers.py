@@ -1,18 +1,16 @@
 """Convoy beside HELICS, with 16 units at 60 ms, and Convoy alone on loops with declared delays.
 
-    python bench/peers.py [ring] [chain] [delays] [delayed] [--seed S]    needs `pip install -e .[bench]`
+    python -m bench peers [ring] [chain] [delays] [delayed] [--seed S]
 
+`ring` and `chain` need `pip install -e .[bench]`.
 Convoy saves every row on three brokers, and every result is checked bit for bit against
 `convoy reference`. Its times run from starting `convoy submit` to seeing the last row saved.
 HELICS's leave out start-up, and it records nothing. The exit status is 1 if a target is missed.
 """
 
-import argparse
 from collections.abc import Iterator
 
-import helics_peer
-from support import Batch, Fleet, machine, running
-
+from bench.support import Batch, Fleet, arguments, machine, running
 from convoy.examples.lags import ROUND_TRIP_MS
 from convoy.examples.layout import Example
 from convoy.examples.write import make
@@ -26,7 +24,7 @@ Verdicts = Iterator[tuple[str, bool]]  # each target with its figure, and whethe
 
 def timed(label: str, fleet: Fleet, scouts: bool = True) -> Batch:
     batch = fleet.submit(scouts=scouts)
-    fleet.check(batch)
+    fleet.check(batch.runs)
     steps = batch.runs[0]["steps"]
     print(
         f"  Convoy, {label}: {steps:,} steps in {batch.seconds:.2f} s, {batch.seconds * 1000 / steps:.4f} ms "
@@ -37,6 +35,8 @@ def timed(label: str, fleet: Fleet, scouts: bool = True) -> Batch:
 
 def helics_step_s(example: Example, fleet: Fleet, batch: Batch) -> float:
     """Times HELICS on the same scenario. It must end on the very values that Convoy saved."""
+    from bench import helics_peer  # only here, as the other parts run without HELICS
+
     timing = helics_peer.run(example)
     result = fleet.result(batch.runs[0])
     if timing.final_values != {unit: result[f"{unit}.x"][-1].as_py() for unit in timing.final_values}:
@@ -87,21 +87,17 @@ def delayed(seed: int) -> Verdicts:
 
 def main() -> None:
     benchmarks = {benchmark.__name__: benchmark for benchmark in (ring, chain, delays, delayed)}
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser = arguments(__doc__)
     parser.add_argument("names", nargs="*", metavar="|".join(benchmarks), help="all, if none is named")
     parser.add_argument("--seed", type=int, default=1)
-    arguments = parser.parse_args()
-    if unknown := set(arguments.names) - set(benchmarks):
+    options = parser.parse_args()
+    if unknown := set(options.names) - set(benchmarks):
         parser.error(f"there is no benchmark {min(unknown)}")
     print(machine())
     all_met = True
-    for name in arguments.names or benchmarks:
+    for name in options.names or benchmarks:
         print(name, flush=True)
-        for target, met in benchmarks[name](arguments.seed):
+        for target, met in benchmarks[name](options.seed):
             print(f"  {'met' if met else 'MISSED'}: {target}", flush=True)
             all_met &= met
     raise SystemExit(not all_met)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,14 +1,18 @@
-"""Times how long runs stop saving when a host or a supplier's link fails. For brokers, see takeover.py.
+"""Times how long runs stop saving when a host or a supplier's link fails. For brokers, see `takeover`.
 
-python bench/recovery.py night        # the supplier of every run is cut off
-python bench/recovery.py host         # a host dies at step 150,000 of 180,000; try --replay too
-python bench/recovery.py crowded      # the same for a host that holds 300 units
-python bench/recovery.py heavy        # the same for one that holds four 50 MB packs, with the vault on S3
-python bench/recovery.py snapshots    # no fault: what those packs' snapshots cost the link and the runs
+python -m bench recovery night        # the supplier of every run is cut off
+python -m bench recovery host         # a host dies at step 150,000 of 180,000; try --replay too
+python -m bench recovery crowded      # the same for a host that holds 300 units
+python -m bench recovery heavy        # the same for one that holds four 50 MB packs, with the vault on S3
+python -m bench recovery snapshots    # no fault: what those packs' snapshots cost the link and the runs
 
 A pause lasts from the fault until a status answer shows a step that was computed after it. Status is asked
 for every 50 ms, so each figure is too long by up to that and one answer's time. Every result is checked.
 The last two need seaweedfs: micromamba create -p .tools/seaweedfs -c conda-forge seaweedfs
+
+The figures in the docs are from these, each with --no-scouts, and confined by `taskset`:
+  on 8 cores    host;  host --replay;  heavy --runs 4 --together --round-trip-ms 150
+  on 16 cores   crowded;  heavy;  snapshots;  snapshots --replay
 """
 
 import argparse
@@ -29,8 +33,8 @@ from statistics import median
 import msgspec
 import numpy as np
 import tomli_w
-from support import Batch, Fleet, Memory, machine, running
 
+from bench.support import Fleet, arguments, machine, running
 from convoy.client.api import Client
 from convoy.examples.layout import Example
 from convoy.examples.write import make
@@ -115,7 +119,7 @@ class Night:
         """Waits for the end, and compares every result with the reference."""
         runs = self.until(all_finished)
         ended_s = time.monotonic()
-        self._fleet.check(Batch(self._fleet.scenarios, msgspec.to_builtins(runs), 0.0, Memory()))
+        self._fleet.check(msgspec.to_builtins(runs))
         check_s = time.monotonic() - ended_s
         batch_s = max(run.ended_at or 0 for run in runs) - min(run.submitted_at or 0 for run in runs)
         print(f"{len(runs)} runs took {batch_s:.0f} s, and equal the reference ({check_s:.0f} s)")
@@ -222,7 +226,7 @@ def example_for(options: argparse.Namespace) -> Example:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = arguments(__doc__)
     faults = {"night": [cut_supplier], "snapshots": []}
     faults |= {name: [kill_host] for name in ("host", "crowded", "heavy")}
     parser.add_argument("fault", choices=faults)
@@ -255,7 +259,3 @@ def main() -> None:
         for fault in faults[options.fault]:
             fault(night)
         night.check()
-
-
-if __name__ == "__main__":
-    main()

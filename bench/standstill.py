@@ -1,25 +1,23 @@
 """Overloads a supplier's two one-core hosts, with no fault, and shows for how long runs then save nothing.
 
-The runs are those of heir.py, and four fifths of them have scouts. It needs at least four cores.
+The runs are those of `heir`, and four fifths of them have scouts. It needs at least four cores.
 """
 
-import argparse
 import os
 import time
 from collections import defaultdict
 from itertools import pairwise
 from statistics import median
 
-from heir import HEIR, VICTIM, cancel_and_check, example, pin
-from support import machine, running
-
+from bench.heir import HEIR, VICTIM, cancel_and_check, example, pin
+from bench.support import arguments, machine, running
 from convoy.client.api import Client
 
 POLL_S = 0.4
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = arguments(__doc__)
     parser.add_argument("--runs", type=int, default=400)
     parser.add_argument("--costly", type=int, default=130, help="of the runs")
     parser.add_argument("--substeps", type=int, default=2500, help="of a costly pack")
@@ -29,7 +27,7 @@ def main() -> None:
     options = parser.parse_args()
     print(machine())
     cores = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, cores[2:])
+    os.sched_setaffinity(0, cores[2:] or cores)
     made = example(options, {})
     with running(made) as fleet, Client(fleet.profile) as client:
         pin(fleet, VICTIM, cores[0])
@@ -60,7 +58,3 @@ def main() -> None:
             )
         os.sched_setaffinity(0, cores)
         cancel_and_check(fleet, client, made, batches)
-
-
-if __name__ == "__main__":
-    main()

@@ -2,12 +2,12 @@
 
 with running(make("chain")) as fleet:
     batch = fleet.submit()
-    fleet.check(batch)
+    fleet.check(batch.runs)
     print(batch.seconds, batch.memory.summary())
 """
 
+import argparse
 import json
-import multiprocessing
 import os
 import platform
 import random
@@ -19,12 +19,12 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from statistics import median
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 import psutil
@@ -35,24 +35,43 @@ from convoy.examples.layout import Example
 from convoy.examples.write import save
 from convoy.wire.status import RunStatus
 
-CHECKED_STEPS = 200_000  # one `convoy reference` takes scenarios up to this many, to spread its start-up
+THIS_CONVOY = (sys.executable, "-m", "convoy")
 SAMPLE_GAP_S = 1.0
 SAMPLED_PROCESSES = 32  # of each role, each time: reading a process's PSS stalls it briefly
 
 
-def convoy(*arguments: object) -> str:
+def arguments(help_text: str | None) -> argparse.ArgumentParser:
+    """The parser of the benchmark that `python -m bench` is running."""
+    raw = argparse.RawDescriptionHelpFormatter
+    return argparse.ArgumentParser(sys.argv[0], description=help_text, formatter_class=raw)
+
+
+def add_program(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--convoy",
+        metavar="PROGRAM",
+        type=lambda path: [str(Path(path).absolute())],
+        default=THIS_CONVOY,
+        help="measure another installation, such as a release, on this checkout's examples",
+    )
+
+
+def convoy(*arguments: object, program: Sequence[str] = THIS_CONVOY) -> str:
     """Runs a command, and gives its standard output. A failure ends the benchmark."""
     words = [str(argument) for argument in arguments]
-    done = subprocess.run([sys.executable, "-m", "convoy", *words], capture_output=True, text=True)
+    done = subprocess.run([*program, *words], capture_output=True, text=True)
     if done.returncode:
         raise SystemExit(f"convoy {words[0]} ended with status {done.returncode}:\n{done.stderr}")
     return done.stdout
 
 
+def cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
 def machine() -> str:
     """A line to print beside the figures."""
-    cores = len(os.sched_getaffinity(0))
-    return f"{cores} {platform.machine()} cores, load {os.getloadavg()[0]:.1f} at the start"
+    return f"{cores()} {platform.machine()} cores, load {os.getloadavg()[0]:.1f} at the start"
 
 
 @dataclass
@@ -89,6 +108,8 @@ class Batch:
 class Fleet:
     folder: Path  # the example's
     scenarios: list[Path]
+    program: Sequence[str] = THIS_CONVOY
+    deployed_profile: Path | None = None  # of a cluster that stands in for the fleet
 
     @property
     def directory(self) -> Path:
@@ -97,14 +118,27 @@ class Fleet:
 
     @property
     def profile(self) -> Path:
-        return self.directory / "profile.toml"
+        return self.deployed_profile or self.directory / "profile.toml"
+
+    @contextmanager
+    def up(self) -> Iterator[Self]:
+        """Starts the fleet, and stops it whatever happens."""
+        try:
+            self.convoy("fleet", "up", self.folder / "fleet.toml", "--dir", self.directory)
+            yield self
+        finally:
+            if self.directory.exists():
+                self.convoy("fleet", "down", "--dir", self.directory)
+
+    def convoy(self, *arguments: object) -> str:
+        return convoy(*arguments, program=self.program)
 
     def client(self, *arguments: object) -> str:
         """Runs a customer's command against this fleet."""
-        return convoy(*arguments, "--profile", self.profile)
+        return self.convoy(*arguments, "--profile", self.profile)
 
     def nodes(self) -> list[dict[str, Any]]:
-        return json.loads(convoy("fleet", "status", "--dir", self.directory, "--json"))["nodes"]
+        return json.loads(self.convoy("fleet", "status", "--dir", self.directory, "--json"))["nodes"]
 
     def submit(self, files: Sequence[Path] | None = None, scouts: bool = True) -> Batch:
         """Submits these scenarios, or all, and waits. Every run must finish."""
@@ -116,31 +150,31 @@ class Fleet:
         return Batch(files, json.loads(answer)["runs"], seconds, memory)
 
     def result(self, run: dict[str, Any]) -> pyarrow.Table:
-        with Client(self.profile) as client:
-            return self._table(lambda path: client.export(run["id"], path))
+        return self._table(lambda path: self.client("results", run["id"], "--partial", "-o", path))
 
     def reference(self, scenario: Path) -> pyarrow.Table:
-        return self._table(lambda path: self._write_references([scenario], path))
-
-    def _write_references(self, scenarios: Sequence[Path], output: Path) -> None:
-        convoy("reference", *scenarios, "--models", self.folder / "models", "-o", output, "--jobs", 1)
+        models = self.folder / "models"
+        return self._table(lambda path: self.convoy("reference", scenario, "--models", models, "-o", path))
 
     def _table(self, write: Callable[[Path], object]) -> pyarrow.Table:
-        with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+        with tempfile.TemporaryDirectory(prefix="convoy-bench-") as scratch:
             path = Path(scratch, "result.parquet")
             write(path)
             return pyarrow.parquet.read_table(path)
 
-    def check(self, batch: Batch, jobs: int | None = None) -> None:
-        """Ends the benchmark unless every result equals that of `convoy reference`, bit for bit."""
-        runs = {run["name"]: run for run in batch.runs}
-        pairs = [(scenario, runs[scenario.stem]) for scenario in batch.files]
-        jobs = jobs or len(os.sched_getaffinity(0))
-        size = max(min(len(pairs) // jobs, CHECKED_STEPS // batch.runs[0]["steps"]), 1)
-        shares = [pairs[at : at + size] for at in range(0, len(pairs), size)]
-        with ProcessPoolExecutor(min(jobs, len(shares)), multiprocessing.get_context("spawn")) as pool:
-            if found := [line for lines in pool.map(self._differences, shares) for line in lines]:
-                raise SystemExit("\n".join(found))
+    def check(self, runs: Sequence[dict[str, Any]], jobs: int | None = None) -> None:
+        """Ends the benchmark unless every run finished with the bits of `convoy reference`."""
+        files = {file.stem: file for file in self.scenarios}
+
+        def fault(run: dict[str, Any]) -> str | None:
+            if run["state"] != "finished":
+                return f"{run['name']} is {run['state']}: {run['error']}"
+            difference = first_difference(self.result(run), self.reference(files[run["name"]]))
+            return difference and f"{run['name']} differs from the reference: {difference}"
+
+        with ThreadPoolExecutor(jobs or cores()) as pool:
+            if faults := list(filter(None, pool.map(fault, runs))):
+                raise SystemExit("\n".join(faults))
 
     def check_saved(self, client: Client, run: RunStatus, scenario: Path) -> None:
         """As `check`, for the rows that a cancelled run has saved."""
@@ -154,42 +188,36 @@ class Fleet:
             for thread in psutil.Process(pid).threads():
                 os.sched_setaffinity(thread.id, cores)
 
-    def _differences(self, pairs: Sequence[tuple[Path, dict[str, Any]]]) -> list[str]:
-        found = []
-        with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
-            self._write_references([scenario for scenario, _ in pairs], Path(scratch))
-            for scenario, run in pairs:
-                expected = pyarrow.parquet.read_table(Path(scratch, f"{scenario.stem}.parquet"))
-                if difference := first_difference(self.result(run), expected):
-                    found.append(f"{scenario.stem} differs from the reference: {difference}")
-        return found
-
 
 def first_difference(result: pyarrow.Table, expected: pyarrow.Table) -> str | None:
-    """Compares tables of Float64 by their bits, so that -0.0 is not 0.0."""
-    if result.column_names != expected.column_names or result.num_rows != expected.num_rows:
+    """Compares floating-point columns by their bits, so that -0.0 is not 0.0."""
+    if result.schema.remove_metadata() != expected.schema.remove_metadata() or len(result) != len(expected):
         return "it has other columns, or another number of rows"
     for name in expected.column_names:
-        ours, theirs = (table[name].to_numpy().view(np.uint64) for table in (result, expected))
+        ours, theirs = (table[name].to_numpy() for table in (result, expected))
+        if ours.dtype.kind == "f":
+            ours, theirs = (column.view(f"u{column.itemsize}") for column in (ours, theirs))
         if (rows := np.flatnonzero(ours != theirs)).size:
             return f"{name}, from row {rows[0]}"
     return None
 
 
 @contextmanager
-def running(example: Example) -> Iterator[Fleet]:
-    """The example's fleet. It is stopped whatever happens, and its folder stays only after a failure."""
-    folder = Path(tempfile.mkdtemp(prefix="convoy-bench-"))
-    fleet = Fleet(folder, save(example, folder))
-    try:
-        convoy("fleet", "up", folder / "fleet.toml", "--dir", fleet.directory)
+def running(example: Example, program: Sequence[str] = THIS_CONVOY) -> Iterator[Fleet]:
+    """The example's fleet, in a folder of its own."""
+    with scratch_folder() as folder, Fleet(folder, save(example, folder), program).up() as fleet:
         yield fleet
+
+
+@contextmanager
+def scratch_folder() -> Iterator[Path]:
+    """A temporary folder, which stays after a failure."""
+    folder = Path(tempfile.mkdtemp(prefix="convoy-bench-"))
+    try:
+        yield folder
     except BaseException:
-        print(f"The fleet's logs and data are kept in {fleet.directory}", file=sys.stderr)
+        print(f"The logs and data are kept in {folder}", file=sys.stderr)
         raise
-    finally:
-        if fleet.directory.exists():
-            convoy("fleet", "down", "--dir", fleet.directory)
     shutil.rmtree(folder)
 
 

@@ -1,7 +1,7 @@
 """Fails one broker after another during the night, and times each stage until its runs save again.
 
-python bench/takeover.py --steps 5000
-python bench/takeover.py --cut-supplier     # first, on the same fleet, what `recovery.py night` does
+python -m bench takeover --steps 5000
+python -m bench takeover --cut-supplier     # first, on the same fleet, what `recovery.py night` does
 
 Every time counts from the fault. The brokers note the stages up to `saved`, which is when a majority first
 holds a step that the old master had not saved. A client asks for the batch's status every 50 ms: `shown` is
@@ -9,7 +9,6 @@ its first answer with such a step, and `shown again` the first with more than th
 It also counts how often a broker with no fault was taken for dead or deposed. Every result is checked.
 """
 
-import argparse
 import os
 import signal
 import tempfile
@@ -21,9 +20,8 @@ from pathlib import Path
 from statistics import median
 from typing import NamedTuple
 
-from recovery import Night, all_finished, all_stepping, cut_supplier
-from support import machine, running
-
+from bench.recovery import Night, all_finished, all_stepping, cut_supplier
+from bench.support import arguments, machine, running
 from convoy.client.api import Client
 from convoy.examples.write import make
 from convoy.fleet.fleet import Fleet as Nodes
@@ -120,7 +118,7 @@ def report(faults: list[Fault], folder: Path) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = arguments(__doc__)
     parser.add_argument("--runs", type=int)
     parser.add_argument("--steps", type=int, default=5000)
     parser.add_argument("--faults", type=int, default=6)
@@ -146,7 +144,3 @@ def main() -> None:
             night.until(all_finished)
             report(faults, Path(notes))
             night.check()
-
-
-if __name__ == "__main__":
-    main()

@@ -1,8 +1,9 @@
 """A rolling upgrade from an earlier release to this checkout, with runs under way and every row checked.
 
-python bench/upgrade.py OLD_CONVOY brokers|hosts [SEED]
+python -m bench upgrade OLD_CONVOY brokers|hosts
 
 OLD_CONVOY is the `convoy` program of that release. The second word says which nodes go first.
+Both must speak the same protocol version.
 """
 
 import filecmp
@@ -10,17 +11,14 @@ import json
 import os
 import signal
 import subprocess
-import sys
-import tempfile
 import time
 from collections import Counter
 from pathlib import Path
 
-from support import convoy, machine
-
+from bench.support import arguments, convoy, machine, scratch_folder
 from convoy.fleet.fleet import Fleet
 
-RUNS, STEPS = 4, 150_000
+RUNS = 4
 
 
 def upgrade(fleet: Fleet, name: str) -> None:
@@ -37,12 +35,12 @@ def upgrade(fleet: Fleet, name: str) -> None:
         convoy("host", "undrain", "--config", node.config)
 
 
-def main(program: str, first: str, seed: str, folder: Path) -> None:
+def roll(program: str, first: str, steps: int, seed: int, folder: Path) -> None:
     def old(*arguments: object) -> str:
         return subprocess.check_output([program, *map(str, arguments)], text=True)
 
     print(machine())
-    old("example", "demo", folder, "--runs", RUNS, "--steps", STEPS, "--seed", seed)
+    old("example", "demo", folder, "--runs", RUNS, "--steps", steps, "--seed", seed)
     old("fleet", "up", folder / "fleet.toml", "--dir", folder / "fleet")
     with Fleet(folder / "fleet") as fleet:
         os.environ["CONVOY_PROFILE"] = str(fleet.profile)
@@ -70,8 +68,12 @@ def main(program: str, first: str, seed: str, folder: Path) -> None:
             raise SystemExit(1)
 
 
-if __name__ == "__main__":
-    if len(sys.argv) < 3 or sys.argv[2] not in ("brokers", "hosts"):
-        raise SystemExit(__doc__)
-    with tempfile.TemporaryDirectory() as scratch:
-        main(sys.argv[1], sys.argv[2], sys.argv[3] if sys.argv[3:] else "1", Path(scratch))
+def main() -> None:
+    parser = arguments(__doc__)
+    parser.add_argument("old_convoy")
+    parser.add_argument("first", choices=("brokers", "hosts"))
+    parser.add_argument("--steps", type=int, default=150_000)
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    with scratch_folder() as folder:
+        roll(options.old_convoy, options.first, options.steps, options.seed, folder)

@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/vault.py.
 """The vault behind a supplier's link: seaweedfs, through the fleet's relay at 200 Mbit/s and 60 ms.
 
     python bench/vault.py

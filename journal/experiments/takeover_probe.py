@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/takeover_probe/sitecustomize.py, under bench/takeover.py.
 """Has every broker that starts with this folder in PYTHONPATH note the stages of its takeovers.
 
 Each line of $CONVOY_TAKEOVER_NOTES/BROKER is: the machine's monotonic time, the event, and its subject.

@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/client.py.
 """How long an engineer's commands and API calls take, on a small night and on a full-size one.
 
     python bench/client.py [small] [night] [status] [rows] [faults] [--full-runs N] [--shared]

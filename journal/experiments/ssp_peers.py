@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/ssp_peers.py.
 """Imports SSP systems, runs them on a fleet, and compares the results with other tools' runs of them.
 
     pip install libcosimpy ecospy      # and OMSimulator 2.1 on the PATH

@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/forecast_trace.py.
 """Records a batch's statuses on any cluster until it ends, for bench/forecast_score.py.
 
 python bench/forecast_trace.py night.trace --profile profile.toml --gap-s 5

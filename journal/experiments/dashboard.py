@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/dashboard.py.
 """Times the dashboard's endpoints and pages, and how long each holds up the broker's event loop.
 
 python bench/dashboard.py [RUNS...]     (default: 400 4000; needs the dev extras and chromium)

@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/relay.py.
 """The fleet's relay: how true its delay and rate are, and how much it can carry.
 
 python bench/relay.py

@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/recovery_fleets.py.
 """Runs the host deaths and the snapshots' cost of recovery.py side by side, each fleet on cores of its own.
 
 python bench/recovery_fleets.py exact replay crowded      # each line needs at most 32 cores

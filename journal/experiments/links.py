@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/links.py.
 """Links: the CPU that a message costs, how long a step waits behind bulk, and how fast hosts connect.
 
 python bench/links.py

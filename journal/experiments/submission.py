@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/submission.py.
 """How long the brokers take to accept a batch and to tell its status, and whether they stay responsive.
 
     python bench/submission.py [RUNS...]

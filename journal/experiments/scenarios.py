@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/scenarios.py.
 """Times loading and resolving a night of scenarios, and the largest scenario and table that are allowed."""
 
 import random

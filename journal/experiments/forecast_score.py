@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/forecast_score.py.
 """Scores the forecast on traces from forecast_trace.py, beside the ways that lost. See journal/forecast.md.
 
 python bench/forecast_score.py night.trace

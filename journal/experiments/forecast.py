@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/forecast.py.
 """How good `convoy explain` is, before a batch and at points along it. Every result is checked.
 
 python bench/forecast.py thermal --steps 180000

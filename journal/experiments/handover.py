@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/handover.py.
 """What stopping a broker costs its runs and their status, and how soon it has its share again.
 
 python bench/handover.py [RUNS]

@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/log_failover.py.
 """From a broker's death until its logs save again: three processes with real disks, and the log alone.
 
 python bench/log_failover.py FOLDER [LOGS]

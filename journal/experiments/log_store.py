@@ -1,3 +1,4 @@
+# Runs at commit 572dd92, where it is bench/log_store.py.
 """The log's store beside a plain append-only file, and the cost of holding many ended logs.
 
 python bench/log_store.py FOLDER    (on the disk to be measured)

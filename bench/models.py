@@ -1,6 +1,6 @@
 """What one step of each stand-in model costs, alone in the native loop, with its default inputs.
 
-python bench/model_costs.py
+python -m bench models
 """
 
 import tempfile
@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 from statistics import median
 
+from bench.support import arguments
 from convoy.examples.build import build
 from convoy.examples.catalogue import RECIPES
 from convoy.examples.layout import STEP_S
@@ -32,9 +33,10 @@ def step_cost_s(fmu: Path) -> float:
     return median(costs)
 
 
-if __name__ == "__main__":
+def main() -> None:
+    arguments(__doc__).parse_args()
     with tempfile.TemporaryDirectory() as folder:
         for name, data in build(RECIPES).items():
             path = Path(folder, f"{name}.fmu")
             path.write_bytes(data)
-            print(f"{name:14} FMI {RECIPES[name].fmi_version}.0 {step_cost_s(path) * 1e6:9.2f} µs")
+            print(f"{name:16} FMI {RECIPES[name].fmi_version}.0 {step_cost_s(path) * 1e6:9.2f} µs")

@@ -1,0 +1,32 @@
+"""`python -m bench NAME [OPTION...]`, from the root of a checkout. `NAME --help` gives its method."""
+
+import importlib
+import signal
+import sys
+
+BENCHMARKS = {
+    "vehicles": "steps a round trip and scout steps a step, for single vehicles 60 ms away",
+    "night": "an example's whole batch on one machine: time, CPU, bytes and memory",
+    "deployed": "the same on separate machines: time, CPU, scout bytes, the slowest runs and pauses",
+    "commands": "how long an engineer's commands and the dashboard take on a cluster",
+    "peers": "Convoy beside HELICS, and loops with declared delays",
+    "gainless": "what scouts cost a loop that they cannot help",
+    "models": "what a step of each stand-in model costs",
+    "brokers": "the steps that brokers save each second when they are the limit",
+    "balance": "how evenly hosts share uneven units, and how runs leave a slow host",
+    "standstill": "how long runs save nothing on overloaded hosts",
+    "recovery": "how long runs pause when a host or a link fails, and what snapshots cost",
+    "heir": "how long runs pause when one busy host must take over another's units",
+    "takeover": "how long runs pause when a broker is killed, cut off or paused",
+    "upgrade": "a rolling upgrade from an earlier release, with runs under way",
+}
+
+if __name__ == "__main__":
+    name = sys.argv[1] if sys.argv[1:] else "--help"
+    if name not in BENCHMARKS:
+        print(__doc__, "", *(f"  {each:11} {summary}" for each, summary in BENCHMARKS.items()), sep="\n")
+        sys.exit(0 if name in ("-h", "--help") else f"\nThere is no benchmark {name}.")
+    sys.argv[:2] = [f"python -m bench {name}"]
+    sys.stdout.reconfigure(line_buffering=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that fleets are stopped
+    importlib.import_module(f"bench.{name}").main()
