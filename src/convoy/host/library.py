@@ -346,7 +346,7 @@ class Library:
             version=model.version,
             description=model.description,
             timing=model.timing,
-            scouts=chosen(config.scouts, name) and not prepared.scouts_problem,
+            scouts=chosen(config.scouts, name),
             exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
             repeatable=prepared.repeatable,
         )
