@@ -1,10 +1,12 @@
 """The reference loop against plain FMPy calls."""
 
 import random
+import struct
 
 import pytest
+from msgspec.structs import replace
 from support import plain_fmpy
-from support.fmi import bits, interface, lag, plan_of, values_of
+from support.fmi import bits, interface, lag, plan_of, started, unit, values_of
 from support.plain_fmpy import Link
 
 from convoy.fmi import reference
@@ -91,3 +93,25 @@ def test_a_failure_comes_after_the_rows_before_it(bench, tmp_path):
             blocks.append(block)
     assert (caught.value.unit, caught.value.step, caught.value.kind) == ("a", 5, "nan")
     assert len(values_of(plan, blocks)) == 5
+
+
+def test_a_map_replaces_the_values_that_it_lists_here_and_in_a_group(bench, tmp_path):
+    model = bench.model("echo", 2)
+    maps = {"Int32": "[[0, -5], [-5, 7]]", "Boolean": "[[true, false], [false, true]]"}
+    text = 'step = 1\nstop = 2\nunits.a.model = "acme/m"\nunits.b.model = "acme/m"\n'
+
+    for kind, pairs in maps.items():
+        text += f'[[connections]]\nfrom = "a.{kind}_out"\nto = "b.{kind}_in"\nmap = {pairs}\n'
+    (tmp_path / "s.toml").write_text(text.replace("acme/m", f"acme/{model.name}"))
+    plan = resolve.resolve(file.load(tmp_path / "s.toml")[0], [interface(model, "acme")])
+    last = values_of(plan, reference.run(plan, {model.sha256: model}))[-1]
+    assert (last["a.Int32_out"], last["b.Int32_out"], last["b.Boolean_out"]) == (
+        0,
+        -5,
+        not last["a.Boolean_out"],
+    )
+    [feed] = [
+        replace(each, cell=0) for each in plan.groups[1].spec.units[0].feeds if each.variable == "Int32_in"
+    ]
+    group = started(bench.group(unit(model, feeds=[feed], outputs=["Int32_out"])))
+    assert group.advance(struct.pack("<3q", 0, -5, 1), 3, 1) == (3, struct.pack("<3q", -5, 7, 1))

@@ -1,9 +1,14 @@
 """One vehicle file and a grid or a sheet of cases give a batch."""
 
 import pytest
-from support.scenario import floats, plans, refusal, unit, vehicle, wire
+from support.scenario import MODELS, floats, interface, plans, refusal, unit, vehicle, wire
 
+from convoy.errors import Refused
 from convoy.scenario.file import load_all
+from convoy.scenario.interface import Variable
+from convoy.scenario.render import pinned
+from convoy.scenario.resolve import resolve
+from convoy.scenario.settings import settings
 
 CYCLE = '[tables.cycle]\nfile = "city.csv"\n' + wire("cycle.v", "inverter.demand")
 CASES = '[sweep]\ncases = "cases.csv"\n'
@@ -187,3 +192,43 @@ def test_resolutions_are_set_by_pattern_and_can_be_swept(folder):
 )
 def test_a_bad_resolution_is_refused(folder, rest, message):
     assert message in refusal(folder, vehicle(WIRED + rest))
+
+
+def test_columns_of_labels_set_nothing_and_stay_with_the_run(folder):
+    (folder / "cases.csv").write_text(
+        "name,Test ID,Owner,weight,cycle.file\nSOC<20,17,Pack team,2.5,road.csv"
+    )
+    [plan] = plans(folder, vehicle(CYCLE + CASES + 'labels = ["Weight"]'))
+    labels = {
+        "case": "SOC<20",
+        "Test ID": "17",
+        "Owner": "Pack team",
+        "weight": "2.5",
+        "cycle.file": "road.csv",
+    }
+    assert labels.items() <= settings(plan).items() and unit(plan, "pack").parameters == {}
+    assert resolve(pinned(plan), MODELS) == plan
+
+
+@pytest.mark.parametrize(
+    ("heading", "cell"),
+    [("mode", "eco"), ("Pack mode", "eco"), ("pakc.mode", "eco"), ("SOC", "0.2"), ("ambient", "20 degC"),
+     ("aged?", "true"), ("model", "voltcell/cells"), ("cycle file", "road.csv"), ("stop_min", "long")],
+)  # fmt: skip
+def test_what_may_be_a_mistyped_setting_is_no_label_until_declared(folder, heading, cell):
+    (folder / "cases.csv").write_text(f"name,{heading}\na,{cell}")
+    assert f'add labels = ["{heading}"]' in refusal(folder, vehicle(CASES))
+    assert plans(folder, vehicle(CASES + f'labels = ["{heading}"]'))[0].stated.labels[heading] == cell
+
+
+def test_a_fraction_does_not_pass_as_a_percentage(folder):
+    (folder / "cases.csv").write_text("pack.soc [-],pack.seed [-]\n0.8,9007199254740993")
+    (folder / "night.toml").write_text('step = 1\nstop = 1\nunits.pack.model = "a/m"\n' + CASES)
+    [scenario] = load_all([folder / "night.toml"])
+
+    def model(measure):
+        return [interface("a/m", parameters=(Variable("soc", unit=measure), Variable("seed", "Int64")))]
+
+    assert unit(resolve(scenario, model(None)), "pack").parameters == {"soc": 0.8, "seed": 2**53 + 1}
+    with pytest.raises(Refused, match='is in "%", but its value is in "-"'):
+        resolve(scenario, model("%"))

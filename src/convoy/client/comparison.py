@@ -163,6 +163,8 @@ def _wiring(connection: ConnectionManifest) -> str:
     for key in ("delay_steps", "sample_steps"):
         if (steps := getattr(connection, key)) != 1:
             text += f", {key} = {steps}"
+    if connection.map:
+        text += f", map = {list(map(list, connection.map))}"
     if connection.resolution:
         text += f", resolution = {connection.resolution!r}"
     return text + (

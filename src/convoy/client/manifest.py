@@ -30,6 +30,7 @@ class ConnectionManifest(Struct, omit_defaults=True):
     sample_steps: int = 1
     conversion: tuple[float, float] | None = None  # factor, offset
     resolution: float | None = None
+    map: tuple[tuple[int, int], ...] = ()
 
 
 class ScenarioManifest(Struct):
@@ -64,7 +65,9 @@ def describe(plan: Plan) -> ScenarioManifest:
         model, version = f"{supplier}/{unit.model}", plan.stated.versions.get(name, "")
         units[name] = UnitManifest(model, unit.sha256, unit.platform, unit.parameters, version)
     connections = [
-        ConnectionManifest(c.source, c.target, c.delay_steps, c.sample_steps, c.conversion, c.resolution)
+        ConnectionManifest(
+            c.source, c.target, c.delay_steps, c.sample_steps, c.conversion, c.resolution, c.map
+        )
         for c in plan.connections
     ]
     tables = {table.name: hashlib.sha256(msgspec.msgpack.encode(table)).hexdigest() for table in plan.tables}

@@ -49,6 +49,7 @@ class Loop:
         factor: float,
         offset: float,
         resolution: float,
+        map: bytes,
         /,
     ) -> None: ...
     def assign(self, unit: int, batch: Batch, row: bytes, repeats: bool, /) -> None:

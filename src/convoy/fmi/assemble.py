@@ -92,9 +92,10 @@ def _add_feeds(loop: Loop, unit: UnitSpec, model: Model, inputs: list[Placed]) -
     for feed, (variable, cell) in zip(unit.feeds, inputs, strict=True):
         kind = layout.TYPES.index(layout.call_type(model, variable))
         factor, offset = feed.conversion or (1.0, 0.0)
+        pairs = b"".join((number % 2**64).to_bytes(8, "little") for pair in feed.map for number in pair)
         loop.add_feed(
             feed.inside, feed.cell, cell, variable.cells, feed.delay_steps, feed.sample_steps,
-            kind, bool(feed.conversion or feed.resolution), factor, offset, feed.resolution or 0.0,
+            kind, bool(feed.conversion or feed.resolution), factor, offset, feed.resolution or 0.0, pairs,
         )  # fmt: skip
 
 

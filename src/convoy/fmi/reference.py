@@ -36,6 +36,7 @@ class _Wire(NamedTuple):
     conversion: tuple[float, float] | None
     resolution: float | None
     narrow: bool  # a Float32
+    map: dict[int, int]  # of cells
 
 
 class _Unit(NamedTuple):
@@ -73,6 +74,7 @@ def _instantiate(
             for feed in unit.feeds:
                 variable = inputs[feed.variable]
                 feeds.append(Feed(feed.variable, len(wires) - first))
+                pairs = {old % 2**64: new % 2**64 for old, new in feed.map}
                 for cell in range(feed.cell, feed.cell + variable.cells):
                     where = start + cell, feed.delay_steps, feed.sample_steps
                     conversion, resolution = feed.conversion, feed.resolution
@@ -81,7 +83,7 @@ def _instantiate(
                         where = starts[source.producer] + source.cell, source.delay_steps, source.sample_steps
                         if source.resolution:
                             conversion, resolution = (source.factor, source.offset), source.resolution
-                    wires.append(_Wire(*where, conversion, resolution, variable.type == "Float32"))
+                    wires.append(_Wire(*where, conversion, resolution, variable.type == "Float32", pairs))
             output_cells = sum(variable.cells for variable in model.outputs if variable.name in unit.outputs)
             spec = GroupSpec(
                 plan.step_s, (replace(unit, feeds=tuple(feeds)),), len(wires) - first, output_cells
@@ -110,6 +112,7 @@ class _Wiring:
         self._converted = [
             (index, wire) for index, wire in enumerate(wires) if wire.conversion or wire.resolution
         ]
+        self._mapped = [(index, wire.map) for index, wire in enumerate(wires) if wire.map]
         self.block_steps = max(BLOCK_BYTES // (CELL_BYTES * max(self._width, len(wires), 1)), 1)
 
     def prepare(self, first_step: int, count: int) -> Iterator[tuple[NDArray[np.int64], bytes]]:
@@ -136,6 +139,8 @@ class _Wiring:
                 value[0] = (
                     np.rint(wide / wire.resolution) * wire.resolution + 0.0 if wire.resolution else wide
                 )
+        for index, pairs in self._mapped:
+            cells[index] = pairs.get(int(cells[index]), cells[index])
         return cells.tobytes()
 
 

@@ -8,6 +8,7 @@ from convoy.errors import Refused
 from convoy.host.config import Rules, least
 from convoy.scenario import form, limits, parameters
 from convoy.scenario.interface import Interface, Value, Variable
+from convoy.scenario.limits import MAP_PAIRS
 from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
 from convoy.scenario.wiring import mixes_enumeration
 from convoy.scenario.wording import quoted
@@ -94,6 +95,10 @@ def _sound(feed: Feed, variable: Variable, spec: GroupSpec, outputs: Mapping[int
         return False
     if feed.resolution is not None and not (
         variable.type.startswith("Float") and 0 < feed.resolution < math.inf
+    ):
+        return False
+    if feed.map and (
+        len(feed.map) > MAP_PAIRS or variable.type in ("Float64", "Float32", "String", "Binary")
     ):
         return False
     if not feed.inside:

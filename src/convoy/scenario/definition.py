@@ -36,6 +36,7 @@ class Wire(Struct, frozen=True, omit_defaults=True):
     factor: float | None = None
     offset: float | None = None
     resolution: float | None = None
+    map: tuple[tuple[Value, Value], ...] = ()  # an output's value, and what the input gets for it
 
 
 class Series(Struct, frozen=True):
@@ -61,6 +62,8 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     keep: tuple[str, ...] | None = None  # None keeps every output
     rules: Rules | None = None
     resolutions: dict[str, float] = {}  # by a pattern for UNIT.INPUT
+    labels: dict[str, str] = {}  # what describes the case and sets nothing, by heading
+    seeming_labels: tuple[str, ...] = ()  # the headings that nobody declared to be labels
 
 
 @contextmanager

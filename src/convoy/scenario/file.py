@@ -191,6 +191,9 @@ class _Vehicle:
                 resolutions={
                     p: form.check_resolution(f"resolutions: {quoted(p)}", r) for p, r in resolutions.items()
                 },
+                labels=case.labels
+                | {f"{key.owner}.file": value.name for key, value, _ in case.settings if key.kind == "file"},
+                seeming_labels=case.seeming_labels,
             )
             form.check(scenario)
         return scenario

@@ -82,7 +82,16 @@ class Layout:
                 producer, cell = self._places[wire.source]
                 if producer == index:
                     feeds.append(
-                        Feed(variable.name, cell, True, delay, sample, coupling.arithmetic, wire.resolution)
+                        Feed(
+                            variable.name,
+                            cell,
+                            True,
+                            delay,
+                            sample,
+                            coupling.arithmetic,
+                            wire.resolution,
+                            coupling.map,
+                        )
                     )
                     continue
                 source, conversion = Source(producer, cell, delay, sample), coupling.arithmetic
@@ -95,7 +104,7 @@ class Layout:
                 if key not in input_cells:
                     input_cells[key] = len(sources)
                     sources.extend(replace(source, cell=cell + i) for i in range(variable.cells))
-                feeds.append(Feed(variable.name, input_cells[key], conversion=conversion))
+                feeds.append(Feed(variable.name, input_cells[key], conversion=conversion, map=coupling.map))
             pin = (interface.name, interface.sha256, interface.platform)
             outputs, namesakes = self._outputs[name], self._namesakes[name]
             units.append(UnitSpec(name, *pin, parameters, tuple(feeds), outputs, namesakes))

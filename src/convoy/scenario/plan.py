@@ -28,6 +28,7 @@ class Feed(Struct, frozen=True, omit_defaults=True):
     sample_steps: int = 1
     conversion: tuple[float, float] | None = None  # factor, offset
     resolution: float | None = None  # only inside
+    map: tuple[tuple[int, int], ...] = ()  # whole numbers to replace, and by what
 
 
 class UnitSpec(Struct, frozen=True, omit_defaults=True):
@@ -127,6 +128,7 @@ class Connection(Struct, frozen=True, array_like=True, omit_defaults=True):
     sample_steps: int
     conversion: tuple[float, float] | None = None  # factor, offset
     resolution: float | None = None
+    map: tuple[tuple[int, int], ...] = ()
 
 
 class Stated(Struct, frozen=True, omit_defaults=True):
@@ -137,6 +139,7 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     quantities: dict[str, dict[str, Value]] = {}  # parameters such as "20 degC", by unit
     versions: dict[str, str] = {}  # what suppliers call their models' builds, by unit
     remarks: tuple[str, ...] = ()  # where the run departs from what a model's description suggests
+    labels: dict[str, str] = {}  # what describes the case and sets nothing, by heading
 
 
 class Plan(Struct, frozen=True):

@@ -30,6 +30,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         tables={table.name: _series(table, stated.column_units) for table in plan.tables},
         keep=tuple(column.name for column in plan.columns) or None,
         rules=plan.rules or None,
+        labels=stated.labels,
     )
 
 
@@ -49,4 +50,5 @@ def _wire(connection: Connection, convert: bool) -> Wire:
         factor=factor,
         offset=offset,
         resolution=connection.resolution,
+        map=connection.map,
     )

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import checks, form, limits, parameters, patterns, resolutions, timing, wiring
+from convoy.scenario import checks, form, labels, limits, parameters, patterns, resolutions, timing, wiring
 from convoy.scenario.catalogue import Catalogue, Entry
 from convoy.scenario.definition import Scenario, Unit, at, placed
 from convoy.scenario.interface import Interface, Value, Variable
@@ -68,6 +68,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
     limits.require(variables, limits.VARIABLES, "inputs and outputs")
     size_bytes = sum(parameters.size_bytes(value) for each in members for value in each.parameters.values())
     limits.require(size_bytes, limits.PARAMETER_BYTES, "bytes of parameters")
+    labels.check(scenario, [each.interface for each in members])
     couplings = wiring.couple(scenario, entries)
     with at("resolutions"):
         couplings = resolutions.applied(scenario.resolutions, couplings)
@@ -81,6 +82,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
             wire.sample_steps,
             coupling.conversion,
             wire.resolution,
+            coupling.map,
         )
         for coupling in couplings.values()
         for wire in [coupling.wire]
@@ -107,6 +109,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
         tuple(
             said for each in members for said in timing.remarks(scenario.step_s, each.name, each.interface)
         ),
+        scenario.labels,
     )
     plan = Plan(
         scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns,

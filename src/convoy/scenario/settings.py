@@ -17,7 +17,10 @@ _HASH_CHARACTERS = 12
 
 
 def settings(plan: Plan) -> dict[str, Setting]:
-    """By the names that a sweep gives them. A parameter is in its model's unit, and a table is its hash."""
+    """By the names that a sweep gives them. A parameter is in its model's unit.
+
+    Labels come first. A table is its file's name if the sweep chose it, and otherwise its hash.
+    """
     found: dict[str, Setting] = {"step": plan.step_s, "stop": float(f"{plan.steps * plan.step_s:.15g}")}
     specs = {unit.name: (group.supplier, unit) for group in plan.groups for unit in group.spec.units}
     for name in plan.units:
@@ -32,7 +35,9 @@ def settings(plan: Plan) -> dict[str, Setting]:
             found.update(zip((f"{CONSTANTS}.{name}" for name in table.columns), values, strict=True))
         else:
             found[f"{table.name}.file"] = _hash(table.times_s + table.values)
-    return found
+    found |= {f"{c.target} (resolution)": c.resolution for c in plan.connections if c.resolution}
+    labels = {heading: _cell(text) for heading, text in plan.stated.labels.items()}
+    return labels | found | {heading: text for heading, text in labels.items() if heading.endswith(".file")}
 
 
 def varied(runs: Sequence[Mapping[str, Setting]]) -> list[str]:

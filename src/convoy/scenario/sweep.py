@@ -13,7 +13,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec import Struct
 
 from convoy.errors import Refused
-from convoy.scenario import limits, measures, numerals, plain, spreadsheet, toml_file
+from convoy.scenario import labels, limits, measures, numerals, plain, spreadsheet, toml_file
 from convoy.scenario.definition import CONSTANTS, at
 from convoy.scenario.interface import Value, Variable
 from convoy.scenario.numerals import Mark
@@ -22,7 +22,6 @@ from convoy.scenario.wording import quoted, suggestion
 from convoy.scenario.workbook import Stored
 
 _NAME_HEADINGS = ("name", "case", "run")
-_IGNORED_HEADINGS = ("comment", "comments", "note", "notes", "remark", "remarks", "description")
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
 _SIGNS = {"<=": "le", ">=": "ge", "≤": "le", "≥": "ge", "<": "lt", ">": "gt", "=": "eq", "%": "pct"}
 _RESOLUTIONS = "resolutions"
@@ -38,6 +37,7 @@ class SweepEntry(Struct, frozen=True):
     cases: Path | None = None
     decimal: Mark | None = None
     sheet: str | None = None  # of a workbook
+    labels: tuple[str, ...] = ()  # headings of columns that set nothing
     grid: dict[str, Any] = {}
 
 
@@ -59,6 +59,17 @@ class Case(NamedTuple):
     name: str
     origin: str
     settings: tuple[Setting, ...]
+    labels: dict[str, str] = {}  # noqa: RUF012
+    seeming_labels: tuple[str, ...] = ()
+
+
+class _Columns(NamedTuple):
+    """What the columns of a sheet are for, by their places."""
+
+    name: int | None
+    settings: dict[int, tuple[Key, str | None]]  # each with its unit
+    labels: dict[int, str]
+    seeming_labels: tuple[str, ...]
 
 
 class Keys:
@@ -87,6 +98,9 @@ class Keys:
             return Key("model" if rest.lower() == "model" else "version", owner)
         return Key("parameter", owner, rest.removeprefix("parameters."))
 
+    def is_constant(self, name: str) -> bool:
+        return f"{CONSTANTS}.{name}" in self._constants
+
     def get(self, text: str) -> Key:
         if key := self.find(text):
             return key
@@ -110,10 +124,11 @@ def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
     found = []
     for row in rows:
         for point in itertools.product(*(axis.items() for axis in axes.values())):
-            labels = [label for label, _ in point]
-            origin = f"{row.origin}: case {', '.join(labels)}" if labels else row.origin
+            words = [word for word, _ in point]
+            origin = f"{row.origin}: case {', '.join(words)}" if words else row.origin
             settings = (*row.settings, *(setting for _, setting in point))
-            found.append(Case(_shortened("_".join([row.name, *labels])), origin, settings))
+            whole_name = _shortened("_".join([row.name, *words]))
+            found.append(row._replace(name=whole_name, origin=origin, settings=settings))
     return found
 
 
@@ -216,7 +231,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
     with at(str(path)):
         limits.require(len(sheet.rows), limits.SCENARIOS, "cases")
         with at(f"line {sheet.header.line}"):
-            name_place, columns = _columns(sheet, keys)
+            name_place, columns, label_places, seeming = _columns(sheet, keys, entry.labels)
         beside = [spreadsheet.units_beside(sheet.above, columns)]
         if name_place is not None and len(sheet.rows) > 1 and _is_units(sheet.rows[0], name_place, columns):
             beside.append(dict(enumerate(map(measures.bare, sheet.rows.pop(0).cells))))
@@ -247,7 +262,10 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
                     for place, (key, unit) in columns.items()
                     if cells[place]
                 )
-            found.append(Case(f"{name}-{label}", f"{path}: line {line}", settings))
+            said = {heading: str(cells[place]) for place, heading in label_places.items() if cells[place]}
+            if name_place is not None:
+                said = {"case": str(cells[name_place])} | said
+            found.append(Case(f"{name}-{label}", f"{path}: line {line}", settings, said, seeming))
     return found
 
 
@@ -263,8 +281,10 @@ def _split(heading: str) -> tuple[str, str | None]:
     return spreadsheet.split_unit(heading) if re.search(r"\s", heading) else (heading, None)
 
 
-def _columns(sheet: spreadsheet.Sheet, keys: Keys) -> tuple[int | None, dict[int, tuple[Key, str | None]]]:
-    """The column of the names, and the key and the unit of each column that sets something."""
+def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str]) -> _Columns:
+    label_places: dict[int, str] = {}
+    seeming: list[str] = []
+    declared = {heading.casefold() for heading in declared}
     name_place = None
     columns: dict[int, tuple[Key, str | None]] = {}
     seen: set[Key] = set()
@@ -276,14 +296,29 @@ def _columns(sheet: spreadsheet.Sheet, keys: Keys) -> tuple[int | None, dict[int
             # The first column is where pandas and R put their row numbers.
             if place and any(any(row.cells[place : place + 1]) for row in sheet.rows):
                 raise Refused(f"column {place + 1} has values but no heading")
-        elif heading.lower() not in _IGNORED_HEADINGS:
+        elif heading.casefold() in declared:
+            label_places[place] = str(heading)
+        else:
             text, unit = _split(heading)
-            key = keys.get(text)
+            if not keys.find(text) and not keys.is_constant(text):
+                if labels.is_usual(heading):
+                    label_places[place] = str(heading)
+                    continue
+                if labels.seems_label(text, (row.cells[place] for row in sheet.rows)):
+                    label_places[place] = str(heading)
+                    seeming.append(text)
+                    continue
+            try:
+                key = keys.get(text)
+            except Refused as error:
+                raise Refused(
+                    f"{error}{'' if str(error).endswith('?') else '.'}{labels.advice(heading)}"
+                ) from None
             if key in seen:
                 raise Refused(f"two columns set {quoted(text)}")
             seen.add(key)
             columns[place] = (key, unit)
-    return name_place, columns
+    return _Columns(name_place, columns, label_places, (*seeming,))
 
 
 def _without_usual_unit(text: str) -> str:
@@ -305,4 +340,6 @@ def _cell(text: str, key: Key, unit: str | None, mark: Mark) -> Value:
         return {"true": True, "false": False}.get(text.lower(), text)
     if unit and unit not in ("-", "1"):
         return f"{number!r} {unit}"
+    if unit and key.kind == "parameter":
+        return f"{number!r} -"  # only the model knows whether it wants a percentage
     return number if isinstance(number, int) and -(1 << 63) <= number < 1 << 64 else float(str(number))

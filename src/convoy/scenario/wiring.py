@@ -4,9 +4,9 @@ from itertools import zip_longest
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario import headings, measures
+from convoy.scenario import headings, limits, measures, parameters
 from convoy.scenario.catalogue import Entry
-from convoy.scenario.definition import Scenario, Series, Wire, placed
+from convoy.scenario.definition import Scenario, Series, Wire, at, placed
 from convoy.scenario.interface import Variable
 from convoy.scenario.wording import listed, quoted, suggestion
 
@@ -22,6 +22,7 @@ class Coupling(NamedTuple):
     consumer: str
     input: Variable
     conversion: tuple[float, float] | None
+    map: tuple[tuple[int, int], ...]
 
     @property
     def arithmetic(self) -> tuple[float, float] | None:
@@ -95,12 +96,31 @@ def _couple(wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, _
         kind = "Float64" if target.type in ("String", "Binary") else target.type
         unit = _column_unit(wire, tables[producer][output_name], target)
         source = Variable(output_name, kind, unit=unit, items=target.items)
-    _check_types(wire, source, target)
+    pairs = _pairs(wire, source, target)
+    _check_types(wire, source, target, pairs)
     if wire.resolution is not None and target.type not in FLOATS:
         raise Refused(
             f"{wire.target} is {target.type}, and only a floating-point input can have a resolution"
         )
-    return Coupling(wire, producer, source, consumer, target, _conversion(wire, source, target))
+    return Coupling(
+        wire, producer, source, consumer, target, _conversion(wire, source, target), (*pairs.items(),)
+    )
+
+
+def _pairs(wire: Wire, source: Variable, target: Variable) -> dict[int, int]:
+    """A connection's `map`, with items and Booleans as numbers."""
+    if not wire.map:
+        return {}
+    with at("map"):
+        if {source.type, target.type} & {*FLOATS, "String", "Binary"}:
+            raise Refused("only Booleans, integers and enumerations can be mapped")
+        limits.require(len(wire.map), limits.MAP_PAIRS, "pairs")
+        pairs = {
+            int(parameters.scalar(old, source)): int(parameters.scalar(new, target)) for old, new in wire.map
+        }
+        if len(pairs) < len(wire.map):
+            raise Refused("maps a value twice")
+    return pairs
 
 
 def mixes_enumeration(source: Variable, target: Variable) -> bool:
@@ -109,7 +129,7 @@ def mixes_enumeration(source: Variable, target: Variable) -> bool:
     return {source.type, target.type} == {"Int32", "Enumeration"} and fits
 
 
-def _check_types(wire: Wire, source: Variable, target: Variable) -> None:
+def _check_types(wire: Wire, source: Variable, target: Variable, pairs: dict[int, int]) -> None:
     if source.shape == target.shape and mixes_enumeration(source, target):
         if wire.factor is None:
             raise Refused(
@@ -127,7 +147,7 @@ def _check_types(wire: Wire, source: Variable, target: Variable) -> None:
             "ask their suppliers to publish the same"
         )
     if target.items:
-        known = {value for _, value in target.items}
+        known = {value for _, value in target.items} | pairs.keys()
         if strange := [f"{name} = {value}" for name, value in source.items if value not in known]:
             raise Refused(f"{wire.source} has items that {wire.target} lacks: {listed(strange)}")
 

@@ -59,6 +59,7 @@ void assemble_free(LoopObject *self) {
     }
     if (loop->progress != &loop->unshared_progress) munmap((void *)loop->progress, sizeof(Progress));
     free(loop->units);
+    for (size_t i = 0; i < loop->feed_count; i++) free(loop->feeds[i].map);
     free(loop->feeds);
     free(loop->reading);
     free(loop->staged);
@@ -181,12 +182,13 @@ PyObject *configure(LoopObject *self, PyObject *args) {
 
 PyObject *add_feed(LoopObject *self, PyObject *args) {
     Loop *loop = &self->loop;
-    Py_ssize_t from, to, cells;
+    Py_ssize_t from, to, cells, map_bytes;
+    const char *pairs;
     long long delay, sample;
     int inside, type, converts;
     double factor, offset, resolution;
-    if (!PyArg_ParseTuple(args, "pnnnLLipddd", &inside, &from, &to, &cells, &delay, &sample, &type, &converts, &factor,
-                          &offset, &resolution) ||
+    if (!PyArg_ParseTuple(args, "pnnnLLipdddy#", &inside, &from, &to, &cells, &delay, &sample, &type, &converts, &factor,
+                          &offset, &resolution, &pairs, &map_bytes) ||
         !ready(self, ASSEMBLING))
         return NULL;
     if (!within(from, cells, inside ? loop->output_cells : loop->input_cells) || !within(to, cells, loop->staged_cells))
@@ -199,9 +201,13 @@ PyObject *add_feed(LoopObject *self, PyObject *args) {
     Feed *feeds = realloc(loop->feeds, (loop->feed_count + 1) * sizeof *feeds);
     if (!feeds) return PyErr_NoMemory();
     loop->feeds = feeds;
+    size_t map_cells = map_bytes / (2 * sizeof(Cell)) * 2;
+    Cell *map = map_cells ? malloc(map_cells * sizeof(Cell)) : NULL;
+    if (map_cells && !map) return PyErr_NoMemory();
+    if (map) memcpy(map, pairs, map_cells * sizeof(Cell));
     Conversion conversion = {factor, offset, resolution, type == FLOAT32};
     feeds[loop->feed_count++] =
-        (Feed){from, to, cells, inside, converts, conversion, delay, sample, loop->history_cells, depth};
+        (Feed){from, to, cells, inside, converts, conversion, delay, sample, loop->history_cells, depth, map, map_cells};
     loop->history_cells += depth * cells;
     Py_RETURN_NONE;
 }

@@ -14,6 +14,12 @@ static Cell *ring_slot(Loop *loop, const Feed *feed, int64_t row) {
     return loop->history + feed->ring_cell + (size_t)(row / feed->sample_steps) % feed->ring_depth * feed->cells;
 }
 
+static Cell mapped(const Feed *feed, Cell cell) {
+    for (size_t i = 0; i < feed->map_cells; i += 2)
+        if (feed->map[i] == cell) return feed->map[i + 1];
+    return cell;
+}
+
 /* Gathers every unit's inputs for a step before any unit takes it. Step 0 is initialisation. */
 static void stage(Loop *loop, const char *input_row, int64_t step) {
     if (loop->applied) memcpy(loop->applied, loop->staged, loop->staged_cells * sizeof(Cell));
@@ -27,6 +33,8 @@ static void stage(Loop *loop, const char *input_row, int64_t step) {
         else memcpy(to, from, feed->cells * sizeof(Cell));
         if (feed->converts)
             for (size_t i = 0; i < feed->cells; i++) to[i] = converted(&feed->conversion, to[i]);
+        if (feed->map_cells)
+            for (size_t i = 0; i < feed->cells; i++) to[i] = mapped(feed, to[i]);
     }
 }
 

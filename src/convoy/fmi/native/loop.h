@@ -80,6 +80,8 @@ typedef struct {
     Conversion conversion;
     int64_t delay_steps, sample_steps;
     size_t ring_cell, ring_depth; /* its sampled rows in `history`; none if it reads the row before */
+    Cell *map;                    /* pairs of a value and its replacement */
+    size_t map_cells;
 } Feed;
 
 /* Shared with the host agent; see progress.py. */

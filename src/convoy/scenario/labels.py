@@ -1,0 +1,51 @@
+"""Columns of a sheet of cases that set nothing, and only describe each case.
+
+A mistyped setting must not pass as a label, or every case would run with the vehicle's value.
+"""
+
+import re
+from collections.abc import Iterable, Sequence
+
+from convoy.errors import Refused
+from convoy.scenario import limits
+from convoy.scenario.definition import Scenario
+from convoy.scenario.interface import Interface
+from convoy.scenario.wording import quoted
+
+_USUAL = re.compile(
+    r"(?i)(comment|note|remark|label|tag)s?|description|(.*[ _-])?(id|no\.?|nr\.?|#)"
+    r"|index|ticket|issue|requirement|priority|revision|date"
+)
+_LIKE_A_KEY = re.compile(r"(?i).*\w\. ?[^\W\d].*|(step|stop)([\W_].*)?|(.*[\W_])?(model|version|file)")
+_LIKE_A_VALUE = re.compile(r"(?i)[-+−]?[\d.,' ]*\d[.,]?(e[-+]?\d+)?( ?[^\d\s]\S{0,5})?|true|false")
+
+
+def is_usual(heading: str) -> bool:
+    return _USUAL.fullmatch(heading) is not None
+
+
+def seems_label(heading: str, cells: Iterable[str]) -> bool:
+    """Whether a column holds only words, under a heading that is not like one which sets something."""
+    if len(heading) > limits.NAME_BYTES or _LIKE_A_KEY.fullmatch(heading):
+        return False
+    return not any(len(cell) < 100 and _LIKE_A_VALUE.fullmatch(cell) for cell in cells)
+
+
+def check(scenario: Scenario, interfaces: Sequence[Interface]) -> None:
+    """Refuses a column that only seemed a label, as it is named like a parameter."""
+    size_bytes = sum(len(heading) + len(text) for heading, text in scenario.labels.items())
+    limits.require(size_bytes, limits.LABEL_CHARACTERS, "characters of labels")
+    if seeming := {_folded(heading): heading for heading in scenario.seeming_labels}:
+        for unit, interface in zip(scenario.units, interfaces, strict=True):
+            for name in (parameter.name for parameter in interface.parameters):
+                if heading := seeming.get(_folded(name)) or seeming.get(_folded(unit + name)):
+                    meant = quoted(f"{unit}.{name}")
+                    raise Refused(f"column {quoted(heading)}: did you mean {meant}?{advice(heading)}")
+
+
+def advice(heading: str) -> str:
+    return f" If it is only a label, add labels = [{quoted(heading)}] to [sweep]"
+
+
+def _folded(name: str) -> str:
+    return re.sub(r"[\W_]", "", name.casefold())
