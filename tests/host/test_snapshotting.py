@@ -54,7 +54,7 @@ class Copy:
         self.own = Snapshotting(place, machine, machine.config, True, self.asked.append)
 
     def recovery_s(self):
-        return self.own.recovery_s
+        return self.own.cost.recovery_s
 
     def answer(self):
         if self.asked:
@@ -75,9 +75,9 @@ def tick(machine, copies, cpu_s, saved=True):
     machine.time_s += 1
     for copy in copies:
         copy.step += 1000
-        copy.own.note_steps(copy.step - 999, 1000, cpu_s - 0.001)  # the rest is the master's
+        copy.own.cost.note_steps(copy.step - 999, 1000, cpu_s - 0.001)  # the rest is the master's
         copy.own.note_saved(copy.step if saved else 0)
-    crowd = Crowd([copy.own.replay_s for copy in copies], machine.heir_cores)
+    crowd = Crowd([copy.own.cost.replay_s for copy in copies], machine.heir_cores)
     take_due([copy.own for copy in copies], crowd, machine.config, machine.time_s)
     for copy in copies:
         copy.answer()
@@ -158,9 +158,9 @@ def test_a_cheap_copy_among_costly_ones_takes_no_snapshot_that_costs_more_than_i
     machine.heir_cores = 1
     cheap, *costly = started(machine, *[100] * 300)
     for copy in costly:
-        copy.own.note_steps(1, 1000, 1.0)
-    cheap.own.note_steps(1, 1000, 0.01)
-    crowd = Crowd([copy.own.replay_s for copy in (cheap, *costly)], 1)
+        copy.own.cost.note_steps(1, 1000, 1.0)
+    cheap.own.cost.note_steps(1, 1000, 0.01)
+    crowd = Crowd([copy.own.cost.replay_s for copy in (cheap, *costly)], 1)
     assert [copy.own.is_due(crowd, 0.5, 0.0) for copy in (cheap, costly[0])] == [False, True]
 
 
@@ -180,7 +180,7 @@ def test_a_snapshot_is_stored_as_soon_as_its_step_is_saved_and_the_next_lies_a_m
     (copy,) = started(machine, 100)
     steps, replays_s = [], {}
     for copy.step in range(1, 300):
-        copy.own.note_steps(copy.step, 1, 1.0)
+        copy.own.cost.note_steps(copy.step, 1, 1.0)
         copy.own.note_saved(copy.step - 1)
         take_due([copy.own], Crowd([], 1), machine.config, 0.0)
         copy.answer()
@@ -188,6 +188,6 @@ def test_a_snapshot_is_stored_as_soon_as_its_step_is_saved_and_the_next_lies_a_m
             assert step == copy.step - 1
             steps.append(step)
             done(100)
-        replays_s[copy.step] = round(copy.own.replay_s)
+        replays_s[copy.step] = round(copy.own.cost.replay_s)
     assert steps == [64, 128, 192, 256]
     assert [replays_s[step] for step in (128, 129, 192, 193)] == [128, 65, 128, 65]

@@ -57,6 +57,24 @@ def test_a_flaw_that_shows_long_after_the_restore_fails_the_run_at_its_first_wro
     assert log.rows()[:380] == rows[:380] and log.rows()[380] != rows[380]
 
 
+def test_that_build_gets_no_more_snapshots_on_any_host_or_broker(monkeypatch):
+    spoil_restored_copies(monkeypatch, 380)
+    world, log, host, rows = running(hosts=3)
+    slow_down_replays(world)
+    host.kill()
+    world.finish()
+    world.run(2)
+    world.fail_over()
+    host.start()
+    world.run(2)
+    log = world.submit(toys.ring(SUPPLIERS, STEPS), scouts=False)
+    world.until(lambda: log.status().saved_step >= 300)
+    assert [unit.recovers_by for unit in log.status().units.values()] == ["snapshot", "replay"]
+    world.hosts[log.status().units["u1"].host].kill()
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", rows)
+
+
 @pytest.mark.parametrize("seats", [None, 1])
 def test_a_run_is_finished_only_once_a_copy_from_step_0_has_given_every_row(seats):
     world, log, host, rows = running(seats=seats)

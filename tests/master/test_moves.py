@@ -202,8 +202,8 @@ def test_a_group_counts_as_what_it_uses_unless_it_cannot_keep_up(starved_s, core
     assert gauge.cores == pytest.approx(cores)
 
 
-def new_burden(cores, recovery_s=0.0):
-    burden = Burden(Gauge(cores), first=True, recovery_s=recovery_s)
+def new_burden(cores, move_s=0.0):
+    burden = Burden(Gauge(cores), first=True, move_s=move_s)
     burden.gauge.measured_s = 2.0
     return burden
 
@@ -216,7 +216,7 @@ def test_a_successor_takes_over_within_3_s_of_its_run_or_sooner_from_a_draining_
 
 
 def test_a_group_that_would_take_long_to_catch_up_stays():
-    dear, cheap, shedding = new_burden(0.3, recovery_s=11.0), new_burden(0.2), Shedding(1.0)
+    dear, cheap, shedding = new_burden(0.3, move_s=11.0), new_burden(0.2), Shedding(1.0)
     shedding.note_level(Level(0.25, 0.5, [Taker("b", 1.0, 0.0)]), 0.0)
     assert shedding.tick([dear, cheap], 0.5, 0.0) == [(cheap, "b")]
 

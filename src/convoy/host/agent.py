@@ -1,7 +1,9 @@
 """A host's logic: grants places, fences out old masters, and passes blocks between masters and workers."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
 
 from convoy.host.config import HostConfig, chosen
 from convoy.host.crowd import Crowd
@@ -13,7 +15,7 @@ from convoy.host.shedding import Shedding
 from convoy.host.shell import Shell
 from convoy.host.snapshotting import take_due
 from convoy.host.tenant import Tenant
-from convoy.scenario.plan import UnitSpec
+from convoy.scenario.plan import GroupSpec, UnitSpec
 from convoy.wire.hosting import Brokers, Elsewhere, Load, Offer, Pulse
 from convoy.wire.seating import Tally
 from convoy.wire.stepping import (
@@ -48,6 +50,8 @@ class Agent:
         self._seats = Seats(config, shell)
         self._shedding = Shedding(config.cores)
         self.draining = False
+        self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
+        self.on_unfaithful: Callable[[], None] = self.offer
         self.statement: Statement | None = None
         self.tenants: dict[str, Tenant] = {}
         self._by_run: dict[str, list[Tenant]] = {}
@@ -74,10 +78,12 @@ class Agent:
             self._offer_to(broker)
 
     def _offer_to(self, broker: str) -> None:
-        config = self.config
-        self.shell.send(
-            broker, Offer(self.library.offers(), config.cores, config.memory_bytes, self.statement)
-        )
+        config, models = self.config, self.library.offers()
+        for index, model in enumerate(models):
+            if model.interface.sha256 in self.unfaithful:
+                models[index] = replace(model, interface=replace(model.interface, exact_state=False))
+        offer = Offer(models, config.cores, config.memory_bytes, self.statement, sorted(self.unfaithful))
+        self.shell.send(broker, offer)
 
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""
@@ -141,6 +147,8 @@ class Agent:
                 self._pulses[broker] = message.sent_s - self.shell.now_s()
                 self._heir_cores = message.heir_cores or self.config.cores
                 self._seats.note_pulse(broker)
+                if not self.unfaithful.issuperset(message.unfaithful):
+                    self._distrust_snapshots(message.unfaithful)
                 if message.level:
                     self._shedding.note_level(message.level, self.shell.now_s())
                 if first:
@@ -158,6 +166,17 @@ class Agent:
                 self._let_go(broker, message)
             case Brokers() | Elsewhere():
                 pass  # the service's business
+
+    def _distrust_snapshots(self, builds: list[str]) -> None:
+        self.unfaithful.update(builds)
+        for tenant in self.tenants.values():
+            tenant.snapshotting.allowed &= self.trusts_snapshots(tenant.place.spec)
+        self.shell.record("unfaithful", builds=builds)
+        self.on_unfaithful()
+
+    def trusts_snapshots(self, spec: GroupSpec) -> bool:
+        vouched = all(chosen(self.config.exact_state, unit.model) for unit in spec.units)
+        return vouched and self.unfaithful.isdisjoint(unit.sha256 for unit in spec.units)
 
     def _admits(self, run: str, epoch: int) -> bool:
         """Whether this epoch is the newest seen. If so, older masters lose their hold on the run."""
@@ -279,7 +298,7 @@ class Agent:
         elapsed_s, self._tick_s = max(now_s - self._tick_s, 1e-3), now_s
         self._ticks += 1
         self.meter.tick(elapsed_s)
-        crowd = Crowd((t.snapshotting.replay_s for t in self.tenants.values()), self._heir_cores)
+        crowd = Crowd((t.snapshotting.cost.replay_s for t in self.tenants.values()), self._heir_cores)
         for tenant in list(self.tenants.values()):
             # Time that this host spent paused does not count against a model.
             tenant.tick(min(elapsed_s, 2 * TICK_S), crowd)

@@ -30,6 +30,7 @@ from convoy.host.processes import Nursery, Process
 from convoy.host.rulebook import Rulebook
 from convoy.host.shell import Transferred, WorkerEvents
 from convoy.host.snapshots import Snapshots
+from convoy.host.unfaithful import Unfaithful
 from convoy.vault.access import discard, in_thread
 from convoy.wire.background import Background
 from convoy.wire.hosting import Brokers, Elsewhere, Message
@@ -59,6 +60,7 @@ class Service:
         self._library = Library(config, lambda: self._rulebook.offer())
         self._agent = Agent(config, self._library, self)
         self._rulebook = Rulebook(self._agent)
+        self._unfaithful = Unfaithful(self._agent)
         self._ungreeted: set[str] = set()
         self._dialers: dict[str, Dialer] = {}
         self._links: dict[str, Link] = {}

@@ -18,6 +18,7 @@ _DOUBT = 0.5  # ...by this share of what groups with scouts cost, as their windo
 _BUSIER = 1.1  # for all other groups, which leave only once...
 _PATIENCE_S = 3.0  # ...the excess has added up to so much work for each core
 _DEAREST_S = 10.0  # a group that would take longer to catch up is not moved just to even out load
+_REPLAYS_S = 2.0  # for each of a taker's cores at one time; more would hardly gain on their runs
 _LEAST_SHARE = 0.005  # of its cores: a smaller excess is none
 _LEAST_CORES = 0.001  # of a group
 _OVERSHOOT = 1.5  # a group that nearly fills the gap between two hosts would only turn it around
@@ -33,7 +34,7 @@ class Burden:
 
     gauge: Gauge
     first: bool  # of its group
-    recovery_s: float = 0.0
+    move_s: float = 0.0  # how long a copy from step 0 would take to catch up
     has_scouted: bool = False
     named_s: float = float("-inf")
 
@@ -42,10 +43,10 @@ class Burden:
         return self.first and self.gauge.measured_s < _NEW_S
 
     def is_leaving(self, now_s: float) -> bool:
-        return now_s < self.named_s + 2 * (_REST_S + self.recovery_s)
+        return now_s < self.named_s + 2 * (_REST_S + self.move_s)
 
     def may_leave(self, now_s: float) -> bool:
-        worthwhile = self.gauge.cores >= _LEAST_CORES and self.recovery_s < _DEAREST_S
+        worthwhile = self.gauge.cores >= _LEAST_CORES and self.move_s < _DEAREST_S
         return worthwhile and self.gauge.measured_s > 0 and now_s >= self.named_s + _AGAIN_S
 
 
@@ -83,7 +84,7 @@ class Shedding:
         if any(burden.gauge.measured_s < _KNOWN_S for burden, _ in leavers):
             return []  # or several small groups would go in its stead
         for burden, _ in leavers:
-            burden.named_s, self._rest_until_s, self._excess_s = now_s, now_s + _REST_S, 0.0
+            burden.named_s, self._rest_until_s = now_s, now_s + _REST_S
         return leavers
 
     def _pick(
@@ -91,6 +92,7 @@ class Shedding:
     ) -> Iterator[tuple[Burden, str]]:
         """Each time, the move that most lowers the busier of its two hosts, and of equals the least."""
         shares = {taker: taker.share for taker in level.takers}
+        replays_s = dict.fromkeys(shares, 0.0)
 
         def peak(taker: Taker, burden: Burden) -> tuple[float, float]:
             cores = burden.gauge.cores
@@ -107,5 +109,8 @@ class Shedding:
                 share -= burden.gauge.cores / self._cores
                 shares[taker] += burden.gauge.cores / taker.cores
                 yield burden, taker.name
+                replays_s[taker] += burden.move_s / taker.cores
+                if replays_s[taker] > _REPLAYS_S:
+                    del shares[taker]
             else:
                 del shares[taker]

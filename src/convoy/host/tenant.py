@@ -1,23 +1,24 @@
 """One copy on a host, from Start until it is released or lost."""
 
-from __future__ import annotations
-
 import signal
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal
+from typing import Literal, Protocol
 
 from msgspec.structs import replace
 
 from convoy.fmi.model import Model
-from convoy.host.config import chosen
+from convoy.host.config import HostConfig
 from convoy.host.crowd import Crowd
 from convoy.host.dues import Dues
 from convoy.host.gauge import Gauge
-from convoy.host.meter import ANSWER_CPU_S
+from convoy.host.library import Library
+from convoy.host.meter import ANSWER_CPU_S, Meter
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Saved, ToWorker
 from convoy.host.second_chance import SecondChance
 from convoy.host.shedding import Burden
+from convoy.host.shell import Shell
 from convoy.host.snapshotting import Snapshotting
+from convoy.scenario.plan import GroupSpec
 from convoy.wire.hosting import Message
 from convoy.wire.stepping import (
     Attach,
@@ -33,9 +34,6 @@ from convoy.wire.stepping import (
     Start,
 )
 
-if TYPE_CHECKING:
-    from convoy.host.agent import Agent
-
 _LEAST_WINDOW_STEPS = 4
 _OUTLOOK_S = 5.0
 _HELD_UP_PATIENCE = 10  # times as long for a worker that the kernel keeps waiting
@@ -43,15 +41,32 @@ _SILENT_S = 60.0  # a worker that owes an answer and calls no model for so long 
 _FROM_OUTSIDE = (-signal.SIGKILL, -signal.SIGTERM)
 
 
+class Landlord(Protocol):
+    """What a tenant needs of its agent."""
+
+    config: HostConfig
+    library: Library
+    meter: Meter
+    shell: Shell
+
+    def trusts_snapshots(self, spec: GroupSpec) -> bool: ...
+
+    def evict(self, tenant: "Tenant") -> None: ...
+
+
 class Tenant:
-    def __init__(self, agent: Agent, place: Reserve, models: list[Model], start: Start, master: str) -> None:
+    """Passes one copy's messages between its master and its worker, and watches the worker."""
+
+    def __init__(
+        self, agent: Landlord, place: Reserve, models: list[Model], start: Start, master: str
+    ) -> None:
         self._agent = agent
         self._shell = shell = agent.shell
         self.place = place
         self.master: str | None = master
         self.epoch = place.epoch
-        config, names = agent.config, [unit.model for unit in place.spec.units]
-        self.has_snapshots = start.snapshots and all(chosen(config.exact_state, name) for name in names)
+        config = agent.config
+        self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec)
         self._worker = shell.start_worker(self)
         self._dues = Dues(agent.meter)
         self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
@@ -125,7 +140,7 @@ class Tenant:
                 cpu_s += message.cpu_s
                 self.burden.gauge.note_block(replay=message.first_step <= self._start.held_step)
                 if message.cpu_s:
-                    self.snapshotting.note_steps(message.first_step, message.count, message.cpu_s)
+                    self.snapshotting.cost.note_steps(message.first_step, message.count, message.cpu_s)
             elif type(message) is Scouted:
                 message.held_s = now_s - self._guessed_s
                 self.burden.has_scouted = True
@@ -176,14 +191,17 @@ class Tenant:
             self._tell(Lost(self.place.copy))
             self._agent.evict(self)
         elif step > 0:
-            self.burden.recovery_s = round(self._initialising_s + self.snapshotting.recovery_s, 2)
+            self.burden.move_s = round(self._initialising_s + self.snapshotting.cost.from_step_0_s, 2)
             if self._shell.now_s() - self._outlook_s >= _OUTLOOK_S:
                 self.tell_outlook(crowd)
 
     def tell_outlook(self, crowd: Crowd, move_to: str | None = None) -> None:
-        self._outlook_s, burden, replay_s = self._shell.now_s(), self.burden, self.snapshotting.replay_s
-        crowded_s = round(crowd.shared_s(replay_s) - replay_s, 2)
-        self._tell(Outlook(self.place.copy, burden.recovery_s, burden.gauge.cores, crowded_s, move_to))
+        self._outlook_s, burden, cost = self._shell.now_s(), self.burden, self.snapshotting.cost
+        recovery_s = round(self._initialising_s + cost.recovery_s, 2)
+        crowded_s = round(crowd.shared_s(cost.replay_s) - cost.replay_s, 2)
+        self._tell(
+            Outlook(self.place.copy, recovery_s, burden.gauge.cores, crowded_s, move_to, burden.move_s)
+        )
 
     def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:
         """Loses a worker that has been too long in one call of a model, or silent between calls."""

@@ -12,6 +12,8 @@ from convoy.wire.terms import Shared, Statement
 Amount = Annotated[float, Meta(ge=0, le=1e12)]
 Count = Annotated[int, Meta(ge=0, le=1 << 52)]
 Remark = Annotated[str, Meta(max_length=1000)]
+# The hashes of a supplier's builds whose snapshots have given wrong rows.
+Builds = Annotated[list[Annotated[str, Meta(max_length=64)]], Meta(max_length=10_000)]
 
 
 class Message(Struct, tag=True, array_like=True, gc=False):
@@ -36,6 +38,7 @@ class Offer(Message):
     cores: Annotated[float, Meta(ge=1e-6, le=1e12)]
     memory_bytes: int
     statement: Statement | None = None  # None: what it stated last still stands
+    unfaithful: Builds = []
 
 
 class Elsewhere(Message):
@@ -59,7 +62,7 @@ class Load(Message):
     draining: bool = False
     step_cpu_s: Amount = 0.0
     scout_cpu_s: Amount = 0.0
-    steady_cores: Amount | None = None  # what its groups want at their runs' pace, without replays
+    steady_cores: Amount = 0.0  # what its groups want at their runs' pace, without replays
 
 
 class Taker(Struct, array_like=True, frozen=True):
@@ -82,6 +85,7 @@ class Pulse(Message):
     sent_s: float
     heir_cores: Amount = 0.0  # of the supplier's other hosts, which would take this one's groups
     level: Level | None = None
+    unfaithful: Builds = []
 
 
 class Brokers(Message):

@@ -60,7 +60,7 @@ class Host:
     @property
     def steady_share(self) -> float:
         """Of its cores, what its groups want."""
-        return (self.load.steady_cores or 0.0) / self.offer.cores
+        return self.load.steady_cores / self.offer.cores
 
     @property
     def short_of_cpu(self) -> bool:

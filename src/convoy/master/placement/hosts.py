@@ -44,6 +44,7 @@ class Hosts:
         if not offer.cores > 0:
             raise ValueError(f"{host.name} offers no cores")
         host.offer, host.connected, host.quiet_s = offer, True, 0.0
+        self.distrust_snapshots(host.supplier, offer.unfaithful)
         host.models = {(m.interface.name, m.interface.sha256, m.interface.platform): m for m in offer.models}
 
     def note_load(self, host: Host, load: Load, now_s: float) -> None:
@@ -84,7 +85,8 @@ class Hosts:
 
     def pulse(self, host: Host, now_s: float, level: Level | None = None) -> Pulse:
         others = (other for other in self.by_supplier[host.supplier] if other is not host)
-        return Pulse(now_s, sum(h.offer.cores for h in others if h.reachable and not h.load.draining), level)
+        heir_cores = sum(h.offer.cores for h in others if h.reachable and not h.load.draining)
+        return Pulse(now_s, heir_cores, level, sorted(self._unfaithful[host.supplier]))
 
     def candidates(self, group: Group, avoid: Container[str] = ()) -> list[Host]:
         """The hosts that would take the group now."""

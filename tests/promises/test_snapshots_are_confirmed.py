@@ -1,0 +1,57 @@
+"""Promise 2 on a real fleet, with a model whose snapshots pass every test and go wrong much later."""
+
+import pytest
+from support import snippets
+from support.fleets import Night
+
+from convoy.client.api import Client
+from convoy.errors import Refused
+from convoy.fleet.fleet import Fleet
+from convoy.wire import blocks, requests
+
+WRONG_STEP = 4500
+STATE = """
+static int restored;
+int fmi2GetFMUstate(void *m, void **s) { *s = memcpy(*s ? *s : malloc(24), values, 24); return 0; }
+int fmi2SetFMUstate(void *m, void *s) { memcpy(values, s, 24); restored = 1; return 0; }
+int fmi2FreeFMUstate(void *m, void **s) { free(*s); *s = 0; return 0; }
+int fmi2SerializedFMUstateSize(void *m, void *s, size_t *n) { *n = 24; return 0; }
+int fmi2SerializeFMUstate(void *m, void *s, char *to, size_t n) { memcpy(to, s, 24); return 0; }
+int fmi2DeSerializeFMUstate(void *m, char *p, long n, void **s) { *s = memcpy(malloc(24), p, 24); return 0; }
+"""
+# It takes a millisecond of CPU, so that snapshots fall due, but only with the scenario's gain.
+STEP = f"""
+for (clock_t until = clock() + CLOCKS_PER_SEC / 1000; gain == 2 && clock() < until;) {{}}
+y += 1 + (restored && gain == 2 && y + 1 >= {WRONG_STEP});
+"""
+
+
+def test_the_run_fails_at_the_first_wrong_row_and_the_build_gets_no_more_snapshots(tmp_path):
+    flags = 'modelIdentifier="model" canGetAndSetFMUstate="true" canSerializeFMUstate="true"'
+    description = snippets._DESCRIPTION.replace('modelIdentifier="model"', flags)
+    fmu = tmp_path / "models/ash/counter.fmu"
+    snippets.build(fmu, STATE, step=STEP, files={"modelDescription.xml": description})
+    supplier = 'hosts = 2\nround_trip_ms = 2\nmodels = "models/ash"\nexact_state = true\n'
+    (tmp_path / "fleet.toml").write_text(f"[suppliers.ash]\n{supplier}")
+    scenario = tmp_path / "count.toml"
+    scenario.write_text(
+        'step = 1\nstop = 6000\n[units.c]\nmodel = "ash/counter"\nparameters = { gain = 2 }\n'
+    )
+    with Fleet.up(tmp_path / "fleet.toml", tmp_path / "fleet") as fleet, Client(fleet.profile) as client:
+        night, batch = Night(tmp_path, [scenario], fleet, client), client.submit([scenario]).batch
+        host = night.until(batch, lambda run: (run.saved_step or 0) >= 3000).units["c"].host
+        fleet.kill(host)
+        (run,) = client.wait(batch)
+        assert (run.state, run.confirmed_step) == ("failed", WRONG_STEP - 1)
+        assert "ash/counter" in run.error and f"step {WRONG_STEP}" in run.error
+        with pytest.raises(Refused):
+            client.result(run)
+        assert client.result(run, partial=True).table()["c.y"].to_pylist() == list(range(WRONG_STEP))
+        page = client.session.ask(requests.GetRows(run.id, WRONG_STEP - 1), requests.Rows)
+        last = blocks.unpack(page.blocks[-1])
+        assert (last.first_step + last.count, page.ended) == (WRONG_STEP, True)
+        assert client.session.ask(requests.GetRows(run.id, WRONG_STEP), requests.Rows).blocks == []
+        fleet.start(host)
+        again = client.submit([scenario]).batch
+        night.until(again, lambda run: (run.saved_step or 0) >= 0 and run.units["c"].recovers_by == "replay")
+        night.until(again, lambda run: list((tmp_path / "fleet").rglob("unfaithful-builds")))
