@@ -1,0 +1,49 @@
+# A snapshot's rows are confirmed from step 0
+
+## The problem
+
+A model passed `convoy qualify`, and its owner set `exact_state`. Its saved state left out something that showed 800 steps
+after a restore. The 64 replayed steps matched, so the run finished, with wrong rows. We had written that down as something
+the promise "rests on". But promise 2 has no exceptions, and no test of any length can rule such a flaw out.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Replay more steps after a restore | Moves the limit, and removes nothing. |
+| No snapshots | Exact, but the run stands for the whole replay: 150 s for a 1 ms model at step 150,000. |
+| Go on at once, and save nothing until a copy from step 0 agrees | The run stops after its 65,536 steps of credit, and `saved_step` stands just as long. |
+| **Go on and save, while an audit from step 0 catches up, is compared, and takes over** | Chosen. The pause is as before, and the supplier pays the whole replay after all. |
+
+So a snapshot now buys time, and no CPU.
+
+## Details that mattered
+
+- **The doubt is saved before the rows.** The places record lists each group's last confirmed step. Otherwise a new master
+  would adopt doubtful rows as sound, and any replica would serve them.
+- **Doubtful rows are withheld, not just wrong ones.** Until the audit is through, nobody knows which they are. `saved_step`
+  still counts them, as it must never fall, and `confirmed_step` says where a result ends. A client waits 10 s for the two to meet.
+- **Any failure waits for the audit too.** A unit may fail on another's wrong rows. With two doubtful groups, the first
+  difference that is found need not be the earliest.
+- **With one seat** there is no room for an audit. The restored copy then runs to the end, and gives its seat up.
+- **One difference is not believed.** It may be the replaying host's fault, so a second copy must differ too.
+- **A cancelled run keeps only its confirmed rows.** We weighed letting it finish its audit. But a cancellation must free places
+  at once, also when the supplier is out.
+
+## Moves no longer use snapshots
+
+A move from a snapshot would swap a sound copy for a doubtful one, and so could fail a healthy run. It would also need the
+same replay afterwards. We expected that to change little. On the fake clock, with groups of 8 ms a step, a new host went from
+under 30 s to 63 s to get three groups. Six replays had shared its one core, each gaining 3 steps a second on its run.
+Now a taker gets about 2 s of replay a core at a time, and a host's patience no longer starts afresh with each move.
+A group whose replay would take over 10 s is not moved for load at all.
+
+## A host's own trouble
+
+The order of the guards in one `match` had decided what a failure meant, and "it failed at a step that the group has taken
+before" came out as "does not repeat itself". So a busy licence server failed a run, even from a move's target. Now bad news is first
+named (`copies/mishaps.py`), and then looked up by role (`copies/table.py`). A test reads from the table that no move or standby
+can end a run. An error, crash or hang in a step that is confirmed is the host's trouble: other hosts are tried, for ever.
+A restored copy's failure makes its snapshot a suspect, which is blamed only if a copy from step 0 gets past that step.
+
+The price: a model that errs at random in replays now stalls its run, where it used to fail it. Status gives the reason.
