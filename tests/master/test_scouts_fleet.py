@@ -94,6 +94,16 @@ def test_models_that_cannot_be_copied_step_in_lockstep_and_status_says_why(night
         assert run.loops[0].scouts_off.startswith("birch: a model uses") and word in run.loops[0].scouts_off
 
 
+@pytest.mark.parametrize("name", UNCOPIABLE)
+def test_models_check_and_submit_say_which_models_cannot_be_copied(night, name):
+    assert "scouts impossible: a model uses" in night.convoy("models", f"birch/{name}").stdout
+    file = loop_with(night, f"birch/{name}", steps=2)
+    for command in "check", "submit":
+        done = night.convoy(command, file)
+        said = " ".join((done.stdout + done.stderr).split())
+        assert "b (birch)" in said and UNCOPIABLE[name] in said and "without scouts" in said
+
+
 def test_a_model_that_logs_keeps_its_scouts_and_logs_each_step_once(night):
     journal = night.folder / "journal"
     files = [loop_with(night, "birch/writes_file", f', path = "{journal}"')]

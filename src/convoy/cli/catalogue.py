@@ -67,7 +67,7 @@ def _summary(model: Interface, offered: Models) -> list[object]:
         len(model.outputs),
         offered.hosts.get(model.model, 0),
         duration(cost_s) if cost_s else None,
-        "yes" if model.scouts else "no",
+        "yes" if model.scouts else "impossible" if model.scouts_problem else "no",
         "snapshot" if model.exact_state else "replay",
         textwrap.shorten(model.description, 60, placeholder=" …")
         if model.repeatable
@@ -80,8 +80,11 @@ def _describe(model: Interface, offered: Models) -> None:
     if model.description:
         say(f"  {model.description}")
     say(f"  FMI {model.fmi_version}, build {model.sha256[:12]}, platform {model.platform}")
+    scouts = (
+        f"impossible: {model.scouts_problem}" if model.scouts_problem else "on" if model.scouts else "off"
+    )
     say(
-        f"  on {count(offered.hosts.get(model.model, 0), 'host')}, scouts {'on' if model.scouts else 'off'}, "
+        f"  on {count(offered.hosts.get(model.model, 0), 'host')}, scouts {scouts}, "
         f"recovers {'from snapshots' if model.exact_state else 'by replay from step 0'}"
     )
     if not model.repeatable:

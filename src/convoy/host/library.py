@@ -346,7 +346,8 @@ class Library:
             version=model.version,
             description=model.description,
             timing=model.timing,
-            scouts=chosen(config.scouts, name),
+            scouts=chosen(config.scouts, name) and not prepared.scouts_problem,
+            scouts_problem=prepared.scouts_problem if chosen(config.scouts, name) else None,
             exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
             repeatable=prepared.repeatable,
         )

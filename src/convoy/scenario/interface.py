@@ -66,11 +66,12 @@ class Interface(Struct, frozen=True, omit_defaults=True):
     parameters: tuple[Variable, ...] = ()
     version: str = ""
     description: str = ""
-    scouts: bool = False  # its owner allows scouts
+    scouts: bool = False  # its owner allows scouts, and the probe found nothing against them
     exact_state: bool = False  # it recovers from snapshots, not by replay from step 0
     repeatable: bool = True
     customers: tuple[str, ...] | None = None  # who may see and run it; None is everyone
     timing: Timing = field(default_factory=Timing)
+    scouts_problem: str | None = None  # its owner allows scouts, but the probe could have none
 
     @property
     def model(self) -> str:

@@ -108,7 +108,9 @@ class Layout:
             pin = (interface.name, interface.sha256, interface.platform)
             outputs, namesakes = self._outputs[name], self._namesakes[name]
             units.append(UnitSpec(name, *pin, parameters, tuple(feeds), outputs, namesakes))
-        without_scouts = tuple(member.name for member in members if not member.interface.scouts)
+        # With other parameters than the probe's, a model may yet have scouts. So its run still tries.
+        problems = {each.name: why for each in members if (why := each.interface.scouts_problem)}
+        without_scouts = tuple(m.name for m in members if not m.interface.scouts and m.name not in problems)
         return Group(
             supplier=members[0].interface.supplier,
             stage=stage,
@@ -117,6 +119,7 @@ class Layout:
             scouts=not without_scouts,
             exact_state=all(member.interface.exact_state for member in members),
             without_scouts=without_scouts,
+            scouts_problems=tuple(problems.items()),
         )
 
 

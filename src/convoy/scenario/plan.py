@@ -94,6 +94,7 @@ class Group(Struct, frozen=True):
     scouts: bool  # the owner allows scouts of every unit
     exact_state: bool  # every unit recovers from snapshots
     without_scouts: tuple[str, ...] = ()  # the units that make `scouts` false
+    scouts_problems: tuple[tuple[str, str], ...] = ()  # units whose probe could have none, and why
 
 
 class Table(Struct, frozen=True):

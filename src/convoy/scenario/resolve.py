@@ -41,12 +41,18 @@ def notes(plan: Plan) -> list[str]:
         stages.setdefault(group.stage, []).append(group)
     for loop in stages.values():
         blocking = [f"{name} ({group.supplier})" for group in loop for name in group.without_scouts]
+        members = listed(unit.name for group in loop for unit in group.spec.units)
         if len(loop) > 1 and blocking:
-            members = listed(unit.name for group in loop for unit in group.spec.units)
             said.append(
                 f"the loop of {members} runs without scouts, as they are not switched on for "
                 + ", ".join(blocking)
             )
+        for group in loop if len(loop) > 1 else ():
+            said += [
+                f"expect the loop of {members} to run without scouts, as {name} ({group.supplier}) "
+                f"could have none when it was probed: {why}"
+                for name, why in group.scouts_problems
+            ]
     return said
 
 

@@ -60,6 +60,7 @@ def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
         parameters=tuple(v for v in interface.parameters if all(each.publishes(v) for each in terms)),
         outputs=tuple(v for v in interface.outputs if all(fits(v.name, each.outputs) for each in terms)),
         scouts=interface.scouts and all(each.scouts for each in terms),
+        scouts_problem=interface.scouts_problem if all(each.scouts for each in terms) else None,
     )
 
 
