@@ -24,9 +24,9 @@ from convoy.checker.events import (
     Loop,
     Rebuild,
     Rows,
-    Start,
     Status,
     Submit,
+    Watched,
 )
 from convoy.checker.record import Record, Writer
 from convoy.checker.verdict import judge
@@ -125,7 +125,7 @@ def test_a_mistake_in_the_list_of_faults_is_refused(truth, tmp_path, line, compl
 
 def watched(record):
     record.setup.all_faults_recorded = True
-    record.events += [Start(node=node, at_s=0) for node in (*record.setup.brokers, *record.setup.hosts)]
+    record.events += [Watched(node=node, at_s=0) for node in (*record.setup.brokers, *record.setup.hosts)]
     return record.all(End)[0].at_s - 0.001
 
 
@@ -139,7 +139,7 @@ def test_nodes_count_as_staying_up_only_if_all_were_watched(truth):
         Exit(node="broker-2", at_s=at_s + 1, status=0),
     ]
     assert judge(record, truth[1]).broken["nodes stay up"] == []
-    record.events.remove(record.all(Start)[-1])
+    record.events.remove(record.all(Watched)[-1])
     assert "nodes stay up" in judge(record, truth[1]).unchecked
 
 

@@ -10,7 +10,7 @@ import pytest
 from support.checker import until
 from support.fleets import convoy, running
 
-from convoy.checker.events import Exit, Inspection, Start, decoder
+from convoy.checker.events import Exit, Inspection, Watched, decoder
 
 
 def test_a_watched_host_serves_and_its_exits_are_noted(tmp_path):
@@ -29,7 +29,7 @@ def test_a_watched_host_serves_and_its_exits_are_noted(tmp_path):
                 finally:
                     watcher.terminate()
     events = [decoder.decode(line) for line in output.read_bytes().splitlines()]
-    assert [event.node for event in events if isinstance(event, Start)] == ["eastwork-1"] * 2
+    assert [event.node for event in events if isinstance(event, Watched)] == ["eastwork-1"] * 2
     assert [event.status for event in events if isinstance(event, Exit)] == [-signal.SIGKILL, 0]
     looks = [event for event in events if isinstance(event, Inspection)]
     assert any(look.amount for look in looks) and not any(look.findings for look in looks)

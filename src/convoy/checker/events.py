@@ -39,7 +39,7 @@ class End(Event, kw_only=True):
     at_s: float
 
 
-class Place(Struct):
+class UnitOnHost(Struct):
     model: str
     host: str | None
 
@@ -66,7 +66,7 @@ class Run(Struct, omit_defaults=True):
     saved_step: int | None
     steps: int
     master: str | None = None
-    units: dict[str, Place] = {}
+    units: dict[str, UnitOnHost] = {}
     waiting_for: list[str] = []
     error: str | None = None
     recoveries: list[Rebuild] = []
@@ -169,7 +169,7 @@ class Inspection(Event, kw_only=True):
     findings: list[str] = []
 
 
-class Start(Event, kw_only=True):
+class Watched(Event, tag="start", kw_only=True):
     """From here on the node is watched."""
 
     node: str
@@ -183,7 +183,19 @@ class Exit(Event, kw_only=True):
 
 
 decoder = msgspec.json.Decoder(
-    Setup | End | Submit | Status | Cancel | Delete | Late | Hosts | Rows | Fault | Inspection | Start | Exit
+    Setup
+    | End
+    | Submit
+    | Status
+    | Cancel
+    | Delete
+    | Late
+    | Hosts
+    | Rows
+    | Fault
+    | Inspection
+    | Watched
+    | Exit
 )
 
 

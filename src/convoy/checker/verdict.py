@@ -7,7 +7,18 @@ from pathlib import Path
 from msgspec import Struct
 
 from convoy.checker import aftermath, bits, history, lockstep, outages, queues, statuses
-from convoy.checker.events import Cancel, Delete, Fault, Hosts, Inspection, Late, Rows, Start, Status, Submit
+from convoy.checker.events import (
+    Cancel,
+    Delete,
+    Fault,
+    Hosts,
+    Inspection,
+    Late,
+    Rows,
+    Status,
+    Submit,
+    Watched,
+)
 from convoy.checker.record import Record
 
 _AMOUNTS = {
@@ -60,7 +71,7 @@ def judge(record: Record, expected: dict[Path, lockstep.Columns] | None = None) 
         "brokers hold no secrets": _findings(record, "disks"),
         "hosts do not listen": _findings(record, "sockets"),
         "nodes log no bugs": _findings(record, "logs"),
-        "nodes stay up": _exits(record) if record.all(Start) and every else _findings(record, "processes"),
+        "nodes stay up": _exits(record) if record.all(Watched) and every else _findings(record, "processes"),
     }
     broken = {rule: list(dict.fromkeys(found)) for rule, found in rules.items() if found is not None}
     return Verdict(broken, [rule for rule in rules if rule not in broken], _seen(record) | tally)
@@ -68,7 +79,7 @@ def judge(record: Record, expected: dict[Path, lockstep.Columns] | None = None) 
 
 def _exits(record: Record) -> list[str] | None:
     """To find none counts only if every node was watched."""
-    unwatched = {*record.setup.brokers, *record.setup.hosts} - {start.node for start in record.all(Start)}
+    unwatched = {*record.setup.brokers, *record.setup.hosts} - {start.node for start in record.all(Watched)}
     return list(outages.exits_have_causes(record)) or (None if unwatched else [])
 
 

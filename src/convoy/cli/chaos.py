@@ -69,9 +69,9 @@ def record(
     scoutless: Scoutless = 0.15,
 ) -> None:
     """Load any cluster with these scenarios while you make the faults, and record it for `verify`."""
-    from convoy.fleet.chaos_clients import Customers, Load
+    from convoy.fleet.chaos_clients import Customers, Workload
 
-    customers = Customers(folder, profile, files, models, Load(seed, open_runs, scoutless))
+    customers = Customers(folder, profile, files, models, Workload(seed, open_runs, scoutless))
     customers.describe(replicas, all_faults_recorded=False, seats=seats)
     with customers.at_work():
         say(f"Recording. Heal every fault within {seconds:g} s.", err=True)

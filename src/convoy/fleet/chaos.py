@@ -15,7 +15,7 @@ import tomli_w
 from convoy.checker import machines
 from convoy.checker.outages import SETTLE_S
 from convoy.examples.write import make, save
-from convoy.fleet.chaos_clients import Customers, Load, require_empty
+from convoy.fleet.chaos_clients import Customers, Workload, require_empty
 from convoy.fleet.chaos_faults import KINDS, Faults
 from convoy.fleet.chaos_watch import LOOK_S
 from convoy.fleet.fleet import Fleet
@@ -69,13 +69,13 @@ def run(folder: Path, options: Options, seconds: float, mean_gap_s: float) -> Pa
 
 @contextlib.contextmanager
 def stage(folder: Path, options: Options) -> Iterator[Faults]:
-    """A fleet under load. After the block its runs are waited for, it is stopped, and its record is whole."""
+    """A fleet under workload. After the block its runs are waited for, it is stopped, and its record is whole."""
     require_empty(folder)
     files = _write_example(folder, options)
     secrets = machines.Secrets(folder / "models")
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet:
-        load = Load(options.seed, options.open_runs, options.scoutless)
-        customers = Customers(folder / RECORD_FOLDER, fleet.profile, files, folder / "models", load)
+        workload = Workload(options.seed, options.open_runs, options.scoutless)
+        customers = Customers(folder / RECORD_FOLDER, fleet.profile, files, folder / "models", workload)
         customers.describe(options.replicas, all_faults_recorded=True, seats=options.seats)
         faults, over = Faults(fleet, customers, options.replicas), threading.Event()
 

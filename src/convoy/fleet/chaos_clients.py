@@ -53,7 +53,7 @@ _SUBMITTERS = 2
 C = TypeVar("C", bound=Call)
 
 
-class Load(NamedTuple):
+class Workload(NamedTuple):
     seed: int
     open_runs: int  # customers submit while fewer are under way
     scoutless: float  # the share of batches that have no scouts
@@ -62,7 +62,9 @@ class Load(NamedTuple):
 class Customers:
     """`describe` the cluster, then make the faults inside `with customers.at_work()`."""
 
-    def __init__(self, folder: Path, profile: Path, files: Sequence[Path], models: Path, load: Load) -> None:
+    def __init__(
+        self, folder: Path, profile: Path, files: Sequence[Path], models: Path, workload: Workload
+    ) -> None:
         require_empty(folder)
         self._scenarios = {}
         for index, file in enumerate(files):
@@ -82,7 +84,7 @@ class Customers:
             shutil.copy(file, folder / "scenarios" / name)
         self._profiles: dict[str | None, Path] = {None: profile}
         self._profiles.update(_one_for_each_broker(profile, folder).items())
-        self._load, self._seed, self._tag = load, load.seed, f"chaos{secrets.token_hex(3)}"
+        self._workload, self._seed, self._tag = workload, workload.seed, f"chaos{secrets.token_hex(3)}"
         self._clients: dict[str | None, Client] = {}
         self._batches: list[str] = []  # that were acknowledged
         self._runs: dict[str, Run] = {}  # the latest news of each
@@ -164,11 +166,11 @@ class Customers:
     def _submit_batches(self, submitter: int) -> None:
         dice = Random(f"{self._seed} submitter {submitter}")
         for number in itertools.count():
-            while len(self._open()) >= self._load.open_runs:
+            while len(self._open()) >= self._workload.open_runs:
                 if self._loading.wait(_POLL_S):
                     return
             key = f"{self._tag}-{submitter}-{number}"
-            size = dice.randint(1, max(3, self._load.open_runs // 30))  # or a large load is never reached
+            size = dice.randint(1, max(3, self._workload.open_runs // 30))  # or a large load is never reached
             files = {f"{key}-{n}": dice.choice(list(self._scenarios)) for n in range(size)}
             self._submit(key, files, Random(dice.random()))
             if self._loading.wait(dice.uniform(0.0, 1.0)):
@@ -177,7 +179,7 @@ class Customers:
     def _submit(self, key: str, files: dict[str, str], dice: Random) -> None:
         """Sends the batch to two brokers at once, and then again, gives up, or is content."""
         scenarios = [replace(self._scenarios[file], name=name) for name, file in files.items()]
-        valid, scouts = dice.random() > 0.1, dice.random() > self._load.scoutless
+        valid, scouts = dice.random() > 0.1, dice.random() > self._workload.scoutless
         priority = dice.choice([0, 0, 0, 0, 1, -1])
         if not valid:
             units = {

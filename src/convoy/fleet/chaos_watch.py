@@ -11,7 +11,7 @@ from pathlib import Path
 import psutil
 
 from convoy.checker import machines
-from convoy.checker.events import Exit, Start, append
+from convoy.checker.events import Exit, Watched, append
 from convoy.errors import Refused
 
 LOOK_S = 1.0
@@ -25,7 +25,7 @@ def watch(config: Path, output: Path) -> int:
     except (OSError, ValueError, KeyError) as error:
         raise Refused(f"{config} is neither a broker.toml nor a host.toml: {error}") from None
     try:
-        append(output, Start(node=name, at_s=time.time()))
+        append(output, Watched(node=name, at_s=time.time()))
     except OSError as error:
         raise Refused(f"{output}: cannot be written: {error.strerror}") from None
     with subprocess.Popen([sys.executable, "-m", "convoy", role, "--config", config]) as node:

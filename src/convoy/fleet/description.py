@@ -18,7 +18,7 @@ MAX_BROKERS = 256
 MAX_HOSTS = 4000
 
 
-class Brokers(Struct, frozen=True):
+class BrokerSettings(Struct, frozen=True):
     count: Annotated[int, Meta(ge=1, le=MAX_BROKERS)] = 3
     replicas: Literal[1, 3, 5] | None = None  # None: 3, or 1 if there are fewer brokers than that
     witness: bool = True
@@ -28,7 +28,7 @@ class Brokers(Struct, frozen=True):
             raise ValueError(f"{self.replicas} replicas need at least as many brokers, not {self.count}")
 
 
-class Supplier(Struct, kw_only=True):
+class FleetSupplier(Struct, kw_only=True):
     """Besides these, it takes the keys of host.toml that the fleet does not set itself."""
 
     hosts: Annotated[int, Meta(ge=1, le=MAX_HOSTS)]
@@ -38,8 +38,8 @@ class Supplier(Struct, kw_only=True):
 
 
 class Description(Struct, kw_only=True):
-    brokers: Brokers = Brokers()
-    suppliers: dict[str, Supplier] = {}
+    brokers: BrokerSettings = BrokerSettings()
+    suppliers: dict[str, FleetSupplier] = {}
 
     def line(self, supplier: str) -> Line:
         settings = configs.host_settings(self.suppliers[supplier])
@@ -53,7 +53,7 @@ class Description(Struct, kw_only=True):
 def read(path: Path) -> Description:
     """The checked file, with absolute paths."""
     description = configs.read_with_suppliers(
-        path, Description, Supplier, ("data", "proxy", "ca_file", "audit")
+        path, Description, FleetSupplier, ("data", "proxy", "ca_file", "audit")
     )
     if (hosts := sum(supplier.hosts for supplier in description.suppliers.values())) > MAX_HOSTS:
         raise Refused(f"{path}: a fleet has at most {MAX_HOSTS:,} hosts, and this one has {hosts:,}")

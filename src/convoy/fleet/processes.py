@@ -20,7 +20,7 @@ import msgspec
 from convoy.errors import ConvoyError
 
 LOG_FILE = "log.txt"
-_RECORD_FILE = "process.json"
+_LEADER_FILE = "process.json"
 _MARK = "CONVOY_FLEET_NODE"
 _SIGNAL_LIMIT_S = 60.0
 # The numerical libraries would start a thread for each core, in each of hundreds of processes.
@@ -29,7 +29,7 @@ _ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", "PYTHONUNBU
 _children: list[subprocess.Popen[bytes]] = []  # kept so that they are reaped
 
 
-class _Record(msgspec.Struct):
+class _Leader(msgspec.Struct):
     pid: int
     start_ticks: int  # tells the process from a later one with the same pid
     home: str  # tells the folder from a copy of it, and this boot from others
@@ -65,12 +65,12 @@ def _home(folder: Path) -> str:
     return f"{boot}:{status.st_dev}:{status.st_ino}"
 
 
-def _record(folder: Path) -> _Record | None:
+def _leader(folder: Path) -> _Leader | None:
     try:
-        record = msgspec.json.decode((folder / _RECORD_FILE).read_bytes(), type=_Record)
+        leader = msgspec.json.decode((folder / _LEADER_FILE).read_bytes(), type=_Leader)
     except (FileNotFoundError, msgspec.MsgspecError):
         return None
-    return record if record.home == _home(folder) else None
+    return leader if leader.home == _home(folder) else None
 
 
 def _is_marked(pid: int, home: str) -> bool:
@@ -96,9 +96,9 @@ def start(folder: Path, *arguments: str) -> None:
     process = _read(child.pid)
     assert process, "a child is listed until it is reaped"
     _children.append(child)
-    draft = folder / f".{_RECORD_FILE}"
-    draft.write_bytes(msgspec.json.encode(_Record(child.pid, process.start_ticks, home)))
-    draft.replace(folder / _RECORD_FILE)
+    draft = folder / f".{_LEADER_FILE}"
+    draft.write_bytes(msgspec.json.encode(_Leader(child.pid, process.start_ticks, home)))
+    draft.replace(folder / _LEADER_FILE)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     with contextlib.suppress(ProcessLookupError):
         resource.prlimit(child.pid, resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -106,9 +106,9 @@ def start(folder: Path, *arguments: str) -> None:
 
 def is_running(folder: Path) -> bool:
     """Whether the main process lives."""
-    record = _record(folder)
-    process = _read(record.pid) if record else None
-    return bool(record and process and process.alive and process.start_ticks == record.start_ticks)
+    leader = _leader(folder)
+    process = _read(leader.pid) if leader else None
+    return bool(leader and process and process.alive and process.start_ticks == leader.start_ticks)
 
 
 def find(folders: Sequence[Path]) -> list[list[Process]]:
@@ -120,18 +120,18 @@ def find(folders: Sequence[Path]) -> list[list[Process]]:
         by_session[process.session].append(process)
         by_parent[process.parent].append(process)
 
-    def members(record: _Record) -> list[Process]:
-        found = by_session[record.pid]
-        if main := table.get(record.pid):
-            found = found if main.start_ticks == record.start_ticks else []
-        elif not any(_is_marked(process.pid, record.home) for process in found):
+    def members(leader: _Leader) -> list[Process]:
+        found = by_session[leader.pid]
+        if main := table.get(leader.pid):
+            found = found if main.start_ticks == leader.start_ticks else []
+        elif not any(_is_marked(process.pid, leader.home) for process in found):
             found = []  # the pid has since led someone else's session
-        found = sorted(found, key=lambda process: (process.pid != record.pid, process.start_ticks))
+        found = sorted(found, key=lambda process: (process.pid != leader.pid, process.start_ticks))
         for process in found:  # grows as it goes
-            found.extend(child for child in by_parent[process.pid] if child.session != record.pid)
+            found.extend(child for child in by_parent[process.pid] if child.session != leader.pid)
         return [process for process in found if process.alive]
 
-    return [members(record) if (record := _record(folder)) else [] for folder in folders]
+    return [members(leader) if (leader := _leader(folder)) else [] for folder in folders]
 
 
 def send(folders: Sequence[Path], number: signal.Signals) -> None:

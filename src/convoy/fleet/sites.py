@@ -77,7 +77,7 @@ class BrokerMachine(Struct):
         return addresses
 
 
-class Supplier(Struct, kw_only=True):
+class DeployedSupplier(Struct, kw_only=True):
     """Besides these, it takes the other keys of host.toml. All paths are on the supplier's machines."""
 
     machines: Annotated[list[str], Meta(min_length=1)]
@@ -101,7 +101,7 @@ class Supplier(Struct, kw_only=True):
 
 class Sites(Struct, kw_only=True):
     brokers: Annotated[dict[str, BrokerMachine], Meta(min_length=1)]  # by machine
-    suppliers: dict[str, Supplier] = {}
+    suppliers: dict[str, DeployedSupplier] = {}
     customers: list[str] = []
     replicas: Literal[1, 3, 5] = 3
     folder: str = "/var/lib/convoy"  # where each machine gets its files
@@ -131,7 +131,7 @@ def broker_name(machine: str, index: int) -> str:
 
 
 def read(path: Path) -> Sites:
-    sites = configs.read_with_suppliers(path, Sites, Supplier, without=("audit",))
+    sites = configs.read_with_suppliers(path, Sites, DeployedSupplier, without=("audit",))
     hosts = [host for name, supplier in sites.suppliers.items() for host in supplier.hosts(name)]
     peers = sites.peers()
     nodes = [*peers, *(name for _, name in hosts)]

@@ -29,7 +29,7 @@ class Unit(Struct):
     parameters: dict[str, str]
 
 
-class Node(Struct):
+class Box(Struct):
     """A group, or a table of inputs, which has neither supplier nor stage."""
 
     supplier: str | None
@@ -41,7 +41,7 @@ class Outline(Struct):
     step_s: float
     steps: int
     signals: list[Signal]
-    nodes: list[Node]
+    nodes: list[Box]
     connections: tuple[Connection, ...]
 
 
@@ -66,11 +66,11 @@ def _shown(value: Value) -> str:
 
 
 def outline(plan: Plan) -> Outline:
-    nodes = [Node(None, None, [Unit(table.name, "", "", {})]) for table in plan.tables]
+    nodes = [Box(None, None, [Unit(table.name, "", "", {})]) for table in plan.tables]
     for group in plan.groups:
         units = [
             Unit(unit.name, unit.model, unit.sha256, {k: _shown(v) for k, v in unit.parameters.items()})
             for unit in group.spec.units
         ]
-        nodes.append(Node(group.supplier, group.stage, units))
+        nodes.append(Box(group.supplier, group.stage, units))
     return Outline(plan.step_s, plan.steps, signals(plan), nodes, plan.connections)

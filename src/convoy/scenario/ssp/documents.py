@@ -41,7 +41,7 @@ class Place(NamedTuple):
         return self._replace(name=name)
 
 
-class Node(NamedTuple):
+class XmlNode(NamedTuple):
     """An XML element that knows its place. Namespaces are ignored, since exporters differ on them."""
 
     element: etree._Element
@@ -54,16 +54,16 @@ class Node(NamedTuple):
     def tag(self) -> str:
         return str(self.element.tag).rpartition("}")[2]
 
-    def all(self, path: str) -> list["Node"]:
+    def all(self, path: str) -> list["XmlNode"]:
         """The elements along a path such as "Connectors/Connector"."""
         steps = "/".join(step if step in (".", "") else "{*}" + step for step in path.split("/"))
-        return [Node(element, self.place) for element in self.element.iterfind(steps)]
+        return [XmlNode(element, self.place) for element in self.element.iterfind(steps)]
 
-    def first(self, path: str) -> "Node | None":
+    def first(self, path: str) -> "XmlNode | None":
         return next(iter(self.all(path)), None)
 
-    def top(self) -> "Node":
-        return Node(self.element.getroottree().getroot(), self.place)
+    def top(self) -> "XmlNode":
+        return XmlNode(self.element.getroottree().getroot(), self.place)
 
     def get(self, attribute: str, default: str = "") -> str:
         return self.element.get(attribute, default)
@@ -101,10 +101,10 @@ class Documents(ExitStack):
 
     def __init__(self) -> None:
         super().__init__()
-        self._read: dict[Place, Node] = {}
+        self._read: dict[Place, XmlNode] = {}
         self._packages: dict[Place, zipfile.ZipFile] = {}
 
-    def system_description(self, place: Place, variant: str = "") -> Node:
+    def system_description(self, place: Place, variant: str = "") -> XmlNode:
         """An .ssd file, or the one that `variant` names in an .ssp package."""
         if place.name.lower().endswith(".ssp"):
             if place not in self._packages:
@@ -115,16 +115,16 @@ class Documents(ExitStack):
             raise Refused(f"{place}: is not a package, so it has no variant {quoted(variant)}")
         return self.read(place, "SystemStructureDescription")
 
-    def read(self, place: Place, tag: str) -> Node:
+    def read(self, place: Place, tag: str) -> XmlNode:
         """A file's root element, which must be a `tag`."""
         if place not in self._read:
-            self._read[place] = Node(_parsed(_contents(place), place), place)
+            self._read[place] = XmlNode(_parsed(_contents(place), place), place)
         root = self._read[place]
         if root.tag != tag:
             raise Refused(f"{place}: holds a {quoted(root.tag)}, not the {tag} that is needed here")
         return root
 
-    def follow(self, referrer: Node) -> Place:
+    def follow(self, referrer: XmlNode) -> Place:
         """The file that an element's `source` names."""
         try:
             return referrer.place.beside(referrer.need("source"))

@@ -12,7 +12,7 @@ from convoy.scenario import form, measures
 from convoy.scenario.definition import CONSTANTS, at
 from convoy.scenario.interface import Interface, Value, Variable
 from convoy.scenario.ssp import matching, values
-from convoy.scenario.ssp.documents import Documents, Node, on_disk
+from convoy.scenario.ssp.documents import Documents, XmlNode, on_disk
 from convoy.scenario.ssp.matching import Match
 from convoy.scenario.ssp.structure import Element, End, Structure
 from convoy.scenario.ssp.values import IDENTITY, Bound, Hop
@@ -181,7 +181,9 @@ def _needed(source: Variable | None, target: Variable | None) -> tuple[float, fl
         return None
 
 
-def _times(description: Node, step_s: float | None, stop_s: float | None, draft: _Draft) -> dict[str, float]:
+def _times(
+    description: XmlNode, step_s: float | None, stop_s: float | None, draft: _Draft
+) -> dict[str, float]:
     """SSP has no step size, but OMSimulator and libcosim put theirs in an annotation."""
     if step_s is None:
         stated = {

@@ -8,7 +8,7 @@ from convoy.scenario import limits
 from convoy.scenario.definition import at
 from convoy.scenario.interface import Variable
 from convoy.scenario.ssp import values
-from convoy.scenario.ssp.documents import Documents, Node
+from convoy.scenario.ssp.documents import Documents, XmlNode
 from convoy.scenario.ssp.values import Bound, Hop
 from convoy.scenario.wording import quoted, suggestion
 
@@ -31,7 +31,7 @@ class Element:
     """A component, a system or a signal dictionary."""
 
     name: str  # from the top system down, with dots
-    node: Node
+    node: XmlNode
     is_component: bool = False
     kinds: dict[str, str] = field(default_factory=dict)  # of its connectors
     units: dict[str, Variable | None] = field(default_factory=dict)
@@ -55,9 +55,9 @@ class End(NamedTuple):
 class Structure:
     """Everything that a system description holds or refers to."""
 
-    def __init__(self, description: Node, documents: Documents) -> None:
+    def __init__(self, description: XmlNode, documents: Documents) -> None:
         self.components: list[Element] = []
-        self.reads: dict[End, tuple[End, Node]] = {}  # each connector's source, and their connection
+        self.reads: dict[End, tuple[End, XmlNode]] = {}  # each connector's source, and their connection
         self.unused: dict[str, None] = {}  # parameters that fit no element
         self.units = values.Units()
         self._documents = documents
@@ -81,14 +81,14 @@ class Structure:
             end = source
         return chain
 
-    def _count(self, node: Node) -> None:
+    def _count(self, node: XmlNode) -> None:
         """A small file can describe a huge system by using one subsystem many times."""
         self._items += 1
         if self._items > limits.SSP_ITEMS:
             with at(str(node)):
                 limits.require(self._items, limits.SSP_ITEMS, "elements, connectors, connections and values")
 
-    def _element(self, node: Node, name: str, dictionaries: dict[str, Element], depth: int) -> Element:
+    def _element(self, node: XmlNode, name: str, dictionaries: dict[str, Element], depth: int) -> Element:
         self._count(node)
         if depth > _DEEPEST:
             raise Refused(f"{node}: systems nest more than {_DEEPEST} deep; does one contain itself?")
@@ -114,7 +114,7 @@ class Structure:
             self.bind(element, target, bound)
         return element
 
-    def _referenced(self, component: Node) -> Node:
+    def _referenced(self, component: XmlNode) -> XmlNode:
         file, _, fragment = component.need("source").partition("#")
         if file:
             return _system_of(self._documents.system_description(self._documents.follow(component), fragment))
@@ -123,13 +123,13 @@ class Structure:
                 return system
         raise Refused(f"{component}: no system has the id {quoted(fragment)}")
 
-    def _connectors(self, element: Element, node: Node) -> None:
+    def _connectors(self, element: Element, node: XmlNode) -> None:
         for connector in node.all("Connectors/Connector"):
             self._count(connector)
             element.kinds[connector.need("name")] = connector.get("kind")
             element.units[connector.need("name")] = self.units.of(connector, node.top())
 
-    def _system(self, node: Node, name: str, dictionaries: dict[str, Element], depth: int) -> Element:
+    def _system(self, node: XmlNode, name: str, dictionaries: dict[str, Element], depth: int) -> Element:
         system = Element(name, node)
         self._connectors(system, node)
         own = node.all("SignalDictionaries/SignalDictionary")
@@ -144,7 +144,7 @@ class Structure:
             self._connect(system, connection)
         return system
 
-    def _connect(self, system: Element, connection: Node) -> None:
+    def _connect(self, system: Element, connection: XmlNode) -> None:
         """Start and end say nothing of direction. The connectors' kinds do."""
         if connection.get("startIndices") or connection.get("endIndices"):
             raise Refused(
@@ -166,13 +166,13 @@ def _verb(flow: int) -> str:
     return "give" if flow > 0 else "take"
 
 
-def _system_of(description: Node) -> Node:
+def _system_of(description: XmlNode) -> XmlNode:
     if system := description.first("System"):
         return system
     raise Refused(f"{description}: holds no System")
 
 
-def _end(system: Element, connection: Node, side: str) -> tuple[End, int]:
+def _end(system: Element, connection: XmlNode, side: str) -> tuple[End, int]:
     name, connector = connection.get(f"{side}Element"), connection.need(f"{side}Connector")
     if name and name not in system.children:
         raise Refused(f"{connection}: unknown element {quoted(name)}{suggestion(name, system.children)}")

@@ -10,7 +10,7 @@ from convoy.errors import Refused
 from convoy.scenario import measures
 from convoy.scenario.definition import at
 from convoy.scenario.interface import BaseUnit, Value, Variable
-from convoy.scenario.ssp.documents import Documents, Node
+from convoy.scenario.ssp.documents import Documents, XmlNode
 from convoy.scenario.wording import quoted
 
 _REALS = ("Real", "Float64", "Float32")
@@ -23,11 +23,11 @@ IDENTITY = (1.0, 0.0)
 class Hop(NamedTuple):
     """A connection or a mapping entry, and the unit at its far end."""
 
-    node: Node
+    node: XmlNode
     unit: Variable | None = None
 
     @property
-    def transformation(self) -> Node | None:
+    def transformation(self) -> XmlNode | None:
         return next((child for child in self.node.all("*") if child.tag.endswith("Transformation")), None)
 
 
@@ -45,9 +45,9 @@ class Units:
     """The units that the files define, looked up from the elements that use them."""
 
     def __init__(self) -> None:
-        self._defined: dict[Node, dict[str, BaseUnit]] = {}
+        self._defined: dict[XmlNode, dict[str, BaseUnit]] = {}
 
-    def of(self, node: Node, scope: Node) -> Variable | None:
+    def of(self, node: XmlNode, scope: XmlNode) -> Variable | None:
         """The unit of a connector or a parameter. `scope` is its parameter set, or its file's root."""
         name = next((child.get("unit") for child in node.all("*") if child.tag in _REALS), "")
         if not name:
@@ -56,7 +56,7 @@ class Units:
         name = name if name in defined else measures.bare(name)
         return Variable("", unit=name, base_unit=defined.get(name))
 
-    def _in(self, scope: Node) -> dict[str, BaseUnit]:
+    def _in(self, scope: XmlNode) -> dict[str, BaseUnit]:
         if scope not in self._defined:
             self._defined[scope] = {
                 unit.need("name"): BaseUnit(
@@ -119,7 +119,7 @@ def delivered(bound: Bound, hops: Sequence[Hop]) -> list[Value]:
     return values
 
 
-def mapping(transformation: Node) -> dict[Value, Value]:
+def mapping(transformation: XmlNode) -> dict[Value, Value]:
     """What a Boolean, integer or enumeration mapping changes. Any other value passes as it is."""
     kind = transformation.tag.removesuffix("MappingTransformation")
     return {
@@ -135,7 +135,7 @@ def unconverted_unit(bound: Bound, hops: Sequence[Hop]) -> str | None:
     return bound.unit.unit if bound.unit else None
 
 
-def parameter_set(node: Node, units: Units) -> dict[str, Bound]:
+def parameter_set(node: XmlNode, units: Units) -> dict[str, Bound]:
     """The values of a ParameterSet, by name."""
     found = {}
     for parameter in node.all("Parameters/Parameter"):
@@ -161,7 +161,7 @@ def parameter_set(node: Node, units: Units) -> dict[str, Bound]:
     return found
 
 
-def bindings(owner: Node, documents: Documents, units: Units) -> Iterator[tuple[str, Bound]]:
+def bindings(owner: XmlNode, documents: Documents, units: Units) -> Iterator[tuple[str, Bound]]:
     """What a component's or a system's bindings set, the weakest first."""
     for binding in owner.all("ParameterBindings/ParameterBinding"):
         contents = _contents(binding, "ParameterValues/ParameterSet", documents)
@@ -175,7 +175,7 @@ def bindings(owner: Node, documents: Documents, units: Units) -> Iterator[tuple[
             yield from values.items()
 
 
-def _contents(referrer: Node, inline: str, documents: Documents) -> Node:
+def _contents(referrer: XmlNode, inline: str, documents: Documents) -> XmlNode:
     """What a binding or a mapping holds inline, or names as its source."""
     tag = inline.rpartition("/")[2]
     if not referrer.get("type", "application/x-ssp-parameter-").startswith("application/x-ssp-parameter-"):
@@ -194,7 +194,7 @@ def _contents(referrer: Node, inline: str, documents: Documents) -> Node:
     raise Refused(f"{referrer}: has neither a source nor a {tag}")
 
 
-def _value(node: Node, kind: str, text: str) -> Value:
+def _value(node: XmlNode, kind: str, text: str) -> Value:
     if kind in _REALS:
         return node.number(text)
     if kind in _INTEGERS:
