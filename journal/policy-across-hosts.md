@@ -34,6 +34,9 @@ None of these was a matter of speed, so they were compared by the faults that ea
 - **A revocation leaves an empty statement far ahead in revisions,** so that a late entry cannot bring the terms back.
 - **The file counts once it is read twice alike.** An editor's half-written file can be valid TOML that lacks the last
   `[policy.MODEL]`.
+- **A misspelt `[policy.MODEL]` closes the model that it resembles.** It was only reported, while the model went out with
+  all its outputs. Closing every model for any table without a file would break hosts that share one `host.toml`, and so
+  would taking `cells2` for `cells`, so names must be alike and have the same digits.
 
 The price is that one careless host closes a model for all: its runs stall, and `host check` names the host. That costs
 time, where the other mistake cannot be undone.

@@ -56,6 +56,13 @@ def refusal(tmp_path, fmu):
     return str(caught.value)
 
 
+def test_a_variable_that_is_a_memory_address_is_refused(tmp_path, content):
+    address = """<Int32 name="view.base.lo" valueReference="20" causality="input" start="0"><Annotations>
+        <Annotation type="net.pmsf.osmp" xmlns:o="http://xsd.pmsf.net/OSISensorModelPackaging">
+        <o:osmp-binary-variable name="view" role="base.lo"/></Annotation></Annotations></Int32>"""
+    assert '"view.base.lo" is a memory address' in refusal(tmp_path, with_variables(content, address))
+
+
 def test_the_interface_has_units_limits_arrays_and_no_internals(tmp_path, content):
     units = '<UnitDefinitions><Unit name="degC"><BaseUnit K="1" offset="273.15"/></Unit></UnitDefinitions>'
     content = edited(

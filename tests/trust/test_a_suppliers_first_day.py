@@ -4,6 +4,7 @@ import subprocess
 import sys
 from types import SimpleNamespace
 
+import psutil
 import pytest
 from msgspec.structs import replace
 from support import fmus
@@ -51,6 +52,7 @@ def test_it_joins_serves_changes_a_model_and_is_revoked(night, tmp_path, kind, r
     with subprocess.Popen([*command, "--invitation", invitation, "--models", fmu.parent]) as agent:
         try:
             (first,) = wait_for(lambda: agent.poll() or versions())
+            assert invitation not in psutil.Process(agent.pid).cmdline()
             said = convoy("host", "check", "--config", config, expect=1).stdout
             problems = [line for line in said.splitlines() if line.startswith("problem")]
             assert len(problems) == 1 and "broken" in problems[0]

@@ -111,6 +111,35 @@ def test_a_host_that_starts_again_with_a_laxer_file_replaces_what_it_stated(tmp_
         wait_for(lambda: seen(night.client))
 
 
+def test_a_misspelt_policy_closes_the_model_that_it_seems_meant_for(tmp_path):
+    for name in "plain", "plain2":
+        fmus.build("plain", tmp_path / "models" / "ash", file_name=name)
+    with fleet_of(tmp_path, {"ash": {"policy": {"Plian": {"outputs": ["y"]}}}}) as night:
+        assert seen(night.client, "ash/plain2") and not seen(night.client)
+        said = convoy("host", "check", "--config", host_file(night, "ash-1"), expect=1).stdout
+        assert "did you mean" in said and "open to nobody" in said
+        edit(night, "ash-1", policy={"plain": {"outputs": ["y"]}})
+        assert len(wait_for(lambda: seen(night.client)).outputs) == 1
+
+
+def test_more_room_for_text_needs_no_restart(tmp_path):
+    fmus.build("echo", tmp_path / "models" / "ash", version=3)
+    with fleet_of(tmp_path, {"ash": {}}) as night:
+        edit(night, "ash-1", policy={"echo": {"text_bytes": 800}})
+        wait_for(lambda: 101 in [each.cells for each in seen(night.client, "ash/echo").outputs])
+        assert (
+            night.client.wait(night.client.submit(scenario("s", 5, {"a": "ash/echo"})).batch)[0].state
+            == "finished"
+        )
+
+
+def test_a_host_that_a_fleet_has_dropped_binds_nobody_and_may_return(tmp_path):
+    fmus.build("plain", tmp_path / "models" / "ash")
+    for hosts, scouts in (2, False), (1, True), (2, True):
+        with fleet_of(tmp_path, {"ash": {"hosts": hosts, "scouts": scouts}}) as night:
+            assert (seen(night.client).scouts, len(night.client.hosts())) == (scouts, hosts)
+
+
 def test_joining_asks_for_customers_and_scouts_before_it_spends_the_invitation(tmp_path):
     models = fmus.build("plain", tmp_path / "models" / "ash").parent
     with fleet_of(tmp_path, {"ash": {}}) as night:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import shlex
 import sys
 import time
@@ -74,6 +75,9 @@ def host(
         if unit := systemd.write_for_invited_host(config.load(path), path.absolute()):
             advice = "to run it as a service, stop it, and as root: systemctl enable --now %s"
             logging.getLogger(__name__).info(advice, shlex.quote(str(unit)))
+        # Others may still join with it, so the invitation must leave the process list, and reach no model.
+        os.environ.pop("CONVOY_INVITATION", None)
+        os.execv(sys.executable, [sys.executable, "-m", "convoy", "host", "--config", str(path)])
     elif any(answer is not None for answer in (models, customers, scouts, name, vault, proxy, ca_file)):
         raise Refused(f"these options go with --invitation; a host that has joined is changed in {path}")
     elif not path.exists():

@@ -69,7 +69,7 @@ def run(folder: Path, options: Options, seconds: float, mean_gap_s: float) -> Pa
 
 @contextlib.contextmanager
 def stage(folder: Path, options: Options) -> Iterator[Faults]:
-    """A fleet under workload. After the block its runs are waited for, it is stopped, and its record is whole."""
+    """A fleet under load. After the block its runs are waited for, it is stopped, and its record is whole."""
     require_empty(folder)
     files = _write_example(folder, options)
     secrets = machines.Secrets(folder / "models")

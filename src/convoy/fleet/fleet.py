@@ -301,5 +301,23 @@ class Fleet:
         hosts = [node for node in layout.nodes if node.role == "host"]
         for broker in brokers:
             startup.start(self.folder, broker)
+        self._retire_hosts(layout, brokers)
         total = len(layout.nodes)
         startup.bring_up(self.folder, brokers, hosts, lambda left: on_progress(total - left, total))
+
+    def _retire_hosts(self, layout: Layout, brokers: list[Node]) -> None:
+        """Revokes those of an earlier description, or their policies would still bind the others."""
+        from convoy.client.api import Client
+        from convoy.wire.requests import Revoke
+
+        names = {node.name for node in layout.nodes}
+        gone = [
+            path.parent for path in self.folder.glob("nodes/*/host.toml") if path.parent.name not in names
+        ]
+        if gone:
+            startup.bring_up(self.folder, brokers, [], lambda _: None)
+            with Client(self.operator_profile) as operator:
+                for home in gone:
+                    operator.request(Revoke(home.name.rpartition("-")[0], home.name))
+                    shutil.rmtree(home / "credentials", ignore_errors=True)  # it gets new ones if it returns
+                    (home / "host.toml").unlink()

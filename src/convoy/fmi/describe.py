@@ -45,6 +45,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
     root = description.root
     has_clocks = _check_clocks(description)
     public = _public(description)
+    _refuse_addresses(public)
     converted, references = {}, {}
     for source in public:
         with source.blamed():
@@ -101,6 +102,19 @@ def _check_clocks(description: Description) -> bool:
                 "export it with its clocks inside"
             )
     return bool(clocks)
+
+
+def _refuse_addresses(public: list[Declared]) -> None:
+    """Whoever set such a variable could read the worker's memory, and with it the model."""
+    for source in public:
+        if any(
+            each.get("role", "").startswith("base.")
+            for each in source.element.iter("{*}osmp-binary-variable")
+        ):
+            raise ValueError(
+                f'"{source.name}" is a memory address (OSI sensor model packaging), which means nothing to '
+                "another process; export it for FMI 3.0, with Binary variables"
+            )
 
 
 def _time_unit_s(description: Description) -> float:

@@ -169,6 +169,8 @@ async def models(config: HostConfig, shared: Sequence[Shared] = ()) -> list[Find
         config.elsewhere = rulebook.by_model(shared)
         library = Library(config, lambda: None)
         await library.refresh()
+        if config.close_misspelt(library.held() or set()):
+            library.apply_policy()
     found += [Finding("problem", name, problem) for name, problem in sorted(library.problems.items())]
     for offer in library.offers():
         found += _model(config, library, offer)

@@ -1,7 +1,9 @@
 """host.toml: what a supplier tells its host agent. docs/supplier.md describes every key."""
 
+import difflib
 import os
 import re
+from collections.abc import Set
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated
@@ -172,6 +174,21 @@ class HostConfig(Struct, kw_only=True, dict=True):
         return structs.replace(
             self.defaults, **{key: value for key, value in own.items() if value is not None}
         )
+
+    def close_misspelt(self, models: Set[str]) -> bool:
+        """Closes each model that has no [policy] of its own, if one for no model seems to be meant for it.
+
+        Names that differ in their digits are taken for different models. True if it closed any.
+        """
+        bare = {model.casefold(): model for model in models - self.policy.keys()}
+        closed = {}
+        for table in self.policy.keys() - models:
+            name = table.casefold().removesuffix(".fmu").rpartition("/")[2]
+            alike = [each for each in bare if re.findall(r"\d+", each) == re.findall(r"\d+", name)]
+            for meant in difflib.get_close_matches(name, alike, n=1, cutoff=0.8):
+                closed[bare[meant]] = Policy(customers=())
+        self.policy = self.policy | closed
+        return bool(closed)
 
     def terms_of(self, model: str) -> Terms:
         """The part of this host's policy that binds the supplier's other hosts too."""

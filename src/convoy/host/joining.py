@@ -108,6 +108,7 @@ def _document(invitation: joining.Invitation, answers: Answers) -> dict[str, obj
         "name": f"{invitation.company}-{joining.machine_name()}"[:63],
         "supplier": invitation.company,
         "data": "data",
+        "audit": "audit",  # apart from `data`, which may be emptied
         "credentials": "credentials",
         **answers.keys(),
         "scouts": answers.scouts,

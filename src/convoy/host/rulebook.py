@@ -69,6 +69,9 @@ class Rulebook:
 
     def offer(self) -> None:
         """Tells the brokers of this host's models and terms."""
+        if self._config.close_misspelt(self._agent.library.held() or set()):
+            self._put_in_force(self._config, self._config.elsewhere)
+            return
         self._restate()
         self._agent.offer()
 
@@ -128,6 +131,8 @@ class Rulebook:
         if isinstance(found, str):
             problem: str | None = f"{found}. The policy from before this change still holds"
         else:
+            found = structs.replace(found)
+            found.close_misspelt(self._agent.library.held() or set())
             changed = [k for k in found.__struct_fields__ if getattr(found, k) != getattr(self._config, k)]
             if set(changed) & set(LIVE_KEYS):
                 logger.info("the policy has changed")

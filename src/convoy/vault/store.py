@@ -9,6 +9,8 @@ from typing import NamedTuple, Protocol
 
 from convoy.errors import ConvoyError
 
+_ROOT_MODE = 0o770  # it holds models and states, so not for every user of the machine
+
 
 class VaultDown(ConvoyError):
     """The vault failed or did not answer in time."""
@@ -57,6 +59,7 @@ class DirectoryStore:
         draft = path.with_name(f"{secrets.token_hex(8)}.draft")
         for attempts_left in reversed(range(self._PUT_ATTEMPTS)):
             try:
+                self._root.mkdir(mode=_ROOT_MODE, parents=True, exist_ok=True)
                 path.parent.mkdir(parents=True, exist_ok=True)
                 draft.write_bytes(data)
                 draft.replace(path)
