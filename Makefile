@@ -4,7 +4,7 @@ BIN := $(VENV)/bin
 NATIVE := $(wildcard src/convoy/*/native/*)
 PIP_INSTALL := pip install --quiet --disable-pip-version-check
 
-.PHONY: demo install test lint wheel-demo
+.PHONY: demo install test lint wheel-demo bench-smoke
 
 demo: $(VENV)/.installed
 	$(BIN)/convoy demo
@@ -14,6 +14,10 @@ install: $(VENV)/.installed
 # Fleets in tests are many processes each, so there is one test process for every four cores, and one more.
 test: $(VENV)/.developing
 	$(BIN)/pytest -q -ra -n $$(( ($$(nproc) + 3) / 4 + 1 )) --dist loadgroup
+
+# A moment of each benchmark, to show that it still runs. Its figures mean nothing.
+bench-smoke: $(VENV)/.developing
+	$(BIN)/pytest -q -ra -n 4 bench
 
 lint: $(VENV)/.developing
 	$(BIN)/ruff check .

@@ -76,8 +76,8 @@ def throttle(group: int, over: threading.Event) -> None:
         time.sleep(0.2 * period_s)
 
 
-def slow_a_host(fleet: Fleet, client: Client, batch: str) -> None:
-    usual, runs = paces(client, batch, 10), client.status(batch)
+def slow_a_host(fleet: Fleet, client: Client, batch: str, span_s: float) -> None:
+    usual, runs = paces(client, batch, span_s), client.status(batch)
     host = Counter(run.units["pack0"].host for run in runs).most_common(1)[0][0]
     hit = [run.id for run in runs if run.units["pack0"].host == host]
     over, began_s = threading.Event(), time.monotonic()
@@ -86,7 +86,7 @@ def slow_a_host(fleet: Fleet, client: Client, batch: str) -> None:
     thread.start()
     try:
         for _ in range(7):
-            now = paces(client, batch, 5)
+            now = paces(client, batch, span_s / 2)
             shares = sorted(now[run] / usual[run] for run in hit)
             others = min(now[run] / usual[run] for run in now if run not in hit)
             left = sum(run.units["pack0"].host == host for run in client.status(batch))
@@ -110,6 +110,7 @@ def check(fleet: Fleet, run: RunStatus, scenario: Path) -> None:
 def main() -> None:
     parser = arguments(__doc__)
     parser.add_argument("--runs", type=int, default=300)
+    parser.add_argument("--span-s", type=float, default=10, help="of each measurement")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     print(machine())
@@ -120,14 +121,17 @@ def main() -> None:
         batch, began_s = client.submit(fleet.scenarios, scouts=False).batch, time.monotonic()
         time.sleep(5)
         for _ in range(5):
-            ratio, moves = spread(client, 10), sum(len(run.moves) for run in client.status(batch)) // PACKS
+            ratio, moves = (
+                spread(client, options.span_s),
+                sum(len(run.moves) for run in client.status(batch)) // PACKS,
+            )
             units = sorted(host.units for host in client.hosts() if host.supplier == "voltcell")
             print(
                 f"{time.monotonic() - began_s:.0f} s: the busiest host has {ratio:.2f} times the mean;"
                 f" {moves} moves; the hosts hold {units} units",
                 flush=True,
             )
-        slow_a_host(fleet, client, batch)
+        slow_a_host(fleet, client, batch, options.span_s)
         runs = client.cancel(batch)
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
             list(pool.map(partial(check, fleet), runs, fleet.scenarios))

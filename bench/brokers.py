@@ -51,22 +51,27 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=800)
     parser.add_argument("--brokers", type=int, default=3)
     parser.add_argument("--cores", type=int, default=1, help="that all the brokers share")
-    parser.add_argument("--spans", type=int, default=4, help="of 10 s each")
+    parser.add_argument("--spans", type=int, default=4)
+    parser.add_argument("--span-s", type=float, default=10)
+    parser.add_argument("--hosts", type=int, default=4, help="of each supplier")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     print(machine())
     night = make("night", 400, 1, options.seed).suppliers
-    suppliers = {name: Supplier(4, supplier.round_trip_ms, cores=8) for name, supplier in night.items()}
+    suppliers = {
+        name: Supplier(options.hosts, supplier.round_trip_ms, cores=8) for name, supplier in night.items()
+    }
     with (
         running(rings(options.runs, options.seed, suppliers, options.brokers)) as fleet,
         Client(fleet.profile) as client,
     ):
         fleet.pin("broker", sorted(os.sched_getaffinity(0))[-options.cores :])
         batch = client.submit(fleet.scenarios, scouts=False).batch
-        watch(client, batch, options.spans, 10.0)
+        watch(client, batch, options.spans, options.span_s)
         stepped = [
             pair for pair in zip(client.cancel(batch), fleet.scenarios, strict=True) if pair[0].saved_step
         ]
-        for run, scenario in Random(options.seed).sample(stepped, CHECKED_RUNS):
+        drawn = Random(options.seed).sample(stepped, min(CHECKED_RUNS, options.runs))
+        for run, scenario in drawn:
             fleet.check_saved(client, run, scenario)
-    print(f"{CHECKED_RUNS} runs drawn at random equal the reference")
+    print(f"{len(drawn)} runs drawn at random equal the reference")

@@ -97,10 +97,11 @@ def main():
     parser.add_argument("--batch", default="last")
     parser.add_argument("--before", help="the batch to compare with [default: the batch itself]")
     parser.add_argument("--scratch", help="where files are written [default: the temporary folder]")
+    parser.add_argument("--once", action="store_true", help="repeat no command")
     options = parser.parse_args()
     print(machine())
     with tempfile.TemporaryDirectory(dir=options.scratch) as folder:
-        watch = Stopwatch(options.profile, Path(folder).resolve())
+        watch = Stopwatch(options.profile, Path(folder).resolve(), 1 if options.once else math.inf)
         with watch.client:
             runs = watch.client.status(options.batch)
             batch, states = runs[0].batch, Counter(run.state for run in runs)

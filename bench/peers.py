@@ -9,6 +9,7 @@ HELICS's leave out start-up, and it records nothing. The exit status is 1 if a t
 """
 
 from collections.abc import Iterator
+from functools import partial
 
 from bench.support import Batch, Fleet, arguments, machine, running
 from convoy.examples.lags import ROUND_TRIP_MS
@@ -77,9 +78,9 @@ def delays(seed: int) -> Verdicts:
         yield f"{share:.3f} d steps a round trip at d = {delay_steps}; at least 0.9 d", share >= 0.9
 
 
-def delayed(seed: int) -> Verdicts:
-    """The example at full length, which has no target."""
-    with running(make("delayed", seed=seed)) as fleet:
+def delayed(seed: int, steps: int | None = None) -> Verdicts:
+    """The example, which has no target."""
+    with running(make("delayed", steps=steps, seed=seed)) as fleet:
         timed("the delayed example, --no-scouts", fleet, scouts=False)
         timed("the delayed example, with scouts", fleet)
     yield from ()
@@ -90,7 +91,9 @@ def main() -> None:
     parser = arguments(__doc__)
     parser.add_argument("names", nargs="*", metavar="|".join(benchmarks), help="all, if none is named")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--delayed-steps", type=int, help="to shorten that example")
     options = parser.parse_args()
+    benchmarks["delayed"] = partial(delayed, steps=options.delayed_steps)
     if unknown := set(options.names) - set(benchmarks):
         parser.error(f"there is no benchmark {min(unknown)}")
     print(machine())

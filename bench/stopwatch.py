@@ -20,7 +20,8 @@ GAP_S = 0.2  # so that one question does not find the brokers still awake from t
 class Stopwatch:
     """Commands run in `folder`, which also takes their bytecode: an installed package has that."""
 
-    def __init__(self, profile, folder):
+    def __init__(self, profile, folder, most_repeats):
+        self.most_repeats = most_repeats
         self.folder = folder
         self.client = Client(profile)
         self._environment = os.environ | {"CONVOY_PROFILE": str(profile)}
@@ -40,6 +41,7 @@ class Stopwatch:
 
     def time(self, label, words, call=None, repeats=3):
         """Prints the command's median and worst seconds and its peak memory, then the call's median."""
+        repeats = min(repeats, self.most_repeats)
         seconds, peak_mb = zip(*(self.command(*words) for _ in range(repeats)), strict=True)
         line = f"{label:22} {statistics.median(seconds):.2f} {max(seconds):.2f} {max(peak_mb):.0f} MB"
         print(line + (f" | {median_s(call, min(repeats, 5)):.3f}" if call else ""), flush=True)

@@ -1,27 +1,28 @@
 """Fails one broker after another during the night, and times each stage until its runs save again.
 
 python -m bench takeover --steps 5000
-python -m bench takeover --cut-supplier     # first, on the same fleet, what `recovery.py night` does
+python -m bench takeover --cut-supplier     # first, on the same fleet, what `recovery night` does
 
-Every time counts from the fault. The brokers note the stages up to `saved`, which is when a majority first
-holds a step that the old master had not saved. A client asks for the batch's status every 50 ms: `shown` is
-its first answer with such a step, and `shown again` the first with more than the new master's first answer.
-It also counts how often a broker with no fault was taken for dead or deposed. Every result is checked.
+Every time counts from the fault. The brokers' own logs give `opened`, when the new master has the run, and
+`saved`, when a majority first holds a step that the old master had not saved. A client asks for the batch's
+status every 50 ms: `shown` is its first answer with such a step, and `shown again` the first with more than
+the new master's first answer. It also counts the runs taken from a broker with no fault. Every result is
+checked.
 """
 
+import json
 import os
 import signal
-import tempfile
 import time
 from collections import defaultdict
 from dataclasses import dataclass, field
+from datetime import datetime
 from itertools import cycle, islice
-from pathlib import Path
 from statistics import median
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from bench.recovery import Night, all_finished, all_stepping, cut_supplier
-from bench.support import arguments, machine, running
+from bench.support import Fleet, arguments, machine, running
 from convoy.client.api import Client
 from convoy.examples.write import make
 from convoy.fleet.fleet import Fleet as Nodes
@@ -29,16 +30,19 @@ from convoy.wire.requests import BrokerList, GetBrokers
 from convoy.wire.status import ENDED
 
 CURES = {"kill": "start", "cut": "heal", "pause": "resume"}
-STAGES = ("dead", "elected", "opened", "attached", "saved", "shown", "shown again")
+LOGGED = {"run taken over": "opened", "run saves again": "saved"}
+STAGES = (*LOGGED.values(), "shown", "shown again")
 POLL_S = 0.05
 REST_S = 2.0  # after a broker is up again; until then some may still take it for dead
 
 
 class Note(NamedTuple):
+    """A line of a broker's log."""
+
     at_s: float
     broker: str
     event: str
-    subject: str
+    fields: dict[str, Any]
 
 
 @dataclass
@@ -49,30 +53,40 @@ class Fault:
     over_s: float = 0.0
     shown: dict[str, list[tuple[float, int]]] = field(default_factory=dict)  # by run: when, and which step
 
-    def excuses(self, broker: str, at_s: float) -> bool:
-        return broker == self.broker and self.began_s <= at_s <= self.over_s
+    def covers(self, note: Note) -> bool:
+        return self.began_s <= note.at_s <= self.over_s
 
     def stages_s(self, notes: list[Note]) -> dict[str, list[float]]:
         first_s: dict[tuple[str, str], float] = {}
+        inherited_steps: dict[str, int] = {}
         for note in notes:
-            if self.began_s < note.at_s < self.over_s and note.broker != self.broker:
-                first_s.setdefault((note.event, note.subject), note.at_s)
-        adopted = dict(reversed([subject.split(":") for event, subject in first_s if event == "from"]))
+            if self.covers(note) and note.broker != self.broker and note.event in LOGGED:
+                first_s.setdefault((LOGGED[note.event], note.fields["run"]), note.at_s)
+                if "after_step" in note.fields:
+                    inherited_steps.setdefault(note.fields["run"], note.fields["after_step"])
         for run, answers in self.shown.items():
-            first_s["dead", run] = first_s["dead", self.broker]
             first_s["shown again", run] = answers[-1][0]
-            if run in adopted:
-                first_s["shown", run] = next(at_s for at_s, step in answers if step > int(adopted[run]))
+            if run in inherited_steps:
+                first_s["shown", run] = next(at_s for at_s, step in answers if step > inherited_steps[run])
         return {
             stage: [first_s[stage, run] - self.began_s for run in self.shown if (stage, run) in first_s]
             for stage in STAGES
         }
 
 
+def read_notes(fleet: Fleet) -> list[Note]:
+    notes = []
+    for path in fleet.directory.glob("nodes/broker-*/log.txt"):
+        for fields in (json.loads(line) for line in path.read_text().splitlines() if line.startswith("{")):
+            at_s = datetime.fromisoformat(fields["time"]).timestamp()
+            notes.append(Note(at_s, path.parent.name, fields["event"], fields))
+    return sorted(notes, key=lambda note: note.at_s)
+
+
 def strike(nodes: Nodes, client: Client, batch: str, kind: str, broker: str) -> Fault:
     waiting = {run.id for run in client.status(batch) if run.master == broker and run.state == "running"}
     pid = nodes.status(broker)[0].pids[0]  # finding it can take a second, which is no part of the outage
-    fault = Fault(kind, broker, time.monotonic())
+    fault = Fault(kind, broker, time.time())
     if kind == "cut":
         nodes.cut(broker)
     else:
@@ -83,38 +97,39 @@ def strike(nodes: Nodes, client: Client, batch: str, kind: str, broker: str) -> 
                 waiting.discard(run.id)
             elif run.id in waiting and run.master not in (broker, None) and run.saved_step is not None:
                 answers = fault.shown.setdefault(run.id, [])
-                answers.append((time.monotonic(), run.saved_step))
+                answers.append((time.time(), run.saved_step))
                 if run.saved_step > answers[0][1] or run.state in ENDED:
                     waiting.remove(run.id)
         time.sleep(POLL_S)
     getattr(nodes, CURES[kind])(broker)
-    back_s = time.monotonic()
+    back_s = time.time()
     while any(each.state != "up" for each in client.session.ask(GetBrokers(), BrokerList).brokers):
         time.sleep(0.25)  # or the next fault would leave some logs with no majority
-    print(f"{broker} was up {time.monotonic() - back_s:.1f} s after its {CURES[kind]}")
+    print(f"{broker} was up {time.time() - back_s:.1f} s after its {CURES[kind]}")
     time.sleep(REST_S)
-    fault.over_s = time.monotonic()
+    fault.over_s = time.time()
     return fault
 
 
-def report(faults: list[Fault], folder: Path) -> None:
-    lines = [(path.name, line.split()) for path in folder.iterdir() for line in path.read_text().splitlines()]
-    notes = sorted(Note(float(at_s), broker, *rest) for broker, (at_s, *rest) in lines)
+def report(faults: list[Fault], notes: list[Note]) -> None:
     pooled: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     for fault in faults:
         for stage, seconds in fault.stages_s(notes).items():
             pooled[fault.kind][stage] += seconds
     print("median/worst, s", *(f"{stage:>11}" for stage in STAGES))
     for kind, stages in pooled.items():
-        cells = (f"{median(each):6.2f}/{max(each):4.2f}" if each else "" for each in stages.values())
-        print(f"{kind:5} {len(stages['dead']):4} runs", *cells)
-    notes = [note for note in notes if not any(fault.excuses(note.broker, note.at_s) for fault in faults)]
-    late_s = sorted(float(note.subject) for note in notes if note.event == "late")
-    print(f"{len(late_s)} ticks over 0.1 s apart; the longest:", *(f"{each:.2f}" for each in late_s[-8:]))
-    deaths = [note for note in notes if note.event == "dead"]
-    false = [note for note in deaths if not any(fault.excuses(note.subject, note.at_s) for fault in faults)]
-    deposed = sum(note.event == "deposed" for note in notes)
-    print(f"with no fault: {len(false)} verdicts of death, {deposed} masters deposed")
+        cells = (f"{median(each):6.2f}/{max(each):4.2f}" if each else " " * 11 for each in stages.values())
+        print(f"{kind:5} {len(stages['shown again']):4} runs", *cells)
+    handed, unprovoked = set(), 0
+    for note in notes:
+        run = note.fields.get("run")
+        if note.event == "handing over":
+            handed.add(run)
+        elif note.event == "run taken over":
+            excused = run in handed or any(fault.covers(note) and run in fault.shown for fault in faults)
+            unprovoked += not excused
+            handed.discard(run)
+    print(f"with no fault: {unprovoked} runs were taken from their masters")
 
 
 def main() -> None:
@@ -127,20 +142,17 @@ def main() -> None:
     parser.add_argument("--cut-supplier", action="store_true")
     options = parser.parse_args()
     print(machine())
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as notes:
-        paths = [str(Path(__file__).resolve().parent / "takeover_probe"), os.environ.get("PYTHONPATH")]
-        os.environ.update(PYTHONPATH=os.pathsep.join(filter(None, paths)), CONVOY_TAKEOVER_NOTES=notes)
-        example = make("night", options.runs, options.steps, options.seed)
-        with running(example) as fleet, Client(fleet.profile) as client:
-            brokers = cycle(node["name"] for node in fleet.nodes() if node["role"] == "broker")
-            night = Night(fleet, client, not options.no_scouts, crowded=False)
-            night.until(all_stepping)
-            if options.cut_supplier:
-                cut_supplier(night)
-            faults = [
-                strike(night.nodes, client, night.batch, kind, next(brokers))
-                for kind in islice(cycle(CURES), options.faults)
-            ]
-            night.until(all_finished)
-            report(faults, Path(notes))
-            night.check()
+    example = make("night", options.runs, options.steps, options.seed)
+    with running(example) as fleet, Client(fleet.profile) as client:
+        brokers = cycle(node["name"] for node in fleet.nodes() if node["role"] == "broker")
+        night = Night(fleet, client, not options.no_scouts, crowded=False)
+        night.until(all_stepping)
+        if options.cut_supplier:
+            cut_supplier(night)
+        faults = [
+            strike(night.nodes, client, night.batch, kind, next(brokers))
+            for kind in islice(cycle(CURES), options.faults)
+        ]
+        night.until(all_finished)
+        report(faults, read_notes(fleet))
+        night.check()

@@ -84,6 +84,7 @@ class Held:
         self._due: dict[str, None] = {}
         self._unwritten_bytes: dict[str, int] = {}  # of the unended runs held here
         self._undecided_since_s: dict[str, float] = {}  # by batch
+        self._inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
         self._progress = Signal(cluster.tasks)
 
     # Events
@@ -96,12 +97,15 @@ class Held:
     def deposed(self, run: str) -> None:
         self.epochs.pop(run, None)
         self._appended.discard(run)
+        self._inherited_steps.pop(run, None)
         if self.led.pop(run, None) is not None:
             self.released += 1
             self._masters.depose(run, self._tasks.now_s)
             self._progress.fire()
 
     def saved(self, run: str, index: int) -> None:
+        if run in self._inherited_steps and self._logs.last_mark(run, Kind.ROWS) > self._inherited_steps[run]:
+            log.info("run saves again", extra={"run": run, "after_step": self._inherited_steps.pop(run)})
         if run in self.led:
             # Once the log has stepped down, the index says nothing of what this master has appended.
             if self._logs.leads(run) or self._logs.ended(run):
@@ -210,6 +214,9 @@ class Held:
                 self._arriving.pop(run)[1].discard(run)
             if fate == "committed" and run in self.epochs and not self._logs.ended(run):
                 self.led[run] = self._tasks.now_s
+                if (step := self._logs.last_mark(run, Kind.ROWS)) >= 0:
+                    self._inherited_steps[run] = step
+                    log.info("run taken over", extra={"run": run, "step": step})
                 job = _decode_job(record.data)
                 self._masters.lead(job, self.epochs[run], _RunLog(self._logs, run), self._tasks.now_s)
                 if self._directory.cancellation(run):

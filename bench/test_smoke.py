@@ -1,0 +1,65 @@
+"""Runs a moment of each benchmark, for `make bench-smoke`."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from support.supplier import WEED
+
+from bench.__main__ import BENCHMARKS
+from bench.deployed import Pauses
+from bench.support import running
+from convoy.examples.write import make
+from convoy.wire.status import RunStatus
+
+CONVOY = Path(sys.executable).with_name("convoy")
+MOMENTS = {  # the arguments, and something that the output must hold; the slowest come first
+    "heir": ("--runs 4 --costly 1 --substeps 50 --after 3", "every saved row equals"),
+    "upgrade": (f"{CONVOY} hosts --steps 2000", "4 of 4 results from the new client equal"),
+    "takeover": ("--runs 3 --steps 120 --faults 1 --no-scouts", "kill     1 runs"),
+    "recovery": ("host --runs 2 --steps 8000 --hosts 2 --no-scouts", "saving again: median"),
+    "balance": ("--runs 3 --span-s 0.6", "all 3 runs equal the reference"),
+    "brokers": ("--runs 2 --hosts 1 --spans 1 --span-s 1", "2 runs drawn at random equal"),
+    "vehicles": ("--runs 1 --steps 50 --bits 32", "every result equals"),
+    "peers": ("delayed --delayed-steps 500", "with scouts: 500 steps"),
+    "night": ("--example exact --runs 2 --steps 50 --alone", "every result equals"),
+    "standstill": ("--runs 5 --costly 1 --substeps 50 --seconds 2", "every saved row equals"),
+    "gainless": ("10", "10 steps, crash"),
+    "models": ("", "cells_finest"),
+}
+
+
+def bench(*words):
+    command = [sys.executable, "-m", "bench", *map(str, words)]
+    return subprocess.check_output(command, cwd=Path(__file__).parents[1], text=True)
+
+
+def test_deployed_and_commands_on_a_fleet():
+    with running(make("exact", runs=2, steps=2000)) as fleet:
+        assert "2 of 2 results checked" in bench("deployed", fleet.profile, fleet.folder)
+        assert "1 of 2 results" in bench(
+            "deployed", fleet.profile, fleet.folder, "--check=last", "--share", 1, 2
+        )
+        assert "compare BATCH" in bench("commands", fleet.profile, "--once")
+
+
+@pytest.mark.parametrize("name", MOMENTS)
+def test_a_moment(name):
+    if name == "heir" and not WEED:
+        pytest.skip("it needs seaweedfs")
+    words, expected = MOMENTS[name]
+    assert expected in bench(name, *words.split())
+
+
+def test_every_benchmark_is_tried():
+    assert set(BENCHMARKS) == {*MOMENTS, "deployed", "commands"}
+
+
+def test_a_pause_runs_from_one_new_step_to_the_next_and_not_through_the_queue_or_past_the_end():
+    pauses = Pauses()
+    for now_s, step in (0, -1), (20, 0), (21, 5), (22, 5), (23, None), (25, 6), (26, 9), (60, 9):
+        pauses.note(
+            now_s, [RunStatus("b-0", "run", "finished" if step == 9 else "running", step, 9, None, {})]
+        )
+    assert (pauses.longest_s, pauses.began_s) == ({"run": 4}, {"run": 21})
