@@ -9,6 +9,7 @@ BENCHMARKS = {
     "night": "an example's whole batch on one machine: time, CPU, bytes and memory",
     "deployed": "the same on separate machines: time, CPU, scout bytes, the slowest runs and pauses",
     "commands": "how long an engineer's commands and the dashboard take on a cluster",
+    "morning": "how long the evening's and the morning's commands take: report, judging again, compare",
     "peers": "Convoy beside HELICS, and loops with declared delays",
     "gainless": "what scouts cost a loop that they cannot help",
     "models": "what a step of each stand-in model costs",
