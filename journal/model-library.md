@@ -36,3 +36,15 @@ values. The default is the top level: names with no dot. Binary parameters are l
 Hiding all String variables would break honest labels and mode names. They are published, and a value with a slash or a
 backslash, or equal to `..`, is refused unless the owner lists the variable under `paths`. The agent checks parameters. Inputs
 arrive in rows that it does not read, so the native loop checks those. The cost is that "m/s" needs the owner's leave too.
+
+## A slow model
+
+One helper prepared all FMUs in turn before the host went online, and a probe's process had 60 s for two instances. So a model
+that initialises in 30 s lost its snapshots, and one that takes 70 s was probed again at every start while the host stayed
+away. A probe now allows each call what a run allows it. Preparing all models at once would have started a Python for each, on
+hundreds of hosts of one machine, so they still go in turn, and one that takes over 2 s is left with its helper while a new
+helper goes on. The host goes online after at most 5 s with what is ready.
+
+The probe also tries scouts, during steps that it takes anyway, as another instance would cost another initialisation. Its verdict
+is shown but binds no run. Making it binding was tried first: the status then blamed the supplier, and a model that reads files
+only with its default parameters would have lost scouts that it can have.

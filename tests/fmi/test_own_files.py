@@ -1,6 +1,7 @@
 """Each instance starts from pristine files, keeps what it writes, and never runs on damaged ones."""
 
 import os
+import time
 import zipfile
 from pathlib import Path
 
@@ -59,8 +60,9 @@ def ring(folder, model, units=3, steps=5):
 
 
 def flip(path):
-    """As a disk would: its times stay."""
+    """Its size and its time of modification stay."""
     before = path.stat()
+    time.sleep(0.02)  # some kernels stamp a change no more finely
     with path.open("r+b") as file:
         file.seek(before.st_size // 2)
         byte = file.read(1)[0]

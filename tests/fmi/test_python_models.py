@@ -4,6 +4,9 @@ import pytest
 from support import fmus
 from support.fleets import convoy
 
+from convoy.fmi.describe import unpack
+from convoy.fmi.qualify import probe
+
 STEP = "self.y += step_size * (self.gain * self.u - self.y + math.sin(current_time))"
 HABITS = {
     "random numbers": (
@@ -14,6 +17,15 @@ HABITS = {
     "a helper's global": (
         "import helper",
         "helper.KEPT.append(self.gain); self.y = helper.OFFSET + helper.KEPT[0]",
+    ),
+    "files": (
+        "import os, pathlib, tempfile\n"
+        "def first(folder, text):\n"
+        "    path = pathlib.Path(folder, 'kept')\n"
+        "    path.exists() or path.write_text(text)\n"
+        "    return float(path.read_text())",
+        "places = '.', os.path.dirname(__file__), tempfile.gettempdir(), pathlib.Path.home(); "
+        "self.y = OFFSET + sum(first(place, str(self.gain)) for place in places) / 4",
     ),
     "a late import": (
         "",
@@ -42,3 +54,23 @@ def test_each_runs_its_own_code_with_its_own_globals(tmp_path, habit):
     convoy("reference", tmp_path / "s.toml", "--models", tmp_path / "models", "-o", tmp_path / "result.csv")
     last = (tmp_path / "result.csv").read_text().splitlines()[-1].split(",")
     assert list(map(float, last[1::2])) == [101.0, 102.0, 203.0]
+
+
+@pytest.mark.parametrize(
+    ("step", "scouted"),
+    [
+        ("logging.warning('at %s', current_time)", True),
+        ("f = open('own.log', 'a'); print(time.ctime(), self.y, file=f); f.close()", True),
+        ("open(__file__).read()", False),
+    ],
+)
+def test_a_default_build_has_scouts_even_if_it_logs(tmp_path, step, scouted):
+    content = fmus.content_of(fmus.build("python", tmp_path))
+    source = content["resources/python_lag.py"].decode().replace(STEP, f"{STEP}; {step}")
+    top = "import logging, time; logging.basicConfig(filename='own.log', format='%(asctime)s %(message)s')"
+    description = content["modelDescription.xml"].replace(b'ExecutionTool="false"', b'ExecutionTool="true"')
+    assert b'needsExecutionTool="true"' in description
+    content |= {"resources/python_lag.py": f"{top}\n{source}", "modelDescription.xml": description}
+    found = probe(unpack(fmus.pack(tmp_path / "default.fmu", content), tmp_path / "unpacked"))
+    assert found.problem is None
+    assert (found.scouts_problem is None) == scouted, found.scouts_problem

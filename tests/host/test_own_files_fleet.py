@@ -1,5 +1,7 @@
 """On a real fleet, no run sees what another wrote, and none finishes on a damaged file."""
 
+import hashlib
+import json
 import os
 from pathlib import Path
 
@@ -72,9 +74,12 @@ def flip_library(folder):
     flip(library, library.read_bytes().index(CONSTANT))
 
 
+def config_of(night):
+    return Path(night.fleet.status("ash")[0].data).parent / "host.toml"
+
+
 def problems(night, expect):
-    config = Path(night.fleet.status("ash")[0].data).parent / "host.toml"
-    said = convoy("host", "check", "--config", config, expect=expect).stdout
+    said = convoy("host", "check", "--config", config_of(night), expect=expect).stdout
     return [line for line in said.splitlines() if "damaged" in line]
 
 
@@ -104,3 +109,15 @@ def test_a_model_whose_kept_archive_is_damaged_too_is_prepared_again(night):
     flip_library(folder)
     (folder.parent / "model.fmu").write_text("rotten")
     finishes_right(night, *submit(night, "both", 1))
+
+
+def test_the_audit_log_names_the_build_that_ran_and_its_cpu(night):
+    batch, _ = submit(night, "writer", 1)
+    (run,) = night.client.wait(batch)
+    entries = []
+    while not entries or entries[-1]["event"] != "ended":
+        said = convoy("host", "audit", run.id, "--json", "--config", config_of(night)).stdout
+        entries = json.loads(said)["entries"]
+    built = hashlib.sha256((night.folder / "models" / "ash" / "writer.fmu").read_bytes()).hexdigest()
+    assert {tuple(entry["sha256"]) for entry in entries} == {(built,)}
+    assert entries[-1]["cpu_s"] > entries[-1]["scout_cpu_s"] == 0

@@ -76,7 +76,7 @@ class Tenant:
         self._second_chance: SecondChance | None = None
         self._calls, self._stuck_s, self._stuck_cpu_s = 0, 0.0, 0.0
         self._guessed_s = 0.0  # when the latest guess came
-        self._initialising_s = 0.0
+        self._initialising_s = self._step_cpu_s = self._scout_cpu_s = 0.0
         self._outlook_s = shell.now_s()  # when its master last heard its cost
         self.burden = Burden(Gauge(start.cores), first=start.beginning is None)
         self._reference: str | None = None
@@ -107,7 +107,11 @@ class Tenant:
         units = self.place.spec.units
         names, models = [unit.name for unit in units], [unit.model for unit in units]
         who = {"customer": self.place.customer, "run": self.place.run}
-        return self._shell.record(event, **who, units=names, models=models, **fields)
+        if event != "started":
+            fields["cpu_s"] = round(self._initialising_s + self._step_cpu_s + self._scout_cpu_s, 6)
+            fields["scout_cpu_s"] = round(self._scout_cpu_s, 6)
+        hashes = [unit.sha256 for unit in units]
+        return self._shell.record(event, **who, units=names, models=models, sha256=hashes, **fields)
 
     def receive(self, message: Inputs | Guess | Exchange | Attach) -> None:
         if type(message) is Inputs:
@@ -137,6 +141,7 @@ class Tenant:
         for message in messages:
             if type(message) is Outputs:
                 meter.step_cpu_s += message.cpu_s
+                self._step_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
                 self.burden.gauge.note_block(replay=message.first_step <= self._start.held_step)
                 if message.cpu_s:
@@ -145,6 +150,7 @@ class Tenant:
                 message.held_s = now_s - self._guessed_s
                 self.burden.has_scouted = True
                 meter.scout_cpu_s += message.cpu_s
+                self._scout_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
             elif type(message) is Saved:
                 self.snapshotting.note_written(message)
