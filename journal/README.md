@@ -5,7 +5,7 @@ figures are from the time of the decision. The current ones are in [docs](../doc
 
 | Part | Decisions |
 | --- | --- |
-| The job | [Stand-in models and the target](stand-in-models.md), [the baseline](baseline.md), [beside HELICS](beside-helics.md) |
+| The job | [Stand-in models and the target](stand-in-models.md), [hard vehicles](hard-vehicles.md), [the baseline](baseline.md), [beside HELICS](beside-helics.md) |
 | Stepping | [Dataflow](dataflow.md), [which units share a worker](grouping.md), [the native loop](native-loop.md), [reading FMUs by the standard](reading-fmus.md), [what an exchange costs](exchange-cost.md) |
 | Scouts | [Fork or rewind](scout-mechanisms.md), [rounds and guesses](scout-rounds.md), [the window](scout-window.md), [starved scouts](starved-scouts.md) |
 | The log | [Our own or a borrowed one](log-own-or-borrowed.md), [elections](log-elections.md), [takeover](takeover.md), [its store](log-store.md), [full disks and write-offs](full-disks-and-write-offs.md), [upgrades](upgrades.md) |
@@ -14,4 +14,4 @@ figures are from the time of the decision. The current ones are in [docs](../doc
 | Trust | [Identity](identity.md), [boundaries](boundaries.md), [the model library](model-library.md), [an instance's files](own-files.md), [the audit log](audit-log.md) |
 | Connections | [The transport](transport.md), [a client's failover](client-failover.md), [late requests](late-requests.md), [the fleet's relay](relay.md) |
 | Engineers' tools | [Submission](submission.md), [status](status.md), [forecasts](forecast.md), [result files](result-files.md), [CSV](csv-reading.md), [SSP](ssp-import.md), [the dashboard](dashboard.md) |
-| Checking | [The whole-system simulator](whole-system-simulator.md), [the promises](checking-the-promises.md) |
+| Checking | [The whole-system simulator](whole-system-simulator.md), [the promises](checking-the-promises.md), [old experiments](experiments/README.md) |

@@ -94,3 +94,9 @@ yet found no support: in the next run each was up within 1.8 s.
 Repeated faults in the simulator then showed the general case. Members now notice a death at different times, which can cancel
 the 0.6 s between their turns. Both passed the trial, each voted for itself, and the wait grew. Of 3,000 deaths 11 took over 5 s, and
 the worst 9.2 s. With one candidate giving way in the trial, none did, and the worst took 3.95 s.
+
+## The benchmark for takeovers
+
+It used to patch private methods of the log and the master to note seven stages, and broke when the master was rebuilt. A client's
+polling alone would not do: on a saturated machine it saw a new step 0.8 to 1.7 s after a majority held it. So brokers now log
+"run taken over" and "run saves again", which an operator wants anyway, and the benchmark reads that. It has lost the stages between.
