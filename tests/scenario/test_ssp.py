@@ -284,7 +284,6 @@ def both(*connections: str) -> str:
         (both(connection("pack.T", "drive.dc_voltage")), "measure different quantities"),
         (both(connection("drive.current", "pack.T0")), "parameters are fixed before any model runs"),
         (both(connection("pack.T", "drive.demand", "", 'startIndices="1"')), "part of an array"),
-        (both(connection("pack.T", "drive.demand", "<BooleanMappingTransformation/>")), "no BooleanMapping"),
         (system(pack(bound({"soc0": real("0,5")}))), '"0,5" is not a finite number'),
         (system(pack(bound(attributes='source="../x.ssv"'))), "lies outside the system's package or folder"),
         (system(pack(bound(attributes='source="file:///x.ssv"'))), "lies outside"),
@@ -356,3 +355,20 @@ def test_an_enumerations_item_reaches_an_input_and_an_integer(tmp_path):
     drive = INVERTER.replace("</Component>", bound({"mode": '<Enumeration value="sport"/>'}) + "</Component>")
     plan = plan_of(tmp_path, system(pack(cells) + drive))
     assert (unit(plan, "pack").parameters, floats(plan.tables[0].values)) == ({"series": 96}, [20])
+
+
+def test_mappings_along_a_connection_become_one(tmp_path):
+    def mapping(source, target):
+        entry = f'<MapEntry source="{source}" target="{target}"/>'
+        return f"<EnumerationMappingTransformation>{entry}</EnumerationMappingTransformation>"
+
+    cells = f'<Component name="pack" source="cells.fmu">{connectors(mode="output")}</Component>'
+    ports = connectors(mode="input", demand="input")
+    drive = f'<Component name="drive" source="inverter.fmu">{ports}</Component>'
+    inner = system(
+        cells, connection("pack.mode", "out", mapping("limp", "sport")), connectors(out="output"), "a"
+    )
+    text = system(inner + drive, connection("a.out", "drive.mode", mapping("sport", "eco")))
+    assert dict(feed(plan_of(tmp_path, text), "drive.mode").map) == {20: 10, 30: 10}
+    with pytest.raises(Refused, match="only Booleans, integers and enumerations can be mapped"):
+        plan_of(tmp_path, text.replace('endConnector="mode"', 'endConnector="demand"'))

@@ -1,5 +1,7 @@
 """The `convoy` command. It imports only the module of the command that was asked for."""
 
+import contextlib
+import errno
 import gc
 import io
 import os
@@ -8,7 +10,7 @@ import sys
 from collections.abc import Sequence
 from importlib import import_module
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import Annotated, NamedTuple, NoReturn
 
 import typer
 
@@ -51,11 +53,7 @@ COMMANDS = {
     "revoke": Command("invite", "revoke", "Void a party's credentials."),
     "qualify": Command("host", "qualify", "Test whether a model repeats and restores exactly."),
 }
-_TIDY_COMMANDS = (
-    "demo",
-    "results",
-    "report",
-)  # they unwind when terminated, to leave no fleet or scratch file behind
+_HAVE_OWN_SIGNALS = ("broker", "host", "qualify", "fleet", "dashboard")
 
 
 def _show_version(asked: bool) -> None:
@@ -121,9 +119,37 @@ def _prepare_process(asked: str | None) -> None:
         gc.enable()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # a name may not fit the locale
-    for number in (signal.SIGTERM, signal.SIGHUP) if asked in _TIDY_COMMANDS else ():
-        if signal.getsignal(number) == signal.SIG_DFL:
-            signal.signal(number, lambda number, _: sys.exit(128 + number))
+    if asked in COMMANDS and asked not in _HAVE_OWN_SIGNALS:
+        _unwind_on_signals()
+
+
+def _unwind_on_signals() -> None:
+    """A command that is told to stop leaves no fleet or scratch file behind."""
+    from convoy.client.files import stopping
+
+    def stop(number: int, _: object) -> None:
+        if number != signal.SIGINT and stopping.is_set():
+            return  # it would cut the tidying short
+        stopping.set()
+        raise KeyboardInterrupt if number == signal.SIGINT else SystemExit(128 + number)
+
+    for number in signal.SIGTERM, signal.SIGHUP, signal.SIGINT:
+        if signal.getsignal(number) in (signal.SIG_DFL, signal.default_int_handler):
+            signal.signal(number, stop)
+
+
+def _fail(message: str, exit_status: int, as_json: bool) -> NoReturn:
+    from convoy.cli.output import complain
+
+    with contextlib.suppress(OSError):
+        complain(message)
+        if as_json:
+            _print_error(message)
+    try:
+        sys.stdout.flush()
+    except OSError:  # it is what failed, and Python would try again as it exits
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+    sys.exit(exit_status)
 
 
 def _print_error(text: str) -> None:
@@ -140,12 +166,11 @@ def main(arguments: Sequence[str] | None = None) -> None:
     try:
         build(asked)(words, prog_name="convoy")
     except ConvoyError as error:
-        from convoy.cli.output import complain
-
-        complain(str(error))
-        if "--json" in words:
-            _print_error(str(error))
-        sys.exit(error.exit_status)
+        _fail(str(error), error.exit_status, "--json" in words)
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+            raise
+        _fail(f"{error.filename or 'a file'} could not be written: {error.strerror}", 1, "--json" in words)
     except SystemExit as ending:
         # Typer has shown a mistake in the arguments, and exits from within its handler.
         if "--json" in words and isinstance(ending.__context__, typer.TyperException):

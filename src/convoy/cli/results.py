@@ -27,7 +27,7 @@ def results(
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:
-    """Write a run's result to a file, or each result of a batch into a folder.
+    """Write a run's result to a file, or a batch's into a folder, or into one .parquet or .csv table.
 
     Of a batch, every result that can be had is written, and the exit status is 1 if any is missing.
     """

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 from convoy.client import profile as profiles
-from convoy.client.files import Format, Written, destinations
+from convoy.client.files import Format, Written, destinations, is_one_table
 from convoy.client.session import Session
 from convoy.client.tolerances import Amounts, Tolerances
 from convoy.errors import Refused, Unavailable
@@ -26,6 +26,7 @@ from convoy.wire.status import ENDED, HostStatus, RunStatus
 from convoy.wire.verdicts import Judgement
 
 if TYPE_CHECKING:
+    from convoy.client.batch_table import BatchTable
     from convoy.client.comparison import Comparison
     from convoy.client.forecast import Forecast
     from convoy.client.pace import Conditions
@@ -450,27 +451,59 @@ class Client:
         every: int = 1,
         partial: bool = False,
     ) -> list[Written]:
-        """Write the target's results into the folder `output`, or its only result to the file `output`.
+        """Write the target's results into the folder `output`, or into the one file `output`.
 
-        Of several runs, one that is refused does not keep the others back: its entry has an `error`.
+        Several runs in one file are laid out as by `batch_table`. A run that is refused does not
+        keep the others back: its entry has an `error`.
         """
-        runs = self.status(target)
-        paths = destinations(Path(output), [run.name for run in runs], format)
-        wanted = _patterns(signals)
+        runs, wanted = self.status(target), _patterns(signals)
 
-        def write(run: RunStatus, path: Path) -> Written:
+        def attempt(run: RunStatus, use: Callable[["Result"], T]) -> T | Written:
             try:
                 result = self.result(
                     run, signals=wanted, start_s=start_s, stop_s=stop_s, every=every, partial=partial
                 )
-                return result.write(path)
+                return use(result)
             except Refused as error:
                 return Written(run.name, run.id, error=str(error))
 
-        written = in_parallel(write, runs, paths)
+        if is_one_table(Path(output), len(runs), format):
+            from convoy.client.batch_table import BatchTable
+
+            found = in_parallel(lambda run: attempt(run, lambda result: result), runs, at_once=_JOBS_AT_ONCE)
+            results = [each for each in found if not isinstance(each, Written)]
+            done = iter(BatchTable(results).write(output) if results else ())
+            written = [each if isinstance(each, Written) else next(done) for each in found]
+        else:
+            paths = destinations(Path(output), [run.name for run in runs], format)
+            written = in_parallel(
+                lambda run, path: attempt(run, lambda result: result.write(path)), runs, paths
+            )
         if written and all(each.error for each in written):
             raise Refused(written[0].error)
         return written
+
+    def batch_table(
+        self,
+        target: Target,
+        *,
+        signals: str | Iterable[str] = (),
+        start_s: float | None = None,
+        stop_s: float | None = None,
+        every: int = 1,
+        partial: bool = False,
+    ) -> "BatchTable":
+        """All the target's runs as one table, with their names and parameters as columns."""
+        from convoy.client.batch_table import BatchTable
+
+        wanted = _patterns(signals)
+
+        def result(run: RunStatus) -> "Result":
+            return self.result(
+                run, signals=wanted, start_s=start_s, stop_s=stop_s, every=every, partial=partial
+            )
+
+        return BatchTable(in_parallel(result, self.status(target), at_once=_JOBS_AT_ONCE))
 
     def blocks_of(self, run_id: str) -> Callable[[int], Iterator[tuple[int, int, bytes]]]:
         """A function that, given a step, streams the run's saved rows from there: see `result.Blocks`."""

@@ -2,10 +2,11 @@
 
 import csv
 import io
+import os
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 import numpy as np
 import pyarrow as pa
@@ -13,70 +14,86 @@ from numpy.typing import NDArray
 
 from convoy.client import columns
 from convoy.client.files import FORMULA, atomic, format_of
-from convoy.client.manifest import MANIFEST_KEY
+from convoy.client.manifest import MANIFEST_KEY, Manifest
 from convoy.errors import Refused
 from convoy.scenario.interface import Variable
-
-if TYPE_CHECKING:
-    from convoy.client.result import Result
+from convoy.scenario.plan import Column, Plan
 
 _TIME = Variable("time", unit="s")
 
 
-def write(result: "Result", path: Path) -> None:
+Scalars = list[tuple[str, Variable, pa.Array]]
+"""A batch with its arrays split into elements."""
+
+
+class Exported(Protocol):
+    """What the writers need of a result."""
+
+    plan: Plan
+    columns: tuple[Column, ...]
+    steps: range
+    schema: pa.Schema
+
+    def batches(self, batch_rows: int | None = None) -> Iterator[pa.RecordBatch]: ...
+    def manifest(self) -> Manifest: ...
+
+
+def write(result: Exported, path: Path) -> None:
     format = format_of(path)
     if format is None:
         raise Refused(f"{path}: a result file ends in .parquet, .csv or .mf4")
+    if format == "csv":
+        write_csv(path, scalar_batches(result), lambda: result.manifest().to_json())
+        return
     with atomic(path) as scratch:
-        {"parquet": _write_parquet, "csv": _write_csv, "mf4": _write_mdf}[format](result, scratch)
-        if format == "csv":
-            with atomic(path.with_name(f"{path.name}.manifest.json")) as beside:
-                beside.write_bytes(result.manifest().to_json() + b"\n")
+        (_write_parquet if format == "parquet" else _write_mdf)(result, scratch)
 
 
-def _write_parquet(result: "Result", path: Path) -> None:
-    import pyarrow.parquet as pq
+def _write_parquet(result: Exported, path: Path) -> None:
+    from convoy.client import parquet
 
-    floats = [field.name for field in result.schema if pa.types.is_floating(field.type)]
-    with (
-        path.open("wb") as file,
-        pq.ParquetWriter(
-            file,
-            result.schema,
-            compression="zstd",
-            use_dictionary=False,
-            use_byte_stream_split=floats or False,
-        ) as writer,
-    ):
-        for batch in result.batches():
-            writer.write_batch(batch)
-        writer.add_key_value_metadata({MANIFEST_KEY: result.manifest().to_json()})
+    parquet.write(path, result.schema, result.batches(), lambda: {MANIFEST_KEY: result.manifest().to_json()})
 
 
-def _scalar_batches(result: "Result") -> Iterator[list[tuple[str, Variable, pa.Array]]]:
-    """Batches with arrays split into elements. There is always one, so that no rows still give a header."""
-    batches = result.batches() if result.steps else [pa.RecordBatch.from_pylist([], result.schema)]
-    for batch in batches:
-        yield [("time", _TIME, batch.column(0))] + [
-            (name, column.variable, element)
-            for column, values in zip(result.columns, batch.columns[1:], strict=True)
-            for name, element in columns.elements(column, values)
-        ]
+def scalar_batches(result: Exported, batch_rows: int | None = None) -> Iterator[Scalars]:
+    """There is always one, so that no rows still give a header."""
+    if not result.steps:
+        return iter([no_scalars(result)])
+    return (_scalars(result, batch) for batch in result.batches(batch_rows))
 
 
-def _write_csv(result: "Result", path: Path) -> None:
+def no_scalars(result: Exported) -> Scalars:
+    return _scalars(result, pa.RecordBatch.from_pylist([], result.schema))
+
+
+def _scalars(result: Exported, batch: pa.RecordBatch) -> Scalars:
+    return [("time", _TIME, batch.column(0))] + [
+        (name, column.variable, element)
+        for column, values in zip(result.columns, batch.columns[1:], strict=True)
+        for name, element in columns.elements(column, values)
+    ]
+
+
+def write_csv(path: Path, batches: Iterable[Scalars], manifest: Callable[[], bytes]) -> None:
+    """Neither the file nor the manifest beside it appears before both are written."""
     import pyarrow.csv
 
     options = pyarrow.csv.WriteOptions(include_header=False)
-    with path.open("wb") as file:
-        for index, scalars in enumerate(_scalar_batches(result)):
-            names = [re.sub(FORMULA, r"'\1", name) for name, _, _ in scalars]
-            if index == 0:
-                header = io.StringIO()
-                csv.writer(header).writerow(names)
-                file.write(header.getvalue().removesuffix("\r\n").encode() + b"\n")
-            arrays = [_csv_values(variable, values) for _, variable, values in scalars]
-            pyarrow.csv.write_csv(pa.RecordBatch.from_arrays(arrays, names), file, options)
+    with atomic(path) as scratch:
+        with scratch.open("wb") as file:
+            names: list[str] = []
+            for scalars in batches:
+                if not names:
+                    names = [re.sub(FORMULA, r"'\1", name) for name, _, _ in scalars]
+                    header = io.StringIO()
+                    csv.writer(header).writerow(names)
+                    file.write(header.getvalue().removesuffix("\r\n").encode() + b"\n")
+                arrays = [_csv_values(variable, values) for _, variable, values in scalars]
+                pyarrow.csv.write_csv(pa.RecordBatch.from_arrays(arrays, names), file, options)
+            file.flush()
+            os.fsync(file.fileno())  # a network drive may say only now that it is full
+        with atomic(path.with_name(f"{path.name}.manifest.json")) as beside:
+            beside.write_bytes(manifest() + b"\n")
 
 
 def _csv_values(variable: Variable, values: pa.Array) -> pa.Array:
@@ -94,11 +111,11 @@ def _csv_values(variable: Variable, values: pa.Array) -> pa.Array:
     return values
 
 
-def _write_mdf(result: "Result", path: Path) -> None:
+def _write_mdf(result: Exported, path: Path) -> None:
     from asammdf import MDF, Signal
 
     with MDF(version="4.10", temporary_folder=path.parent) as mdf:
-        for index, scalars in enumerate(_scalar_batches(result)):
+        for index, scalars in enumerate(scalar_batches(result)):
             channels = [channel for scalar in scalars for channel in _mdf_channels(*scalar)]
             times_s = channels[0][2]
             if index:

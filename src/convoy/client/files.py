@@ -3,6 +3,7 @@
 import os
 import re
 import secrets
+import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -16,6 +17,9 @@ Format = Literal["parquet", "csv", "mf4"]
 FORMATS: tuple[Format, ...] = get_args(Format)
 FORMULA = r"^('*[=+\-@\t\r])"  # text that a spreadsheet would run, or that would read as such text escaped
 _MAX_STEM_BYTES = 180
+
+stopping = threading.Event()
+"""A signal reaches only the main thread. Once it sets this, the others give up their results and tidy up."""
 
 
 class Written(Struct):
@@ -32,6 +36,12 @@ class Written(Struct):
 
 def format_of(path: Path) -> Format | None:
     return next((name for name in FORMATS if path.suffix.lower() == f".{name}"), None)
+
+
+def is_one_table(output: Path, runs: int, format: Format | None) -> bool:
+    """Whether `output` names one file that can hold several runs."""
+    named = None if output.is_dir() else format_of(output)
+    return runs > 1 and named in ("parquet", "csv") and format in (None, named)
 
 
 def destinations(output: Path, names: Sequence[str], format: Format | None) -> list[Path]:

@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from convoy.client import columns, export
 from convoy.client.columns import Cells
-from convoy.client.files import Written
+from convoy.client.files import Written, stopping
 from convoy.client.manifest import MANIFEST_KEY, Digest, Manifest, describe
 from convoy.client.selection import Selection
 from convoy.errors import ConvoyError
@@ -22,6 +22,9 @@ if TYPE_CHECKING:
     import pandas
 
 BATCH_BYTES = 16 << 20
+LEAST_BATCH_ROWS = (
+    256  # each batch costs time for each column, so with fewer, time would grow as the width squared
+)
 
 Blocks = Callable[[int], Iterable[tuple[int, int, bytes]]]
 """Given a step, consecutive (first step, count, saved rows) that begin at or before it."""
@@ -77,7 +80,7 @@ class Result:
 
     @property
     def batch_rows(self) -> int:
-        return max(BATCH_BYTES // ((self.plan.row_cells + 1) * CELL_BYTES), 1)
+        return max(BATCH_BYTES // ((self.plan.row_cells + 1) * CELL_BYTES), LEAST_BATCH_ROWS)
 
     def manifest(self) -> Manifest:
         """This reads all the rows, unless they have been read before."""
@@ -111,6 +114,9 @@ class Result:
     def write(self, path: str | PathLike[str]) -> Written:
         """Write `.parquet`, `.csv` or `.mf4`. The file appears whole or not at all."""
         export.write(self, Path(path))
+        return self.written(path)
+
+    def written(self, path: str | PathLike[str]) -> Written:
         manifest = self.manifest()
         return Written(self.plan.name, self.run, str(path), manifest.rows, manifest.partial, manifest.digest)
 
@@ -133,6 +139,8 @@ class Result:
         if not wanted:
             return
         for first_step, count, data in self._blocks(wanted.start):
+            if stopping.is_set():
+                raise ConvoyError(f"{self.plan.name}: was not read to its end, as this process is stopping")
             if first_step > wanted.start:
                 break
             rows = np.frombuffer(data, "<u8").reshape(count, self.plan.row_cells)

@@ -79,7 +79,12 @@ def save(example: Example, folder: Path) -> list[Path]:
         for path, data in files.items():
             if path not in present:
                 path.parent.mkdir(parents=True, exist_ok=True)
-                path.write_bytes(data)
+                scratch = path.with_name(f".{path.name}.part")  # half a file would be in the way next time
+                try:
+                    scratch.write_bytes(data)
+                    scratch.replace(path)
+                finally:
+                    scratch.unlink(missing_ok=True)
     except OSError as error:
         raise Refused(f"cannot write the example to {error.filename or folder}: {error.strerror}") from None
     return list(scenarios)

@@ -158,9 +158,6 @@ class _Draft:
                 f"{hops[-1].node}: sets the parameter {quoted(str(target))} from another model's variable, "
                 "but a scenario's parameters are fixed before any model runs; bind a value instead"
             )
-        for hop in hops:
-            if (other := hop.transformation) and other.tag != "LinearTransformation":
-                raise Refused(f"{other}: a connection can have a LinearTransformation, but no {other.tag}")
         change = values.linear(self._unit(source), hops)
         needed = _needed(self._published(source)[1], self._published(target)[1])
         connection: dict[str, Any] = {"from": self._name(source), "to": self._name(target)}
@@ -168,6 +165,8 @@ class _Draft:
             connection["factor"], connection["offset"] = change
         elif change != IDENTITY:
             connection["convert"] = True
+        if pairs := values.mapped(hops):
+            connection["map"] = [list(pair) for pair in pairs.items()]
         self.connections.append(connection)
 
 

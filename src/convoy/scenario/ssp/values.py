@@ -128,6 +128,16 @@ def mapping(transformation: XmlNode) -> dict[Value, Value]:
     }
 
 
+def mapped(hops: Sequence[Hop]) -> dict[Value, Value]:
+    """What all the mappings on a way change, one after another."""
+    whole: dict[Value, Value] = {}
+    for hop in hops:
+        if (change := hop.transformation) and change.tag != "LinearTransformation":
+            pairs = mapping(change)
+            whole = pairs | {first: pairs.get(value, value) for first, value in whole.items()}
+    return whole
+
+
 def unconverted_unit(bound: Bound, hops: Sequence[Hop]) -> str | None:
     """The value's own unit, if nothing on its way names another, changes the value or forbids converting."""
     if any(hop.unit or hop.transformation or hop.node.flag("suppressUnitConversion") for hop in hops):

@@ -1,0 +1,76 @@
+"""Several runs as one table, and files of very many columns."""
+
+import json
+
+import duckdb
+import pandas
+import pyarrow.parquet as pq
+import pytest
+from support.client import result_of, variable
+
+from convoy.client import parquet
+from convoy.client.batch_table import BatchTable
+from convoy.errors import Refused
+
+Y, PAIR = variable("y", unit="V"), variable("pair", "Int8", (2,))
+
+
+@pytest.fixture
+def runs():
+    return [
+        result_of([Y], [[1.0], [2.0]], name="cold", parameters={"gain": 0.5}),
+        result_of([Y, PAIR], [[3.0, [1, 2]], [5.0, [3, 4]]], name="-hot"),
+    ]
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_duckdb_and_pandas_read_a_batch_as_one_table(runs, tmp_path, suffix):
+    path = tmp_path / f"night.{suffix}"
+    written = BatchTable(runs).write(path)
+    assert [each.digest for each in written] == [run.manifest().digest for run in runs]
+    found = duckdb.sql(
+        f"""select run, "u.gain", max("u.y") from '{path}' group by all order by 3"""
+    ).fetchall()
+    assert found == [("cold", 0.5, 2), ("-hot" if suffix == "parquet" else "'-hot", None, 5)]
+    frame = getattr(pandas, f"read_{suffix}")(path)
+    assert list(frame.columns[:5]) == ["run", "run_id", "u.gain", "time", "u.y"]
+    assert frame.iloc[:, -1].isna().tolist() == [True, True, False, False]
+    if suffix == "parquet":
+        manifests = pq.read_metadata(path).metadata[b"convoy.manifests"]
+    else:
+        manifests = (tmp_path / "night.csv.manifest.json").read_text()
+    assert [each["scenario"]["name"] for each in json.loads(manifests)] == ["cold", "-hot"]
+
+
+def test_a_dataframe_has_the_units(runs):
+    frame = BatchTable(runs).dataframe()
+    assert frame.groupby("run", observed=True)["u.y"].sum().to_dict() == {"cold": 3, "-hot": 8}
+    assert frame.attrs["units"] == {"time": "s", "u.y": "V"}
+
+
+def test_a_setting_never_hides_a_signal():
+    table = BatchTable([result_of([variable("Gain")], [[1.0], [2.0]], parameters={"gain": 7.0})]).table()
+    assert (table["u.gain (setting)"].to_pylist(), table["u.Gain"].to_pylist()) == ([7, 7], [1, 2])
+
+
+def test_signals_in_different_units_make_no_one_column(runs):
+    with pytest.raises(Refused, match="another type or unit"):
+        BatchTable([*runs, result_of([variable("y", unit="mV")], [[1.0], [2.0]])])
+
+
+def test_a_wide_file_has_tall_row_groups_and_the_same_values(tmp_path, monkeypatch):
+    monkeypatch.setattr(parquet, "GROUP_ROWS", 300)
+    monkeypatch.setattr("convoy.client.result.BATCH_BYTES", 1)
+    outputs = [
+        *(variable(f"y{n}") for n in range(500)),
+        variable("i", "Int16"),
+        variable("s", "String"),
+        PAIR,
+    ]
+    rows = [[*(k + n / 7 for n in range(500)), -k, str(k), [k % 9, 1]] for k in range(700)]
+    result = result_of(outputs, rows, block_rows=90)
+    result.write(tmp_path / "r.parquet")
+    file = pq.ParquetFile(tmp_path / "r.parquet")
+    assert [file.metadata.row_group(n).num_rows for n in range(file.num_row_groups)] == [300, 300, 100]
+    assert file.read().to_pydict() == result.table().to_pydict()
+    assert [path.name for path in tmp_path.iterdir()] == ["r.parquet"]
