@@ -14,6 +14,7 @@ from convoy.examples.build import build
 from convoy.examples.catalogue import RECIPES
 
 STEP_S = 0.01
+QUICK = {name: recipe for name, recipe in RECIPES.items() if "SLOW_START" not in recipe.macros}
 
 
 class Instance:
@@ -59,13 +60,18 @@ class Instance:
         self.fmu.freeFMUState(state)
 
 
+@pytest.fixture(autouse=True)
+def working_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
 @pytest.fixture
 def start(stand_ins, tmp_path_factory):
     with ExitStack() as cleanup:
         yield lambda name: Instance(stand_ins[name], tmp_path_factory.mktemp(name), cleanup)
 
 
-@pytest.mark.parametrize("name", RECIPES)
+@pytest.mark.parametrize("name", QUICK)
 def test_an_fmu_is_valid_and_runs(name, stand_ins):
     assert validate_fmu(str(stand_ins[name])) == []
     result = fmpy.simulate_fmu(stand_ins[name], stop_time=0.5, output_interval=STEP_S)
@@ -73,7 +79,7 @@ def test_an_fmu_is_valid_and_runs(name, stand_ins):
     assert np.isfinite(result.tolist()).all()
 
 
-@pytest.mark.parametrize("name", [name for name, recipe in RECIPES.items() if recipe.saves_state])
+@pytest.mark.parametrize("name", [name for name, recipe in QUICK.items() if recipe.saves_state])
 def test_a_state_restores_exactly_into_another_copy_of_the_library(name, start):
     original, copy = start(name), start(name)
     original.run(0, 20)
@@ -134,6 +140,11 @@ def test_the_chillers_solver_follows_its_tolerance(stand_ins):
     best = heat(1e-13)
     loose, usual = (np.abs(heat(tolerance) - best).max() for tolerance in (1e-4, 1e-9))
     assert 0 < usual < loose / 100
+
+
+def test_the_logging_bms_writes_a_line_each_second(start, tmp_path):
+    assert start("bms_logging").run(0, 250) == start("bms").run(0, 250)
+    assert [line[:3] for line in (tmp_path / "bms.log").read_text().splitlines()] == ["1 s", "2 s"]
 
 
 def test_builds_repeat_byte_for_byte(stand_ins):

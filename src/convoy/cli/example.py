@@ -32,5 +32,5 @@ def example(
 # "\b" keeps the help from rewrapping the list.
 example.__doc__ = (
     "Write DIR/fleet.toml, DIR/models/ and DIR/scenarios/*.toml. NAME is one of:\n\n\b\n"
-    + "\n".join(f"{name:9}{entry.summary}" for name, entry in EXAMPLES.items())
+    + "\n".join(f"{name:11}{entry.summary}" for name, entry in EXAMPLES.items())
 )

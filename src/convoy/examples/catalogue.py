@@ -46,4 +46,7 @@ RECIPES: dict[str, Recipe] = {
     "chassis": Recipe("chassis", 3),
     "dc_link": Recipe("dc_link", 2),
     "shaft": Recipe("shaft", 2),
+    "bms_logging": Recipe("bms", 2, macros=("LOGGING",), saves_state=False),
+    "dc_link_licensed": Recipe("dc_link", 2, macros=("SLOW_START",)),
 }
+PYTHON_MODEL = "supervisor"

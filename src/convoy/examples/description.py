@@ -68,10 +68,16 @@ class Recipe:
     starts: Mapping[str, float] = field(default_factory=dict)
     macros: tuple[str, ...] = ()
     saves_state: bool = True
+    least_outputs: int = 0  # diagnostics make up the number
 
     @property
     def variables(self) -> list[Declaration]:
         return [replace(v, start=self.starts.get(v.name, v.start)) for v in _read(self.source)[1]]
+
+    @property
+    def diagnostics(self) -> list[Declaration]:
+        count = self.least_outputs - sum(v.kind == "OUTPUT" for v in self.variables)
+        return [Declaration("OUTPUT", f"diagnostic{at}", "", 0, "An internal signal") for at in range(count)]
 
 
 def model_description(name: str, recipe: Recipe, token: str) -> bytes:
@@ -86,7 +92,7 @@ def model_description(name: str, recipe: Recipe, token: str) -> bytes:
     for flag in ("canGetAndSetFMU", "canSerializeFMU"):
         interface.set(flag + ("state" if fmi2 else "State"), str(recipe.saves_state).lower())
 
-    variables = recipe.variables
+    variables = recipe.variables + recipe.diagnostics
     if units := sorted({v.unit for v in variables} - {""}):
         definitions = SubElement(root, "UnitDefinitions")
         for unit in units:

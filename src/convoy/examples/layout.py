@@ -1,5 +1,7 @@
 """An example in memory, and the text of its fleet and scenario files."""
 
+import json
+from collections.abc import Callable
 from dataclasses import asdict, dataclass, field
 from random import Random
 
@@ -29,10 +31,15 @@ class Scenario:
     comment: str  # the file's first line
     units: dict[str, Unit]
     connections: list[Connection]
+    tables: list[str] = field(default_factory=list)  # of the example
+    keep: list[str] = field(default_factory=list)
 
     def text(self, steps: int) -> str:
         # tomli_w would put these short tables inline, which is not how the docs show a scenario.
         parts = [f"# {self.comment}\nstep = {STEP_S}\nstop = {round(steps * STEP_S, 6)}\n"]
+        if self.keep:
+            parts[0] += f"keep = {json.dumps(self.keep)}\n"
+        parts += [f'[tables.{name}]\nfile = "../tables/{name}.csv"\n' for name in self.tables]
         for name, unit in self.units.items():
             values = ", ".join(f"{key} = {value!r}" for key, value in unit.parameters.items())
             parameters = f"parameters = {{ {values} }}\n" if values else ""
@@ -59,6 +66,8 @@ class Example:
     scenarios: list[Scenario]
     steps: int
     brokers: int = 3
+    outputs_a_model: int = 0  # at least
+    tables: dict[str, Callable[[int], str]] = field(default_factory=dict)  # the CSV text for so many steps
 
     def models(self) -> set[tuple[str, str]]:
         """The suppliers and models that the scenarios use."""

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.examples import exact, hard, lags, night
+from convoy.examples import exact, hard, lags, night, production
 from convoy.examples.build import build
 from convoy.examples.layout import Example
 from convoy.scenario import limits
@@ -25,6 +25,7 @@ EXAMPLES = {
     "heavy": Entry(night.heavy, 24, "the night's vehicles, with 50 MB of state in each pack"),
     "hard": Entry(hard.hard, hard.HARD_RUNS, "a night of long control cycles, stops, buses and integers"),
     "costly": Entry(hard.costly, hard.COSTLY_RUNS, "hard vehicles with packs of 50 µs to 1 ms a step"),
+    "production": Entry(production.production, hard.HARD_RUNS, "hard vehicles of wide, logging, slow models"),
     "driver": Entry(partial(night.standard, "driver"), 1, "one vehicle with its driver in the loop"),
     "thermal": Entry(partial(night.standard, "thermal"), 1, "one vehicle that follows a speed trace"),
     "delayed": Entry(night.delayed, 1, "loops with hose delays and bus periods"),
@@ -64,14 +65,17 @@ def save(example: Example, folder: Path) -> list[Path]:
         for run, scenario in enumerate(example.scenarios)
     }
     models = sorted(example.models())
-    fmus = build(model for _, model in models)
+    fmus = build((model for _, model in models), example.outputs_a_model)
     files = scenarios | {folder / "models" / owner / f"{model}.fmu": fmus[model] for owner, model in models}
     files[folder / "fleet.toml"] = example.fleet_text().encode()
+    tables = {folder / "tables" / f"{name}.csv": text(example.steps) for name, text in example.tables.items()}
+    files |= {path: text.encode() for path, text in tables.items()}
     try:
         present = [
             *folder.glob("fleet.toml"),
             *folder.glob("scenarios/*.toml"),
             *folder.glob("models/*/*.fmu"),
+            *filter(Path.exists, tables),
         ]
         for path in present:
             if path.read_bytes() != files.get(path):

@@ -39,14 +39,19 @@ const char *state_step(State *s, double t, double h) {
     return NULL;
 }
 
+/* A blend of the last variable, which is an output, and another. So it moves as a real signal does. */
+static double diagnostic(const State *s, size_t variables, size_t reference) {
+    return s->model[variables - 1] + s->model[reference % variables] / (double)(reference + 2);
+}
+
 const char *state_get(State *s, const unsigned *references, size_t n, bool integer, void *values) {
     size_t variables = strlen(description.kinds);
     if (n && s->mode == INITIALISING) initialise(s);
     for (size_t i = 0; i < n; i++) {
-        unsigned r = references[i]; /* the one after the last variable is time */
-        if (r > variables || is_integer(description.kinds[r]) != integer) return "no such variable";
+        size_t r = references[i], time = variables + description.diagnostics;
+        if (r > time || (r < variables && is_integer(description.kinds[r])) != integer) return "no such variable";
         if (integer) ((int32_t *)values)[i] = (int32_t)s->model[r];
-        else ((double *)values)[i] = r == variables ? s->time : s->model[r];
+        else ((double *)values)[i] = r < variables ? s->model[r] : r < time ? diagnostic(s, variables, r) : s->time;
     }
     return NULL;
 }

@@ -31,6 +31,7 @@ typedef struct {
     const char *kinds; /* a letter for each variable: Input, Parameter or Output, in lower case for an integer */
     const double *starts;
     int saves_state;
+    size_t diagnostics; /* further outputs, which the runtime makes up from the variables */
 } Description;
 
 extern const Description description;
