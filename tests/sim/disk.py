@@ -49,9 +49,10 @@ class FakeDisk:
 
     def open(self) -> Stored:
         current = self._witness in self.cache.stamps
+        outdated = self._witness is not None and not current
         if current:
             self.witness()
-        return Stored(dict(self.cache.heads), self.cache.ledger, current)
+        return Stored(dict(self.cache.heads), self.cache.ledger, current, outdated)
 
     def write(self, batch: Batch):
         stamp = self.random.getrandbits(64)

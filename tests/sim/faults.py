@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from sim.checker import require
 from sim.disk import Image
 
 FAULTY_S = 25.0
@@ -24,11 +25,12 @@ class Faults:
             print(f"{self.clock.now_s:8.3f} {text}")
 
     def scrub(self, broker):
-        """Damage is only found, and then repaired, when a record is read."""
+        """Finds damage sooner than the broker's own scrub, so that a story has time for more of it."""
         for log, _ in broker.disk.damaged():
             self.cluster.checker.saved(broker, log, 1)
 
     def discharge(self, broker):
+        require(not broker.logs.losses, f"{broker.name} halted for no loss: {broker.logs.losses}")
         if broker.logs.caught_up() and not broker.writing and not broker.disk.damaged():
             self.wounded.discard(broker.name)
             if self.faulty and self.random.random() < 0.2:

@@ -19,6 +19,8 @@ _STEADY_S = 3.0  # a broker gets no runs sooner after its return, and a run is n
 _UNFIT_S = (
     10.0  # a broker that hosts have not reached for so long, though they reach others, gives up its runs
 )
+_DEAF_S = 2.0  # a supplier that returns dials every broker within this time
+_LOST_S = 300.0  # then the copies on a broker that is down are made anew on the others
 _LEVELLING_S = 20.0  # after a broker has come or gone, masters are evened out for at least so long
 _AWAY_S = 2.0  # the others have taken over from a broker that was paused for so long
 _LAG_S = 0.012  # from which a broker is short of CPU, and its runs' scouts give way
@@ -36,6 +38,9 @@ class Balancer:
         self._last_fit_s = self._last_prompt_s = self._spread_s = cluster.tasks.now_s
         self._levelling_since_s: float | None = None
         self._losses = 0
+        self._unheard_since_s: dict[str, float] = {}  # by supplier
+        self._up_at_s: dict[str, float] = {}  # when each broker was last heard
+        self._lost: set[str] = set()
         self._moves: dict[str, tuple[list[str], str, float]] = {}  # by run: members, new master, deadline
         self._misplaced: list[str] = []
         self._audit_s = 0.0
@@ -53,6 +58,7 @@ class Balancer:
         fit = {name: beat for name, beat in cluster.peers.fit_to_lead().items() if name in machines}
         self._note_changes(fit.keys())
         self._continue_moves()
+        self._give_up_unheard()
         loads = {
             name: beat.masters for name, beat in fit.items() if now_s - self._fit_since_s[name] >= _STEADY_S
         }
@@ -83,10 +89,29 @@ class Balancer:
             to = min(ranked(f"{cluster.name} {now_s}", takers), key=loads.__getitem__)
             if not unfit and (loads[cluster.name] <= mean or loads[cluster.name] - loads[to] < margin):
                 return
-            if self._give([run for run in runs if run not in self._moves], to, runs):
+            heard = fit[to].heard_suppliers
+            movable = [run for run in runs if run not in self._moves and self._can_lead(heard, run)]
+            if self._give(movable, to, runs):
                 self._count(loads, to)
             else:
                 takers.remove(to)
+
+    def _give_up_unheard(self) -> None:
+        """Hands over every run that stalls only because this broker is cut off from one of its suppliers."""
+        cluster, now_s = self._cluster, self._cluster.tasks.now_s
+        before = self._unheard_since_s
+        self._unheard_since_s = {name: before.get(name, now_s) for name in cluster.unheard_suppliers()}
+        unheard = {name for name, since_s in self._unheard_since_s.items() if now_s - since_s >= _DEAF_S}
+        if not unheard:
+            return
+        beats, machines = cluster.peers.willing(), cluster.machines()
+        loads = {name: beat.masters for name, beat in beats.items() if name in machines}
+        for run, suppliers in list(self._held.suppliers.items()):
+            takers = [name for name in loads if suppliers <= beats[name].heard_suppliers]
+            if takers and run not in self._moves and not unheard.isdisjoint(suppliers):
+                members = cluster.logs.members(run)
+                to = min(takers, key=lambda name: (name not in members, loads[name]))
+                loads[to] += self._give([run], to, [run])
 
     def _note_changes(self, fit: Set[str]) -> None:
         cluster, now_s = self._cluster, self._cluster.tasks.now_s
@@ -97,6 +122,10 @@ class Balancer:
         if cluster.masters.lag_s < _LAG_S:
             self._last_prompt_s = now_s
         self._fit_since_s = {name: self._fit_since_s.get(name, now_s) for name in fit}
+
+    def _can_lead(self, heard: Set[str], run: str) -> bool:
+        """Whether a broker that hears these suppliers lacks none of the run's that this one hears."""
+        return not any(map(self._cluster.masters.hosts.reachable, self._held.suppliers[run] - heard))
 
     def _count(self, loads: dict[str, int], to: str) -> None:
         loads[self._cluster.name] -= 1
@@ -156,8 +185,9 @@ class Balancer:
     # Members
 
     async def mend(self) -> None:
-        """Move logs off brokers that are leaving, and give logs with too few replicas their full number."""
+        """Move logs off brokers that are leaving or long down, and give each its full number of replicas."""
         cluster = self._cluster
+        self._note_lost()
         version = cluster.directory.brokers_version
         if not self._misplaced and (self.settled_version != version or cluster.tasks.now_s >= self._audit_s):
             await self._audit(version)
@@ -166,6 +196,22 @@ class Balancer:
             cluster.logs.change_members(name, self._wanted(name) or ())
         self._misplaced = waiting
         await self._retire()
+
+    def _note_lost(self) -> None:
+        """A broker counts as lost only while the others have a machine for every replica."""
+        cluster, now_s = self._cluster, self._cluster.tasks.now_s
+        machines, before = cluster.machines(), self._up_at_s
+        up = cluster.peers.beats
+        self._up_at_s = {name: now_s if name in up else before.get(name, now_s) for name in machines}
+        lost = {name for name, up_at_s in self._up_at_s.items() if now_s - up_at_s >= _LOST_S}
+        needed = min(cluster.replicas, len(set(machines.values())))
+        left = [machine for name, machine in machines.items() if name not in lost]
+        if len(left) < cluster.replicas or len(set(left)) < needed:
+            lost = set()
+        if lost - self._lost:
+            log.warning("copying the logs of brokers that stay down", extra={"brokers": sorted(lost)})
+            self._audit_s = 0.0
+        self._lost = lost
 
     async def _audit(self, version: int) -> None:
         cluster = self._cluster
@@ -187,7 +233,8 @@ class Balancer:
     def _wanted(self, name: str) -> list[str] | None:
         """The members that a log should have, unless it has them and no change is under way."""
         cluster = self._cluster
-        members, machines = cluster.logs.members(name), cluster.machines()
+        members = cluster.logs.members(name)
+        machines = {broker: machine for broker, machine in cluster.machines().items() if broker not in self._lost}
         if not members or name in self._moves:
             return None
         count = min(cluster.replicas, len(machines))

@@ -27,6 +27,11 @@ class Cluster:
     catalogue: Catalogue
     unix_s: Callable[[], float]
 
+    def unheard_suppliers(self) -> set[str]:
+        """Those that another broker hears, and this one has not heard for long enough to stall their runs."""
+        heard = set().union(*(beat.heard_suppliers for beat in self.peers.beats.values()))
+        return {supplier for supplier in heard if not self.masters.hosts.reachable(supplier)}
+
     def machines(self) -> dict[str, str]:
         """The machine of each broker that logs may be placed on."""
         written_off = self.logs.written_off()

@@ -181,11 +181,12 @@ class Disk:
         whole = own.get("logs") == b"%d" % len(heads) and "ledger" in own
         # A crash between a commit and its witness leaves the witness one behind, with nothing acknowledged.
         stamps = [own[key] for key in ("stamp", "stamp before") if key in own]
-        seen = [stamp for stamp in stamps if self._witness and self._witness.saw(stamp)]
-        if whole and seen and self._witness:
+        seen = self._witness.stamp() if self._witness else None
+        current = whole and seen in stamps
+        if current and self._witness:
             self._stamp = stamps[0]
             self._witness.write(self._stamp)
-        return Stored(heads, own.get("ledger"), current=whole and bool(seen))
+        return Stored(heads, own.get("ledger"), current, outdated=seen is not None and not current)
 
     def _intact_rows(self, table: str) -> dict[str, bytes]:
         rows = self._writer.execute(f"SELECT CAST(name AS BLOB), crc, CAST(data AS BLOB) FROM {table}")
@@ -234,8 +235,12 @@ class Disk:
         self._insert(table, [(name, _crc(name.encode(), data), data) for name, data in rows.items()])
 
     def _insert(self, table: str, rows: Sequence[tuple[object, ...]]) -> None:
-        for at in range(0, len(rows), _STATEMENT_ROWS):
-            some = rows[at : at + _STATEMENT_ROWS]
+        if not rows:
+            return
+        most_rows = self._writer.getlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER) // len(rows[0])
+        count = min(most_rows, _STATEMENT_ROWS)
+        for at in range(0, len(rows), count):
+            some = rows[at : at + count]
             places = ", ".join([f"({', '.join('?' * len(some[0]))})"] * len(some))
             self._writer.execute(f"INSERT OR REPLACE INTO {table} VALUES {places}", [*chain(*some)])
 

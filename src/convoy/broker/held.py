@@ -12,6 +12,7 @@ from convoy.broker.batches import split
 from convoy.broker.cluster import Cluster
 from convoy.broker.directory import Abandoned
 from convoy.broker.directory_log import confirmed
+from convoy.broker.receipts import ReceiptBook
 from convoy.broker.status import outline
 from convoy.broker.tasks import Signal
 from convoy.errors import Unavailable
@@ -23,11 +24,13 @@ from convoy.wire.blocks import cut, unpack
 from convoy.wire.peers import Findings, ReadJob, ReadRows, Store, Survey
 from convoy.wire.records import Job, Kind
 from convoy.wire.requests import MAX_DIGEST_BYTES, Rows
+from convoy.wire.status import RunStatus
 
 log = logging.getLogger(__name__)
 
 STORE_S = 3.0
 ORPHAN_S = 120.0  # well beyond the time that a submission may take from its first log to its commit
+_MOST_FORGOTTEN = 100
 _LEADS_A_TURN = 64  # a busy broker has few turns a second, and a failover must not take many
 _REPORTS_A_TURN = 200
 _LOOKUPS_A_TURN = 2000
@@ -61,14 +64,17 @@ class _RunLog:
 class Held:
     """Keeps nothing in memory for a run that has ended."""
 
-    def __init__(self, cluster: Cluster, counted: Callable[[], None]) -> None:
+    def __init__(self, cluster: Cluster, receipts: ReceiptBook, counted: Callable[[], None]) -> None:
         """`counted` is called once `promised_bytes` includes every batch that the directory has."""
         self.led: dict[str, float] = {}  # runs that `masters` has, and since when
+        self.suppliers: dict[str, frozenset[str]] = {}  # of each of those
         self.released = 0  # how many have left `led`
         self.epochs: dict[str, int] = {}  # unended logs that this broker leads
         self.promised_bytes = 0  # what the runs held here have yet to write
         self.counted_batches = 0
         self._counted = counted
+        self._receipts = receipts
+        self._cluster = cluster
         self._name = cluster.name
         self._logs = cluster.logs
         self._masters = cluster.masters
@@ -85,6 +91,7 @@ class Held:
         self._unwritten_bytes: dict[str, int] = {}  # of the unended runs held here
         self._undecided_since_s: dict[str, float] = {}  # by batch
         self._inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
+        self._forgotten: set[str] = set()  # batches that hosts run, and the directory does not know
         self._progress = Signal(cluster.tasks)
 
     # Events
@@ -99,6 +106,7 @@ class Held:
         self._appended.discard(run)
         self._inherited_steps.pop(run, None)
         if self.led.pop(run, None) is not None:
+            del self.suppliers[run]
             self.released += 1
             self._masters.depose(run, self._tasks.now_s)
             self._progress.fire()
@@ -109,6 +117,7 @@ class Held:
         if run in self.led:
             # Once the log has stepped down, the index says nothing of what this master has appended.
             if self._logs.leads(run) or self._logs.ended(run):
+                self._receipts.note_run(run, self.suppliers[run])
                 self._masters.saved(run, index, self._tasks.now_s)
         elif run in self.epochs or run in self._arriving:
             self._look_at([run])
@@ -155,7 +164,12 @@ class Held:
                 self._logs.delete(run)
 
     def is_over(self, run: str) -> bool:
-        return self._logs.ended(run) or self._directory.fate(run) == "gone"
+        """Of a run that a host has a copy of. If the directory has lost its batch, `sweep` ends that."""
+        fate = self._directory.fate(run)
+        if fate == "undecided" and self._logs.overrides and (batch := split(run)[0]):
+            if len(self._forgotten) < _MOST_FORGOTTEN:
+                self._forgotten.add(batch)
+        return self._logs.ended(run) or fate == "gone"
 
     async def take_stock(self) -> int:
         """Bring `promised_bytes` up to date, and count the runs held here."""
@@ -213,11 +227,12 @@ class Held:
             if run in self._arriving:
                 self._arriving.pop(run)[1].discard(run)
             if fate == "committed" and run in self.epochs and not self._logs.ended(run):
-                self.led[run] = self._tasks.now_s
                 if (step := self._logs.last_mark(run, Kind.ROWS)) >= 0:
                     self._inherited_steps[run] = step
                     log.info("run taken over", extra={"run": run, "step": step})
                 job = _decode_job(record.data)
+                self.led[run] = self._tasks.now_s
+                self.suppliers[run] = frozenset(group.supplier for group in job.plan.groups)
                 self._masters.lead(job, self.epochs[run], _RunLog(self._logs, run), self._tasks.now_s)
                 if self._directory.cancellation(run):
                     self._masters.cancel(run, self._tasks.now_s)
@@ -225,7 +240,9 @@ class Held:
             if run in self._arriving:
                 self._logs.append(run, Kind.JOB, 0, self._arriving[run][0])
                 self._appended.add(run)
-            elif fate == "committed":  # its job was saved, so only an override can have lost it
+            elif fate == "committed" and not self._logs.was_overridden(run):
+                self._logs.note_loss(f"run {run} was accepted, and the brokers have lost it")
+            elif fate == "committed":
                 end = outline(self._directory, run, lost=True)
                 end.ended_at = self._unix_s()
                 self._logs.append(run, Kind.END, 0, msgspec.msgpack.encode(end))
@@ -263,6 +280,9 @@ class Held:
         for batch, since_s in undecided.items():
             if self._tasks.now_s - since_s > ORPHAN_S:
                 await self._directory_log.propose(Abandoned(batch))
+        forgotten, self._forgotten = self._forgotten, set()
+        for batch in sorted(forgotten - self._directory.batches.keys()):
+            await self._directory_log.propose(Abandoned(batch))
 
     # Questions
 
@@ -281,12 +301,23 @@ class Held:
             if self._logs.ended(run) and (end := self._logs.read(run, Kind.END, -1, 1)):
                 findings.statuses[run] = end[0].data
             elif run in proven and (status := self._masters.status(run, question.brief)):
+                if status.waiting_for:
+                    self._own_up(status)
                 findings.statuses[run] = msgspec.msgpack.encode(status)
             elif self._logs.holds(run):
                 findings.unsure[run] = (self._logs.members(run), self._logs.waiting_for(run))
 
         await self._tasks.sliced(runs, _REPORTS_A_TURN, report)
         return findings
+
+    def _own_up(self, status: RunStatus) -> None:
+        """A supplier that other brokers hear is not what the run waits for. Its master's link is."""
+        if unheard := sorted(self._cluster.unheard_suppliers().intersection(status.waiting_for)):
+            status.waiting_for = sorted({*status.waiting_for, self._name}.difference(unheard))
+            status.notes.append(
+                f"{self._name} is cut off from {', '.join(unheard)}, which other brokers hear. "
+                "It hands the run to one that hears all its suppliers."
+            )
 
     async def _cancel(self, runs: list[str]) -> None:
         def cancel(run: str) -> None:

@@ -20,9 +20,11 @@ from convoy.broker.garbage import Collector
 from convoy.broker.judge_driver import JudgeDriver
 from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
 from convoy.broker.monitoring import Monitor
+from convoy.broker.revocations import Revocations
 from convoy.broker.standing import Standing, dismissal
 from convoy.broker.tasks import Future
 from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.wire import receipts
 from convoy.wire.http import Http, Request, Response
 from convoy.wire.identity import Authority, Certificate, Credentials, Identity
 from convoy.wire.link import Dialer, Handler, Route, Server, listen
@@ -64,6 +66,7 @@ class Service:
         self._authority = Authority.load(config.authority) if config.authority else None
         if self._authority and self._authority.ca != self._credentials.ca:
             raise Refused(f"{config.authority} is not the authority that issued {config.credentials}")
+        self._revocations = Revocations(config.credentials)
         self._route = Route(config.proxy)
         self._loop = asyncio.get_running_loop()
         self._server: Server | None = None
@@ -216,10 +219,17 @@ class Service:
     def disk_state(self) -> tuple[int, bool]:
         return self._disk.free_bytes(), self._disk.trouble is not None
 
+    def sign(self, series: int, saved: bytes) -> receipts.Receipt:
+        return receipts.sign(self._credentials, series, saved)
+
+    def is_genuine(self, receipt: receipts.Receipt) -> bool:
+        return receipts.is_genuine(self._credentials, receipt)
+
     def directory_changed(self, directory: Directory) -> None:
         if self._server is None:
             return
-        self._server.set_revocations(Revocation(r.company, r.name, r.unix_s) for r in directory.revocations)
+        self._revocations.add(Revocation(r.company, r.name, r.unix_s) for r in directory.revocations)
+        self._server.set_revocations(self._revocations.all)
         self._peers.close_unwelcome()
         wanted = {name: site.address for name, site in directory.brokers.items() if name != self._config.name}
         for name, dialer in list(self._dialers.items()):

@@ -8,6 +8,7 @@ from collections import OrderedDict
 
 import msgspec
 
+from convoy.broker import halt
 from convoy.broker.cluster import Cluster
 from convoy.broker.directory import Directory
 from convoy.broker.placement import majority
@@ -33,7 +34,7 @@ def outline(directory: Directory, run: str, lost: bool = False) -> RunStatus:
     status.batch, status.priority, status.submitted_at = batch.id, batch.priority, batch.submitted_at
     if lost:
         status.state = "failed"
-        status.error = "the run was lost with the brokers that an operator wrote off; submit it again"
+        status.error = "the run was lost with its brokers' data, as an operator accepted; submit it again"
     return status
 
 
@@ -58,6 +59,9 @@ class Surveyor:
 
     async def gather(self, runs: list[str], cancel: bool = False, brief: bool = False) -> list[RunStatus]:
         """The runs' statuses, in order, but for any that were deleted meanwhile. `brief` is GetStatus's."""
+        if self._logs.losses:
+            self._final.clear()
+            return [self._halted(run) for run in runs if self._directory.fate(run) == "committed"]
         started_s, brief = self._tasks.now_s, brief and len(runs) > 1
         found = {run: self._final[run] for run in runs if run in self._final}
         doubts: dict[str, RunStatus] = {}
@@ -130,6 +134,12 @@ class Surveyor:
         unready = {name for name in members if name not in self._peers.ready() or name not in latest.answered}
         suspects = latest.waiting_for.get(run, set()) | (unready & self._directory.brokers.keys())
         status.waiting_for = sorted(suspects or silent or members)
+        return status
+
+    def _halted(self, run: str) -> RunStatus:
+        status = outline(self._directory, run)
+        status.waiting_for = sorted(self._logs.members(run) or self._directory.slot(run)[1].members)
+        status.notes = [f"It waits for an operator: {halt.explanation(self._logs)}."]
         return status
 
     def _remember(self, run: str, data: bytes) -> None:

@@ -17,11 +17,13 @@ class Witness:
         self._boot_id = _BOOT_ID.read_bytes()
         self._path = folder / f"{broker}.witness"
 
-    def saw(self, stamp: bytes) -> bool:
+    def stamp(self) -> bytes | None:
+        """The last that was written since the machine started."""
         try:
-            return self._path.read_bytes() == self._boot_id + stamp
+            data = self._path.read_bytes()
         except FileNotFoundError:
-            return False
+            return None
+        return data.removeprefix(self._boot_id) if data.startswith(self._boot_id) else None
 
     def write(self, stamp: bytes) -> None:
         # By name each time, so that a file which was removed or replaced cannot go on proving an old stamp.

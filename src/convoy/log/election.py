@@ -5,10 +5,10 @@ from heapq import nsmallest
 
 from convoy.log.merge import Merge
 from convoy.log.messages import Canvass, Resign, Seek, Trust, Vote
-from convoy.log.model import DIRECTORY, START, Members
-from convoy.log.node import Node
+from convoy.log.model import DIRECTORY, ERA_EPOCHS, START, Members
 from convoy.log.replica import Ballot, Replica
 from convoy.log.replication import HAND_OVER_S, Replication
+from convoy.log.state import LogState
 
 TURN_S = 0.6  # how long each replica leaves to the one before it
 FIRST_RETRY_S = 0.2
@@ -16,31 +16,31 @@ BALLOT_S = 1.0
 LONGEST_RETRY_S = 3.0
 CHORES_A_TICK = 25
 _HOPEFUL_TRIES = 3
-OVERRIDE_EPOCHS = 1 << 24  # an override skips past any epoch that the lost majority may have used
+_LONGEST_STRIDE = 1 << 16
 
 
 class Elections:
     """The candidate's and the voter's side, for all the logs of a broker."""
 
-    def __init__(self, node: Node, merge: Merge, replication: Replication) -> None:
-        self._node = node
+    def __init__(self, state: LogState, merge: Merge, replication: Replication) -> None:
+        self._state = state
         self._merge = merge
         self._replication = replication
         self._due_s: dict[Replica, float] = {}
 
     def review(self, replica: Replica) -> None:
         """Sets or clears the timer, after anything that may have changed who the master is."""
-        node = self._node
+        state = self._state
         if replica.master is not None:
             replica.wanted, replica.tries = False, 0
             if not replica.lead:
                 replica.wished_members = None
         if replica.head.deleted or (replica.resting and not replica.wanted and not replica.lead):
             replica.master = replica.ballot = None
-            node.active.pop(replica.log, None)
+            state.active.pop(replica.log, None)
             self._due_s.pop(replica, None)
             return
-        node.active[replica.log] = replica
+        state.active[replica.log] = replica
         if replica.master is not None:
             replica.ballot = None
             self._due_s.pop(replica, None)
@@ -56,7 +56,7 @@ class Elections:
     def doubt(self, replica: Replica) -> None:
         """Asks the master whether it still is one, since its resignation may have been lost."""
         assert replica.master
-        self._node.outbox.send(replica.master, Seek(replica.log))
+        self._state.outbox.send(replica.master, Seek(replica.log))
         replica.master = None
         self._due_s[replica] = self._turn_at_s(replica) + TURN_S
 
@@ -64,11 +64,11 @@ class Elections:
         """Gives up a dead master. A member that noticed sooner was refused, and should ask again."""
         replica.master = None
         if self._turn(replica):
-            self._node.tell_involved(replica, Seek(replica.log))
+            self._state.tell_involved(replica, Seek(replica.log))
 
     def poll(self) -> None:
         """Begins the elections that are due. Those that only refill a replica must not swamp the rest."""
-        now_s, urgent, chores = self._node.now_s, list[Replica](), list[Replica]()
+        now_s, urgent, chores = self._state.now_s, list[Replica](), list[Replica]()
         for replica, at_s in self._due_s.items():
             if at_s <= now_s:
                 head = replica.head
@@ -93,13 +93,13 @@ class Elections:
     def on_seek(self, peer: str, replica: Replica) -> None:
         ballot, members = replica.ballot, replica.members
         if ballot and ballot.trial and members and peer in members.everyone and peer not in ballot.votes:
-            self._node.outbox.send(peer, Canvass(replica.log, ballot.epoch, True, replica.position, members))
+            self._state.outbox.send(peer, Canvass(replica.log, ballot.epoch, True, replica.position, members))
         self._guide(peer, replica)
 
     def _guide(self, peer: str, replica: Replica) -> None:
         retire = replica.retirement()
         if retire and peer not in retire.members.now:
-            self._node.outbox.send(peer, retire)
+            self._state.outbox.send(peer, retire)
         elif replica.lead:
             self._replication.remind(replica, peer)
         elif replica.head.successors is None:
@@ -115,7 +115,7 @@ class Elections:
             if replica.master is not None:
                 trust = Trust.REFUSED
             elif canvass.position < replica.position and replica.ballot is None:
-                self._due_s[replica] = self._node.now_s
+                self._due_s[replica] = self._state.now_s
             elif trust:
                 self._give_way(peer, replica, canvass)
             self._guide(peer, replica)
@@ -125,15 +125,15 @@ class Elections:
                 self._wait(replica, BALLOT_S)
         head = replica.head
         vote = Vote(replica.log, canvass.epoch, canvass.trial, trust, head.promised, head.involved)
-        self._node.outbox.send(peer, vote)
+        self._state.outbox.send(peer, vote)
 
     def _give_way(self, peer: str, replica: Replica, canvass: Canvass) -> None:
         """Two that passed each other's trials would each vote for itself. So one of them stands back."""
-        ballot, node = replica.ballot, self._node
-        if ballot and ballot.trial and (canvass.position > replica.position or peer < node.name):
+        ballot, state = replica.ballot, self._state
+        if ballot and ballot.trial and (canvass.position > replica.position or peer < state.name):
             replica.ballot = None
         if replica in self._due_s:
-            self._due_s[replica] = max(self._due_s[replica], node.now_s + TURN_S)
+            self._due_s[replica] = max(self._due_s[replica], state.now_s + TURN_S)
 
     def on_vote(self, peer: str, replica: Replica, vote: Vote) -> None:
         ballot = replica.ballot
@@ -149,58 +149,65 @@ class Elections:
     def on_resign(self, peer: str, replica: Replica, resign: Resign) -> None:
         if replica.master == peer and resign.epoch == replica.head.promised:
             replica.master = None
-            if resign.successor == self._node.name:
+            if resign.successor == self._state.name:
                 self._campaign(replica)
             elif resign.successor:
-                replica.yields_until_s = self._node.now_s + HAND_OVER_S
+                replica.yields_until_s = self._state.now_s + HAND_OVER_S
 
     def _campaign(self, replica: Replica) -> None:
-        node, members = self._node, replica.members
+        state, members = self._state, replica.members
         self._wait(replica, FIRST_RETRY_S)
         replica.ballot = None
         if members and self._may_stand(replica, members):
-            epoch = replica.head.promised + 1
-            if node.overridden(members):
-                epoch = max(epoch, OVERRIDE_EPOCHS * len(node.ledger.written_off))
-            elif replica.log != DIRECTORY:
-                node.tell_involved(replica, Seek(replica.log), but=members.everyone)
-            self._canvass(replica, members, epoch, trial=True)
+            if replica.log != DIRECTORY and not state.overridden(members):
+                state.tell_involved(replica, Seek(replica.log), but=members.everyone)
+            self._canvass(replica, members, self._next_epoch(replica, members), trial=True)
         else:
-            node.tell_involved(replica, Seek(replica.log))
+            state.tell_involved(replica, Seek(replica.log))
+
+    def _next_epoch(self, replica: Replica, members: Members) -> int:
+        """The stride changes with every new life, so brokers that have forgotten an epoch do not reuse it.
+
+        A position then names one record, even across a restore of every disk.
+        """
+        state, above = self._state, replica.head.promised
+        if state.ledger.accepted or state.overridden(members):
+            above = max(above, ERA_EPOCHS * state.overrides)
+        return above + 1 + sum(state.ledger.lives.values()) % _LONGEST_STRIDE
 
     def _may_stand(self, replica: Replica, members: Members) -> bool:
-        node, head = self._node, replica.head
+        state, head = self._state, replica.head
         # Until its removal is saved, a broker may have the only log that can win.
-        being_removed = head.members[-1][0] > head.saved and node.name in head.involved
+        being_removed = head.members[-1][0] > head.saved and state.name in head.involved
         # So may one that was to join, once the members who had that log are written off.
-        stands_in = node.overridden(members) and node.name in head.involved and replica.position > START
+        stands_in = state.overridden(members) and state.name in head.involved and replica.position > START
         return (
-            (node.name in members.everyone or being_removed or stands_in)
+            (state.name in members.everyone or being_removed or stands_in)
             and self._merge.recovered(members)
-            and (replica.position >= head.known or node.overridden(members))
-            and node.majority(members, node.present(replica))
+            and (replica.position >= head.known or state.overridden(members))
+            and state.majority(members, state.present(replica))
         )
 
     def _canvass(self, replica: Replica, members: Members, epoch: int, trial: bool) -> None:
-        node = self._node
-        replica.ballot = Ballot(epoch, trial, {node.name: replica.trust(replica.position)})
-        for peer in replica.head.involved if node.overridden(members) else members.everyone:
-            if peer != node.name and peer in node.present(replica):
-                node.outbox.send(peer, Canvass(replica.log, epoch, trial, replica.position, members))
+        state = self._state
+        replica.ballot = Ballot(epoch, trial, {state.name: replica.trust(replica.position)})
+        for peer in replica.head.involved if state.overridden(members) else members.everyone:
+            if peer != state.name and peer in state.present(replica):
+                state.outbox.send(peer, Canvass(replica.log, epoch, trial, replica.position, members))
         self._count(replica, replica.ballot)
 
     def _won(self, replica: Replica, members: Members, votes: dict[str, Trust]) -> bool:
         """Doubts are set aside only when everybody who could hold a better log has said that it does not."""
-        node = self._node
+        state = self._state
 
         def carried(names: tuple[str, ...]) -> bool:
-            trusts = [votes.get(name, Trust.REFUSED) for name in node.survivors(names)]
-            return trusts.count(Trust.SURE) >= node.needed(names) or min(trusts, default=0) >= Trust.UNSURE
+            trusts = [votes.get(name, Trust.REFUSED) for name in state.survivors(names)]
+            return trusts.count(Trust.SURE) >= state.needed(names) or min(trusts, default=0) >= Trust.UNSURE
 
         if all(carried(names) for names in members.sets):
             return True
-        return node.overridden(members) and all(
-            name in votes for name in node.survivors(replica.head.involved)
+        return state.overridden(members) and all(
+            name in votes for name in state.survivors(replica.head.involved)
         )
 
     def _count(self, replica: Replica, ballot: Ballot) -> None:
@@ -219,10 +226,10 @@ class Elections:
     def _wait(self, replica: Replica, least_s: float) -> None:
         wait_s = max(least_s, min(FIRST_RETRY_S * 2 ** min(replica.tries, 8), LONGEST_RETRY_S))
         replica.tries += 1
-        self._due_s[replica] = self._node.now_s + wait_s * (1 + self._node.random.random() / 2)
+        self._due_s[replica] = self._state.now_s + wait_s * (1 + self._state.random.random() / 2)
 
     def _turn_at_s(self, replica: Replica) -> float:
-        return max(self._node.now_s, replica.yields_until_s) + TURN_S * self._turn(replica)
+        return max(self._state.now_s, replica.yields_until_s) + TURN_S * self._turn(replica)
 
     def _turn(self, replica: Replica) -> int:
         """The preferred member goes first. The rest go by a hash, which spreads a dead master's logs.
@@ -230,8 +237,8 @@ class Elections:
         During a change of members, those that stay go before those that come or leave. No two share a turn:
         each may need the other's vote, and they would split it again and again.
         """
-        node, members = self._node, replica.members
-        if members is None or node.name not in members.everyone:
+        state, members = self._state, replica.members
+        if members is None or state.name not in members.everyone:
             return 1
 
         def order(name: str) -> tuple[bool, bool, bytes]:
@@ -239,5 +246,5 @@ class Elections:
             lot = blake2b(f"{replica.log} {name}".encode(), digest_size=8).digest()
             return not stays, name != members.now[0], lot
 
-        own = order(node.name)
-        return sum(name in node.present(replica) and order(name) < own for name in members.everyone)
+        own = order(state.name)
+        return sum(name in state.present(replica) and order(name) < own for name in members.everyone)

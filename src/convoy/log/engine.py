@@ -10,14 +10,16 @@ from convoy.log import follow
 from convoy.log import messages as m
 from convoy.log.confirm import Confirmations
 from convoy.log.election import Elections
+from convoy.log.losses import Losses
 from convoy.log.merge import Merge
 from convoy.log.model import DIRECTORY, Batch, Head, Ledger, Put, Reader, Stored
-from convoy.log.node import Events, Node
 from convoy.log.outbox import Outbox
 from convoy.log.peers import Arrival, Peers
 from convoy.log.repair import Repairs
 from convoy.log.replica import Replica
 from convoy.log.replication import Replication
+from convoy.log.scrub import Scrub
+from convoy.log.state import Events, LogState
 
 TICK_S = 0.05
 LONGEST_TICK_S = 0.15  # time in which we did not listen is not held against a peer
@@ -45,18 +47,25 @@ class Engine:
         random = Random(seed)
         ledger = msgpack.decode(stored.ledger, type=Ledger) if stored.ledger else Ledger()
         peers = Peers(name, random.getrandbits(62) + 1, ledger, send)
-        self._node = node = Node(name, ledger, reader, Outbox(wake), peers, events, random)
-        self._merge = Merge(node, self._adopt)
-        self._repairs = Repairs(node)
-        self._replication = Replication(node, self._repairs)
-        self._elections = Elections(node, self._merge, self._replication)
-        self._confirmations = Confirmations(node)
+        self._state = state = LogState(name, ledger, reader, Outbox(wake), peers, events, random)
+        self._merge = Merge(state, self._adopt)
+        self._repairs = Repairs(state)
+        self._replication = Replication(state, self._repairs)
+        self._elections = Elections(state, self._merge, self._replication)
+        self._confirmations = Confirmations(state)
+        self._losses = Losses(state, self._elections, self._replication)
+        self._scrub = Scrub(state, self._repairs)
+        self._halted = False
         self._ticked_at_s: float | None = None
         self._writing_since_s = 0.0
-        if not stored.current or name not in ledger.lives:
+        self.proven = stored.current and name in ledger.lives  # it started with the disk that it last wrote
+        if not self.proven:
+            ledger.forgetful |= stored.outdated or name not in ledger.lives
+            if stored.outdated:
+                self._merge.note_veteran(name, 0)
             self._merge.begin_life(ledger.lives.get(name, 0))
         # What we read may never have been synced. This write makes sure of it before anything is said.
-        node.outbox.store_ledger(ledger)
+        state.outbox.store_ledger(ledger)
         decoder = msgpack.Decoder(Head)
         shared: dict[Any, Any] = {}  # many logs have the same members, and need only one copy of their names
         for log, data in stored.heads.items():
@@ -64,33 +73,33 @@ class Engine:
             head.involved = shared.setdefault(head.involved, head.involved)
             head.members = shared.setdefault(head.members, head.members)
             if head.deleted:
-                node.deleted[log] = head.involved
+                state.deleted[log] = head.involved
             else:
-                node.replicas[log] = Replica(log, head, reader, node.outbox, readable=head.saved)
-                self._elections.review(node.replicas[log])
+                state.replicas[log] = Replica(log, head, reader, state.outbox, readable=head.saved)
+                self._elections.review(state.replicas[log])
 
     def set_peers(self, names: Iterable[str]) -> None:
         """Names the cluster's brokers. One that is left out but speaks to us is added again."""
-        self._node.peers.set_names(names)
+        self._state.peers.set_names(names)
         self._review_all()
 
     def peer_closed(self, peer: str) -> None:
         """A hint that the peer has died, which shortens the wait for its next heartbeat."""
-        self._node.peers.closed(peer, self._node.now_s)
+        self._state.peers.closed(peer, self._state.now_s)
 
     def peer_arriving(self, peer: str) -> None:
         """Part of a large envelope has come, and the peer's heartbeats wait behind the rest."""
-        self._node.peers.arriving(peer, self._node.now_s)
+        self._state.peers.arriving(peer, self._state.now_s)
 
     def set_full(self, full: bool) -> None:
         """A broker whose disk is nearly full serves the directory only, so that runs can still be deleted."""
-        if full != self._node.peers.full:
-            self._node.peers.full = full
+        if full != self._state.peers.full:
+            self._state.peers.full = full
             self._review_all()
 
     def receive(self, peer: str, envelope: m.Envelope) -> None:
-        node, ledger = self._node, self._node.ledger
-        if node.peers.mute or peer in ledger.written_off or peer == node.name:
+        state, ledger = self._state, self._state.ledger
+        if state.peers.mute or peer in ledger.written_off or peer == state.name:
             return
         if envelope.lives != ledger.lives:
             for name in self._merge.learn(envelope.lives):
@@ -99,82 +108,94 @@ class Engine:
                 return
         if envelope.written_off != ledger.written_off:
             self._write_off(envelope.written_off)
-        arrival = node.peers.heard(peer, envelope, node.now_s)
-        if arrival is Arrival.LATE:
+        if envelope.accepted > ledger.accepted:
+            self._losses.accept(envelope.accepted)
+        arrival = state.peers.heard(peer, envelope, state.now_s)
+        if arrival is Arrival.LATE or envelope.accepted < ledger.accepted:
             return
+        if not envelope.forgetful:
+            self._merge.note_veteran(peer, ledger.lives[peer])
+        for evidence in envelope.losses:
+            state.note_loss(evidence)
         if arrival is not Arrival.NEXT:
             self._doubt(peer, restarted=arrival is Arrival.AFTER_RESTART)
-        roomy = envelope.hears and not (envelope.full or node.peers.full)
-        if (envelope.hears, roomy) != (peer in node.peers.alive, peer in node.peers.roomy):
+        roomy = envelope.hears and not (envelope.full or state.peers.full)
+        if (envelope.hears, roomy) != (peer in state.peers.alive, peer in state.peers.roomy):
             self._review_all()
         for message in envelope.messages:
             self._handle(peer, message)
 
     def tick(self, now_s: float) -> None:
-        node = self._node
+        state = self._state
         if self._ticked_at_s is not None:
-            node.now_s += min(now_s - self._ticked_at_s, LONGEST_TICK_S)
-            node.peers.ticked(now_s - self._ticked_at_s, node.now_s)
+            state.now_s += min(now_s - self._ticked_at_s, LONGEST_TICK_S)
+            state.peers.ticked(now_s - self._ticked_at_s, state.now_s)
         self._ticked_at_s = now_s
-        if node.outbox.writing and node.now_s > self._writing_since_s + HUNG_DISK_S:
-            node.peers.mute = True
-        if node.peers.judge(node.now_s):
+        if state.outbox.writing and state.now_s > self._writing_since_s + HUNG_DISK_S:
+            state.peers.mute = True
+        if state.peers.judge(state.now_s):
             self._review_all()
         self._confirmations.poll()
-        if not node.peers.mute:
-            for part in (self._merge, self._elections, self._replication, self._repairs):
-                part.poll()
-        node.outbox.wake()
+        if not state.peers.mute:
+            self._merge.poll()
+            for part in (self._elections, self._replication, self._repairs, self._losses, self._scrub):
+                if not state.ledger.losses:
+                    part.poll()
+        state.outbox.wake()
 
     def flush(self) -> None:
         """Fires the events that are due, and sends what may be sent."""
-        node = self._node
+        state = self._state
+        if self._halted != bool(state.ledger.losses):
+            self._halted = not self._halted
+            self._review_all()
         for replica in self._replication.drain():
             self._elections.review(replica)
-        while node.notices:
-            node.notices.popleft()()
-        node.peers.post(node.outbox.take_messages(), node.now_s)
+        while state.notices:
+            state.notices.popleft()()
+        state.peers.post(state.outbox.take_messages(), state.now_s)
 
     def take_batch(self) -> Batch | None:
         """All changes since the last batch, unless that is still being written."""
-        batch = self._node.outbox.take_batch()
+        batch = self._state.outbox.take_batch()
         if batch is not None:
-            self._writing_since_s = self._node.now_s
+            self._writing_since_s = self._state.now_s
         return batch
 
     def write_failed(self) -> None:
         """The shell will try the batch again. Until it is written, this broker passes for dead."""
-        self._node.peers.mute = True
-        self._node.outbox.store_ledger(self._node.ledger)  # if the write was the shell's own, a batch is due
+        self._state.peers.mute = True
+        # If the write was the shell's own, a batch is due.
+        self._state.outbox.store_ledger(self._state.ledger)
         self._review_all()
 
     def written(self) -> None:
-        node = self._node
-        batch = node.outbox.written()
+        state = self._state
+        batch = state.outbox.written()
         for change in batch.changes:
-            replica = node.replicas.get(change.log)
+            replica = state.replicas.get(change.log)
             if replica and isinstance(change, Put):
                 replica.wrote(change.record)
         for log in batch.heads:
-            if replica := node.replicas.get(log):
-                node.mark_saved(replica, 0)
+            if replica := state.replicas.get(log):
+                state.mark_saved(replica, 0)
                 if replica.lead:
                     self._replication.advance(replica)
                     self._elections.review(replica)
-        if node.peers.mute:
-            node.peers.mute = False
+        if state.peers.mute:
+            state.peers.mute = False
             self._review_all()
 
     def delete(self, log: str) -> None:
         """Removes a log from this broker for good. Peers that still speak of it are told to do the same."""
-        if log not in self._node.deleted:
-            replica = self._node.replica(log)
+        if log not in self._state.deleted:
+            replica = self._state.replica(log)
             self._replication.step_down(replica)
             replica.head = Head(involved=replica.head.involved, deleted=True)
-            replica.cut(1)
+            replica.give_up(1)
             self._elections.review(replica)
-            del self._node.replicas[log]
-            self._node.deleted[log] = replica.head.involved
+            del self._state.replicas[log]
+            self._state.deleted[log] = replica.head.involved
 
     def _handle(self, peer: str, message: m.Message) -> None:
         match message:
@@ -189,23 +210,27 @@ class Engine:
                 self._confirmations.on_confirmed(peer, message)
             case m.Gone():
                 self.delete(message.log)
-            case _ if message.log in self._node.deleted:
-                self._node.outbox.send(peer, m.Gone(message.log))
-            case _ if self._node.peers.full and message.log != DIRECTORY:
+            case _ if message.log in self._state.deleted:
+                self._state.outbox.send(peer, m.Gone(message.log))
+            case m.Search():
+                self._losses.on_search(peer, message)
+            case m.NotFound():
+                self._losses.on_not_found(peer, message)
+            case _ if self._state.ledger.losses or (self._state.peers.full and message.log != DIRECTORY):
                 pass
             case _:
                 if isinstance(message, m.Append | m.Canvass):
                     if not self._merge.recovered(message.members):
                         return
-                    self._node.replica(message.log).involve(message.members.everyone)
-                if replica := self._node.replicas.get(message.log):
+                    self._state.replica(message.log).involve(message.members.everyone)
+                if replica := self._state.replicas.get(message.log):
                     self._handle_for(peer, replica, message)
                     self._elections.review(replica)
 
     def _handle_for(self, peer: str, replica: Replica, message: m.AboutLog) -> None:
         match message:
             case m.Append():
-                follow.on_append(self._node, self._elections, peer, replica, message)
+                follow.on_append(self._state, self._elections, peer, replica, message)
             case m.Ack():
                 self._elections.promise(replica, message.epoch)
                 self._replication.on_ack(peer, replica, message)
@@ -225,15 +250,15 @@ class Engine:
                 self._repairs.on_mend(replica, message)
 
     def _adopt(self, summary: m.Summary) -> None:
-        if summary.log not in self._node.deleted:
-            follow.adopt(self._elections, self._node.replica(summary.log), summary)
+        if summary.log not in self._state.deleted:
+            follow.adopt(self._elections, self._state.replica(summary.log), summary)
             if summary.deleted:
                 self.delete(summary.log)
 
     def _void(self, name: str) -> None:
         """Nothing that a broker said in an earlier life counts any longer."""
-        for replica in list(self._node.active.values()):
-            if name == self._node.name:
+        for replica in list(self._state.active.values()):
+            if name == self._state.name:
                 self._replication.step_down(replica)
                 replica.ballot = None
             elif replica.master == name:
@@ -245,7 +270,7 @@ class Engine:
             self._elections.review(replica)
 
     def _doubt(self, peer: str, restarted: bool) -> None:
-        for replica in list(self._node.active.values()):
+        for replica in list(self._state.active.values()):
             if replica.master != peer:
                 if restarted:
                     self._replication.remind(replica, peer)
@@ -256,23 +281,23 @@ class Engine:
                 self._elections.doubt(replica)
 
     def _write_off(self, names: Iterable[str]) -> None:
-        ledger = self._node.ledger
+        ledger = self._state.ledger
         written_off = tuple(sorted({*ledger.written_off, *names}))
         if written_off != ledger.written_off:
             ledger.written_off = written_off
-            self._node.outbox.store_ledger(ledger)
+            self._state.outbox.store_ledger(ledger)
             for name in written_off:
                 self._void(name)
             self._review_all()
 
     def _review_all(self) -> None:
-        node = self._node
-        node.peers.judge(node.now_s)
-        for replica in list(node.active.values()):
+        state = self._state
+        state.peers.judge(state.now_s)
+        for replica in list(state.active.values()):
             if replica.lead:
                 self._replication.review(replica)
-            elif replica.master is not None and replica.master not in node.present(replica):
+            elif replica.master is not None and replica.master not in state.present(replica):
                 self._elections.mourn(replica)
             self._elections.review(replica)
             self._elections.hurry(replica)
-        node.outbox.wake()
+        state.outbox.wake()

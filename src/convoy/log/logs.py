@@ -4,9 +4,9 @@ from collections.abc import Callable, Iterable, Sequence
 
 from convoy.errors import Refused, Unavailable
 from convoy.log.engine import Engine
-from convoy.log.model import DIRECTORY, FIRST_USER_KIND, MAX_RECORD_BYTES, Members, Record
-from convoy.log.node import Events
+from convoy.log.model import DIRECTORY, FIRST_USER_KIND, MAX_RECORD_BYTES, Members, Position, Record, era
 from convoy.log.replica import Replica
+from convoy.log.state import Events
 
 __all__ = ["Events", "Logs"]
 
@@ -14,14 +14,16 @@ __all__ = ["Events", "Logs"]
 class Logs(Engine):
     """One broker's share of every log. No call fires an event before it returns."""
 
+    _overrides_heard_of = 0
+
     def create(self, log: str, members: Sequence[str]) -> None:
         """Founds a log, whose first member is its preferred master.
 
         Any broker may repeat this at any time, but always with the same members.
         """
         founders = _checked(members)
-        if log not in self._node.deleted and (self._node.name in founders or log == DIRECTORY):
-            replica = self._node.replica(log)
+        if log not in self._state.deleted and (self._state.name in founders or log == DIRECTORY):
+            replica = self._state.replica(log)
             replica.found(Members(founders))
             self._elections.review(replica)
 
@@ -33,14 +35,14 @@ class Logs(Engine):
             raise Refused(f"{log}: a record of {len(data):,} bytes is over the limit of {MAX_RECORD_BYTES:,}")
         if not self.leads(log):
             return 0
-        replica = self._node.replicas[log]
+        replica = self._state.replicas[log]
         index = self._replication.append(replica, kind, mark, data)
         self._elections.review(replica)
         return index
 
     def read(self, log: str, kind: int, from_mark: int, limit_bytes: int) -> list[Record]:
         """Saved records of a kind, from a mark on: at least one if any, but none past a damaged one."""
-        indexes = self._node.reader.find(log, kind, from_mark, self.saved_index(log))
+        indexes = self._state.reader.find(log, kind, from_mark, self.saved_index(log))
         return self._read(log, indexes, limit_bytes)
 
     def read_from(self, log: str, first_index: int, limit_bytes: int) -> list[Record]:
@@ -49,22 +51,22 @@ class Logs(Engine):
 
     def last(self, log: str, kind: int) -> Record | None:
         """The last saved record of a kind."""
-        found = self._node.reader.find_last(log, kind, self.saved_index(log))
+        found = self._state.reader.find_last(log, kind, self.saved_index(log))
         if found is None:
             return None
         index = found[0]
-        if record := self._repairs.read(self._node.replicas[log], index):
+        if record := self._repairs.read(self._state.replicas[log], index):
             return record
-        raise Unavailable(f"record {index} of {log} is damaged on {self._node.name}, and is being repaired")
+        raise Unavailable(f"record {index} of {log} is damaged on {self._state.name}, and is being repaired")
 
     def last_mark(self, log: str, kind: int) -> int:
         """The mark of the last saved record of a kind, or -1. It reads no record."""
-        found = self._node.reader.find_last(log, kind, self.saved_index(log))
+        found = self._state.reader.find_last(log, kind, self.saved_index(log))
         return found[1] if found else -1
 
     def last_index(self, log: str, kind: int) -> int:
         """The index of the last saved record of a kind, or 0. It reads no record."""
-        found = self._node.reader.find_last(log, kind, self.saved_index(log))
+        found = self._state.reader.find_last(log, kind, self.saved_index(log))
         return found[0] if found else 0
 
     def saved_index(self, log: str) -> int:
@@ -81,7 +83,7 @@ class Logs(Engine):
         return self._held(log) is not None
 
     def names(self) -> list[str]:
-        return [log for log in self._node.replicas if self.holds(log)]
+        return [log for log in self._state.replicas if self.holds(log)]
 
     def leads(self, log: str) -> bool:
         replica = self._held(log)
@@ -103,34 +105,34 @@ class Logs(Engine):
 
     def waiting_for(self, log: str) -> list[str]:
         """The brokers that a log without a working master lacks."""
-        node, replica = self._node, self._node.active.get(log)
+        state, replica = self._state, self._state.active.get(log)
         if replica is None:
             return []
-        present = node.present(replica)
-        if node.name not in present:
-            return [node.name]
+        present = state.present(replica)
+        if state.name not in present:
+            return [state.name]
         if replica.lead and replica.members:
-            counted = {node.name} | {peer for peer, p in replica.lead.progress.items() if p.counts}
-            if not replica.lead.open or node.majority(replica.members, counted & present):
+            counted = {state.name} | {peer for peer, p in replica.lead.progress.items() if p.counts}
+            if not replica.lead.open or state.majority(replica.members, counted & present):
                 return []
         elif replica.master is not None or self._elections.is_hopeful(replica):
             return []
         members = replica.members
-        names = members.everyone if members and not node.overridden(members) else replica.head.involved
-        return sorted(name for name in node.survivors(names) if name not in present)
+        names = members.everyone if members and not state.overridden(members) else replica.head.involved
+        return sorted(name for name in state.survivors(names) if name not in present)
 
     def alive(self) -> set[str]:
         """The brokers that can serve, with this one unless its disk fails."""
-        return set(self._node.peers.alive)
+        return set(self._state.peers.alive)
 
     def is_full(self) -> bool:
-        return self._node.peers.full
+        return self._state.peers.full
 
     def caught_up(self) -> bool:
         """Whether this broker has merged from every peer, and holds again all that it may have lost."""
-        node = self._node
-        merged = self._merge.covers(set(node.peers.names))
-        return merged and not self._repairs.damaged and not any(r.behind for r in node.active.values())
+        state = self._state
+        merged = self._merge.covers(set(state.peers.names))
+        return merged and not self._repairs.damaged and not any(r.behind for r in state.active.values())
 
     def confirm(self, logs: Iterable[str], done: Callable[[set[str]], None]) -> None:
         """Gives `done` the logs of which no other broker had become the master when this was called."""
@@ -139,7 +141,7 @@ class Logs(Engine):
     def hand_over(self, log: str, to: str) -> bool:
         """Resigns in favour of another member, once that has every record. False if it cannot take over."""
         replica = self._held(log)
-        if not (replica and replica.lead and to in self.members(log) and to in self._node.present(replica)):
+        if not (replica and replica.lead and to in self.members(log) and to in self._state.present(replica)):
             return False
         progress = replica.lead.progress.get(to)
         if progress is None or not progress.counts:
@@ -166,8 +168,8 @@ class Logs(Engine):
 
     def at_risk(self, lost: Iterable[str]) -> list[str]:
         """The logs held here that may lose saved records if these brokers are written off."""
-        gone, risks = {*lost, *self._node.ledger.written_off}, []
-        for log, replica in self._node.active.items():
+        gone, risks = {*lost, *self._state.ledger.written_off}, []
+        for log, replica in self._state.active.items():
             members = replica.members or Members(replica.head.involved)
             doubted = replica.behind or not self._merge.recovered(members)
             lost_most = any(2 * len(gone.intersection(names)) > len(names) for names in members.sets)
@@ -178,15 +180,61 @@ class Logs(Engine):
     def override(self, lost: Iterable[str]) -> None:
         """Writes brokers off for good, so that no log waits for them. The other brokers learn it from us."""
         lost = set(lost)
-        if living := sorted(lost & (self._node.peers.alive | {self._node.name})):
+        if living := sorted(lost & (self._state.peers.alive | {self._state.name})):
             raise Refused(f"{living[0]} is alive; only a broker that is gone for good can be written off")
         self._write_off(lost)
 
+    @property
+    def overrides(self) -> int:
+        """How many there have been. What was saved before the last may have been given up."""
+        return self._state.overrides
+
+    def was_overridden(self, log: str) -> bool:
+        """Of a log that this broker leads: whether an operator has accepted that it may lack records."""
+        return era(self._state.replicas[log].head.promised) > 0
+
+    @property
+    def losses(self) -> tuple[str, ...]:
+        """What shows that saved records are gone. While there is any, no log has a master."""
+        return self._state.ledger.losses
+
+    def note_loss(self, evidence: str) -> None:
+        self._state.note_loss(evidence)
+
+    def accept_losses(self) -> None:
+        """An override that writes off no broker. The other brokers learn it from us."""
+        forgotten = max(self._overrides_heard_of - self.overrides, 0)
+        self._losses.accept(self._state.ledger.accepted + forgotten + 1)
+
+    def saved_position(self, log: str) -> Position:
+        """Of the last record that can be read here."""
+        return self._state.replicas[log].position_at(self.saved_index(log))
+
+    def lacks(self, log: str, position: Position) -> bool:
+        """Whether this broker holds the log, but not that record."""
+        replica = self._held(log)
+        return replica is not None and not replica.has(position)
+
+    def is_behind(self, log: str) -> bool:
+        """Whether a record is known to be saved that cannot be read here yet."""
+        replica = self._held(log)
+        return replica is not None and replica.position_at(replica.readable) < replica.head.known
+
+    def was_saved(self, log: str, position: Position, overrides: int) -> None:
+        """Takes proof, from outside the brokers, that a record was saved after so many overrides."""
+        self._overrides_heard_of = max(self._overrides_heard_of, overrides)
+        if overrides >= self.overrides and (replica := self._held(log)):
+            self._losses.was_saved(replica, position)
+
+    def scrub_counts(self) -> tuple[int, int]:
+        """The passes over all records since the start, and the records that are waiting for repair."""
+        return self._scrub.passes, len(self._repairs.damaged)
+
     def written_off(self) -> frozenset[str]:
-        return frozenset(self._node.ledger.written_off)
+        return frozenset(self._state.ledger.written_off)
 
     def _held(self, log: str) -> Replica | None:
-        replica = self._node.replicas.get(log)
+        replica = self._state.replicas.get(log)
         return replica if replica and replica.head.successors is None else None
 
     def _advance(self, replica: Replica) -> None:
@@ -196,7 +244,7 @@ class Logs(Engine):
     def _read(self, log: str, indexes: Iterable[int], limit_bytes: int) -> list[Record]:
         records: list[Record] = []
         for index in indexes:
-            record = self._repairs.read(self._node.replicas[log], index)
+            record = self._repairs.read(self._state.replicas[log], index)
             if record is None or (records and len(record.data) > limit_bytes):
                 break
             if record.kind >= FIRST_USER_KIND:

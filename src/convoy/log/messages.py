@@ -100,6 +100,20 @@ class Mend(AboutLog, frozen=True):
     record: Record
 
 
+class Search(AboutLog, frozen=True):
+    """Asks whether the receiver, too, lacks a record that is known to have been saved."""
+
+    serial: int
+    position: Position
+
+
+class NotFound(AboutLog, frozen=True):
+    """Answers a Search that it does, and names other brokers to ask."""
+
+    serial: int
+    others: list[str]
+
+
 class Ask(_Message, frozen=True):
     """Asks to merge. If `again`, answer only when recovered for one of the `wanted` member sets."""
 
@@ -116,6 +130,7 @@ class Summary(Struct, frozen=True, array_like=True):
     known: Position
     involved: tuple[str, ...]
     members: Members | None
+    length: int = 0
     deleted: bool = False
 
 
@@ -125,6 +140,8 @@ class Answer(_Message, frozen=True):
     lives: dict[str, int]
     recovered_for: list[frozenset[str]]
     summaries: list[Summary]
+    veterans: dict[str, int]
+    remembered: list[frozenset[str]] | None  # from a forgetful sender: the only sets that it has merged for
 
 
 class Confirm(_Message, frozen=True):
@@ -143,7 +160,7 @@ class Confirmed(_Message, frozen=True):
 
 Message = (
     Canvass | Vote | Append | Ack | Resign | Seek | Retire | Gone | Fetch | Mend
-    | Ask | Answer | Confirm | Confirmed
+    | Search | NotFound | Ask | Answer | Confirm | Confirmed
 )  # fmt: skip
 
 
@@ -157,6 +174,9 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     written_off: tuple[str, ...]
     messages: list[Message]
     full: bool = False  # the sender serves the directory only
+    forgetful: bool = False  # these three are as in the sender's ledger
+    losses: tuple[str, ...] = ()
+    accepted: int = 0
 
 
 def payload_bytes(message: Message) -> int:

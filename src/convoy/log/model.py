@@ -16,6 +16,13 @@ Position = tuple[int, int]
 
 START: Position = (0, 0)
 
+ERA_EPOCHS = 1 << 40
+"""Each override begins an era of epochs. Only a master of a later era may undo a saved record."""
+
+
+def era(epoch: int) -> int:
+    return epoch // ERA_EPOCHS
+
 
 class OwnKind(IntEnum):
     """The kinds of record that the log writes for itself."""
@@ -76,6 +83,10 @@ class Ledger(Struct):
     circles: list[frozenset[str]] = []  # this life has merged for every member set inside one of these
     quorums: list[frozenset[str]] = []  # and for exactly these
     written_off: tuple[str, ...] = ()
+    forgetful: bool = False  # its disk was found empty or old, and it has not yet merged for every log
+    veterans: dict[str, int] = {}  # the last life in which each broker is known to have kept what it was sent
+    losses: tuple[str, ...] = ()  # what shows that saved records are gone, in words for an operator
+    accepted: int = 0  # how often an operator has accepted such losses
 
 
 class Put(Struct, frozen=True):
@@ -106,6 +117,7 @@ class Stored(Struct, frozen=True):
     heads: dict[str, bytes] = {}
     ledger: bytes | None = None
     current: bool = False  # a witness proves that nothing was acknowledged which this store lacks
+    outdated: bool = False  # a witness proves that this is not the store that the broker last wrote
 
 
 class Reader(Protocol):

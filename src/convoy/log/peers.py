@@ -136,19 +136,23 @@ class Peers:
 
     def post(self, messages: list[tuple[str, Message]], now_s: float) -> None:
         """Sends the messages in as few envelopes as their size allows, and any heartbeats that are due."""
+        ledger = self._ledger
         by_peer: dict[str, list[Message]] = {}
         for name, message in messages:
             by_peer.setdefault(name, []).append(message)
         for name, peer in self._peers.items():
             hears = not self.mute and now_s < peer.heard_until_s
             due = name in by_peer or now_s >= peer.heartbeat_at_s or (hears, self.full) != peer.told
-            if not due or name in self._ledger.written_off:
+            if not due or name in ledger.written_off:
                 continue
             peer.heartbeat_at_s, peer.told = now_s + HEARTBEAT_S, (hears, self.full)
             for part in _split(by_peer.get(name, [])):
                 peer.sent += 1
-                lives, written_off = self._ledger.lives, self._ledger.written_off
-                self._send(name, Envelope(self._boot, peer.sent, hears, lives, written_off, part, self.full))
+                envelope = Envelope(
+                    self._boot, peer.sent, hears, ledger.lives, ledger.written_off, part,
+                    self.full, ledger.forgetful, ledger.losses, ledger.accepted,
+                )  # fmt: skip
+                self._send(name, envelope)
 
 
 def _split(messages: list[Message]) -> list[list[Message]]:

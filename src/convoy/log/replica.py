@@ -147,6 +147,8 @@ class Replica:
 
     def append(self, record: Record) -> None:
         head = self.head
+        in_order = record.index == head.length + 1 and self.position[0] <= record.epoch <= head.promised
+        require(in_order, self, f"record {record.index} of epoch {record.epoch} is out of order")
         if record.epoch != self.position[0]:
             head.epochs += ((record.epoch, record.index),)
         head.length, head.successors = record.index, None
@@ -170,7 +172,12 @@ class Replica:
             del self.unwritten[record.index]
 
     def cut(self, first_index: int) -> None:
-        """Drops the records from this index on."""
+        """Drops the unsaved records from this index on."""
+        require(first_index > self.head.saved, self, f"saved record {first_index} would be cut off")
+        self.give_up(first_index)
+
+    def give_up(self, first_index: int) -> None:
+        """Drops saved records too: of a log that is deleted, has moved away, or was overridden."""
         head = self.head
         head.length = first_index - 1
         head.saved, self.readable = min(head.saved, head.length), min(self.readable, head.length)
@@ -179,3 +186,9 @@ class Replica:
         head.end, head.rest = (index if index < first_index else 0 for index in (head.end, head.rest))
         self.unwritten = {index: record for index, record in self.unwritten.items() if index < first_index}
         self.outbox.store(self.log, head, Cut(self.log, first_index))
+
+
+def require(holds: bool, replica: Replica, breach: str) -> None:
+    """Checks an invariant, before the change that would break it. Unlike `assert`, it is never left out."""
+    if not holds:
+        raise AssertionError(f"{replica.log}: {breach}; its head is {replica.head}")

@@ -8,9 +8,9 @@ from msgspec import msgpack
 
 from convoy.log.messages import Ack, Append, Resign
 from convoy.log.model import DIRECTORY, Members, OwnKind, Record
-from convoy.log.node import Node
 from convoy.log.repair import Repairs
 from convoy.log.replica import Lead, Progress, Replica
+from convoy.log.state import LogState
 
 PROBE_AGAIN_S = 0.5
 HAND_OVER_S = 1.0
@@ -23,8 +23,8 @@ TOTAL_WINDOW_BYTES = 128 << 20
 class Replication:
     """All the logs that this broker leads. A slow peer is sent a window of bytes; the rest waits on disk."""
 
-    def __init__(self, node: Node, repairs: Repairs) -> None:
-        self._node = node
+    def __init__(self, state: LogState, repairs: Repairs) -> None:
+        self._state = state
         self._repairs = repairs
         self._serial = 0
         self._probe_at_s: dict[tuple[Replica, str], float] = {}
@@ -32,7 +32,7 @@ class Replication:
         self._queued: dict[str, dict[Replica, None]] = {}
 
     def take_over(self, replica: Replica, epoch: int, members: Members) -> None:
-        replica.lead, replica.master = Lead(epoch, replica.head.length + 1), self._node.name
+        replica.lead, replica.master = Lead(epoch, replica.head.length + 1), self._state.name
         self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(members))
 
     def append(self, replica: Replica, kind: int, mark: int, data: bytes) -> int:
@@ -47,25 +47,25 @@ class Replication:
         return index
 
     def step_down(self, replica: Replica, successor: str | None = None) -> None:
-        lead, node = replica.lead, self._node
+        lead, state = replica.lead, self._state
         if lead is None:
             return
         for peer in lead.progress:
             self._release(replica, peer)
         replica.lead = replica.master = replica.wished_members = None
         if successor:
-            replica.yields_until_s = node.now_s + HAND_OVER_S
-        node.tell_involved(replica, Resign(replica.log, lead.epoch, successor))
+            replica.yields_until_s = state.now_s + HAND_OVER_S
+        state.tell_involved(replica, Resign(replica.log, lead.epoch, successor))
         if lead.announced:
-            node.notify(partial(node.events.deposed, replica.log))
+            state.notify(partial(state.events.deposed, replica.log))
 
     def review(self, replica: Replica) -> None:
         """Acts on a change among the peers."""
         assert replica.lead and replica.members
-        if not self._node.majority(replica.members, self._node.present(replica)):
+        if not self._state.majority(replica.members, self._state.present(replica)):
             self.step_down(replica)
             return
-        if replica.lead.successor not in self._node.present(replica):
+        if replica.lead.successor not in self._state.present(replica):
             replica.lead.successor = None
         self._choose_targets(replica, replica.lead)
         self.advance(replica)
@@ -95,27 +95,29 @@ class Replication:
 
     def advance(self, replica: Replica) -> None:
         """Saves what a majority holds, and takes the next step that this allows."""
-        lead, members, node = replica.lead, replica.members, self._node
+        lead, members, state = replica.lead, replica.members, self._state
         assert lead and members
-        held = {peer: p.match for peer, p in lead.progress.items() if p.counts} | {node.name: replica.written}
+        held = {peer: p.match for peer, p in lead.progress.items() if p.counts} | {
+            state.name: replica.written
+        }
         index = min(
-            sorted((held.get(name, 0) for name in names), reverse=True)[node.needed(names) - 1]
+            sorted((held.get(name, 0) for name in names), reverse=True)[state.needed(names) - 1]
             for names in members.sets
         )
         # A record of an earlier epoch could still be overruled, however many hold it, until one of ours is.
-        node.mark_saved(replica, index if index >= lead.opening else 0)
+        state.mark_saved(replica, index if index >= lead.opening else 0)
         if not lead.open and replica.readable >= lead.opening:
             lead.open = True
-            node.notify(partial(self._announce, replica, lead))
+            state.notify(partial(self._announce, replica, lead))
         if lead.open and replica.head.members[-1][0] <= replica.head.saved:
             self._next_step(replica, lead, members, held)
         self._send_all(replica)
 
     def poll(self) -> None:
         """Asks again where an Ack is overdue. Only the question is repeated, so that nothing piles up."""
-        node = self._node
+        state = self._state
         for (replica, peer), at_s in list(self._probe_at_s.items()):
-            if node.now_s >= at_s and peer in node.present(replica):
+            if state.now_s >= at_s and peer in state.present(replica):
                 self._post(replica, peer, [])
 
     def drain(self) -> Iterator[Replica]:
@@ -130,37 +132,37 @@ class Replication:
     def _announce(self, replica: Replica, lead: Lead) -> None:
         if replica.lead is lead:
             lead.announced = True
-            self._node.events.became_master(replica.log, lead.epoch)
+            self._state.events.became_master(replica.log, lead.epoch)
 
     def _next_step(self, replica: Replica, lead: Lead, members: Members, held: dict[str, int]) -> None:
-        node, head = self._node, replica.head
+        state, head = self._state, replica.head
         if lead.retired_for != members and (retire := replica.retirement()):
             lead.retired_for = members
-            node.tell_involved(replica, retire, but=members.now)
+            state.tell_involved(replica, retire, but=members.now)
         wished, replica.wished_members = replica.wished_members, None
         if members.before:
             self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(members.now)))
-        elif node.name not in members.now:
+        elif state.name not in members.now:
             self.step_down(replica, max(members.now, key=lambda name: held.get(name, 0)))
-        elif wished and wished != members.now and node.majority(Members(wished), node.present(replica)):
+        elif wished and wished != members.now and state.majority(Members(wished), state.present(replica)):
             self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(wished, members.now)))
         elif lead.successor and held.get(lead.successor) == head.length:
             self.step_down(replica, lead.successor)
         elif head.end and head.rest < head.length:
-            if all(held.get(name) == head.length for name in node.survivors(members.now)):
+            if all(held.get(name) == head.length for name in state.survivors(members.now)):
                 self.append(replica, OwnKind.REST, 0, b"")
         elif replica.resting and all(p.saved == head.length for p in lead.progress.values()):
             self.step_down(replica)
 
     def _choose_targets(self, replica: Replica, lead: Lead) -> None:
-        node = self._node
+        state = self._state
         assert replica.members
-        targets = node.peers.names if replica.log == DIRECTORY else node.survivors(replica.members.everyone)
+        targets = state.peers.names if replica.log == DIRECTORY else state.survivors(replica.members.everyone)
         for peer in [peer for peer in lead.progress if peer not in targets]:
             self._release(replica, peer)
             del lead.progress[peer]
         for peer in targets:
-            if peer != node.name and peer not in lead.progress:
+            if peer != state.name and peer not in lead.progress:
                 lead.progress[peer] = Progress(next=replica.head.length)
 
     def _send_all(self, replica: Replica) -> None:
@@ -169,7 +171,7 @@ class Replication:
 
     def _send(self, replica: Replica, peer: str, in_turn: bool = False) -> None:
         progress, head = replica.lead and replica.lead.progress.get(peer), replica.head
-        if not progress or progress.awaited or peer not in self._node.present(replica):
+        if not progress or progress.awaited or peer not in self._state.present(replica):
             return
         if progress.next > head.length:
             if not progress.counts or progress.match < head.length or progress.saved < head.saved:
@@ -182,7 +184,7 @@ class Replication:
             if records:
                 self._post(replica, peer, records)
             else:
-                self._probe_at_s[replica, peer] = self._node.now_s + PROBE_AGAIN_S
+                self._probe_at_s[replica, peer] = self._state.now_s + PROBE_AGAIN_S
 
     def _gather(self, replica: Replica, first_index: int) -> list[Record] | None:
         """The next records to send, up to any damaged one. None if the damage cost us the mastership."""
@@ -208,10 +210,10 @@ class Replication:
         progress = lead.progress[peer]
         self._serial += 1
         progress.awaited = progress.awaited or self._serial
-        self._probe_at_s[replica, peer] = self._node.now_s + PROBE_AGAIN_S
+        self._probe_at_s[replica, peer] = self._state.now_s + PROBE_AGAIN_S
         after = replica.position_at(progress.next - 1)
         message = Append(replica.log, lead.epoch, self._serial, members, after, records, replica.head.saved)
-        self._node.outbox.send(peer, message)
+        self._state.outbox.send(peer, message)
 
     def _release(self, replica: Replica, peer: str) -> Progress:
         assert replica.lead
@@ -222,7 +224,7 @@ class Replication:
         return progress
 
     def _has_room(self, peer: str) -> bool:
-        peers = self._node.peers
+        peers = self._state.peers
         if peer not in peers.roomy:
             return True  # only the directory goes to it, and what runs' logs sent before will not be answered
         if self._flight_bytes[peer] >= PEER_WINDOW_BYTES:

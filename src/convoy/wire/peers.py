@@ -6,7 +6,7 @@ from msgspec import Raw, Struct
 
 from convoy.wire.verdicts import Case
 
-State = Literal["up", "starting", "stopping", "disk failed"]
+State = Literal["up", "starting", "stopping", "disk failed", "data lost"]
 
 
 class Part(Struct, tag=True, array_like=True):
@@ -23,13 +23,14 @@ class Beat(Part):
     state: State
     masters: int
     logs: int
-    reach: tuple[int, int]  # the suppliers and the hosts that have a link to it
+    reach: tuple[int, int]  # the suppliers that it hears, and the hosts that have a link to it
     free_bytes: int
     promised_bytes: int  # of that, what the runs that it holds will still write
     counted_batches: int  # how many of the directory's batches that figure includes
     settled_version: int  # the newest list of brokers that all its logs' members agree with
-    lag_s: float = 0.0  # how long its runs' steps wait for it
-    heard_hosts: int = 0  # those with a link that are not silent
+    lag_s: float  # how long its runs' steps wait for it
+    heard_hosts: int  # those with a link that are not silent
+    heard_suppliers: frozenset[str]  # those that it has heard just now
 
 
 class NewRun(Struct, array_like=True):

@@ -8,10 +8,12 @@ from random import Random
 from typing import Protocol
 
 from convoy.log.messages import Fetch, Message, Seek
-from convoy.log.model import DIRECTORY, Head, Ledger, Members, Reader
+from convoy.log.model import DIRECTORY, Head, Ledger, Members, Position, Reader, era
 from convoy.log.outbox import Outbox
 from convoy.log.peers import Peers
-from convoy.log.replica import Replica
+from convoy.log.replica import Replica, require
+
+_MOST_LOSSES = 8  # that are kept in words
 
 
 class Events(Protocol):
@@ -28,8 +30,8 @@ class Events(Protocol):
 
 
 @dataclass(slots=True)
-class Node:
-    """One broker, as the log sees it."""
+class LogState:
+    """All that one broker knows of its logs and its peers."""
 
     name: str
     ledger: Ledger
@@ -51,7 +53,29 @@ class Node:
 
     def present(self, replica: Replica) -> set[str]:
         """The brokers that can serve this log just now."""
+        if self.ledger.losses:
+            return set()
         return self.peers.alive if replica.log == DIRECTORY else self.peers.roomy
+
+    @property
+    def overrides(self) -> int:
+        """How often an operator has given up saved records, or a broker that may have held some."""
+        return self.ledger.accepted + len(self.ledger.written_off)
+
+    def note_loss(self, evidence: str) -> None:
+        ledger = self.ledger
+        if evidence not in ledger.losses and len(ledger.losses) < _MOST_LOSSES:
+            ledger.losses += (evidence,)
+            self.outbox.store_ledger(ledger)
+
+    def note_missing(self, log: str, position: Position) -> None:
+        what = "the directory" if log == DIRECTORY else f"run {log}"
+        self.note_loss(f"record {position[1]:,} of {what} was saved, and the brokers have lost it")
+
+    def check_kept(self, replica: Replica, position: Position) -> None:
+        """Of a record that was once saved, before the last that this replica has saved."""
+        if not replica.has(position) and era(replica.position_at(replica.head.saved)[0]) <= era(position[0]):
+            self.note_missing(replica.log, position)
 
     def notify(self, notice: Callable[[], None]) -> None:
         self.notices.append(notice)
@@ -85,7 +109,11 @@ class Node:
             # Otherwise `saved` reaches the disk with the next record, since a master can always restore it.
             if head.end or replica.log == DIRECTORY or head.saved < head.members[-1][0]:
                 replica.store()
+            require(index <= head.length, replica, f"record {index} is called saved, but is not here")
+            passes_known = replica.position_at(head.saved) < head.known <= replica.position_at(index)
             head.saved = index
+            if passes_known:
+                self.check_kept(replica, head.known)
         readable = min(head.saved, replica.written)
         if readable > replica.readable:
             replica.readable = readable

@@ -1,0 +1,87 @@
+"""Giving hosts receipts for what this broker saves as a master, and checking those that they show."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from typing import Protocol
+
+import msgspec
+
+from convoy.log.logs import Logs
+from convoy.log.model import DIRECTORY, Position
+from convoy.wire.hosting import Message
+from convoy.wire.receipts import Receipt, Receipts, Saved
+
+PERIOD_S = 1.0
+_RUNS = 32  # on a receipt. A disk that is old lacks the newest records, so those are evidence enough.
+
+
+class Notary(Protocol):
+    """Signs and sends receipts, and checks their signatures."""
+
+    @property
+    def to_host(self) -> Callable[[str, Message], None]: ...
+
+    def sign(self, series: int, saved: bytes) -> Receipt: ...
+
+    def is_genuine(self, receipt: Receipt) -> bool: ...
+
+
+class ReceiptBook:
+    """The newest saved positions. A supplier hears of the directory's, and of its own runs' only."""
+
+    def __init__(self, logs: Logs, notary: Notary, hosts: Mapping[str, str], series: int) -> None:
+        """`hosts` stays up to date with those that have a link, and their suppliers."""
+        self._logs = logs
+        self._notary = notary
+        self._hosts = hosts
+        self._series = series
+        self._overrides = logs.overrides
+        self._directory: dict[str, Position] = {}
+        self._runs: defaultdict[str, dict[str, Position]] = defaultdict(dict)  # by supplier, the newest last
+        self._signed: dict[str, Receipt] = {}  # by supplier, while it is up to date
+        self._sent: dict[str, Receipt] = {}  # by host
+
+    def note_run(self, run: str, suppliers: Iterable[str]) -> None:
+        self._drop_overridden()
+        position = self._logs.saved_position(run)
+        for supplier in suppliers:
+            runs = self._runs[supplier]
+            runs.pop(run, None)
+            runs[run] = position
+            if len(runs) > _RUNS:
+                del runs[next(iter(runs))]
+            self._signed.pop(supplier, None)
+
+    def note_directory(self) -> None:
+        self._drop_overridden()
+        self._directory = {DIRECTORY: self._logs.saved_position(DIRECTORY)}
+        self._signed.clear()
+
+    def _drop_overridden(self) -> None:
+        if self._overrides != self._logs.overrides:
+            self._overrides, self._directory = self._logs.overrides, {}
+            self._runs.clear()
+
+    def send(self) -> None:
+        """To each host that has not had its supplier's newest receipt."""
+        sent, self._sent = self._sent, {}
+        for host, supplier in self._hosts.items():
+            if supplier not in self._signed and (positions := self._directory | self._runs[supplier]):
+                saved = msgspec.msgpack.encode(Saved(self._overrides, positions))
+                self._signed[supplier] = self._notary.sign(self._series, saved)
+            if receipt := self._signed.get(supplier):
+                self._sent[host] = receipt
+                if sent.get(host) is not receipt:
+                    self._notary.to_host(host, receipt)
+
+    def check(self, host: str, shown: Receipts) -> None:
+        """A signature is checked only where a receipt has news, since every host shows many at once."""
+        self._sent.pop(host, None)
+        for receipt in shown.kept:
+            with suppress(msgspec.DecodeError):
+                saved = msgspec.msgpack.decode(receipt.saved, type=Saved)
+                news = {log: at for log, at in saved.positions.items() if self._logs.lacks(log, at)}
+                if news and saved.overrides >= self._logs.overrides and self._notary.is_genuine(receipt):
+                    for log, position in news.items():
+                        self._logs.was_saved(log, position, saved.overrides)

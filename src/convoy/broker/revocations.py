@@ -1,0 +1,38 @@
+"""The revocations that a broker has ever enforced, kept beside its credentials.
+
+A data folder that is restored from a backup has forgotten the newer ones. They must hold all the same.
+"""
+
+import logging
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from convoy.errors import Refused
+from convoy.wire.identity import write_secret
+from convoy.wire.server import Revocation
+
+log = logging.getLogger(__name__)
+
+
+class Revocations:
+    """A list that only grows."""
+
+    def __init__(self, credentials: Path) -> None:
+        self._path = credentials / "revoked.json"
+        try:
+            self.all = msgspec.json.decode(self._path.read_bytes(), type=list[Revocation])
+        except FileNotFoundError:
+            self.all = []
+        except msgspec.DecodeError as error:
+            raise Refused(f"{self._path} is damaged ({error}); copy another broker's, or delete it") from None
+
+    def add(self, revocations: Iterable[Revocation]) -> None:
+        merged = list(dict.fromkeys([*self.all, *revocations]))
+        if merged != self.all:
+            self.all = merged
+            try:
+                write_secret(self._path, msgspec.json.encode(merged))
+            except OSError as error:
+                log.warning("cannot note the revocations in %s: %s", self._path, error.strerror)

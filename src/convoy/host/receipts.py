@@ -1,0 +1,39 @@
+"""The brokers' receipts that a host keeps, in memory and over a restart. See `wire.receipts`."""
+
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from convoy.wire.identity import write_secret
+from convoy.wire.receipts import MOST_RECEIPTS, Receipt, Receipts
+
+
+class KeptReceipts:
+    """The newest receipt of each of the latest series."""
+
+    def __init__(self) -> None:
+        self.changed = False
+        self._by_series: dict[int, Receipt] = {}
+
+    def keep(self, receipt: Receipt) -> None:
+        self._by_series.pop(receipt.series, None)
+        self._by_series[receipt.series] = receipt
+        if len(self._by_series) > MOST_RECEIPTS:
+            del self._by_series[next(iter(self._by_series))]
+        self.changed = True
+
+    def all(self) -> Receipts:
+        return Receipts(list(self._by_series.values()))
+
+
+def read(path: Path) -> list[Receipt]:
+    """None from a missing or damaged file: the other hosts have theirs."""
+    with suppress(OSError, msgspec.DecodeError):
+        return msgspec.msgpack.decode(path.read_bytes(), type=Receipts).kept
+    return []
+
+
+def write(path: Path, receipts: Receipts) -> None:
+    with suppress(OSError):
+        write_secret(path, msgspec.msgpack.encode(receipts))

@@ -1,0 +1,107 @@
+"""Noticing that saved records are gone from every broker, which the protocol alone would paper over.
+
+Whoever finds such a loss notes it in its ledger, and every envelope passes it on. No log then elects or
+saves, so no copy is overwritten, until an operator accepts the loss. Merge and follow find some kinds too.
+"""
+
+from dataclasses import dataclass
+
+from convoy.log.election import Elections
+from convoy.log.messages import NotFound, Search
+from convoy.log.model import START, Position
+from convoy.log.replica import Replica
+from convoy.log.replication import Replication
+from convoy.log.state import LogState
+
+SEARCH_AGAIN_S = 1.0
+
+
+@dataclass(slots=True)
+class _Search:
+    position: Position
+    serial: int
+    awaited: set[str]
+    lacking: set[str]
+
+
+class Losses:
+    """Compares what is known to have been saved with what the brokers hold."""
+
+    def __init__(self, state: LogState, elections: Elections, replication: Replication) -> None:
+        self._state = state
+        self._elections = elections
+        self._replication = replication
+        self._searches: dict[str, _Search] = {}
+        self._serial = 0
+        self._search_at_s = 0.0
+
+    def was_saved(self, replica: Replica, position: Position) -> None:
+        """Takes an outsider's word. The log then either comes to hold this record, or is a loss."""
+        if replica.has(position):
+            return
+        if position < replica.position_at(replica.head.saved):
+            self._state.check_kept(replica, position)
+        elif position > replica.head.known:
+            replica.head.known = position
+            replica.store()
+            self._elections.promise(replica, position[0])
+            if position > replica.position:
+                self._replication.step_down(replica)
+            self._elections.review(replica)
+
+    def poll(self) -> None:
+        """Asks for saved records that have kept a log from electing a master."""
+        state = self._state
+        if state.now_s < self._search_at_s:
+            return
+        self._search_at_s = state.now_s + SEARCH_AGAIN_S
+        self._searches.clear()  # old answers say nothing about now
+        for replica in state.active.values():
+            members, known = replica.members, replica.head.known
+            stuck = replica.master is None and replica.tries and replica.position < known
+            if stuck and not (members and state.overridden(members)):
+                self._serial += 1
+                search = self._searches[replica.log] = _Search(known, self._serial, set(), set())
+                self.on_not_found(state.name, self._not_found(replica.log, search.serial))
+
+    def on_search(self, peer: str, search: Search) -> None:
+        replica = self._state.replicas.get(search.log)
+        if replica is None or replica.position < search.position:
+            self._state.outbox.send(peer, self._not_found(search.log, search.serial))
+
+    def _not_found(self, log: str, serial: int) -> NotFound:
+        """It names those who may hold more: the members, and any former member that is still a broker."""
+        state, replica = self._state, self._state.replicas.get(log)
+        if replica is None:
+            return NotFound(log, serial, [])
+        members = replica.head.successors or replica.members
+        others = {*(members.everyone if members else ()), *state.peers.names} & {*replica.head.involved}
+        return NotFound(log, serial, sorted(others))
+
+    def on_not_found(self, peer: str, answer: NotFound) -> None:
+        state, search = self._state, self._searches.get(answer.log)
+        if search is None or search.serial != answer.serial:
+            return
+        search.lacking.add(peer)
+        search.awaited.discard(peer)
+        for name in state.survivors(tuple(answer.others)):
+            if name not in search.lacking | search.awaited:
+                search.awaited.add(name)
+                state.outbox.send(name, Search(answer.log, search.serial, search.position))
+        if not search.awaited:
+            state.note_missing(answer.log, search.position)
+
+    def accept(self, accepted: int) -> None:
+        """Lets every log go on from the best copy that is left, in a new era."""
+        state = self._state
+        state.ledger.accepted, state.ledger.losses = accepted, ()
+        state.outbox.store_ledger(state.ledger)
+        state.outbox.drop_messages()
+        self._searches.clear()
+        for replica in list(state.active.values()):
+            self._replication.step_down(replica)
+            replica.master = replica.ballot = None
+            if replica.head.known > START and replica.head.successors is None:
+                replica.head.known = START
+                replica.store()
+            self._elections.review(replica)

@@ -1,0 +1,53 @@
+"""Receipts: a broker's signed word that records were saved, which hosts keep and show whenever they dial.
+
+Brokers that are all restored from a backup agree with each other. Only an outsider can tell them what they
+have lost. A host cannot forge a receipt, so it cannot halt the cluster with one.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from convoy.errors import Denied
+from convoy.wire.hosting import Message
+from convoy.wire.identity import Certificate, Credentials
+
+MOST_RECEIPTS = 32
+_PURPOSE = b"convoy receipt\n"
+_Small = Annotated[bytes, Meta(max_length=4096)]
+
+
+class Saved(Struct, array_like=True):
+    """What a receipt says: the epoch and index of a saved record of each of a few logs."""
+
+    overrides: int  # a later override voids it
+    positions: dict[str, tuple[int, int]]
+
+
+class Receipt(Message):
+    """Broker to host. It replaces the last of its `series`, which is one start of one broker."""
+
+    series: Annotated[int, Meta(ge=0)]
+    saved: _Small  # an encoded Saved
+    certificate: _Small
+    signature: _Small
+
+
+class Receipts(Message):
+    """Host to broker: first on every connection."""
+
+    kept: Annotated[list[Receipt], Meta(max_length=MOST_RECEIPTS)]
+
+
+def sign(credentials: Credentials, series: int, saved: bytes) -> Receipt:
+    return Receipt(series, saved, credentials.certificate.der, credentials.sign(_PURPOSE + saved))
+
+
+def is_genuine(credentials: Credentials, receipt: Receipt) -> bool:
+    """Whether a broker of the cluster of these credentials signed it."""
+    try:
+        signer = Certificate(receipt.certificate, credentials.ca)
+        signer.check_proof(receipt.signature, _PURPOSE + receipt.saved)
+    except Denied:
+        return False
+    return signer.identity.role == "broker"
