@@ -93,7 +93,7 @@ def test_a_troubled_replica_does_not_depose_the_master(disturb):
     cluster.network.heal()
     cluster.brokers["c"].process.resume()
     cluster.clock.run(5)
-    assert cluster.checker.truth[log].masters == {1: "a"}
+    assert cluster.elections(log) == {1: "a"}
     cluster.save(log)
     cluster.expect_everything(log, "abc")
 
@@ -107,7 +107,7 @@ def test_a_pause_of_the_whole_machine_deposes_nobody():
         broker.process.resume()
         cluster.clock.run(0.2)
     cluster.clock.run(5)
-    assert cluster.checker.truth[log].masters == {1: "a"}
+    assert cluster.elections(log) == {1: "a"}
 
 
 @pytest.mark.parametrize("sides", [("a", "bc"), ("bc", "a")], ids=["mute", "deaf"])

@@ -39,14 +39,14 @@ def test_a_calm_cluster_notices_a_death_within_a_second(cluster):
 def test_a_master_that_grows_ever_busier_is_not_deposed_but_its_death_is_still_noticed(cluster):
     for duration_s in (0.55, 0.8, 1.3, 2.0, 2.7, 2.7, 2.7):
         stall(cluster, "a", duration_s)
-    assert cluster.checker.truth[LOG].masters == {1: "a"}
+    assert cluster.elections(LOG) == {1: "a"}
     assert noticing_s(cluster, "a") < 3.1
 
 
 def test_a_broker_that_has_itself_been_late_gives_the_others_longer(cluster):
     stall(cluster, "bc", 0.6)
     stall(cluster, "a", 1.0)
-    assert cluster.checker.truth[LOG].masters == {1: "a"}
+    assert cluster.elections(LOG) == {1: "a"}
 
 
 @pytest.mark.parametrize(("stall_s", "calm_s"), [(2.5, 100), (10, 1)], ids=["old load", "an outage"])
@@ -93,7 +93,7 @@ def test_a_death_during_a_change_of_members_takes_one_election(seed):
     cluster.wait(lambda: cluster["b"].changing(LOG) and cluster["c"].changing(LOG), "the change")
     cluster.kill("a")
     cluster.master(LOG, among="bcd")
-    assert list(cluster.checker.truth[LOG].masters.items())[:2] == [(1, "a"), (2, "b")]
+    assert list(cluster.elections(LOG).items())[:2] == [(1, "a"), (2, "b")]
 
 
 def test_two_members_that_stand_at_once_do_not_split_the_vote(cluster, monkeypatch):
@@ -101,7 +101,7 @@ def test_two_members_that_stand_at_once_do_not_split_the_vote(cluster, monkeypat
     cluster.network.delay_s = 0.1
     cluster.kill("a", closing=True)
     cluster.master(LOG, among="bc")
-    assert list(cluster.checker.truth[LOG].masters) == [1, 2]
+    assert list(cluster.elections(LOG)) == [1, 2]
 
 
 def test_a_peer_is_alive_while_a_large_envelope_of_its_arrives(cluster):

@@ -34,11 +34,24 @@ class Checker:
         self.truth = defaultdict(Truth)
         self.disks = disks
         self.least_copies = least_copies
+        self.suspended = False
+
+    def suspend(self):
+        """While the log's promise does not hold."""
+        self.suspended = True
+
+    def resume(self):
+        """From now on the brokers must agree again, though not with what they showed before."""
+        self.suspended = False
+        for log, truth in self.truth.items():
+            self.truth[log] = Truth(written=truth.written)
 
     def appended(self, log, epoch, index, data):
         self.truth[log].written[epoch, index] = data
 
     def became_master(self, broker, log, epoch):
+        if self.suspended:
+            return
         truth = self.truth[log]
         require(epoch not in truth.masters, f"{log} has had two masters in epoch {epoch}")
         if epoch > truth.epoch:
@@ -50,6 +63,8 @@ class Checker:
 
     def saved(self, broker, log, first_index) -> int:
         """Compares what a broker shows as saved with what all others have shown. Returns where to go on."""
+        if self.suspended:
+            return 1
         truth, index = self.truth[log], first_index
         truth.saved = max(truth.saved, broker.logs.saved_index(log))
         for record in broker.logs.read_from(log, first_index, EVERYTHING_BYTES):

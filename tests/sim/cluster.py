@@ -3,6 +3,7 @@
 from itertools import count
 from random import Random
 
+from convoy.log.election import LONGEST_STRIDE
 from convoy.wire.records import Kind
 from sim.broker import SimBroker
 from sim.checker import Checker, require
@@ -99,6 +100,12 @@ class Cluster:
 
     def leaders(self, log):
         return [name for name in self.running() if self[name].leads(log)]
+
+    def elections(self, log):
+        """Each master by the number of its ballot, while no broker has begun a new life."""
+        masters = self.checker.truth[log].masters
+        stride = 1 + sum(self[self.running()[0]]._state.ledger.lives.values()) % LONGEST_STRIDE
+        return {epoch / stride: name for epoch, name in masters.items()}
 
     def append(self, name, log, kind=Kind.ROWS, size_bytes=0) -> int:
         mark = next(self._serial)

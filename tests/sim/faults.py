@@ -19,6 +19,7 @@ class Faults:
         self.lost = None  # a broker that is gone for good
         self.old_disks = defaultdict(lambda: [Image()])
         self.faulty = True
+        self.ruined = False  # more disks are lost than the log can bear
 
     def note(self, text):
         if self.trace:
@@ -30,7 +31,7 @@ class Faults:
             self.cluster.checker.saved(broker, log, 1)
 
     def discharge(self, broker):
-        require(not broker.logs.losses, f"{broker.name} halted for no loss: {broker.logs.losses}")
+        require(self.ruined or not broker.logs.losses, f"{broker.name} halted in vain: {broker.logs.losses}")
         if broker.logs.caught_up() and not broker.writing and not broker.disk.damaged():
             self.wounded.discard(broker.name)
             if self.faulty and self.random.random() < 0.2:

@@ -69,6 +69,7 @@ class Monitor(Collector):
     def collect(self) -> Iterator[Metric]:
         cluster = self._broker.cluster
         beat = cluster.peers.beats[cluster.name]
+        scrubs, damaged = cluster.logs.scrub_counts()
         up = {name: name in cluster.peers.beats for name in cluster.directory.brokers}
         yield _labelled("runs", "Runs that this broker leads", "state", self._states)
         yield _labelled("stalled_runs", "Of those, how many wait for whom", "waiting_for", self._stalled)
@@ -77,6 +78,8 @@ class Monitor(Collector):
             ("steps_per_second", "Steps saved lately by the runs that it leads", self._steps_per_s),
             ("caught_up", "1 if it holds all that it should", beat.state == "up"),
             ("disk_failed", "1 if its disk takes no writes", beat.state == "disk failed"),
+            ("data_lost", "1 if the brokers have halted for missing data", beat.state == "data lost"),
+            ("damaged_records", "Records that wait for repair from a peer", damaged),
             ("disk_free_bytes", "Room for more results", beat.free_bytes),
             ("disk_promised_bytes", "What unended runs may still write", beat.promised_bytes),
             ("logs", "Runs that it holds a replica of", beat.logs),
@@ -84,6 +87,7 @@ class Monitor(Collector):
             yield GaugeMetricFamily(f"convoy_{name}", text, value=value)
         yield CounterMetricFamily("convoy_loop_late_seconds", "How late its ticks came", value=self.late_s)
         yield CounterMetricFamily("convoy_internal_errors", "Bugs that it met and logged", value=self.errors)
+        yield CounterMetricFamily("convoy_scrubs", "Passes over all its stored records", value=scrubs)
         hosts = cluster.masters.hosts.status()
         for family, table in ((GaugeMetricFamily, _HOST_GAUGES), (CounterMetricFamily, _HOST_COUNTERS)):
             for field, (name, text) in table.items():

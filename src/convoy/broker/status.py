@@ -55,12 +55,15 @@ class Surveyor:
         self._logs = cluster.logs
         self._peers = cluster.peers
         self._tasks = cluster.tasks
+        self._overrides = cluster.logs.overrides
         self._final: OrderedDict[str, bytes] = OrderedDict()  # spares the disks while a night is polled
 
     async def gather(self, runs: list[str], cancel: bool = False, brief: bool = False) -> list[RunStatus]:
         """The runs' statuses, in order, but for any that were deleted meanwhile. `brief` is GetStatus's."""
-        if self._logs.losses:
+        if self._overrides != self._logs.overrides:  # one may have undone an end
+            self._overrides = self._logs.overrides
             self._final.clear()
+        if self._logs.losses:
             return [self._halted(run) for run in runs if self._directory.fate(run) == "committed"]
         started_s, brief = self._tasks.now_s, brief and len(runs) > 1
         found = {run: self._final[run] for run in runs if run in self._final}

@@ -16,7 +16,7 @@ BALLOT_S = 1.0
 LONGEST_RETRY_S = 3.0
 CHORES_A_TICK = 25
 _HOPEFUL_TRIES = 3
-_LONGEST_STRIDE = 1 << 16
+LONGEST_STRIDE = 1 << 16
 
 
 class Elections:
@@ -173,7 +173,7 @@ class Elections:
         state, above = self._state, replica.head.promised
         if state.ledger.accepted or state.overridden(members):
             above = max(above, ERA_EPOCHS * state.overrides)
-        return above + 1 + sum(state.ledger.lives.values()) % _LONGEST_STRIDE
+        return above + 1 + sum(state.ledger.lives.values()) % LONGEST_STRIDE
 
     def _may_stand(self, replica: Replica, members: Members) -> bool:
         state, head = self._state, replica.head

@@ -1,0 +1,88 @@
+"""One seed in which more disks are emptied or rolled back than the log can bear.
+
+The brokers must halt unless they still hold every saved record. After an override they must go on, and agree.
+`python -m sim.disaster` runs many.
+"""
+
+import sys
+
+from sim import seeds
+from sim.checker import require
+from sim.disk import Image
+from sim.story import Story
+
+NOTICING_S = 15.0
+
+
+class Disaster(Story):
+    def run(self):
+        self.suffer()
+        self.check_progress()
+        receipts = self.lose_disks()
+        self.clock.run(self.random.choice([0.0, 0.5, 5.0]))  # hosts may dial before or after the elections
+        for _ in range(2):
+            self.show(receipts)
+            self.clock.run(NOTICING_S / 2)
+        self.halted = any(self.cluster[name].losses for name in self.cluster.running())
+        self.override() if self.halted else self.check_kept(receipts)
+        self.clock.run(NOTICING_S)
+        self.show(receipts)
+        self.cluster.checker.resume()
+        self.ruined = False
+        self.check_progress()
+        self.check_quiet()
+        return self
+
+    def save_everywhere(self):
+        for _ in range(self.random.randint(1, 4)):
+            for log in self.logs():
+                for name in self.cluster.leaders(log):
+                    self.write(name, log)
+            self.clock.run(1.5)
+
+    def lose_disks(self):
+        """Returns what hosts would have been told."""
+        cluster, random, names = self.cluster, self.random, self.cluster.running()
+        backups = {name: cluster.copy_disk(name) for name in names}
+        lagging = random.sample(names, random.randint(0, 1))
+        cluster.kill(lagging)
+        self.save_everywhere()
+        receipts = [
+            (log, max(cluster[name].saved_position(log) for name in holders), cluster[holders[0]].overrides)
+            for log in self.logs()
+            if (holders := [name for name in cluster.running() if cluster[name].holds(log)])
+        ]
+        self.ruined = True
+        cluster.checker.suspend()
+        victims = random.sample(names, random.randint(2, len(names)))
+        (cluster.cut_power if random.random() < 0.5 else cluster.kill)(victims)
+        for name in victims:
+            # Somebody must remember a write-off, as the hosts do.
+            emptied = random.random() < 0.5 and not self.lost
+            self.note(f"{name} gets {'an empty' if emptied else 'an old'} disk")
+            self.brokers[name].disk.swap(Image() if emptied else backups[name])
+        cluster.start(sorted({*lagging, *victims}))
+        return receipts
+
+    def show(self, receipts):
+        for name in self.cluster.running():
+            for receipt in receipts:
+                self.cluster[name].was_saved(*receipt)
+
+    def check_kept(self, receipts):
+        for log, position, _ in receipts:
+            for name in self.holders(log):
+                kept = self.cluster[name].holds(log) and not self.cluster[name].lacks(log, position)
+                require(kept, f"{name} goes on without {position} of {log}")
+
+    def override(self):
+        cluster = self.cluster
+        self.note(f"halted: {cluster[cluster.running()[0]].losses}")
+        self.clock.run(2.0)
+        require(all(cluster[name].losses for name in cluster.running()), "not every broker has halted")
+        require(not any(map(cluster.leaders, self.logs())), "a log has a master while the brokers are halted")
+        cluster[self.random.choice(cluster.running())].accept_losses()
+
+
+if __name__ == "__main__":
+    sys.exit(seeds.main(Disaster))
