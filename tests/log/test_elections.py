@@ -126,11 +126,11 @@ def test_a_master_without_a_majority_steps_down_and_names_whom_it_lacks(sides):
 def test_a_master_tells_even_peers_that_seem_dead_that_it_has_resigned():
     """One of them may be about to get an earlier Append, and would then trust this master for ever."""
     cluster, (log,) = with_logs(1)
-    told = []
+    told, epoch = [], cluster.users["a"].epochs[log]
     cluster.brokers["a"].lets_out = lambda peer, message: told.append((peer, message)) is None
     cluster.isolate("a")
     cluster.clock.run(3)
-    assert [peer for peer, message in told if message == Resign(log, 1, None)] == ["b", "c"]
+    assert [peer for peer, message in told if message == Resign(log, epoch, None)] == ["b", "c"]
 
 
 def test_a_woken_master_is_neither_confirmed_nor_able_to_save():

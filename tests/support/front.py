@@ -25,6 +25,7 @@ from convoy.wire import blocks
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
 from convoy.wire.peers import PeerMessage
+from convoy.wire.receipts import Receipt
 from convoy.wire.status import ENDED
 from convoy.wire.stepping import FromHost, ToHost
 
@@ -110,6 +111,12 @@ class Machine(SimBroker):
 
     def directory_changed(self, directory):
         pass
+
+    def sign(self, series, saved):
+        return Receipt(series, saved, b"", b"genuine")
+
+    def is_genuine(self, receipt):
+        return receipt.signature == b"genuine"
 
     def disk_state(self):
         return self.free_bytes, self.disk.full or self.disk.nearly_full

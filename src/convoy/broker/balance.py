@@ -234,7 +234,9 @@ class Balancer:
         """The members that a log should have, unless it has them and no change is under way."""
         cluster = self._cluster
         members = cluster.logs.members(name)
-        machines = {broker: machine for broker, machine in cluster.machines().items() if broker not in self._lost}
+        machines = {
+            broker: machine for broker, machine in cluster.machines().items() if broker not in self._lost
+        }
         if not members or name in self._moves:
             return None
         count = min(cluster.replicas, len(machines))

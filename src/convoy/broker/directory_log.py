@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from convoy.broker import halt
 from convoy.broker.directory import AnyEntry, Directory, Effect
 from convoy.broker.peers import Peers
 from convoy.broker.placement import majority
@@ -54,7 +55,7 @@ class DirectoryLog:
 
     def follow(self) -> None:
         """Apply the entries that have been saved since the last call."""
-        if self._logs.written_off() and self._is_rewritten():
+        if self._logs.overrides and self._is_rewritten():
             log.warning("an override has undone entries of the directory; reading it again")
             self._directory.clear()
         effects, before = [], self._directory.version
@@ -90,6 +91,8 @@ class DirectoryLog:
             raise Unavailable("its disk takes no writes")
         started_s = self._tasks.now_s
         while (left_s := started_s + timeout_s - self._tasks.now_s) > 0:
+            if self._logs.losses:
+                raise Unavailable(halt.explanation(self._logs))
             master = self._logs.master(DIRECTORY)
             version = (
                 await self._peers.ask(master, question, int, min(left_s, 2 * _TRY_S)) if master else None

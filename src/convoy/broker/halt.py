@@ -1,6 +1,6 @@
 """What users are told while the brokers have lost saved data, and the wait that keeps them from old data."""
 
-from convoy.broker.cluster import Cluster
+from convoy.broker.tasks import Tasks
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY
 
@@ -32,12 +32,13 @@ def statement(logs: Logs) -> str:
 class Probation:
     """After a start with a disk that may be old, answers wait until the hosts could have said that it is."""
 
-    def __init__(self, cluster: Cluster) -> None:
-        self._cluster = cluster
-        doubtful = not cluster.logs.proven and cluster.logs.saved_index(DIRECTORY) > 0
-        self._dialled_s = cluster.tasks.now_s + DIALLING_S if doubtful else -_SEARCHING_S
+    def __init__(self, logs: Logs, tasks: Tasks) -> None:
+        self._logs = logs
+        self._tasks = tasks
+        doubtful = not logs.proven and logs.saved_index(DIRECTORY) > 0
+        self._dialled_s = tasks.now_s + DIALLING_S if doubtful else -_SEARCHING_S
 
     async def over(self) -> None:
-        logs, tasks = self._cluster.logs, self._cluster.tasks
+        logs, tasks = self._logs, self._tasks
         while not logs.losses and tasks.now_s < self._dialled_s + _SEARCHING_S * logs.is_behind(DIRECTORY):
             await tasks.sleep(_POLL_S)

@@ -6,6 +6,7 @@ import re
 from collections.abc import Callable
 
 from convoy.broker import directory as entries
+from convoy.broker import halt
 from convoy.broker.cluster import Cluster
 from convoy.broker.config import check_site
 from convoy.broker.directory import Site
@@ -21,6 +22,7 @@ log = logging.getLogger(__name__)
 
 _ENROLLING_S = 3.5  # a handshake has only a little longer
 _MAX_USES = 10_000
+_UNCHANGED = "Nothing was changed. To go ahead, repeat with --accept-loss."
 
 
 class Office:
@@ -106,7 +108,7 @@ class Office:
         """Changes nothing itself, but gives the action that does."""
         cluster, lost = self._cluster, sorted(set(request.lost))
         if not lost:
-            raise Refused("name the brokers that are gone for good")
+            return self._accept_losses(request.accept_loss)
         if cluster.logs.written_off().issuperset(lost):
             return lambda: f"{listed(lost)}: written off"
         for name in lost:
@@ -126,7 +128,7 @@ class Office:
             at_risk.update(names)
         statement = self._statement(lost, at_risk)
         if not request.accept_loss:
-            return lambda: f"{statement}\nNothing was changed. To go ahead, repeat with --accept-loss."
+            return lambda: f"{statement}\n{_UNCHANGED}"
 
         def write_off() -> str:
             cluster.logs.override(lost)
@@ -134,6 +136,21 @@ class Office:
             return f"{statement}\nDone. Never start {listed(lost)} again; add new brokers instead."
 
         return write_off
+
+    def _accept_losses(self, accept: bool) -> Callable[[], str]:
+        logs = self._cluster.logs
+        if not logs.losses:
+            raise Refused("the brokers know of no missing data; name those that are gone for good")
+        statement = halt.statement(logs)
+        if not accept:
+            return lambda: f"{statement}\n{_UNCHANGED}"
+
+        def go_on() -> str:
+            log.warning("the loss of saved data was accepted", extra={"losses": logs.losses})
+            logs.accept_losses()
+            return f"{statement}\nDone."
+
+        return go_on
 
     def _statement(self, lost: list[str], at_risk: set[str]) -> str:
         directory, who = self._directory, listed(lost)

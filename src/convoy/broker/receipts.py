@@ -7,12 +7,14 @@ from typing import Protocol
 
 import msgspec
 
+from convoy.errors import Denied
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, Position
 from convoy.wire.hosting import Message
+from convoy.wire.identity import Certificate, Credentials
 from convoy.wire.receipts import Receipt, Receipts, Saved
 
-PERIOD_S = 1.0
+_PURPOSE = b"convoy receipt\n"
 _RUNS = 32  # on a receipt. A disk that is old lacks the newest records, so those are evidence enough.
 
 
@@ -85,3 +87,17 @@ class ReceiptBook:
                 if news and saved.overrides >= self._logs.overrides and self._notary.is_genuine(receipt):
                     for log, position in news.items():
                         self._logs.was_saved(log, position, saved.overrides)
+
+
+def sign(credentials: Credentials, series: int, saved: bytes) -> Receipt:
+    return Receipt(series, saved, credentials.certificate.der, credentials.sign(_PURPOSE + saved))
+
+
+def is_genuine(credentials: Credentials, receipt: Receipt) -> bool:
+    """Whether a broker of the cluster of these credentials signed it."""
+    try:
+        signer = Certificate(receipt.certificate, credentials.ca)
+        signer.check_proof(receipt.signature, _PURPOSE + receipt.saved)
+    except Denied:
+        return False
+    return signer.identity.role == "broker"

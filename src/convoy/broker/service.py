@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from convoy.broker import receipts
 from convoy.broker.config import BrokerConfig
 from convoy.broker.core import TICK_S, Broker
 from convoy.broker.directory import Directory
@@ -24,10 +25,10 @@ from convoy.broker.revocations import Revocations
 from convoy.broker.standing import Standing, dismissal
 from convoy.broker.tasks import Future
 from convoy.errors import ConvoyError, Refused, Unavailable
-from convoy.wire import receipts
 from convoy.wire.http import Http, Request, Response
 from convoy.wire.identity import Authority, Certificate, Credentials, Identity
 from convoy.wire.link import Dialer, Handler, Route, Server, listen
+from convoy.wire.receipts import Receipt
 from convoy.wire.requests import AnyRequest, Reply
 from convoy.wire.server import Applicant, Revocation
 
@@ -219,10 +220,10 @@ class Service:
     def disk_state(self) -> tuple[int, bool]:
         return self._disk.free_bytes(), self._disk.trouble is not None
 
-    def sign(self, series: int, saved: bytes) -> receipts.Receipt:
+    def sign(self, series: int, saved: bytes) -> Receipt:
         return receipts.sign(self._credentials, series, saved)
 
-    def is_genuine(self, receipt: receipts.Receipt) -> bool:
+    def is_genuine(self, receipt: Receipt) -> bool:
         return receipts.is_genuine(self._credentials, receipt)
 
     def directory_changed(self, directory: Directory) -> None:

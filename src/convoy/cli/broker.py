@@ -73,7 +73,9 @@ def list_brokers(profile: Profile = None, json: Json = False) -> None:
     """Show each broker, and what it leads and holds."""
     reply = _brokers(profile)
     brokers = reply.brokers
-    if reply.stale:
+    if any(broker.state == "data lost" for broker in brokers):
+        complain("The brokers have halted, as saved data may be missing; see `convoy broker override`.")
+    elif reply.stale:
         complain("The broker that answered has no majority, so its list may be old.")
     if json:
         print_json({"brokers": brokers})
@@ -135,14 +137,16 @@ def replace(
 
 @app.command()
 def override(
-    lost: Annotated[list[str], typer.Argument(metavar="NAME...", help="Brokers that are gone for good.")],
+    lost: Annotated[
+        list[str] | None, typer.Argument(metavar="[NAME...]", help="Brokers that are gone for good.")
+    ] = None,
     accept_loss: Annotated[
         bool, typer.Option("--accept-loss", help="Go ahead, and not only say what may be lost.")
     ] = False,
     profile: Profile = None,
 ) -> None:
-    """End a stall by writing off lost brokers. Saved steps may be lost."""
-    _order(profile, rq.Override(lost, accept_loss))
+    """Write off lost brokers or, with no name, go on without missing data. Saved steps may be lost."""
+    _order(profile, rq.Override(lost or [], accept_loss))
 
 
 @app.command()

@@ -288,6 +288,10 @@ class Engine:
             self._state.outbox.store_ledger(ledger)
             for name in written_off:
                 self._void(name)
+            # The new era must begin now, or it would excuse a later loss.
+            for replica in list(self._state.active.values()):
+                if replica.members and self._state.overridden(replica.members):
+                    self._replication.step_down(replica)
             self._review_all()
 
     def _review_all(self) -> None:

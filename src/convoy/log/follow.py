@@ -67,6 +67,6 @@ def adopt(elections: Elections, replica: Replica, summary: Summary) -> None:
         head.floor, head.successors = summary.floor, None
         replica.store()
     if summary.known > replica.known:
-        head.known, head.successors = summary.known, None
+        head.known, head.waived, head.successors = summary.known, summary.waived, None
         replica.store()
     elections.review(replica)

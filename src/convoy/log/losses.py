@@ -22,6 +22,7 @@ class _Search:
     serial: int
     awaited: set[str]
     lacking: set[str]
+    best: Position = START
 
 
 class Losses:
@@ -42,7 +43,7 @@ class Losses:
         if position < replica.position_at(replica.head.saved):
             self._state.check_kept(replica, position)
         elif position > replica.head.known:
-            replica.head.known = position
+            replica.head.known, replica.head.waived = position, False
             replica.store()
             self._elections.promise(replica, position[0])
             if position > replica.position:
@@ -73,10 +74,10 @@ class Losses:
         """It names those who may hold more: the members, and any former member that is still a broker."""
         state, replica = self._state, self._state.replicas.get(log)
         if replica is None:
-            return NotFound(log, serial, [])
+            return NotFound(log, serial, START, [])
         members = replica.head.successors or replica.members
         others = {*(members.everyone if members else ()), *state.peers.names} & {*replica.head.involved}
-        return NotFound(log, serial, sorted(others))
+        return NotFound(log, serial, replica.position_at(replica.head.saved), sorted(others))
 
     def on_not_found(self, peer: str, answer: NotFound) -> None:
         state, search = self._state, self._searches.get(answer.log)
@@ -84,11 +85,19 @@ class Losses:
             return
         search.lacking.add(peer)
         search.awaited.discard(peer)
+        search.best = max(search.best, answer.saved)
         for name in state.survivors(tuple(answer.others)):
             if name not in search.lacking | search.awaited:
                 search.awaited.add(name)
                 state.outbox.send(name, Search(answer.log, search.serial, search.position))
-        if not search.awaited:
+        replica = state.active.get(answer.log)
+        if search.awaited or replica is None or replica.head.known != search.position:
+            return
+        if replica.head.waived:
+            replica.head.known = search.best
+            replica.store()
+            self._elections.hurry(replica)
+        else:
             state.note_missing(answer.log, search.position)
 
     def accept(self, accepted: int) -> None:
@@ -101,7 +110,7 @@ class Losses:
         for replica in list(state.active.values()):
             self._replication.step_down(replica)
             replica.master = replica.ballot = None
-            if replica.head.known > START and replica.head.successors is None:
-                replica.head.known = START
+            if replica.position < replica.head.known:
+                replica.head.waived = True
                 replica.store()
             self._elections.review(replica)

@@ -21,7 +21,14 @@ _NONCE_BITS = 32
 def _summary(replica: Replica) -> Summary:
     head, floor = replica.head, max(replica.position, replica.head.floor)
     return Summary(
-        replica.log, head.promised, floor, replica.known, head.involved, replica.members, head.length
+        replica.log,
+        head.promised,
+        floor,
+        replica.known,
+        head.involved,
+        replica.members,
+        head.length,
+        head.waived,
     )
 
 

@@ -111,6 +111,7 @@ class NotFound(AboutLog, frozen=True):
     """Answers a Search that it does, and names other brokers to ask."""
 
     serial: int
+    saved: Position  # the most that it has
     others: list[str]
 
 
@@ -131,6 +132,7 @@ class Summary(Struct, frozen=True, array_like=True):
     involved: tuple[str, ...]
     members: Members | None
     length: int = 0
+    waived: bool = False
     deleted: bool = False
 
 

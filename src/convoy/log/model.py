@@ -70,6 +70,7 @@ class Head(Struct, omit_defaults=True):
     involved: tuple[str, ...] = ()  # every broker that was ever named as a member
     floor: Position = START  # this broker may once have acknowledged this much
     known: Position = START  # this much is saved, though perhaps not here
+    waived: bool = False  # an operator has accepted that no broker may hold `known`
     successors: Members | None = None  # set while this broker is removed and holds no records
     end: int = 0  # the index of the END record
     rest: int = 0  # the index of the last REST record

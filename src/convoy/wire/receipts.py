@@ -8,12 +8,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from convoy.errors import Denied
 from convoy.wire.hosting import Message
-from convoy.wire.identity import Certificate, Credentials
 
 MOST_RECEIPTS = 32
-_PURPOSE = b"convoy receipt\n"
 _Small = Annotated[bytes, Meta(max_length=4096)]
 
 
@@ -37,17 +34,3 @@ class Receipts(Message):
     """Host to broker: first on every connection."""
 
     kept: Annotated[list[Receipt], Meta(max_length=MOST_RECEIPTS)]
-
-
-def sign(credentials: Credentials, series: int, saved: bytes) -> Receipt:
-    return Receipt(series, saved, credentials.certificate.der, credentials.sign(_PURPOSE + saved))
-
-
-def is_genuine(credentials: Credentials, receipt: Receipt) -> bool:
-    """Whether a broker of the cluster of these credentials signed it."""
-    try:
-        signer = Certificate(receipt.certificate, credentials.ca)
-        signer.check_proof(receipt.signature, _PURPOSE + receipt.saved)
-    except Denied:
-        return False
-    return signer.identity.role == "broker"

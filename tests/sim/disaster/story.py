@@ -1,12 +1,8 @@
 """One seed in which more disks are emptied or rolled back than the log can bear.
 
 The brokers must halt unless they still hold every saved record. After an override they must go on, and agree.
-`python -m sim.disaster` runs many.
 """
 
-import sys
-
-from sim import seeds
 from sim.checker import require
 from sim.disk import Image
 from sim.story import Story
@@ -82,7 +78,3 @@ class Disaster(Story):
         require(all(cluster[name].losses for name in cluster.running()), "not every broker has halted")
         require(not any(map(cluster.leaders, self.logs())), "a log has a master while the brokers are halted")
         cluster[self.random.choice(cluster.running())].accept_losses()
-
-
-if __name__ == "__main__":
-    sys.exit(seeds.main(Disaster))
