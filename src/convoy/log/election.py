@@ -32,7 +32,7 @@ class Elections:
         """Sets or clears the timer, after anything that may have changed who the master is."""
         state = self._state
         if replica.master is not None:
-            replica.wanted, replica.tries = False, 0
+            replica.wanted, replica.sought, replica.tries = False, False, 0
             if not replica.lead:
                 replica.wished_members = None
         if replica.head.deleted or (replica.resting and not replica.wanted and not replica.lead):
@@ -182,7 +182,7 @@ class Elections:
         # So may one that was to join, once the members who had that log are written off.
         stands_in = state.overridden(members) and state.name in head.involved and replica.position > START
         return (
-            (state.name in members.everyone or being_removed or stands_in)
+            (state.name in members.everyone or being_removed or stands_in or replica.sought)
             and self._merge.recovered(members)
             and (replica.position >= head.known or state.overridden(members))
             and state.majority(members, state.present(replica))

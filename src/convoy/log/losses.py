@@ -14,6 +14,7 @@ from convoy.log.replication import Replication
 from convoy.log.state import LogState
 
 SEARCH_AGAIN_S = 1.0
+_PATIENT_TRIES = 3  # by then, a member that held the record would have been elected
 
 
 @dataclass(slots=True)
@@ -69,6 +70,8 @@ class Losses:
         replica = self._state.replicas.get(search.log)
         if replica is None or replica.position < search.position:
             self._state.outbox.send(peer, self._not_found(search.log, search.serial))
+        elif replica.tries >= _PATIENT_TRIES:
+            replica.sought = True
 
     def _not_found(self, log: str, serial: int) -> NotFound:
         """It names those who may hold more: the members, and any former member that is still a broker."""

@@ -63,6 +63,7 @@ class Replica:
     tries: int = 0
     yields_until_s: float = 0.0  # until then, it leaves the election to a chosen successor
     wanted: bool = False  # it rests, but somebody needs a master
+    sought: bool = False  # it has saved records that the members lack, so it may stand for them
     wished_members: tuple[str, ...] | None = None
 
     @property

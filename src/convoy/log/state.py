@@ -74,7 +74,7 @@ class LogState:
 
     def check_kept(self, replica: Replica, position: Position) -> None:
         """Of a record that was once saved, before the last that this replica has saved."""
-        if not replica.has(position) and era(replica.position_at(replica.head.saved)[0]) <= era(position[0]):
+        if not replica.has(position) and era(replica.head.promised) <= era(position[0]):
             self.note_missing(replica.log, position)
 
     def notify(self, notice: Callable[[], None]) -> None:

@@ -3,6 +3,7 @@
 The brokers must halt unless they still hold every saved record. After an override they must go on, and agree.
 """
 
+from convoy.log.model import era
 from sim.checker import require
 from sim.disk import Image
 from sim.story import Story
@@ -48,6 +49,7 @@ class Disaster(Story):
             for log in self.logs()
             if (holders := [name for name in cluster.running() if cluster[name].holds(log)])
         ]
+        receipts = [each for each in receipts if era(each[1][0]) == each[2]]  # an override voids the rest
         self.ruined = True
         cluster.checker.suspend()
         victims = random.sample(names, random.randint(2, len(names)))
