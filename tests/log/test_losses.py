@@ -1,0 +1,122 @@
+"""More is lost than a log can bear: the brokers halt until an override. And the scrub, which prevents that."""
+
+import pytest
+from sim.cluster import Cluster
+from sim.disk import Image
+
+from convoy.log.model import DIRECTORY
+
+LOG = "run"
+
+
+def founded(members="abc", log=LOG, names=None, **options):
+    cluster = Cluster(names or members, **options)
+    cluster.create(log, members)
+    cluster.save(log)
+    cluster.expect_everything(log, members)
+    return cluster
+
+
+def assert_halted(cluster, evidence, log=LOG):
+    cluster.clock.run(10)
+    assert cluster.leaders(log) == []
+    assert all(evidence in cluster[name].losses[0] for name in cluster.running())
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_two_emptied_disks_and_a_lagging_third_halt_with_no_outsiders_word(seed):
+    cluster = founded(seed=seed)
+    cluster.kill("c")
+    cluster.save(LOG)
+    cluster.restart("ab", disk=Image())
+    cluster.start("c")
+    assert_halted(cluster, "a and b came back with empty or old data")
+    cluster.restart("abc")
+    assert_halted(cluster, "a and b came back")
+    cluster.checker.resume()
+    cluster["c"].accept_losses()
+    cluster.save(LOG)
+    cluster.expect_everything(LOG, "abc")
+
+
+def test_nothing_is_lost_if_a_newer_disk_turns_up_before_the_override():
+    cluster = founded()
+    cluster.kill("c")
+    index, newer = cluster.save(LOG), cluster.copy_disk("a")
+    cluster.restart("ab", disk=Image())
+    cluster.start("c")
+    assert_halted(cluster, "a and b came back")
+    cluster.restart("a", disk=newer)
+    cluster.clock.run(2)
+    cluster["c"].accept_losses()
+    assert cluster.save(LOG) > index
+    cluster.expect_everything(LOG, "abc")
+
+
+@pytest.mark.parametrize("members", ["a", "abc"])
+def test_witnesses_show_that_every_disk_is_old(members):
+    cluster = founded(members, witness=True, least_copies=1)
+    backups = {name: cluster.copy_disk(name) for name in members}
+    for _ in range(2):
+        cluster.save(LOG)
+    cluster.expect_everything(LOG, members)
+    cluster.checker.suspend()
+    for name in members:
+        cluster.restart(name, disk=backups[name])
+    assert_halted(cluster, "came back with empty or old data")
+
+
+def test_disks_that_are_emptied_in_turn_lose_nothing():
+    cluster = founded(witness=True)
+    for name in "abcab":
+        cluster.restart(name, disk=Image())
+        cluster.save(LOG)
+        cluster.expect_everything(LOG, "abc")
+    assert not any(cluster[name].losses for name in "abc")
+
+
+def test_a_follower_refuses_a_master_that_would_replace_what_it_has_saved():
+    cluster = founded(log=DIRECTORY, names="abcd")
+    backups = {name: cluster.copy_disk(name) for name in "abc"}
+    cluster.save(DIRECTORY)
+    cluster.expect_everything(DIRECTORY, "abcd")
+    kept = cluster["d"].saved_position(DIRECTORY)
+    cluster.checker.suspend()
+    cluster.kill("d")
+    for name in "abc":
+        cluster.restart(name, disk=backups[name])
+    cluster.save(DIRECTORY)
+    cluster.start("d")
+    assert_halted(cluster, "of the directory was saved", DIRECTORY)
+    assert cluster["d"].saved_position(DIRECTORY) == kept
+
+
+def test_a_receipt_shows_a_loss_even_after_the_log_has_grown_past_it():
+    cluster = founded()
+    backups = {name: cluster.copy_disk(name) for name in "abc"}
+    cluster.restart("abc")
+    cluster.save(LOG)
+    receipt = cluster[cluster.master(LOG)].saved_position(LOG)
+    cluster.checker.suspend()
+    for name in "abc":
+        cluster.restart(name, disk=backups[name])
+    for _ in range(5):
+        cluster.save(LOG)
+    cluster["b"].was_saved(LOG, receipt, 0)
+    assert_halted(cluster, f"record {receipt[1]} of run run was saved")
+
+
+def test_a_saved_record_cannot_be_cut_off():
+    replica = founded()["b"]._state.replicas[LOG]
+    saved = replica.head.saved
+    with pytest.raises(AssertionError, match="would be cut off"):
+        replica.cut(saved)
+    assert replica.head.saved == replica.head.length == saved
+
+
+def test_records_that_nobody_reads_are_repaired_before_the_last_copy_goes():
+    cluster = founded()
+    for name in "abcabc":
+        disk = cluster.brokers[name].disk
+        disk.damage(LOG, 2)
+        cluster.wait(lambda disk=disk: not disk.damaged(), f"the scrub of {name}", limit_s=40)
