@@ -12,6 +12,7 @@ LOG = "run"
 def founded(members="abc", log=LOG, names=None, **options):
     cluster = Cluster(names or members, **options)
     cluster.create(log, members)
+    cluster.clock.run(1)
     cluster.save(log)
     cluster.expect_everything(log, members)
     return cluster
@@ -23,7 +24,7 @@ def assert_halted(cluster, evidence, log=LOG):
     assert all(evidence in cluster[name].losses[0] for name in cluster.running())
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(12))
 def test_two_emptied_disks_and_a_lagging_third_halt_with_no_outsiders_word(seed):
     cluster = founded(seed=seed)
     cluster.kill("c")
