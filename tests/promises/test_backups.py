@@ -19,7 +19,7 @@ def data(night, name):
 
 
 def operate(night, *arguments, expect=0):
-    return convoy(*arguments, profile=night.fleet.folder / "operator.toml", expect=expect).stdout
+    return convoy(*arguments, profile=night.fleet.operator_profile, expect=expect).stdout
 
 
 def await_states(night, wanted):
@@ -57,8 +57,8 @@ def test_a_backup_of_every_broker_is_restored_and_a_revoked_customer_stays_out(t
     with running(tmp_path, "exact", runs=1, steps=20) as night:
         runs = night.client.wait(night.client.submit(night.scenarios).batch)
         rival = tmp_path / "rival.toml"
-        invitation = operate(night, "invite", "customer", "rival").split()[-1]
-        convoy("join", invitation, "--name", "bob", "--profile", rival)
+        invitation = operate(night, "invite", "customer", "rival").strip()
+        convoy("join", invitation, "--name", "bob", "-o", rival)
         convoy("status", profile=rival)
         for name in BROKERS:  # one at a time, as operating.md says
             night.fleet.kill(name)

@@ -109,7 +109,7 @@ class Engine:
         if envelope.written_off != ledger.written_off:
             self._write_off(envelope.written_off)
         if envelope.accepted > ledger.accepted:
-            self._losses.accept(envelope.accepted)
+            self._accept_losses(envelope.accepted)
         arrival = state.peers.heard(peer, envelope, state.now_s)
         if arrival is Arrival.LATE or envelope.accepted < ledger.accepted:
             return
@@ -279,6 +279,11 @@ class Engine:
                 self._elections.review(replica)
             else:
                 self._elections.doubt(replica)
+
+    def _accept_losses(self, accepted: int) -> None:
+        """All merge again, since a better disk may have been put in while the logs were halted."""
+        self._losses.accept(accepted)
+        self._merge.begin_life(self._state.ledger.lives[self._state.name])
 
     def _write_off(self, names: Iterable[str]) -> None:
         ledger = self._state.ledger

@@ -204,7 +204,7 @@ class Logs(Engine):
     def accept_losses(self) -> None:
         """An override that writes off no broker. The other brokers learn it from us."""
         forgotten = max(self._overrides_heard_of - self.overrides, 0)
-        self._losses.accept(self._state.ledger.accepted + forgotten + 1)
+        self._accept_losses(self._state.ledger.accepted + forgotten + 1)
 
     def saved_position(self, log: str) -> Position:
         """Of the last record that can be read here."""

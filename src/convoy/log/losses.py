@@ -108,7 +108,6 @@ class Losses:
         state = self._state
         state.ledger.accepted, state.ledger.losses = accepted, ()
         state.outbox.store_ledger(state.ledger)
-        state.outbox.drop_messages()
         self._searches.clear()
         for replica in list(state.active.values()):
             self._replication.step_down(replica)
