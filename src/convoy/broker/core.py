@@ -1,12 +1,13 @@
 """One broker, without I/O: events come in through its methods, and sends go out through a `Shell`."""
 
+import logging
 from collections.abc import Callable, Coroutine, Mapping
 from random import Random
 from typing import Any, Protocol, TypeVar
 
 import msgspec
 
-from convoy.broker import batches
+from convoy.broker import batches, halt
 from convoy.broker import directory as entries
 from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
@@ -19,6 +20,7 @@ from convoy.broker.held import Held
 from convoy.broker.office import Office
 from convoy.broker.peers import Peers
 from convoy.broker.placement import fill
+from convoy.broker.receipts import Notary, ReceiptBook
 from convoy.broker.submission import Submissions
 from convoy.broker.tasks import Future, Tasks
 from convoy.broker.tickets import Overtaken, Tickets
@@ -29,27 +31,30 @@ from convoy.log.model import DIRECTORY
 from convoy.master.masters import Masters
 from convoy.wire import peers as peer_wire
 from convoy.wire import requests as rq
-from convoy.wire.hosting import Brokers, Message, Offer
+from convoy.wire.hosting import Brokers, Offer
 from convoy.wire.identity import Identity
 from convoy.wire.peers import Beat, PeerMessage, Question, State
+from convoy.wire.receipts import Receipts
 from convoy.wire.stepping import FromHost
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
 TICK_S = 0.05
 _TICKS_A_BEAT = 5
 _STOPPING_S = 5.0
+_RECEIPTS_S = 1.0
+_JUST_NOW_S = 1.5  # less than stalls a run, so that a supplier's death is not taken for a cut
+_WHILE_HALTED = (rq.GetStatus, rq.GetBrokers, rq.GetTicket, rq.Override)
 
 
-class Shell(Protocol):
+class Shell(Notary, Protocol):
     """What a broker needs of the world. A message to a party that has no link is dropped."""
 
     @property
     def to_peer(self) -> Callable[[str, PeerMessage, bool], None]:
         """Takes the peer, the message, and whether it may wait behind the logs' traffic."""
-
-    @property
-    def to_host(self) -> Callable[[str, Message], None]: ...
 
     def wake(self) -> None:
         """Call `Broker.work` soon, but after the input that is waiting."""
@@ -100,7 +105,9 @@ class Broker:
             name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
             lambda: tasks.now_s + self._unix_offset_s,
         )  # fmt: skip
-        self.held = held = Held(cluster, self._beat)
+        self._receipts = ReceiptBook(logs, shell, self._hosts, random.getrandbits(60))
+        self._probation = halt.Probation(logs, tasks)
+        self.held = held = Held(cluster, self._receipts, self._beat)
         self._balancer = Balancer(cluster, held)
         self._submissions = Submissions(cluster, random)
         self._tickets = Tickets(cluster, random)
@@ -118,6 +125,7 @@ class Broker:
         self._tasks.repeat(5.0, self._record_terms)  # a host may be cut off from the directory's master
         self._tasks.repeat(PERIOD_S, self._balancer.spread)
         self._tasks.repeat(PERIOD_S, self._balancer.mend)
+        self._tasks.repeat(_RECEIPTS_S, self._send_receipts)
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(30.0, self.held.sweep)
         self._tasks.repeat(10.0, self._desk.expire)
@@ -164,14 +172,23 @@ class Broker:
         state: State = "up" if self._logs.caught_up() else "starting"
         if failing or self._stopping:
             state = "disk failed" if failing else "stopping"
-        reach = (len(set(self._hosts.values())), len(self._hosts))
+        if self._logs.losses:
+            if self.name not in self._peers.beats or self.state != "data lost":
+                logger.error("%s", halt.explanation(self._logs))
+            state = "data lost"
+        hosts = self._masters.hosts
+        reach = (sum(map(hosts.reachable, set(self._hosts.values()))), len(self._hosts))
+        heard = frozenset(host.supplier for host in hosts if host.connected and host.quiet_s < _JUST_NOW_S)
         beat = Beat(
             self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
             self.held.promised_bytes, self.held.counted_batches, self._balancer.settled_version,
-            self._masters.lag_s, self._masters.hosts.heard,
+            self._masters.lag_s, hosts.heard, heard,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)
+
+    async def _send_receipts(self) -> None:
+        self._receipts.send()
 
     async def _take_stock(self) -> None:
         self._log_count = await self.held.take_stock()
@@ -195,6 +212,9 @@ class Broker:
     def saved(self, log: str, index: int, now_s: float) -> None:
         self._tasks.now_s = now_s
         if log == DIRECTORY:
+            if self._logs.leads(log):
+                self._receipts.note_directory()
+                self._receipts.send()
             self._directory_log.follow()
         else:
             self.held.saved(log, index)
@@ -289,6 +309,9 @@ class Broker:
 
     def from_host(self, host: Identity, message: FromHost, now_s: float) -> None:
         """The hot path. Raises Refused for an offer that the host has no right to make."""
+        if type(message) is Receipts:
+            self._receipts.check(host.name, message)
+            return
         if type(message) is Offer:
             check_offer(host.company, message)
             if message.statement:
@@ -346,6 +369,9 @@ class Broker:
             raise Refused(f"{who} may make no requests")
         if self._stopping and isinstance(request, rq.Submit):
             raise Unavailable("it is stopping")
+        await self._probation.over()
+        if self._logs.losses and not isinstance(request, _WHILE_HALTED):
+            raise Unavailable(halt.explanation(self._logs))
         customer, desk = customer_of(who), self._desk
         tickets = self._tickets
         match request:

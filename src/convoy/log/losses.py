@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from convoy.log.election import Elections
 from convoy.log.messages import NotFound, Search
-from convoy.log.model import START, Position
+from convoy.log.model import DIRECTORY, START, Position
 from convoy.log.replica import Replica
 from convoy.log.replication import Replication
 from convoy.log.state import LogState
@@ -74,12 +74,14 @@ class Losses:
             replica.sought = True
 
     def _not_found(self, log: str, serial: int) -> NotFound:
-        """It names those who may hold more: the members, and any former member that is still a broker."""
+        """It names those who may hold more: members, former members that are still brokers, and followers."""
         state, replica = self._state, self._state.replicas.get(log)
         if replica is None:
             return NotFound(log, serial, START, [])
         members = replica.head.successors or replica.members
         others = {*(members.everyone if members else ()), *state.peers.names} & {*replica.head.involved}
+        if log == DIRECTORY:
+            others |= state.peers.alive
         return NotFound(log, serial, replica.position_at(replica.head.saved), sorted(others))
 
     def on_not_found(self, peer: str, answer: NotFound) -> None:

@@ -12,6 +12,7 @@ from xxhash import xxh3_64_intdigest
 
 from convoy.scenario.plan import GroupSpec
 from convoy.wire.hosting import Amount, Brokers, Count, Elsewhere, Load, Message, Offer, Pulse, Remark
+from convoy.wire.receipts import Receipt, Receipts
 from convoy.wire.seating import Ledger, Tally
 
 SNAPSHOT_MARGIN_STEPS = 64
@@ -207,6 +208,7 @@ class Strays(Message):
 ToHost = (
     Pulse
     | Brokers
+    | Receipt
     | Elsewhere
     | Tally
     | Reserve
@@ -219,4 +221,4 @@ ToHost = (
     | Release
 )
 FromCopy = Reserved | Declined | Reading | Attached | Outputs | Scouted | Failed | Lost | Outlook
-FromHost = Offer | Load | Ledger | Strays | FromCopy
+FromHost = Offer | Load | Receipts | Ledger | Strays | FromCopy
