@@ -7,11 +7,10 @@ from typing import Protocol
 
 import msgspec
 
-from convoy.errors import Denied
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, Position
 from convoy.wire.hosting import Message
-from convoy.wire.identity import Certificate, Credentials
+from convoy.wire.identity import Certificate, Credentials, Denied
 from convoy.wire.receipts import Receipt, Receipts, Saved
 
 _PURPOSE = b"convoy receipt\n"
