@@ -30,7 +30,7 @@ they would let a supplier test who has been revoked.
 The simulator of disasters failed 4 of its first 200 seeds, and 30 of 800 after the first fixes.
 
 - **Positions were not unique.** Restored brokers elect the next epoch again, and write other records at the lost positions. The stride
-  of epochs now comes from the brokers' lives, so two histories meet once in 65,536 times. This one was found on paper.
+  of epochs now comes from the brokers' lives, so two histories meet once in 16,384 times. This one was found on paper.
 - **An era began at the next election, whenever that was,** and so excused a loss long after a write-off. Masters now resign at once.
 - **Accepting a loss cleared `known`.** The emptied founders of a log that had moved away then elected a master of an empty log beside
   the real one. Now `known` falls only to the best copy that a search of all former members finds.

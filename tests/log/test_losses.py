@@ -1,4 +1,4 @@
-"""More is lost than a log can bear: the brokers halt until an override. And the scrub, which prevents that."""
+"""More is lost than a log can bear, so the brokers halt. And the scrub, which makes that rarer."""
 
 import pytest
 from sim.cluster import Cluster

@@ -24,9 +24,9 @@ def operate(night, *arguments, expect=0):
 
 def await_states(night, wanted):
     deadline_s = time.monotonic() + 60
-    while (states := {b["state"] for b in json.loads(operate(night, "broker", "list", "--json"))["brokers"]}) != {
-        wanted
-    }:
+    while (
+        states := {b["state"] for b in json.loads(operate(night, "broker", "list", "--json"))["brokers"]}
+    ) != {wanted}:
         assert time.monotonic() < deadline_s, states
 
 
@@ -65,7 +65,7 @@ def test_a_backup_of_every_broker_is_restored_and_a_revoked_customer_stays_out(t
             shutil.copytree(data(night, name), tmp_path / name)
             night.fleet.start(name)
             night.fleet.wait_ready(name)
-        operate(night, "revoke", "rival")
+        operate(night, "revoke", "rival", "bob")
         night.client.wait(night.client.submit(night.scenarios).batch)
         night.fleet.kill(*BROKERS, lose_memory=restored != "data")
         for name in BROKERS:
@@ -79,7 +79,7 @@ def test_a_backup_of_every_broker_is_restored_and_a_revoked_customer_stays_out(t
         operate(night, "broker", "override", "--accept-loss")
         await_states(night, "up")
         if restored != "data":
-            operate(night, "revoke", "rival")
+            operate(night, "revoke", "rival", "bob")
         assert "revoked" in convoy("models", profile=rival, expect=2).stderr
         night.assert_matches_reference(night.client.status(runs[0].id))
 

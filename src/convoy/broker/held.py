@@ -165,10 +165,9 @@ class Held:
 
     def is_over(self, run: str) -> bool:
         """Of a run that a host has a copy of. If the directory has lost its batch, `sweep` ends that."""
-        fate = self._directory.fate(run)
-        if fate == "undecided" and self._logs.overrides and (batch := split(run)[0]):
-            if len(self._forgotten) < _MOST_FORGOTTEN:
-                self._forgotten.add(batch)
+        fate, batch = self._directory.fate(run), split(run)[0]
+        if batch and fate == "undecided" and self._logs.overrides and len(self._forgotten) < _MOST_FORGOTTEN:
+            self._forgotten.add(batch)
         return self._logs.ended(run) or fate == "gone"
 
     async def take_stock(self) -> int:

@@ -10,6 +10,7 @@ from convoy.host.crowd import Crowd
 from convoy.host.library import Library
 from convoy.host.meter import Meter
 from convoy.host.places import Places
+from convoy.host.receipts import KeptReceipts
 from convoy.host.seats import Seats
 from convoy.host.shedding import Shedding
 from convoy.host.shell import Shell
@@ -17,6 +18,7 @@ from convoy.host.snapshotting import take_due
 from convoy.host.tenant import Tenant
 from convoy.scenario.plan import GroupSpec, UnitSpec
 from convoy.wire.hosting import Brokers, Elsewhere, Load, Offer, Pulse
+from convoy.wire.receipts import Receipt
 from convoy.wire.seating import Tally
 from convoy.wire.stepping import (
     Attach,
@@ -50,6 +52,7 @@ class Agent:
         self._seats = Seats(config, shell)
         self._shedding = Shedding(config.cores)
         self.draining = False
+        self.receipts = KeptReceipts()
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
         self.on_unfaithful: Callable[[], None] = self.offer
         self.statement: Statement | None = None
@@ -121,6 +124,7 @@ class Agent:
     def connected(self, broker: str) -> None:
         self.disconnected(broker)
         self._pulses[broker] = None
+        self.shell.send(broker, self.receipts.all())
         self._offer_to(broker)
         self._seats.connected(broker)
         self._report(broker)
@@ -164,6 +168,8 @@ class Agent:
                 self._attach(broker, message)
             case Detach() | Release():
                 self._let_go(broker, message)
+            case Receipt():
+                self.receipts.keep(message)
             case Brokers() | Elsewhere():
                 pass  # the service's business
 

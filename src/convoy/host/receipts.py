@@ -8,6 +8,8 @@ import msgspec
 from convoy.wire.identity import write_secret
 from convoy.wire.receipts import MOST_RECEIPTS, Receipt, Receipts
 
+_FILE = "receipts"
+
 
 class KeptReceipts:
     """The newest receipt of each of the latest series."""
@@ -27,13 +29,13 @@ class KeptReceipts:
         return Receipts(list(self._by_series.values()))
 
 
-def read(path: Path) -> list[Receipt]:
+def read(data: Path) -> list[Receipt]:
     """None from a missing or damaged file: the other hosts have theirs."""
     with suppress(OSError, msgspec.DecodeError):
-        return msgspec.msgpack.decode(path.read_bytes(), type=Receipts).kept
+        return msgspec.msgpack.decode((data / _FILE).read_bytes(), type=Receipts).kept
     return []
 
 
-def write(path: Path, receipts: Receipts) -> None:
+def write(data: Path, receipts: Receipts) -> None:
     with suppress(OSError):
-        write_secret(path, msgspec.msgpack.encode(receipts))
+        write_secret(data / _FILE, msgspec.msgpack.encode(receipts))

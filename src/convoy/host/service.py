@@ -21,7 +21,7 @@ from pathlib import Path
 import uvloop
 
 from convoy.errors import Refused
-from convoy.host import report
+from convoy.host import receipts, report
 from convoy.host.agent import TICK_S, Agent
 from convoy.host.audit import Audit
 from convoy.host.config import HostConfig
@@ -169,9 +169,12 @@ class Service:
         try:
             await self._library.refresh(_START_PATIENCE_S)
             await self._read_drain_order()
+            for receipt in await in_thread(partial(receipts.read, self._config.data)):
+                self._agent.receipts.keep(receipt)
             self._dial(self._config.brokers)
             gc.freeze()
-            await asyncio.gather(self._beat(), self._do_chores(), self._watch_models(), self._watch_policy())
+            jobs = self._beat, self._do_chores, self._store_receipts, self._watch_models, self._watch_policy
+            await asyncio.gather(*(job() for job in jobs))
         finally:
             for dialer in self._dialers.values():
                 dialer.stop()
@@ -213,6 +216,14 @@ class Service:
     async def _watch_policy(self) -> None:
         if self._path:
             await self._rulebook.follow(self._path)
+
+    async def _store_receipts(self) -> None:
+        kept = self._agent.receipts
+        while True:
+            await asyncio.sleep(TICK_S)
+            if kept.changed:
+                kept.changed = False
+                await in_thread(partial(receipts.write, self._config.data, kept.all()))
 
     async def _watch_models(self) -> None:
         while True:

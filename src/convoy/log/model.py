@@ -16,7 +16,7 @@ Position = tuple[int, int]
 
 START: Position = (0, 0)
 
-ERA_EPOCHS = 1 << 40
+ERA_EPOCHS = 1 << 32
 """Each override begins an era of epochs. Only a master of a later era may undo a saved record."""
 
 

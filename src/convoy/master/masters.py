@@ -115,7 +115,7 @@ class Masters:
                 self._around.seating.forget(self.hosts[host])
         elif isinstance(message, Ledger):
             self._around.seating.note(self.hosts[host], message)
-        else:
+        elif isinstance(message, Strays):
             self._release_strays(self.hosts[host], message)
 
     def _release_strays(self, host: Host, strays: Strays) -> None:
