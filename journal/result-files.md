@@ -49,3 +49,18 @@ differ, or a broker of 0.2.0 answers with a page, the rows are fetched as before
 | 40 open loops that compress very well, 3 brokers, one run each | 1.25 s, 173 MB of memory | 1.85 s, 83 MB |
 
 So it loses where the link is free and the brokers are few, and it moves the unpacking onto brokers. They do it in slices, between steps.
+
+**Wide Parquet files.** Memory grew with the length of a wide run, though rows were streamed. Each 16 MB batch became a row group, of 209 rows
+at 10,000 columns, and the writer keeps a record for every column of every group until it writes the footer.
+
+| Option | |
+| --- | --- |
+| Taller groups, held in memory | Not built. 2,000 rows of 10,000 columns take 160 MB, and the footer would still grow at a tenth of the rate. |
+| Write a column at a time | pyarrow has no such call. |
+| **Lay a tall group out in a scratch file, and map it** | Chosen. Mapped pages count as the process's memory, so they are given back as the writer gets on. |
+
+With 10,000 columns, the peak is now 244 MB for 2,000 rows and 260 MB for 12,000. The footer still grows, by one group for each 2 GB of values.
+A batch also has at least 256 rows, since each costs time for every column. Four times the rows took 3.3 to 3.5 times as long in the three
+formats, and four times the columns 3.4 to 3.8 times (one run each, with the models' own time).
+
+**A batch as one table** is a file of its own. Putting the run's name into each run's file would have changed the columns that programs rely on.
