@@ -213,7 +213,8 @@ def test_columns_of_labels_set_nothing_and_stay_with_the_run(folder):
 @pytest.mark.parametrize(
     ("heading", "cell"),
     [("mode", "eco"), ("Pack mode", "eco"), ("pakc.mode", "eco"), ("SOC", "0.2"), ("ambient", "20 degC"),
-     ("aged?", "true"), ("model", "voltcell/cells"), ("cycle file", "road.csv"), ("stop_min", "long")],
+     ("aged?", "true"), ("model", "voltcell/cells"), ("cycle file", "road.csv"), ("stop_min", "long"),
+     ("label", "7"), ("pakc.cell_id", "7")],
 )  # fmt: skip
 def test_what_may_be_a_mistyped_setting_is_no_label_until_declared(folder, heading, cell):
     (folder / "cases.csv").write_text(f"name,{heading}\na,{cell}")

@@ -12,22 +12,22 @@ from convoy.scenario.definition import Scenario
 from convoy.scenario.interface import Interface
 from convoy.scenario.wording import quoted
 
-_USUAL = re.compile(
-    r"(?i)(comment|note|remark|label|tag)s?|description|(.*[ _-])?(id|no\.?|nr\.?|#)"
-    r"|index|ticket|issue|requirement|priority|revision|date"
+REMARKS = ("comment", "comments", "note", "notes", "remark", "remarks", "description")
+"""Headings that are always labels."""
+
+_MAY_HOLD_NUMBERS = re.compile(
+    r"(?i)(.*[ _-])?(id|no\.?|nr\.?|#)|labels?|tags?|index|ticket|issue|requirement|priority|revision|date"
 )
 _LIKE_A_KEY = re.compile(r"(?i).*\w\. ?[^\W\d].*|(step|stop)([\W_].*)?|(.*[\W_])?(model|version|file)")
 _LIKE_A_VALUE = re.compile(r"(?i)[-+−]?[\d.,' ]*\d[.,]?(e[-+]?\d+)?( ?[^\d\s]\S{0,5})?|true|false")
-
-
-def is_usual(heading: str) -> bool:
-    return _USUAL.fullmatch(heading) is not None
 
 
 def seems_label(heading: str, cells: Iterable[str]) -> bool:
     """Whether a column holds only words, under a heading that is not like one which sets something."""
     if len(heading) > limits.NAME_BYTES or _LIKE_A_KEY.fullmatch(heading):
         return False
+    if _MAY_HOLD_NUMBERS.fullmatch(heading):
+        return True
     return not any(len(cell) < 100 and _LIKE_A_VALUE.fullmatch(cell) for cell in cells)
 
 

@@ -284,7 +284,7 @@ def _split(heading: str) -> tuple[str, str | None]:
 def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str]) -> _Columns:
     label_places: dict[int, str] = {}
     seeming: list[str] = []
-    declared = {heading.casefold() for heading in declared}
+    declared = {heading.casefold() for heading in (*declared, *labels.REMARKS)}
     name_place = None
     columns: dict[int, tuple[Key, str | None]] = {}
     seen: set[Key] = set()
@@ -300,14 +300,11 @@ def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str]) ->
             label_places[place] = str(heading)
         else:
             text, unit = _split(heading)
-            if not keys.find(text) and not keys.is_constant(text):
-                if labels.is_usual(heading):
-                    label_places[place] = str(heading)
-                    continue
-                if labels.seems_label(text, (row.cells[place] for row in sheet.rows)):
-                    label_places[place] = str(heading)
-                    seeming.append(text)
-                    continue
+            is_free = not keys.find(text) and not keys.is_constant(text)
+            if is_free and labels.seems_label(text, (row.cells[place] for row in sheet.rows)):
+                label_places[place] = str(heading)
+                seeming.append(text)
+                continue
             try:
                 key = keys.get(text)
             except Refused as error:
