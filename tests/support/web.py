@@ -41,6 +41,25 @@ def dashboard(profile, *options):
             process.terminate()
 
 
+@contextmanager
+def opened(browser, profile):
+    """A signed-in page. It must meet no script error, no breach of its policy, and no other origin."""
+    from playwright.sync_api import expect
+
+    with dashboard(profile, "--broker", "broker-3") as link, browser.new_context() as context:
+        page, faults = context.new_page(), []
+        page.link, page.origin = link, link.partition("#")[0]
+        page.set_default_timeout(90_000)
+        page.on("pageerror", lambda error: faults.append(error.stack))
+        page.on("dialog", lambda dialog: faults.append(dialog.message))
+        page.on("console", lambda line: "Failed to load" in line.text or faults.append(line.text))
+        page.on("request", lambda request: page.origin in request.url or faults.append(request.url))
+        page.goto(link)
+        expect(page.locator("#who")).to_contain_text("broker-3")
+        yield page
+        assert [fault for fault in faults if "willReadFrequently" not in fault] == []
+
+
 class Visitor:
     """Speaks to a broker's own port, and checks its certificate and name as a browser would."""
 

@@ -1,11 +1,10 @@
 """The dashboard in Chromium, through `convoy dashboard`, on a real fleet."""
 
 import re
-from contextlib import contextmanager
 
 import pytest
 from playwright.sync_api import expect
-from support.web import chromium, dashboard
+from support.web import chromium, opened
 
 pytestmark = pytest.mark.xdist_group("web-browser")
 expect.set_options(timeout=90_000)
@@ -23,23 +22,6 @@ TOP_OF_TRACE = """(canvas) => {
 def browser():
     with chromium() as browser:
         yield browser
-
-
-@contextmanager
-def opened(browser, profile):
-    """A signed-in page. It must meet no script error, no breach of its policy, and no other origin."""
-    with dashboard(profile, "--broker", "broker-3") as link, browser.new_context() as context:
-        page, faults = context.new_page(), []
-        page.link, page.origin = link, link.partition("#")[0]
-        page.set_default_timeout(90_000)
-        page.on("pageerror", lambda error: faults.append(error.stack))
-        page.on("dialog", lambda dialog: faults.append(dialog.message))
-        page.on("console", lambda line: "Failed to load" in line.text or faults.append(line.text))
-        page.on("request", lambda request: page.origin in request.url or faults.append(request.url))
-        page.goto(link)
-        expect(page.locator("#who")).to_contain_text("broker-3")
-        yield page
-        assert [fault for fault in faults if "willReadFrequently" not in fault] == []
 
 
 @pytest.fixture
