@@ -1,6 +1,7 @@
 """Imports point down the layers. That brokers and customers cannot import model code is part of promise 4."""
 
 import ast
+import graphlib
 import subprocess
 import sys
 from pathlib import Path
@@ -75,3 +76,20 @@ def test_processes_stay_lean(module, unwanted):
     script = f"import sys, {module}; print(*sys.modules)"
     loaded = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout
     assert unwanted & set(loaded.split()) == set()
+
+
+def test_no_module_imports_itself_by_any_way_round_not_even_for_types():
+    modules = {
+        ".".join(path.relative_to(ROOT.parent).with_suffix("").parts): path for path in ROOT.rglob("*.py")
+    }
+    graph = {path: set() for path in modules.values()}
+    for path, name in imports(""):
+        if imported := modules.get(name) or modules.get(name.rpartition(".")[0]):
+            graph[path].add(imported)
+    graphlib.TopologicalSorter(graph).prepare()  # raises CycleError, which names the circle
+    assert any(graph.values())
+
+
+def test_the_exact_core_imports_no_host_copy_or_clock():
+    inside = [name for _, name in imports("master/exact") if name.startswith("convoy.master.")]
+    assert {name.split(".")[2] for name in inside} == {"exact", "runlog"}

@@ -136,7 +136,9 @@ def test_a_waiting_run_with_a_long_name_fits_and_its_cancellation_is_told(page, 
     expect(page.locator(".figure", has_text="Done")).to_contain_text("100%")
     expect(remark).to_contain_text(re.compile(r"by engineer, \d\d:\d\d"))
     remark.click()
-    expect(page.locator(".notice.cancelled")).to_have_text(re.compile(r"Cancelled by engineer on .*\d\d:\d\d"))
+    expect(page.locator(".notice.cancelled")).to_have_text(
+        re.compile(r"Cancelled by engineer on .*\d\d:\d\d")
+    )
 
 
 def test_a_bookmark_outlives_signing_in(browser, nights):
@@ -178,7 +180,7 @@ def test_signing_out_with_no_broker_says_so_and_is_completed_later(page, nights)
         page.goto("about:blank")
     finally:
         fleet.start(*BROKERS)
-        fleet.wait_ready()
+        fleet.wait_ready(*BROKERS)
     page.goto(page.origin)
     expect(page.get_by_text("To sign in")).to_be_visible()
     assert page.context.cookies() == []

@@ -9,8 +9,9 @@ from convoy.cli import options
 from convoy.cli.output import print_json, say, table
 from convoy.client import report_columns
 from convoy.client.api import Client
-from convoy.client.report import Report, number
+from convoy.client.report import Report
 from convoy.client.report_files import writer_of
+from convoy.client.verdict import headline, number
 
 _SHOWN_PARAMETERS = 6
 
@@ -56,8 +57,8 @@ def report(
 
 def _show_runs(found: Report) -> None:
     """Those that did not pass come last, where a terminal still shows them."""
-    parameters = report_columns.parameters(found)
-    columns = [*parameters[:_SHOWN_PARAMETERS], *report_columns.figures(found)]
+    parameters = report_columns.parameters(found.runs)
+    columns = [*parameters[:_SHOWN_PARAMETERS], *report_columns.figures(found.runs)]
     table(
         ["name", "verdict", *(f">{column.heading}" for column in columns), "reason"],
         [
@@ -92,4 +93,4 @@ def _show_run(found: Report) -> None:
 def _show_headline(found: Report) -> None:
     unchecked = found.passed and not any(run.checks for run in found.runs)
     note = ". There are no checks, so that only means finished." if unchecked else ""
-    say(found.headline() + note, colour="green" if found.passed else "red", bold=True)
+    say(headline(found.runs) + note, colour="green" if found.passed else "red", bold=True)

@@ -1,9 +1,9 @@
 """A report's columns. Runs of different scenarios need not have the same ones."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
-from convoy.client.report import Report, RunReport
+from convoy.client.verdict import RunReport
 from convoy.scenario.settings import Setting
 
 _Cells = Iterable[tuple[str, str | None, Setting | None]]
@@ -19,29 +19,29 @@ class Column(NamedTuple):
         return f"{self.name} [{self.unit}]" if self.unit else self.name
 
 
-def parameters(report: Report) -> list[Column]:
-    return _columns(report, lambda run: ((name, None, value) for name, value in run.parameters.items()))
+def parameters(runs: Sequence[RunReport]) -> list[Column]:
+    return _columns(runs, lambda run: ((name, None, value) for name, value in run.parameters.items()))
 
 
-def figures(report: Report) -> list[Column]:
-    return _columns(report, lambda run: ((each.name, each.unit, each.value) for each in run.figures))
+def figures(runs: Sequence[RunReport]) -> list[Column]:
+    return _columns(runs, lambda run: ((each.name, each.unit, each.value) for each in run.figures))
 
 
-def checks(report: Report) -> list[Column]:
+def checks(runs: Sequence[RunReport]) -> list[Column]:
     def cells(run: RunReport) -> _Cells:
         for check in run.checks:
             yield f"{check.name}.passed", None, check.passed
             yield f"{check.name}.worst", check.unit, check.worst
             yield f"{check.name}.first_step", None, check.first_step
 
-    return _columns(report, cells)
+    return _columns(runs, cells)
 
 
-def _columns(report: Report, cells: Callable[[RunReport], _Cells]) -> list[Column]:
+def _columns(runs: Sequence[RunReport], cells: Callable[[RunReport], _Cells]) -> list[Column]:
     found: dict[tuple[str, str | None], Column] = {}
-    for index, run in enumerate(report.runs):
+    for index, run in enumerate(runs):
         for name, unit, value in cells(run):
             if (name, unit) not in found:
-                found[name, unit] = Column(name, unit, [None] * len(report.runs))
+                found[name, unit] = Column(name, unit, [None] * len(runs))
             found[name, unit].values[index] = value
     return list(found.values())

@@ -3,7 +3,7 @@
 import csv
 import itertools
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 from xml.etree import ElementTree
@@ -12,9 +12,9 @@ import msgspec
 
 from convoy.client import report_columns
 from convoy.client.files import FORMULA, atomic
-from convoy.client.report import Report, number
 from convoy.client.report_columns import Column
 from convoy.client.report_page import page
+from convoy.client.verdict import RunReport, number
 from convoy.errors import Refused
 from convoy.scenario.settings import Setting
 from convoy.scenario.wording import printable
@@ -23,32 +23,34 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 
-def writer_of(path: Path) -> Callable[[Report, Path], object]:
-    writers: dict[str, Callable[[Report, Path], object]] = {
+def writer_of(path: Path) -> Callable[[Sequence[RunReport], Path], object]:
+    writers: dict[str, Callable[[Sequence[RunReport], Path], object]] = {
         ".xml": _write_junit,
-        ".html": lambda report, path: path.write_text(page(report), "utf-8"),
+        ".html": lambda runs, path: path.write_text(page(runs), "utf-8"),
         ".csv": _write_csv,
         ".parquet": _write_parquet,
-        ".json": lambda report, path: path.write_bytes(msgspec.json.format(msgspec.json.encode(report))),
+        ".json": lambda runs, path: path.write_bytes(
+            msgspec.json.format(msgspec.json.encode({"runs": runs}))
+        ),
     }
     if path.suffix.lower() not in writers:
         raise Refused(f"{path}: a report's file ends in .xml, .html, .csv, .parquet or .json")
     return writers[path.suffix.lower()]
 
 
-def write(report: Report, path: Path) -> None:
+def write(runs: Sequence[RunReport], path: Path) -> None:
     writer = writer_of(path)
     with atomic(path) as scratch:
-        writer(report, scratch)
+        writer(runs, scratch)
 
 
-def _columns(report: Report) -> list[Column]:
+def _columns(runs: Sequence[RunReport]) -> list[Column]:
     """All of them, under different names."""
     own = [
-        Column(key, None, [getattr(run, key) for run in report.runs])
+        Column(key, None, [getattr(run, key) for run in runs])
         for key in ("name", "id", "state", "passed", "verdict", "reason")
     ]
-    others = report_columns.parameters(report), report_columns.figures(report), report_columns.checks(report)
+    others = report_columns.parameters(runs), report_columns.figures(runs), report_columns.checks(runs)
     named: dict[str, Column] = {}
     for column in itertools.chain(own, *others):
         names = itertools.chain([column.name], (f"{column.name}~{copy}" for copy in itertools.count(2)))
@@ -57,11 +59,11 @@ def _columns(report: Report) -> list[Column]:
     return list(named.values())
 
 
-def table(report: Report) -> "pa.Table":
+def table(runs: Sequence[RunReport]) -> "pa.Table":
     import pyarrow as pa
 
     fields, arrays = [], []
-    for column in _columns(report):
+    for column in _columns(runs):
         values, kinds = column.values, {type(value) for value in column.values if value is not None}
         if kinds == {bool}:
             kind = pa.bool_()
@@ -77,36 +79,36 @@ def table(report: Report) -> "pa.Table":
     return pa.Table.from_arrays(arrays, schema=pa.schema(fields))
 
 
-def _write_parquet(report: Report, path: Path) -> None:
+def _write_parquet(runs: Sequence[RunReport], path: Path) -> None:
     import pyarrow.parquet
 
     with path.open("wb") as file:
-        pyarrow.parquet.write_table(table(report), file, compression="zstd")
+        pyarrow.parquet.write_table(table(runs), file, compression="zstd")
 
 
-def _write_csv(report: Report, path: Path) -> None:
+def _write_csv(runs: Sequence[RunReport], path: Path) -> None:
     def cell(value: Setting | None) -> Setting | None:
         if isinstance(value, bool):
             return number(value)
         return re.sub(FORMULA, r"'\1", value) if isinstance(value, str) else value
 
     with path.open("w", encoding="utf-8", newline="") as file:
-        rows = zip(*([column.heading, *column.values] for column in _columns(report)), strict=True)
+        rows = zip(*([column.heading, *column.values] for column in _columns(runs)), strict=True)
         csv.writer(file, lineterminator="\n").writerows(map(cell, row) for row in rows)
 
 
-def _write_junit(report: Report, path: Path) -> None:
+def _write_junit(runs: Sequence[RunReport], path: Path) -> None:
     """A test case a run. A broken limit is a failure, and a run that did not finish is an error."""
 
     def add(parent: ElementTree.Element, tag: str, **attributes: object) -> ElementTree.Element:
         return ElementTree.SubElement(parent, tag, {k: printable(str(v)) for k, v in attributes.items()})
 
-    failures = sum(run.verdict == "broke a limit" for run in report.runs)
-    errors = sum(not run.passed for run in report.runs) - failures
-    counts = {"tests": str(len(report.runs)), "failures": str(failures), "errors": str(errors)}
+    failures = sum(run.verdict == "broke a limit" for run in runs)
+    errors = sum(not run.passed for run in runs) - failures
+    counts = {"tests": str(len(runs)), "failures": str(failures), "errors": str(errors)}
     root = ElementTree.Element("testsuites", counts)
     suite = add(root, "testsuite", name="convoy", skipped=0, **counts)
-    for run in report.runs:
+    for run in runs:
         case = add(suite, "testcase", classname="convoy", name=run.name)
         if not run.passed:
             tag = "failure" if run.verdict == "broke a limit" else "error"

@@ -1,11 +1,11 @@
 """A report as one HTML file, which needs no script and no network."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from html import escape
 
 from convoy.client import report_columns
-from convoy.client.report import Report, RunReport, breach, number
+from convoy.client.verdict import RunReport, breach, headline, number
 from convoy.scenario.wording import printable
 from convoy.wire.verdicts import CheckResult, Plot
 
@@ -30,15 +30,15 @@ line { stroke: #cb2f36; } line.limit { stroke-dasharray: 5 4; }
 """
 
 
-def page(report: Report) -> str:
+def page(runs: Sequence[RunReport]) -> str:
     """A row for each run, those that did not pass first, and then the plots of the failures."""
-    columns = [*report_columns.parameters(report), *report_columns.figures(report)]
-    parts = [_HEAD, _tag("title", f"Convoy report: {report.headline()}"), _tag("h1", report.headline())]
-    plotted = [run for run in report.runs if any(check.plot for check in run.checks)]
+    columns = [*report_columns.parameters(runs), *report_columns.figures(runs)]
+    parts = [_HEAD, _tag("title", f"Convoy report: {headline(runs)}"), _tag("h1", headline(runs))]
+    plotted = [run for run in runs if any(check.plot for check in run.checks)]
     headings = ["run", "id", "verdict", *(column.heading for column in columns), "reason"]
     parts.append(f"<table><tr>{''.join(_tag('th', heading) for heading in headings)}</tr>")
     linked = {run.id for run in plotted}
-    for index, run in sorted(enumerate(report.runs), key=lambda pair: pair[1].passed):
+    for index, run in sorted(enumerate(runs), key=lambda pair: pair[1].passed):
         name = _tag("a", run.name, href=f"#{run.id}") if run.id in linked else _text(run.name)
         verdict = _tag("td", run.verdict, **{"class": "passed" if run.passed else "failed"})
         values = "".join(_tag("td", number(column.values[index])) for column in columns)
@@ -48,7 +48,7 @@ def page(report: Report) -> str:
     parts.append("</table>")
     for run in plotted:
         parts += _failure(run)
-    if rest := sum(run.verdict == "broke a limit" for run in report.runs) - len(plotted):
+    if rest := sum(run.verdict == "broke a limit" for run in runs) - len(plotted):
         parts.append(
             _tag("p", f"{rest:,} more broke a limit; `convoy report RUN -o FILE.html` plots any one.")
         )

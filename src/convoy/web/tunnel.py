@@ -65,7 +65,13 @@ class Tunnel:
             return await asyncio.open_connection(host, port, ssl=tls)
         scheme, _, rest = proxy.partition("://")
         proxy_tls = self._public_tls if scheme == "https" else None
-        stream = await Proxy.from_url(f"http://{rest}", proxy_ssl=proxy_tls).connect(host, port, tls)
+        stream = await Proxy.from_url(f"http://{rest}", proxy_ssl=proxy_tls).connect(host, port)
+        # Were the library to shake hands, cancelling it would wait for ever for a silent broker to close.
+        try:
+            stream = await stream.start_tls(host, tls)
+        except BaseException:
+            stream.writer.transport.abort()
+            raise
         return stream.reader, stream.writer
 
     async def _carry(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

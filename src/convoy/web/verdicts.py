@@ -9,7 +9,8 @@ from msgspec import Struct
 
 from convoy.client import report_columns
 from convoy.client.api import Client
-from convoy.client.report import Report, Verdict, assemble
+from convoy.client.report import Report, assemble
+from convoy.client.verdict import Verdict
 from convoy.web.cache import Cache
 from convoy.wire.status import ENDED, RunStatus
 from convoy.wire.verdicts import Judgement
@@ -53,9 +54,9 @@ class Verdicts:
 
     def sheet(self, client: Client, runs: Sequence[RunStatus]) -> Sheet:
         report = self.report(client, runs)
-        worst = [column for column in report_columns.checks(report) if column.name.endswith(".worst")]
-        figures = [*report_columns.figures(report), *worst][:_SHOWN_COLUMNS]
-        parameters = report_columns.parameters(report)[:_SHOWN_COLUMNS] if len(report.runs) > 1 else []
+        worst = [column for column in report_columns.checks(report.runs) if column.name.endswith(".worst")]
+        figures = [*report_columns.figures(report.runs), *worst][:_SHOWN_COLUMNS]
+        parameters = report_columns.parameters(report.runs)[:_SHOWN_COLUMNS] if len(report.runs) > 1 else []
         rows = {
             run.id: Row(
                 run.verdict,

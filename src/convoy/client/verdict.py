@@ -1,0 +1,75 @@
+"""The verdict on a run: whether it finished within its limits, with its parameters and figures."""
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import Literal
+
+from msgspec import Struct
+
+from convoy.client.wording import count
+from convoy.scenario.settings import Setting
+from convoy.wire.status import RunStatus, State
+from convoy.wire.verdicts import CheckResult, FigureResult, Judgement
+
+Verdict = Literal["passed", "broke a limit", "did not finish", "not judged"]
+
+
+class RunReport(Struct):
+    """`not judged`: it finished, but its checks do not fit it, or one's span holds none of its rows."""
+
+    name: str
+    id: str
+    state: State
+    passed: bool
+    verdict: Verdict
+    reason: str | None  # why it did not pass, as a sentence
+    parameters: dict[str, Setting]  # those in which the reported runs differ; of one run, all its settings
+    checks: list[CheckResult]
+    figures: list[FigureResult]
+    step_s: float
+
+
+def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> RunReport:
+    whole = run.state == "finished" and run.served_step == run.saved_step
+    for check in judgement.checks:
+        if check.passed and (check.worst is None or not whole):
+            check.passed = None
+    reasons = [breach(check, judgement.step_s) for check in judgement.checks if check.passed is False]
+    verdict: Verdict = "broke a limit" if reasons else "passed" if whole else "did not finish"
+    if not whole:
+        reasons.append(run.error or f"it {'was' if run.state == 'cancelled' else 'is'} {run.state}")
+    elif not reasons:
+        empty = (check.name for check in judgement.checks if check.passed is None)
+        reasons = [f"{name}: the run ended before its span began" for name in empty]
+        if reasons or judgement.error:
+            verdict = "not judged"
+    reason = "; ".join(filter(None, [*reasons, judgement.error])) or None
+    parameters = {name: judgement.settings[name] for name in shown if name in judgement.settings}
+    return RunReport(
+        run.name, run.id, run.state, verdict == "passed", verdict, reason, parameters,
+        judgement.checks, judgement.figures, judgement.step_s,
+    )  # fmt: skip
+
+
+def headline(runs: Sequence[RunReport]) -> str:
+    verdicts = Counter(run.verdict for run in runs).most_common()
+    return f"{count(len(runs), 'run')}: " + ", ".join(f"{number:,} {verdict}" for verdict, number in verdicts)
+
+
+def breach(check: CheckResult, step_s: float) -> str:
+    """How a check failed."""
+    assert check.first_step is not None and check.worst is not None
+    above = check.max is not None and check.worst > check.max
+    limit, unit = check.max if above else check.min, f" {check.unit}" if check.unit else ""
+    worst = number(check.worst) if number(check.worst) != number(limit) else repr(check.worst)
+    return (
+        f"{check.name}: {check.signal} is outside from {check.first_step * step_s:.12g} s, and reaches "
+        f"{worst}{unit} against a {'max' if above else 'min'} of {number(limit)}"
+    )
+
+
+def number(value: Setting | None) -> str:
+    """A value for people."""
+    if isinstance(value, bool):
+        return str(value).lower()
+    return "" if value is None else f"{value:.6g}" if isinstance(value, float) else str(value)
