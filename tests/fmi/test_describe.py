@@ -85,12 +85,15 @@ def test_the_interface_has_units_limits_arrays_and_no_internals(tmp_path, conten
     kelvin = BaseUnit((0, 0, 0, 0, 1, 0, 0, 0), 1.0, 273.15)
     assert model.inputs[1:] == (
         Variable("a.'x y'[1,2]", "Float32", (), 1, "degC", kelvin, True, 1.0, -3.0, description="rise"),
-        Variable("bytes", "UInt8", (2,), 2, start=[7, 7], maximum=9),
+        Variable("bytes", "UInt8", (2,), 2, start=[7, 7], maximum=9, sized_by=("n",)),
     )
     assert model.outputs[2:] == (
         Variable("gear", "Enumeration", items=(("off", 0), ("reverse", -7), ("drive", 40))),
     )
-    assert model.parameters[5:] == (Variable("s", "String", (2,), 66, start=["a b", ""]),)
+    assert model.parameters[5:] == (
+        Variable("n", "UInt64", start=2),
+        Variable("s", "String", (2,), 66, start=["a b", ""]),
+    )
     assert model.uses_events
     assert b"secret" not in msgspec.msgpack.encode(model)
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(model), type=Model) == model

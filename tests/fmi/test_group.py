@@ -241,7 +241,7 @@ def test_progress_is_shared_and_scouts_leave_it_alone(bench):
         ({"feeds": [Feed("u", 0, True, 0)]}, "less than one step"),
         ({"feeds": [Feed("u", 0, True, 2**62)]}, "512 MiB"),
         ({"outputs": ["gain"]}, 'no output "gain"'),
-        ({"u": 1.0}, 'no parameter "u"'),
+        ({"y": 1.0}, 'no parameter "y"'),
         ({"at_step": 2**31}, "does not fit"),
         ({"gain": "1"}, "does not fit"),
         ({"path": 7}, "does not fit"),

@@ -150,7 +150,7 @@ def test_parameters_get_their_models_types(tmp_path):
     ("given", "message"),
     [
         ("soc = 1", 'pack has no parameter "soc"; did you mean "soc0"?'),
-        ("current = 1", '"current" is an input of pack, not a parameter'),
+        ("voltage = 1", '"voltage" is an output of pack, not a parameter'),
         ("soc0 = 80", "parameter soc0: 80 is above the maximum, 1"),
         ("soc0 = -1", "is below the minimum, 0"),
         ("soc0 = nan", "must be a finite Float64 number, not nan"),

@@ -119,7 +119,7 @@ def plan_of(
 
 
 def values_of(plan: Plan, blocks: Iterable[bytes]) -> list[dict]:
-    """Saved rows of scalars, in the form that plain_fmpy gives."""
+    """Saved rows, in the form that plain_fmpy gives."""
     data = b"".join(blocks)
 
     def value(kind: str, at: int):
@@ -129,8 +129,13 @@ def values_of(plan: Plan, blocks: Iterable[bytes]) -> list[dict]:
             {"Float64": "<d", "Float32": "<f", "UInt64": "<Q"}.get(kind, "<q"), data, at
         )[0]
 
+    def whole(variable, at: int):
+        if not variable.shape:
+            return value(variable.type, at)
+        return [value(variable.type, at + 8 * cell) for cell in range(variable.cells)]
+
     return [
-        {column.name: value(column.variable.type, row + 8 * column.cell) for column in plan.columns}
+        {column.name: whole(column.variable, row + 8 * column.cell) for column in plan.columns}
         for row in range(0, len(data), 8 * plan.row_cells)
     ]
 

@@ -127,6 +127,7 @@ class ToyGroup:
 
     scouts_off = None
     scout_steps = 0
+    has_ended = False
 
     def __init__(self, spec, files, flaw=lambda what, step: False):
         self.spec, self.files, self.flaw = spec, files, flaw
@@ -149,7 +150,10 @@ class ToyGroup:
         before, self.reading = self.reading, [toy.read() for toy in self.toys]
         return self.start(), before != self.reading
 
-    def set(self, inputs):
+    def doubts(self):
+        return (), ()
+
+    def set(self, inputs, gaps=None):
         self._set(struct.unpack(f"<{self.spec.input_cells}q", inputs), 0)
 
     def start(self):

@@ -35,15 +35,20 @@ def check_offer(supplier: str, offer: Offer) -> None:
             raise Refused(f"a host of {supplier} offered a model of {quoted(interface.supplier)}")
         size_bytes = len(msgspec.msgpack.encode(interface))
         limits.require(size_bytes, MAX_INTERFACE_BYTES, f"bytes in the interface of {quoted(interface.name)}")
-        variables = (*interface.inputs, *interface.outputs, *interface.parameters)
-        if len({each.name for each in variables}) < len(variables) or not all(map(_is_sound, variables)):
-            raise Refused(f"the variables of {quoted(interface.name)} are malformed")
+        for others in (interface.outputs, interface.parameters):  # an output's start value is a parameter
+            variables = (*interface.inputs, *others)
+            if len({each.name for each in variables}) < len(variables) or not all(map(_is_sound, variables)):
+                raise Refused(f"the variables of {quoted(interface.name)} are malformed")
 
 
 def _is_sound(variable: Variable) -> bool:
     """A false size would shift other suppliers' signals in a row, and an odd start would upset clients."""
     elements = math.prod(variable.shape) if len(variable.shape) <= _MAX_DIMENSIONS else -1
     if min((elements, variable.cells, *variable.shape)) < 0:
+        return False
+    if len(variable.sized_by) not in (0, len(variable.shape)):
+        return False
+    if not all(each.factor and math.isfinite(each.factor + each.offset) for each in variable.display_units):
         return False
     if variable.type in ("String", "Binary") and elements:
         fits = variable.cells >= elements and not variable.cells % elements

@@ -18,20 +18,27 @@ _MOST_PROCESSES = 4
 
 
 def references(record: Record) -> dict[Path, lockstep.Columns]:
-    """Each scenario's rows, as far as any client got them."""
+    """Each scenario's rows, as far as any client got them, and one more where it could have ended there."""
     counts: dict[Path, int] = {}
     for fetch, file in _fetches(record):
-        counts[file] = max(counts.get(file, 0), fetch.count)
+        counts[file] = max(counts.get(file, 0), fetch.count + _can_end_early(file))
     processes = min(len(os.sched_getaffinity(0)), _MOST_PROCESSES)
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
         models = [record.folder / "models"] * len(counts)
         return dict(zip(counts, pool.map(lockstep.run, counts, models, counts.values()), strict=True))
 
 
+def _can_end_early(file: Path) -> bool:
+    return lockstep.can_end_early(lockstep.read(file))
+
+
 def rows_are_exact(record: Record, expected: dict[Path, lockstep.Columns]) -> Iterator[str]:
     lengths: dict[tuple[Path, int, str], int] = {}  # of the pieces that have been compared
     for fetch, file in _fetches(record):
-        first = 0
+        first, most = 0, len(expected[file]["time"])
+        if fetch.count > most or (fetch.whole and fetch.count < most):
+            yield f"{fetch.run}: {fetch.count} rows, where lockstep does not end there, from {told(fetch)}"
+            continue
         for name in fetch.pieces:
             key = file, first, name
             if key not in lengths:
@@ -56,7 +63,8 @@ def results_say_what_they_are(record: Record) -> Iterator[str]:
     for fetch, file in _fetches(record):
         run = sightings[fetch.run][0][1]
         builds = {name: hashes[unit["model"]] for name, unit in scenarios[run.name]["units"].items()}
-        partial = fetch.count <= run.steps
+        early = [r.steps for _, r in sightings[fetch.run] if r.state == "finished" and r.steps < run.steps]
+        partial = fetch.count <= run.steps and not (early and fetch.count > early[0])
         if fetch.whole and partial:
             yield f"{fetch.run}: {fetch.count} rows passed for its whole result, from {told(fetch)}"
         if fetch.manifest:

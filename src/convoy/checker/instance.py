@@ -6,7 +6,8 @@ from pathlib import Path
 from typing import Any
 
 import fmpy
-from fmpy.fmi2 import FMU2Slave
+from fmpy.fmi1 import FMICallException
+from fmpy.fmi2 import FMU2Slave, fmi2Discard, fmi2Terminated
 from fmpy.fmi3 import FMU3Slave
 from lxml import etree
 
@@ -29,8 +30,9 @@ class Instance:
         self._version_2 = description.fmiVersion == "2.0"
         self._has_events = any(v.type == "Clock" for v in variables) and interface.hasEventMode
         self._cuts_steps = interface.canHandleVariableCommunicationStepSize
-        unit_s = _time_unit_s(description)
-        self._step = step_s if unit_s == 1 else float(f"{step_s / unit_s:.15g}")
+        self._unit_s = _time_unit_s(description)
+        self._step, self._start = self._own_time(step_s), 0.0
+        self.has_ended = False
         self._next_event = math.inf
         self._inputs: dict[str, Any] = {}
         self._started = False
@@ -48,24 +50,30 @@ class Instance:
             kind = "Integer" if self._version_2 else "Int64"
         return getattr(self._slave, verb + kind), [variable.valueReference]
 
-    def initialise(self, parameters: dict[str, Any]) -> None:
+    def initialise(self, parameters: dict[str, Any], start_s: float, tolerance: float | None) -> None:
+        self._start = self._own_time(start_s)
+        experiment = {"startTime": self._start, "tolerance": tolerance}
         if self._version_2:
-            self._slave.setupExperiment(startTime=0.0)  # first, since it resets some FMUs' parameters
-        self._set(parameters)
-        self._slave.enterInitializationMode()
+            self._slave.setupExperiment(**experiment)  # first, since it resets some FMUs' parameters
+        inputs = {
+            name: value for name, value in parameters.items() if self.variables[name].causality == "input"
+        }
+        self._set({name: value for name, value in parameters.items() if name not in inputs})
+        self._slave.enterInitializationMode(**({} if self._version_2 else experiment))
+        self._set(inputs)
 
     def set_inputs(self, inputs: dict[str, Any]) -> None:
         before, self._inputs = self._inputs, inputs
-        if not (self._started and self._has_events):
-            self._set(inputs)
-            return
-        discrete = [name for name in inputs if self.variables[name].variability != "continuous"]
-        if any(repr(inputs[name]) != repr(before[name]) for name in discrete):
+        rare = ("tunable", "discrete") if self._has_events else ("tunable",)
+        discrete = [name for name in inputs if self._started and self.variables[name].variability in rare]
+        if not any(repr(inputs[name]) != repr(before[name]) for name in discrete):
+            self._set({name: value for name, value in inputs.items() if name not in discrete})
+        elif self._has_events:
             self._slave.enterEventMode()
             self._set(inputs)
             self._settle()
         else:
-            self._set({name: value for name, value in inputs.items() if name not in discrete})
+            self._set(inputs)
 
     def start(self) -> None:
         self._slave.exitInitializationMode()
@@ -74,24 +82,32 @@ class Instance:
             self._settle()
 
     def step(self, k: int) -> None:
-        time, length = (k - 1) * self._step, self._step
+        time, length = self._start + (k - 1) * self._step, self._step
         if self._version_2:
-            self._slave.doStep(time, length)
+            try:
+                self._slave.doStep(time, length)
+            except FMICallException as error:
+                self.has_ended = error.status == fmi2Discard and self._slave.getBooleanStatus(fmi2Terminated)
+                if not self.has_ended:
+                    raise
             return
         end = time + length
-        slack = 1e-9 * length + 4 * _EPSILON * end
-        while length > 0:
+        slack = 1e-9 * length + 4 * _EPSILON * abs(end)
+        while length > 0 and not self.has_ended:
             due = self._next_event
             cuts = self._cuts_steps and time + slack < due < end - slack
             if cuts or (self._cuts_steps and time + length < due <= end + slack):
                 length = due - time
                 length += length * _EPSILON * (time + length < due)
-            event, _, early, reached = self._slave.doStep(time, length)
+            event, self.has_ended, early, reached = self._slave.doStep(time, length)
             time = reached if early else due if cuts else end
-            if self._has_events and (event or due <= time + slack):
+            if self._has_events and not self.has_ended and (event or due <= time + slack):
                 self._slave.enterEventMode()
                 self._settle()
             length = end - time
+
+    def _own_time(self, time_s: float) -> float:
+        return float(time_s if self._unit_s == 1 else f"{time_s / self._unit_s:.15g}")
 
     def _set(self, values: dict[str, Any]) -> None:
         for name, value in values.items():
@@ -101,8 +117,10 @@ class Instance:
     def _settle(self) -> None:
         again = True
         while again:
-            again, *_, has_next, due = self._slave.updateDiscreteStates()
+            again, self.has_ended, *_, has_next, due = self._slave.updateDiscreteStates()
             self._next_event = due if has_next else math.inf
+            if self.has_ended:
+                return
         self._slave.enterStepMode()
 
 

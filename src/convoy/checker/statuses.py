@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from typing import Any
 
+from convoy.checker import lockstep
 from convoy.checker.events import Run, Setup, Submit, told
 from convoy.checker.record import Record
 
@@ -19,9 +20,11 @@ def statuses_make_sense(record: Record) -> Iterator[str]:
 
 
 def _flaws(run: Run, scenario: dict[str, Any], setup: Setup) -> Iterator[str]:
-    steps = round(scenario["stop"] / scenario["step"])
+    all_steps = steps = round(scenario["stop"] / scenario["step"])
     models = {name: unit["model"] for name, unit in scenario["units"].items()}
     owners = {name: model.split("/")[0] for name, model in models.items()}
+    if run.state == "finished" and lockstep.can_end_early(scenario):
+        steps = min(steps, run.steps)  # `bits` judges whether that is the right one
     if run.steps != steps:
         yield f"though the scenario has {steps} steps"
     if run.saved_step is None and run.state != "stalled":
@@ -42,7 +45,7 @@ def _flaws(run: Run, scenario: dict[str, Any], setup: Setup) -> Iterator[str]:
         if unit.host in setup.hosts and setup.hosts[unit.host] != owners.get(name):
             yield f"with {name} on {unit.host}, which is not its owner's"
     for rebuild in (*run.recoveries, *run.moves):
-        if rebuild.unit not in models or not 0 <= rebuild.from_step <= max(rebuild.to_step, 0) <= steps:
+        if rebuild.unit not in models or not 0 <= rebuild.from_step <= max(rebuild.to_step, 0) <= all_steps:
             yield f"with {rebuild}"
 
 

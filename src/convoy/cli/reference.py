@@ -58,7 +58,9 @@ def reference(
         except ConvoyError as error:
             return Written(result.plan.name, None, error=str(error))
 
-    with reference_results(scenarios, models or _models_near(files[0]), selection, hang_timeout_s) as results:
+    with reference_results(
+        scenarios, models or _models_near(files[0]), selection, hang_timeout_s, jobs
+    ) as results:
         show_notes([*dict.fromkeys(said for result in results for said in result.plan.stated.remarks)])
         written = in_parallel(write, results, paths, at_once=jobs or len(os.sched_getaffinity(0)))
     report_written(written, output, as_json)

@@ -41,6 +41,8 @@ def remark(run: RunStatus) -> str:
         return run.error
     if run.cancelled_by:
         return _cancelled(run)
+    if run.stopped_by:
+        return run.stopped_by
     if run.waiting_for:
         return f"waiting for {', '.join(run.waiting_for)}"
     if run.state == "stalled" and run.notes:
@@ -105,6 +107,8 @@ def show_run(run: RunStatus) -> None:
     say(f"  {_progress(run)}")
     if run.cancelled_by:
         say(f"  {_cancelled(run)}")
+    if run.stopped_by:
+        say(f"  finished early: {run.stopped_by}")
     if run.error:
         say(f"  {run.error}", colour="red")
     if run.waiting_for:

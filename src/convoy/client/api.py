@@ -427,7 +427,13 @@ class Client:
             )
         last_step = self._confirmed(status, status.saved_step)
         return Result(
-            self.job(status.id).plan, self.blocks_of(status.id), last_step, selection, status.id, status.batch
+            self.job(status.id).plan,
+            self.blocks_of(status.id),
+            last_step,
+            selection,
+            status.id,
+            status.batch,
+            status.stopped_by,
         )
 
     def _confirmed(self, status: RunStatus, saved_step: int) -> int:

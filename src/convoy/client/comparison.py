@@ -153,6 +153,9 @@ def _settings(scenario: ScenarioManifest) -> dict[str, str]:
             for name, unit in scenario.units.items()
             for key, value in unit.parameters.items()
         },
+        **{f"start of {name}": f"{u.start_s!r} s" for name, u in scenario.units.items() if u.start_s},
+        **{f"tolerance of {name}": repr(u.tolerance) for name, u in scenario.units.items() if u.tolerance},
+        "endings": "; ".join(scenario.endings) or "none",
         **{f"connection to {c.target}": _wiring(c) for c in scenario.connections},
         **{f"table {name}": sha256[:12] for name, sha256 in scenario.tables.items()},
     }

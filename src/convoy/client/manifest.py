@@ -21,6 +21,8 @@ class UnitManifest(Struct, omit_defaults=True):
     platform: str
     parameters: dict[str, Any]
     version: str = ""  # as its supplier calls it
+    start_s: float = 0.0
+    tolerance: float | None = None
 
 
 class ConnectionManifest(Struct, omit_defaults=True):
@@ -33,13 +35,14 @@ class ConnectionManifest(Struct, omit_defaults=True):
     map: tuple[tuple[int, int], ...] = ()
 
 
-class ScenarioManifest(Struct):
+class ScenarioManifest(Struct, omit_defaults=True):
     name: str
     step_s: float
     steps: int
     units: dict[str, UnitManifest]
     connections: list[ConnectionManifest]
     tables: dict[str, str]  # the SHA-256 of each
+    endings: tuple[str, ...] = ()  # what can finish it early
 
 
 class Manifest(Struct, kw_only=True):
@@ -51,6 +54,7 @@ class Manifest(Struct, kw_only=True):
     rows: int
     partial: bool  # rows of the selection are missing, as the run had not saved them
     digest: str
+    stopped_by: str | None = None  # why the run finished early
 
     def to_json(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self))
@@ -63,7 +67,9 @@ def describe(plan: Plan) -> ScenarioManifest:
     for name in plan.units:
         supplier, unit = specs[name]
         model, version = f"{supplier}/{unit.model}", plan.stated.versions.get(name, "")
-        units[name] = UnitManifest(model, unit.sha256, unit.platform, unit.parameters, version)
+        units[name] = UnitManifest(
+            model, unit.sha256, unit.platform, unit.parameters, version, unit.start_s, unit.tolerance
+        )
     connections = [
         ConnectionManifest(
             c.source, c.target, c.delay_steps, c.sample_steps, c.conversion, c.resolution, c.map
@@ -71,7 +77,15 @@ def describe(plan: Plan) -> ScenarioManifest:
         for c in plan.connections
     ]
     tables = {table.name: hashlib.sha256(msgspec.msgpack.encode(table)).hexdigest() for table in plan.tables}
-    return ScenarioManifest(plan.name, plan.step_s, plan.steps, units, connections, tables)
+    return ScenarioManifest(
+        plan.name,
+        plan.step_s,
+        plan.steps,
+        units,
+        connections,
+        tables,
+        tuple(each.reason for each in plan.endings),
+    )
 
 
 class Digest:

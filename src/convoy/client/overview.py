@@ -33,7 +33,13 @@ def _forerunners(runs: Sequence[RunStatus]) -> dict[str, _Forerunners]:
     """By batch, its finished runs. They stand in for a young run that started after the first of them."""
     found: dict[str, list[tuple[float, float, int]]] = defaultdict(list)
     for run in runs:
-        if run.state == "finished" and run.started_at and run.ended_at and run.ended_at > run.started_at:
+        if (
+            run.state == "finished"
+            and run.steps
+            and run.started_at
+            and run.ended_at
+            and run.ended_at > run.started_at
+        ):
             found[run.batch].append((run.ended_at, run.ended_at - run.started_at, run.steps))
     return {
         batch: _Forerunners(min(ends), sum(steps) / sum(times_s))
@@ -81,7 +87,7 @@ def queue_remaining_s(runs: Sequence[RunStatus], now_s: float) -> float | None:
     ]
     if not (timed := [each for each in timed if not is_young(each[0])] or timed):
         return None
-    step_s = sum(took_s for _, took_s in timed) / sum(run.steps for run, _ in timed)
+    step_s = sum(took_s for _, took_s in timed) / max(sum(run.steps for run, _ in timed), 1)
     frees_s = sorted(
         step_s * _steps_left([run]) if left_s is None or is_young(run) else left_s
         for run, left_s in zip(own, lefts_s, strict=True)

@@ -33,7 +33,7 @@ class Conditions(Struct):
                 suppliers[host.supplier].append(host)
         loops = defaultdict(list)
         for run in earlier:
-            if run.state == "finished" and run.started_at and run.ended_at:
+            if run.state == "finished" and run.steps and run.started_at and run.ended_at:
                 for loop in run.loops:
                     if loop.scout_cpu_s:
                         key = tuple(sorted((name, run.units[name].model) for name in loop.units))

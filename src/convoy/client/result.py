@@ -44,10 +44,12 @@ class Result:
         selection: Selection,
         run: str | None = None,
         batch: str | None = None,
+        stopped_by: str | None = None,
     ) -> None:
         self.plan = plan
         self.run = run
         self.batch = batch
+        self.stopped_by = stopped_by  # why the run finished early, if it did
         self.selection = selection
         self.columns = selection.columns(plan)
         self.steps = selection.steps(plan, last_step)
@@ -94,8 +96,9 @@ class Result:
             scenario=describe(self.plan),
             selection=self.selection,
             rows=len(self.steps),
-            partial=self.steps != self.selection.steps(self.plan, self.plan.steps),
+            partial=not self.stopped_by and self.steps != self.selection.steps(self.plan, self.plan.steps),
             digest=self._digest,
+            stopped_by=self.stopped_by,
         )
 
     def table(self) -> pa.Table:

@@ -20,6 +20,8 @@ class Loop:
     ) -> Loop: ...
     @property
     def step(self) -> int: ...
+    @property
+    def has_ended(self) -> bool: ...
     def add_unit(
         self,
         folder: bytes,
@@ -58,6 +60,10 @@ class Loop:
         """FMI 2.0's SetupExperiment, which must come before `initialise`."""
     def configure(self, unit: int, enters: bool, /) -> None: ...
     def initialise(self) -> None: ...
+    def hold(self, asleep: bytes, held: bytes, /) -> None:
+        """A flag for each unit that is not to be set or read, and for each feed that keeps its value."""
+    def preset(self, is_output: bool, cell: int, cells: bytes, /) -> None:
+        """Writes into the reading, or into the staged row."""
     def read(self) -> bytes:
         """The output row, followed by the outputs that are not kept."""
     def set(self, inputs: bytes | bytearray | memoryview, /) -> None: ...

@@ -10,33 +10,56 @@ from convoy.fmi import layout, python_modules
 from convoy.fmi._native import Loop
 from convoy.fmi.isolate import quarters
 from convoy.fmi.layout import Placed
-from convoy.fmi.model import Model
+from convoy.fmi.model import Model, Pace
+from convoy.fmi.waking import Member
+from convoy.scenario import fitting
+from convoy.scenario.initialisation import Care
 from convoy.scenario.interface import CELL_BYTES, Variable
 from convoy.scenario.plan import GroupSpec, UnitSpec
 
 
-def assemble(spec: GroupSpec, models: Sequence[Model], work_dir: Path, progress_fd: int) -> Loop:
+def assemble(
+    spec: GroupSpec, models: Sequence[Model], work_dir: Path, progress_fd: int, care: Care
+) -> tuple[Loop, list[Member]]:
     """The group's loop, with every unit in initialisation mode."""
     if [unit.sha256 for unit in spec.units] != [model.sha256 for model in models]:
         raise ValueError("its units do not match the models given")
-    members = list(zip(spec.units, models, strict=True))
-    kept, output_cells = _place_each(_named(m.outputs, u.outputs, "output") for u, m in members)
+    pairs = [(u, fitting.fitted(m, u.parameters, u.may_end)) for u, m in zip(spec.units, models, strict=True)]
+    kept, output_cells = _place_each(_named(m.outputs, u.outputs, "output") for u, m in pairs)
     if output_cells != spec.output_cells:
         raise ValueError(f"its outputs take {output_cells} cells, not {spec.output_cells}")
-    others, reading_cells = _place_each((_not_kept(u, m) for u, m in members), output_cells)
-    inputs, staged_cells = _place_each(_connected(u, m) for u, m in members)
+    others, reading_cells = _place_each((_not_kept(u, m) for u, m in pairs), output_cells)
+    inputs, staged_cells = _place_each(_connected(u, m) for u, m in pairs)
+    members = [Member(*pair, *placed) for pair, *placed in zip(pairs, inputs, kept, others, strict=True)]
 
     loop = Loop(spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd)
-    for (unit, model), placed in zip(members, inputs, strict=True):
-        _add_feeds(loop, unit, model, placed)
-    for index, (unit, model) in enumerate(members):
-        _instantiate(loop, unit, model, work_dir, spec.step_s)
+    for member in members:
+        _add_feeds(loop, member.unit, member.model, member.inputs)
+    for index, member in enumerate(members):
+        unit, model = member.unit, member.model
+        _instantiate(loop, unit, model, work_dir, _pace(member, spec.step_s, care, index in care.told_stop))
         _set_parameters(loop, index, unit, model)
-        _add_inputs(loop, index, model, inputs[index])
-        for batch in _output_batches(model, kept[index], others[index]):
+        _add_inputs(loop, index, model, member.inputs)
+        for batch in _output_batches(model, member.kept, member.others):
             loop.add_batch(index, batch, True, False, False)
     loop.initialise()
-    return loop
+    for index, (unit, model, *_) in enumerate(members):  # FMI 2.0 allows these no earlier
+        _assign(loop, index, unit, model, [each for each in model.inputs if each.name in unit.parameters])
+    return loop, members
+
+
+def _pace(member: Member, step_s: float, care: Care, told_stop: bool) -> Pace:
+    unit, model = member.unit, member.model
+    pace, start = model.pace(step_s), model.own_time(unit.start_s)
+    # A model must refuse to pass its stop time, and the last step's sum may be rounded up.
+    stop = max(start + care.last_step * pace.step, start + (care.last_step - 1) * pace.step + pace.step)
+    return pace._replace(
+        start=start,
+        stop=stop if told_stop else pace.stop,
+        tolerance=unit.tolerance or 0.0,
+        last_step=care.last_step,
+        ended_cell=next((cell for each, cell in member.kept if each is fitting.ENDED), -1),
+    )
 
 
 def _named(variables: Iterable[Variable], names: Collection[str], role: str) -> list[Variable]:
@@ -53,7 +76,7 @@ def _not_kept(unit: UnitSpec, model: Model) -> list[Variable]:
 
 
 def _connected(unit: UnitSpec, model: Model) -> list[Variable]:
-    inputs = _named(model.inputs, [feed.variable for feed in unit.feeds], "input")
+    inputs = _named(fitting.inlets(model), [feed.variable for feed in unit.feeds], "input")
     seen: dict[tuple[str, int], str] = {}
     for variable in inputs:
         key = layout.call_type(model, variable), model.references[variable.name]
@@ -85,7 +108,8 @@ def _output_batches(model: Model, kept: list[Placed], others: list[Placed]) -> l
     """Texts that are not kept are read apart, because only those may be too long for their cells."""
     texts = [placed for placed in others if placed[0].type in layout.TEXT_TYPES]
     numbers = [placed for placed in others if placed[0].type not in layout.TEXT_TYPES]
-    return layout.batches(model, kept + numbers) + layout.batches(model, texts)
+    fetched = [placed for placed in kept + numbers if placed[0] is not fitting.ENDED]
+    return layout.batches(model, fetched) + layout.batches(model, texts)
 
 
 def _add_feeds(loop: Loop, unit: UnitSpec, model: Model, inputs: list[Placed]) -> None:
@@ -99,7 +123,7 @@ def _add_feeds(loop: Loop, unit: UnitSpec, model: Model, inputs: list[Placed]) -
         )  # fmt: skip
 
 
-def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, step_s: float) -> None:
+def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, pace: Pace) -> None:
     own = quarters(model, work_dir)
     folder = own.resources
     resources: str | None = folder.as_uri()
@@ -109,24 +133,28 @@ def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, step_
     loop.add_unit(
         os.fsencode(own.folder), os.fsencode(own.library), own.own_namespace,
         model.binary.prefix, model.major_version, unit.instance_name,
-        model.guid, resources, model.uses_events, model.binary.draws_random, model.pace(step_s),
+        model.guid, resources, model.uses_events, model.binary.draws_random, pace,
     )  # fmt: skip
 
 
 def _set_parameters(loop: Loop, index: int, unit: UnitSpec, model: Model) -> None:
-    def assign(variables: Iterable[Variable], repeats: bool = False) -> None:
-        for variable in variables:
-            row = layout.encode(model, variable, unit.parameters[variable.name])
-            for batch in layout.batches(model, [(replace(variable, cells=len(row) // CELL_BYTES), 0)]):
-                loop.assign(index, batch, row, repeats)
-
-    given = _named(model.parameters, unit.parameters, "parameter")
+    inputs = {variable.name for variable in model.inputs}
+    given = _named(model.parameters, [name for name in unit.parameters if name not in inputs], "parameter")
     if structural := [variable for variable in given if variable.name in model.structural]:
         loop.configure(index, True)
-        assign(structural)
+        _assign(loop, index, unit, model, structural)
         loop.configure(index, False)
-    assign(variable for variable in given if variable.name not in model.structural)
+    _assign(loop, index, unit, model, [each for each in given if each.name not in model.structural])
     if model.major_version == 2:
         # The standard allows parameters on either side of SetupExperiment, but 20-sim's resets them.
         loop.set_up(index)
-        assign(given, repeats=True)
+        _assign(loop, index, unit, model, given, repeats=True)
+
+
+def _assign(
+    loop: Loop, index: int, unit: UnitSpec, model: Model, variables: list[Variable], repeats: bool = False
+) -> None:
+    for variable in variables:
+        row = layout.encode(model, variable, unit.parameters[variable.name])
+        for batch in layout.batches(model, [(replace(variable, cells=len(row) // CELL_BYTES), 0)]):
+            loop.assign(index, batch, row, repeats)

@@ -3,6 +3,7 @@
 import hashlib
 import math
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,7 +16,7 @@ from convoy.fmi.python_modules import is_python_model
 from convoy.scenario import measures
 from convoy.scenario.interface import BaseUnit, Timing, Variable
 
-_ROLES = {"input": "input", "output": "output", "parameter": "parameter", "structuralParameter": "parameter"}
+_PUBLIC = ("input", "output", "parameter", "structuralParameter")
 _SECOND = tuple(int(dimension == "s") for dimension in measures.DIMENSIONS)
 
 
@@ -46,17 +47,21 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
     has_clocks = _check_clocks(description)
     public = _public(description)
     _refuse_addresses(public)
-    converted, references = {}, {}
+    roles: dict[str, list[Variable]] = {"input": [], "output": [], "parameter": []}
+    references: dict[str, int] = {}
     for source in public:
-        with source.blamed():
-            if source.name in converted:
+        # A fault in an inner variable is no reason to refuse a model.
+        with suppress(ValueError) if source.causality == "local" else source.blamed():
+            if source.name in references:
                 raise ValueError("another variable has the same name")
+            variable = variables.convert(source, description, text_bytes)
             references[source.name] = source.reference
-            converted[source.name] = variables.convert(source, description, text_bytes)
-
-    def role(wanted: str) -> tuple[Variable, ...]:
-        return tuple(converted[source.name] for source in public if _ROLES[source.causality] == wanted)
-
+            if source.causality == "output":
+                roles["output"].append(replace(variable, display_units=()))
+            if source.causality != "output" or source.has_settable_start:
+                roles["input" if source.causality == "input" else "parameter"].append(variable)
+    changing = [source.name for source in public if source.causality == "input" and not source.is_continuous]
+    tunable = [variable.name for variable in roles["parameter"] if variable.tunable]
     unit_s = _time_unit_s(description)
     timing = Timing(
         start_s=description.time("DefaultExperiment", "startTime") * unit_s,
@@ -73,9 +78,9 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
         identifier=description.identifier,
         guid=root.get("instantiationToken", root.get("guid", "")),
         binary=binary.find(folder, description),
-        inputs=role("input"),
-        outputs=role("output"),
-        parameters=role("parameter"),
+        inputs=tuple(roles["input"]),
+        outputs=tuple(roles["output"]),
+        parameters=tuple(roles["parameter"]),
         references=references,
         structural=tuple(source.name for source in public if source.causality == "structuralParameter"),
         default_step_s=max(default_step_s, timing.internal_step_s) or 0.01,
@@ -85,7 +90,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
         can_serialize=description.can("canGetAndSetFMUState") and description.can("canSerializeFMUState"),
         needs_tool=description.can("needsExecutionTool") and not in_python,
         uses_events=uses_events,
-        discrete=tuple(source.name for source in public if uses_events and not source.is_continuous),
+        discrete=(*tunable, *(changing if uses_events else ())),
         version=root.get("version", ""),
         description=root.get("description", ""),
         tool=root.get("generationTool", ""),
@@ -135,14 +140,21 @@ def _time_unit_s(description: Description) -> float:
 
 
 def _public(description: Description) -> list[Declared]:
-    """Clocked variables are off limits between steps, and the size of a published array is fixed."""
+    """Clocked variables are off limits between steps. A size is set under one name, which its arrays know."""
     public = [
         source
         for source in description.variables
-        if source.causality in _ROLES and source.type != "Clock" and not source.get("clocks")
+        if (source.causality in _PUBLIC or (source.causality == "local" and source.has_settable_start))
+        and source.type != "Clock"
+        and not source.get("clocks")
     ]
     holders = set()
     for source in public:
-        with source.blamed():
+        with suppress(ValueError):  # it is named when the variable is converted
             holders |= {size.element for size in description.sizes(source) if isinstance(size, Declared)}
-    return [source for source in public if source.element not in holders]
+    return [
+        source
+        for source in public
+        if source.element not in holders
+        or (source.causality == "structuralParameter" and source.alias is None)
+    ]

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from lxml import etree
 
 from convoy.fmi.layout import TYPES
-from convoy.scenario.interface import BaseUnit
+from convoy.scenario.interface import BaseUnit, DisplayUnit
 from convoy.scenario.measures import DIMENSIONS
 
 Element = etree._Element
@@ -71,6 +71,11 @@ class Declared(NamedTuple):
         return may_be and self.get("variability", "continuous") == "continuous"
 
     @property
+    def has_settable_start(self) -> bool:
+        """For an output or a local variable."""
+        return self.get("initial") in ("exact", "approx") and self.get("variability") != "constant"
+
+    @property
     def description(self) -> str:
         return (self.alias is not None and self.alias.get("description")) or self.element.get(
             "description", ""
@@ -123,6 +128,18 @@ class Description:
             return None
         exponents = tuple(int(base.get(dimension, 0)) for dimension in DIMENSIONS)
         return BaseUnit(exponents, float(base.get("factor", 1)), float(base.get("offset", 0)))
+
+    def display_units(self, unit: str) -> tuple[DisplayUnit, ...]:
+        found = (
+            DisplayUnit(
+                each.get("name", ""),
+                float(each.get("factor", 1)),
+                float(each.get("offset", 0)),
+                is_true(each.get("inverse")),
+            )
+            for each in (self._units[unit].iterfind("DisplayUnit") if unit in self._units else ())
+        )
+        return tuple(each for each in found if each.factor and math.isfinite(each.factor + each.offset))
 
     def sizes(self, variable: Declared) -> list[int | Declared]:
         """For each dimension, its length or the variable that holds it."""

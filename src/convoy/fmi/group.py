@@ -10,6 +10,8 @@ from convoy.fmi import _native, state
 from convoy.fmi.assemble import assemble
 from convoy.fmi.model import Model
 from convoy.fmi.scouts import Scouts, thread_ids
+from convoy.fmi.waking import Waking
+from convoy.scenario.initialisation import Care, Gaps
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.plan import GroupSpec
 
@@ -41,16 +43,24 @@ class Group:
     """
 
     def __init__(
-        self, spec: GroupSpec, models: Sequence[Model], work_dir: Path, progress_fd: int | None = None
+        self,
+        spec: GroupSpec,
+        models: Sequence[Model],
+        work_dir: Path,
+        progress_fd: int | None = None,
+        care: Care | None = None,
     ) -> None:
         self.failure: ModelError | None = None
         self._spec = spec
         self._reading: bytes | None = None
         self._input_bytes = spec.input_cells * CELL_BYTES
-        other_threads = thread_ids()
+        other_threads, care = thread_ids(), care or Care()
         try:
             with self._naming_failures():
-                self._loop = assemble(spec, models, work_dir, -1 if progress_fd is None else progress_fd)
+                self._loop, members = assemble(
+                    spec, models, work_dir, -1 if progress_fd is None else progress_fd, care
+                )
+                self._waking = Waking(self._loop, members, care.asleep)
         except (ValueError, OverflowError) as error:
             names = ", ".join(unit.name for unit in spec.units)
             raise Refused(f"the group of {names} cannot run: {error}") from error
@@ -73,14 +83,25 @@ class Group:
         """The last finished step."""
         return self._loop.step
 
+    @property
+    def has_ended(self) -> bool:
+        """A unit has asked to end, as it may. It is called no more: its outputs stay, and it is not saved."""
+        return self._loop.has_ended
+
+    def doubts(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """Of the last reading: the output cells with no value yet, and the units with a NaN or infinity."""
+        return tuple(self._waking.unread), tuple(self._waking.unsound(self._reading or b""))
+
     def read(self) -> tuple[bytes, bool]:
         """The output row, and whether any output, kept or not, differs from the reading before."""
         with self._naming_failures():
             before, self._reading = self._reading, self._loop.read()
+        self._waking.note_reading()
         return self._reading[: self._spec.output_cells * CELL_BYTES], self._reading != before
 
-    def set(self, inputs: Rows) -> None:
+    def set(self, inputs: Rows, gaps: Gaps | None = None) -> None:
         """Sets all connected inputs: outside ones from this row, inside ones from the last reading."""
+        self._waking.leave_out(gaps or Gaps())
         with self._naming_failures():
             self._loop.set(inputs)
 

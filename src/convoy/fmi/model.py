@@ -1,5 +1,6 @@
 """An unpacked FMU, as a worker needs it. It never leaves its owner's host."""
 
+import math
 from typing import NamedTuple
 
 from msgspec import Struct, field
@@ -22,6 +23,11 @@ class Pace(NamedTuple):
     step: float
     internal_step: float  # 0 unless it is fixed
     varies: bool
+    start: float = 0.0
+    stop: float = math.nan  # unless it is told one
+    tolerance: float = 0.0  # unless it is told one
+    last_step: int = 0  # it may ask to end after this one; 0 if unknown
+    ended_cell: int = -1  # of the reading, if it may ask to end at any time
 
 
 class File(Struct, frozen=True, array_like=True):
@@ -60,7 +66,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     can_serialize: bool = False  # as declared; see qualify
     needs_tool: bool = False
     uses_events: bool = False
-    discrete: tuple[str, ...] = ()  # with `uses_events`, the variables that change only in event mode
+    discrete: tuple[str, ...] = ()  # set only when they change, and then in event mode if it uses that
     version: str = ""
     description: str = ""
     tool: str = ""  # the exporter

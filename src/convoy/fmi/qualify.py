@@ -4,6 +4,7 @@ A state restored in the process that saved it, or in a fork, still finds its sta
 place. So every restore here happens in a process that was started anew.
 """
 
+import math
 import os
 import signal
 import subprocess
@@ -11,7 +12,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -24,6 +25,7 @@ from convoy.fmi.trial import PROGRESS, Outcome, Pass, Task, has_range
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
 _FEWEST_PROBED_STEPS = 20
+_FOLLOWED_STEPS = (100, 500)
 _LOOKS = 10  # at its progress, in one timeout
 
 
@@ -54,6 +56,9 @@ class Evidence(Struct, frozen=True):
     inputs_varied: bool
     restores: tuple[Restore, ...]
     scouts_off: str | None
+    growth: tuple[tuple[int, float], ...] = ()  # within so many steps, how far a last bit moved an output
+    needs_stop_time: bool = False
+    needs_inputs_first: bool = False
 
 
 def probe(model: Model, timeout_s: float = 60) -> Probe:
@@ -100,7 +105,9 @@ def evidence(
             restore_problem = _restore_problem(first, saving, restores)
         verdict = _verdict(first, second, restore_problem)
         scouts_off = second.problem or second.scouts_off
-        return Evidence(verdict, steps, step_s, trials.varies, tuple(restores), scouts_off)
+        growth = trials.growth(steps) if verdict.repeatable and not scouts_off else ()
+        needs = bool(trials.stop_step), trials.late
+        return Evidence(verdict, steps, step_s, trials.varies, tuple(restores), scouts_off, growth, *needs)
 
 
 def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Probe:
@@ -139,9 +146,42 @@ class _Trials:
         self._folder = folder
         self._hung = False
         self.varies = bool(model.inputs)
-        self.sweeps = False
+        self.sweeps = self.late = False
+        self.stop_step = 0
 
     def baseline(self, *passes: Pass) -> list[Outcome]:
+        """With the first initialisation that the model passes, as a run would find it."""
+        sweeps, varies, stop_step = self.sweeps, self.varies, passes[0].steps or 0
+        plain = self._tolerated(passes)
+        if plain[0].rows or self._hung:
+            return plain
+        for self.stop_step, self.late in [(stop_step, False), *[(0, True), (stop_step, True)] * varies]:
+            self.sweeps, self.varies = sweeps, varies
+            if (outcomes := self._tolerated(passes))[0].rows:
+                return outcomes
+        self.stop_step, self.late = 0, False
+        return plain
+
+    def growth(self, steps: int) -> tuple[tuple[int, float], ...]:
+        """What becomes of a change in its inputs' last bits, as a share of each output's largest size."""
+        if not (self.varies and any(each.type == "Float64" for each in self._model.inputs)):
+            return ()
+        lead = min(steps // 6, 100)
+        steps = min(steps, lead + _FOLLOWED_STEPS[-1])
+        (plain,) = self.run(Pass(steps, nudged_from=steps + 1))
+        (nudged,) = self.run(Pass(steps, nudged_from=lead + 1))  # one nudge alone is often lost in rounding
+        sizes = [max(map(abs, column)) for column in zip(*plain.values, strict=True)]
+        shares = [
+            max(
+                (abs(a - b) / size for a, b, size in zip(*rows, sizes, strict=True) if 0 < size < math.inf),
+                default=0.0,
+            )
+            for rows in zip(plain.values, nudged.values, strict=False)
+        ][lead:]
+        spans = sorted({min(span, len(shares)) for span in _FOLLOWED_STEPS})
+        return tuple((span, max(shares[:span])) for span in spans if span and any(sizes))
+
+    def _tolerated(self, passes: Sequence[Pass]) -> list[Outcome]:
         """With inputs that move as far as the model can take."""
         outcomes = self.run(*passes)
         if outcomes[0].problem and self.sweeps:
@@ -162,7 +202,9 @@ class _Trials:
 
     def run(self, *passes: Pass) -> list[Outcome]:
         """The passes, one after another in one new process."""
-        task = Task(self._model, self._step_s, self.varies, list(passes), self.sweeps)
+        task = Task(
+            self._model, self._step_s, self.varies, list(passes), self.sweeps, self.stop_step, self.late
+        )
         (self._folder / "task").write_bytes(msgspec.msgpack.encode(task))
         ending = self._run_child()
         outcomes = []

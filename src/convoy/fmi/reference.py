@@ -7,7 +7,8 @@ step at a time, and all delays, sampling and conversions are worked out here fro
 import math
 import os
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from itertools import accumulate
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,9 +17,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from convoy.fmi import progress
-from convoy.fmi.group import Group
+from convoy.fmi.group import Group, ModelError
 from convoy.fmi.model import Model
+from convoy.scenario import fitting
+from convoy.scenario.initialisation import Care, Gaps, Moment, Rounds, Treatments
 from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.lookout import Lookout
 from convoy.scenario.plan import Feed, GroupSpec, Plan
 from convoy.scenario.tables import table_rows
 
@@ -42,59 +46,136 @@ class _Wire(NamedTuple):
 class _Unit(NamedTuple):
     group: Group
     inputs: slice  # of the bytes of all wires
+    name: str
+
+
+class Attempts:
+    """What a caller may want to know of a run, or go on from after a model has crashed its process."""
+
+    def __init__(
+        self, plan: Plan, treatments: Treatments | None = None, on_each: Callable[[Treatments], object] = id
+    ) -> None:
+        self.treatments = treatments or Treatments()
+        self.on_each = on_each  # attempt at initialising
+        self.lookout = Lookout(plan)
 
 
 def run(
-    plan: Plan, models: Mapping[str, Model], progress_folder: Path | None = None, scratch: Path | None = None
+    plan: Plan,
+    models: Mapping[str, Model],
+    progress_folder: Path | None = None,
+    scratch: Path | None = None,
+    attempts: Attempts | None = None,
 ) -> Iterator[bytes]:
-    """Blocks of saved rows, from row 0. `models` is keyed by SHA-256.
+    """Blocks of saved rows, from row 0 to the last or to a stop. `models` is keyed by SHA-256.
 
     If a model fails, the rows before that step come first, and then its ModelError. Each unit keeps a
     progress file in `progress_folder`, named after its place in `plan.units`.
     """
+    attempts = attempts or Attempts(plan)
+    treatments = attempts.treatments
     with tempfile.TemporaryDirectory(prefix="convoy-reference-", dir=scratch) as folder:
-        units, wires = _instantiate(plan, models, Path(folder), progress_folder)
-        yield from _loop(plan, units, _Wiring(plan, wires))
-        for unit in units:
-            unit.group.close()
-
-
-def _instantiate(
-    plan: Plan, models: Mapping[str, Model], folder: Path, progress_folder: Path | None
-) -> tuple[list[_Unit], list[_Wire]]:
-    widths = [group.spec.output_cells for group in plan.groups] + [len(t.columns) for t in plan.tables]
-    starts = [sum(widths[:index]) for index in range(len(widths))]
-    units: list[_Unit] = []
-    wires: list[_Wire] = []
-    for start, group in zip(starts, plan.groups, strict=False):
-        for unit in group.spec.units:
-            model = models[unit.sha256]
-            inputs = {variable.name: variable for variable in model.inputs}
-            first, feeds = len(wires), []
-            for feed in unit.feeds:
-                variable = inputs[feed.variable]
-                feeds.append(Feed(feed.variable, len(wires) - first))
-                pairs = {old % 2**64: new % 2**64 for old, new in feed.map}
-                for cell in range(feed.cell, feed.cell + variable.cells):
-                    where = start + cell, feed.delay_steps, feed.sample_steps
-                    conversion, resolution = feed.conversion, feed.resolution
-                    if not feed.inside:
-                        source = group.sources[cell]
-                        where = starts[source.producer] + source.cell, source.delay_steps, source.sample_steps
-                        if source.resolution:
-                            conversion, resolution = (source.factor, source.offset), source.resolution
-                    wires.append(_Wire(*where, conversion, resolution, variable.type == "Float32", pairs))
-            output_cells = sum(variable.cells for variable in model.outputs if variable.name in unit.outputs)
-            spec = GroupSpec(
-                plan.step_s, (replace(unit, feeds=tuple(feeds)),), len(wires) - first, output_cells
-            )
-            fd = progress.create(progress_folder and progress_folder / str(plan.units.index(unit.name)))
+        while True:
+            attempts.on_each(treatments)
+            system = _System(plan, treatments)
             try:
-                alone = Group(spec, [model], folder, fd)
-            finally:
-                os.close(fd)
-            units.append(_Unit(alone, slice(first * CELL_BYTES, len(wires) * CELL_BYTES)))
-    return units, wires
+                system.instantiate(models, Path(folder), progress_folder)
+                row = system.initialise()
+                if treatments.note_success():
+                    break
+            except ModelError as error:
+                if not treatments.note_failure(plan, error.unit, error.kind, system.moment):
+                    raise
+            system.close()
+        yield from _loop(plan, system.units, system.wiring, row, attempts.lookout)
+        system.close()
+
+
+class _System:
+    """All the units, each in a group of its own, through one attempt at initialising them."""
+
+    def __init__(self, plan: Plan, treatments: Treatments) -> None:
+        self.units: list[_Unit] = []
+        self.moment: Moment = "setup"
+        self._plan = plan
+        self._treatments = treatments
+        self._wires: list[_Wire] = []
+
+    def instantiate(self, models: Mapping[str, Model], folder: Path, progress_folder: Path | None) -> None:
+        plan, wires, treatments = self._plan, self._wires, self._treatments
+        widths = [group.spec.output_cells for group in plan.groups] + [len(t.columns) for t in plan.tables]
+        starts = [sum(widths[:index]) for index in range(len(widths))]
+        for start, group in zip(starts, plan.groups, strict=False):
+            for unit in group.spec.units:
+                model = fitting.fitted(models[unit.sha256], unit.parameters, unit.may_end)
+                inputs = {variable.name: variable for variable in fitting.inlets(model)}
+                first, feeds = len(wires), []
+                for feed in unit.feeds:
+                    variable = inputs[feed.variable]
+                    feeds.append(Feed(feed.variable, len(wires) - first))
+                    pairs = {old % 2**64: new % 2**64 for old, new in feed.map}
+                    for cell in range(feed.cell, feed.cell + variable.cells):
+                        where = start + cell, feed.delay_steps, feed.sample_steps
+                        conversion, resolution = feed.conversion, feed.resolution
+                        if not feed.inside:
+                            source = group.sources[cell]
+                            where = (
+                                starts[source.producer] + source.cell,
+                                source.delay_steps,
+                                source.sample_steps,
+                            )
+                            if source.resolution:
+                                conversion, resolution = (source.factor, source.offset), source.resolution
+                        wires.append(_Wire(*where, conversion, resolution, variable.type == "Float32", pairs))
+                output_cells = sum(
+                    variable.cells for variable in model.outputs if variable.name in unit.outputs
+                )
+                spec = GroupSpec(
+                    plan.step_s, (replace(unit, feeds=tuple(feeds)),), len(wires) - first, output_cells
+                )
+                care = Care(
+                    plan.steps,
+                    (0,) * (unit.name in treatments.told_stop),
+                    (0,) * (unit.name in treatments.late),
+                )
+                file = progress_folder and progress_folder / str(plan.units.index(unit.name))
+                fd = os.open(file, os.O_RDWR) if file and file.exists() else progress.create(file)
+                try:
+                    alone = Group(spec, [models[unit.sha256]], folder, fd, care)
+                finally:
+                    os.close(fd)
+                self.units.append(_Unit(alone, slice(first * CELL_BYTES, len(wires) * CELL_BYTES), unit.name))
+
+    def initialise(self) -> bytes:
+        """Gives row 0."""
+        self.wiring = wiring = _Wiring(self._plan, self._wires)
+        self.moment, units = "reading", self.units
+        rounds = Rounds(self._plan, self._treatments)
+        places, tables = next(wiring.prepare(0, 1))
+        while True:
+            readings = [unit.group.read() for unit in units]
+            unread = set()
+            starts = accumulate((len(row) // CELL_BYTES for row, _ in readings), initial=0)
+            for unit, start in zip(units, starts, strict=False):
+                cells, unsound = unit.group.doubts()
+                unread |= {start + cell for cell in cells}
+                self._treatments.unsound += [unit.name] * len(unsound)
+            if not rounds.go_on(any(changed for _, changed in readings)):
+                break
+            wiring.store(0, b"".join(row for row, _ in readings) + tables)
+            inputs = wiring.inputs(places)
+            for group, own, name in units:
+                wires = self._wires[own.start // CELL_BYTES : own.stop // CELL_BYTES]
+                lacking = tuple(at for at, wire in enumerate(wires) if wire.cell in unread)
+                group.set(inputs[own], Gaps((0,) * (name in rounds.asleep), lacking))
+        self.moment = "leaving"
+        row = b"".join(unit.group.start() for unit in units)
+        wiring.store(0, row + tables)
+        return row
+
+    def close(self) -> None:
+        for unit in self.units:
+            unit.group.close()
 
 
 class _Wiring:
@@ -144,36 +225,31 @@ class _Wiring:
         return cells.tobytes()
 
 
-def _initialise(units: list[_Unit], wiring: _Wiring) -> bytes:
-    places, tables = next(wiring.prepare(0, 1))
-    readings = [unit.group.read() for unit in units]
-    for _ in units:
-        wiring.store(0, b"".join(row for row, _ in readings) + tables)
-        inputs = wiring.inputs(places)
-        for unit in units:
-            unit.group.set(inputs[unit.inputs])
-        readings = [unit.group.read() for unit in units]
-        if not any(changed for _, changed in readings):
-            break
-    row = b"".join(unit.group.start() for unit in units)
-    wiring.store(0, row + tables)
-    return row
+def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring, row: bytes, lookout: Lookout) -> Iterator[bytes]:
+    def stops(row: bytes) -> bool:
+        if plan.endings:
+            lookout.take(row)
+        return lookout.stop is not None
 
-
-def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring) -> Iterator[bytes]:
-    yield _initialise(units, wiring)
+    stopped = stops(row)
+    yield row
+    if stopped:
+        return
     for first in range(1, plan.steps + 1, wiring.block_steps):
         rows: list[bytes] = []
         count = min(wiring.block_steps, plan.steps + 1 - first)
         for step, (places, tables) in enumerate(wiring.prepare(first, count), first):
             inputs = wiring.inputs(places)
             outputs = []
-            for group, own in units:
+            for group, own, _ in units:
                 outputs.append(group.advance(inputs[own], 1, math.inf)[1])
                 if group.failure:
                     if rows:
                         yield b"".join(rows)
                     raise group.failure
             rows.append(b"".join(outputs))
+            if stops(rows[-1]):
+                yield b"".join(rows)
+                return
             wiring.store(step, rows[-1] + tables)
         yield b"".join(rows)

@@ -14,15 +14,18 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
 from convoy.fmi import instance_files, isolate, layout, progress
 from convoy.fmi.group import Group
 from convoy.fmi.model import Model
-from convoy.scenario.interface import Value, Variable
+from convoy.scenario.initialisation import Care
+from convoy.scenario.interface import CELL_BYTES, Value, Variable
 from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
 
 MOST_VARIED_CELLS = 64
+MOST_RECORDED_CELLS = 1024
 SCOUTED_STEPS = 20  # in a window
 SCOUTED_WINDOWS = 5
 PROGRESS = "progress"  # a file beside `task`
@@ -37,6 +40,7 @@ class Pass(Struct):
     save_at: tuple[int, ...] = ()  # fractions of the steps, in percent
     restore_from: int | None = None  # the step of a state that an earlier pass saved
     scouts: bool = False
+    nudged_from: int | None = None  # from this step its inputs are a last bit off. It records its outputs.
 
 
 class Task(Struct):
@@ -45,6 +49,8 @@ class Task(Struct):
     varies: bool  # the inputs move about their start values
     passes: list[Pass]
     sweeps: bool = False  # those with a range move through all of it
+    stop_step: int = 0  # if it is told a stop time
+    late: bool = False  # its inputs are set before it is read, and start at 1 in place of 0
 
 
 class Outcome(Struct):
@@ -54,6 +60,7 @@ class Outcome(Struct):
     step_cost_s: float = 0.0
     memory_bytes: int = 0
     scouts_off: str | None = None
+    values: list[list[float]] = []  # the Float64 outputs of each step from 1 on
 
 
 def main() -> None:
@@ -91,17 +98,24 @@ class _Life:
         ] = {}  # checksums of coming steps; None where a window was cut short
         self._vary = _sweep if task.sweeps else _vary
         inputs = {(v.type, model.references[v.name]): v for v in model.inputs if task.varies and _can_vary(v)}
-        self._inputs, input_cells = layout.place(inputs.values(), 0)
+        self._inputs, input_cells = layout.place(
+            map(_not_zero, inputs.values()) if task.late else inputs.values(), 0
+        )
+        self._float_inputs = _float_cells(self._inputs)
+        self._float_outputs = _float_cells(layout.place(model.outputs, 0)[0])[:MOST_RECORDED_CELLS]
+        self._nudged_from: int | None = None
         feeds = tuple(Feed(variable.name, cell) for variable, cell in self._inputs)
         unit = UnitSpec(
             model.name, model.name, model.sha256, "", {}, feeds, tuple(v.name for v in model.outputs)
         )
         spec = GroupSpec(task.step_s, (unit,), input_cells, sum(v.cells for v in model.outputs))
         self._resident_before = _resident_bytes()
-        self._group = Group(spec, [model], folder, progress_fd)
+        care = Care(task.stop_step, (0,) * bool(task.stop_step), (0,) * task.late)
+        self._group = Group(spec, [model], folder, progress_fd, care)
 
     def run(self, one: Pass, steps: int) -> None:
         group, outcome = self._group, self._outcome
+        self._nudged_from = one.nudged_from
         deadline_s = time.monotonic() + one.budget_s
         group.read()
         group.set(self._input_row(0))
@@ -138,6 +152,9 @@ class _Life:
         if self._group.failure:
             raise self._group.failure
         self._outcome.rows[self._group.step] = checksum = zlib.crc32(row)
+        if self._nudged_from is not None:
+            values = memoryview(row).cast("d")
+            self._outcome.values.append([values[cell] for cell in self._float_outputs])
         if self._scouted.pop(self._group.step, None) not in (None, checksum):
             self._outcome.scouts_off = "a copy of the model gives other outputs than the model"
         return cost_s
@@ -158,7 +175,24 @@ class _Life:
             starts = variable.start if variable.shape else [variable.start]
             values = [self._vary(variable, start, cell + index, step) for index, start in enumerate(starts)]
             cells.append(layout.encode(self._model, variable, values if variable.shape else values[0]))
-        return b"".join(cells)
+        row = bytearray(b"".join(cells))
+        for cell in self._float_inputs if step >= (self._nudged_from or math.inf) else ():
+            row[cell * CELL_BYTES] ^= 1
+        return bytes(row)
+
+
+def _float_cells(placed: list[layout.Placed]) -> list[int]:
+    return [
+        cell for each, first in placed if each.type == "Float64" for cell in range(first, first + each.cells)
+    ]
+
+
+def _not_zero(variable: Variable) -> Variable:
+    if not variable.type.startswith("Float"):
+        return variable
+    return replace(
+        variable, start=[each or 1.0 for each in variable.start] if variable.shape else variable.start or 1.0
+    )
 
 
 def _can_vary(variable: Variable) -> bool:

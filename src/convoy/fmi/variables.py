@@ -5,9 +5,8 @@ from typing import Any
 
 from convoy.fmi.description import Declared, Description, is_true
 from convoy.fmi.layout import TEXT_TYPES, text_cells
+from convoy.scenario.fitting import MOST_CELLS
 from convoy.scenario.interface import Value, Variable
-
-MOST_CELLS = 1 << 22
 
 
 def convert(source: Declared, description: Description, text_bytes: int) -> Variable:
@@ -17,8 +16,11 @@ def convert(source: Declared, description: Description, text_bytes: int) -> Vari
         value = _parse(kind, text) if (text := source.get(name)) else None
         return None if isinstance(value, float) and not math.isfinite(value) else value
 
-    shape = tuple(
-        size if isinstance(size, int) else int(size.get("start")) for size in description.sizes(source)
+    sizes = description.sizes(source)
+    shape = tuple(size if isinstance(size, int) else int(size.get("start")) for size in sizes)
+    sized_by = tuple(
+        size.name if isinstance(size, Declared) and size.causality == "structuralParameter" else ""
+        for size in sizes
     )
     cells = math.prod(shape) * (text_cells(text_bytes) if kind in TEXT_TYPES else 1)
     if min(shape, default=0) < 0 or cells > MOST_CELLS:
@@ -37,6 +39,10 @@ def convert(source: Declared, description: Description, text_bytes: int) -> Vari
         maximum=limit("max"),
         items=tuple((item.get("name", ""), int(item.get("value", ""))) for item in items),
         description=source.description,
+        display_units=description.display_units(source.get("unit")),
+        sized_by=sized_by if any(sized_by) else (),
+        tunable=source.causality == "parameter" and source.get("variability") == "tunable",
+        local=source.causality == "local",
     )
 
 

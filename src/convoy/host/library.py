@@ -24,6 +24,7 @@ from convoy.host.config import HostConfig, chosen, least
 from convoy.host.shelf import Order, Prepared, Shelf
 from convoy.host.workshop import Workshop
 from convoy.scenario import limits
+from convoy.scenario.fitting import inlets
 from convoy.scenario.interface import Interface
 from convoy.scenario.plan import GroupSpec
 from convoy.scenario.wording import printable, quoted, suggestion
@@ -102,7 +103,7 @@ class Library:
         """For a unit of a spec that `refusal` has just let through."""
         model = self._prepared[name, sha256].model
         rules = self._config.rules_of(name)
-        texts = tuple(variable.name for variable in model.inputs if policy.guarded(variable, rules))
+        texts = tuple(variable.name for variable in inlets(model) if policy.guarded(variable, rules))
         return structs.replace(model, guarded_text=texts)
 
     def prepared(self, name: str, sha256: str) -> Prepared:

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from convoy.errors import Refused
 from convoy.host.config import Rules, least
-from convoy.scenario import form, limits, parameters
+from convoy.scenario import fitting, form, limits, parameters
 from convoy.scenario.interface import Interface, Value, Variable
 from convoy.scenario.limits import MAP_PAIRS
 from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
@@ -56,22 +56,26 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
         raise Refused(f"a row may hold at most {limits.ROW_CELLS:,} values")
     if len({unit.name for unit in spec.units}) != len(spec.units):
         raise Refused("two units have the same name")
+    interfaces = [
+        fitting.fitted(i, u.parameters, u.may_end) for u, i in zip(spec.units, interfaces, strict=True)
+    ]
     outputs: dict[int, Variable] = {}
     cells = 0
     for unit, interface in zip(spec.units, interfaces, strict=True):
         form.check_unit_name(unit.name)
+        form.check_solver(unit.start_s, unit.tolerance)
         for variable in _find(unit, "output", unit.outputs, interface.outputs):
             outputs[cells] = variable
             cells += variable.cells
     if cells != spec.output_cells:
         raise Refused(f"the outputs fill {cells} cells, not {spec.output_cells}")
     for unit, interface in zip(spec.units, interfaces, strict=True):
-        inputs = _find(unit, "input", [feed.variable for feed in unit.feeds], interface.inputs)
+        inputs = _find(unit, "input", [feed.variable for feed in unit.feeds], fitting.inlets(interface))
         for feed, variable in zip(unit.feeds, inputs, strict=True):
             _require_open(unit, variable, policies[unit.model])
             if not _sound(feed, variable, spec, outputs):
                 raise Refused(f"{unit.name}: the connection to {quoted(feed.variable)} is malformed")
-        for variable in _find(unit, "parameter", list(unit.parameters), interface.parameters):
+        for variable in _find(unit, "parameter", list(unit.parameters), fitting.settable(interface)):
             _require_open(unit, variable, policies[unit.model])
             try:
                 _check_parameter(unit.parameters[variable.name], variable, policies[unit.model])

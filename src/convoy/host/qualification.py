@@ -11,6 +11,7 @@ from convoy.fmi.describe import unpack
 from convoy.fmi.qualify import Evidence, evidence
 
 _LONG_RUN_STEPS = 150_000
+_NOISY = 1e-12  # some thousands of last bits
 
 
 def gather(fmu: Path, steps: int, step_s: float | None, budget_s: float) -> Evidence:
@@ -35,6 +36,11 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
         return
     yield "  repeats   yes: two processes gave the same bits"
     yield f"  scouts    {f'no: {found.scouts_off}' if found.scouts_off else 'possible'}"
+    yield from _last_bit(found)
+    if found.needs_stop_time:
+        yield "  starts    only if it is told a stop time, which runs find out by themselves"
+    if found.needs_inputs_first:
+        yield "  starts    only if its inputs are set before it is read, which runs find out by themselves"
     for restore in found.restores:
         outcome = f"NO: {restore.problem}" if restore.problem else "the same bits in a new process"
         yield f"  restores  from step {restore.step:,} ({restore.state_bytes:,} bytes): {outcome}"
@@ -50,3 +56,15 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
     yield f"  exact_state = [{json.dumps(name, ensure_ascii=False)}]"
     yield ""
     yield f"Without that it recovers by replay from step 0: {replay}."
+
+
+def _last_bit(found: Evidence) -> Iterator[str]:
+    if not found.growth:
+        return
+    moved = ", ".join(f"{share:.0e} within {steps} steps" for steps, share in found.growth)
+    if (worst := found.growth[-1][1]) < _NOISY:
+        yield f"  last bit  stays small: outputs moved by {moved if worst else 'nothing'}"
+        return
+    yield f"  last bit  GROWS: outputs moved by {moved}, of their size"
+    yield "            Scouts gain little in its loops. Export it with a fixed-step solver, or ask customers"
+    yield "            to declare a resolution for its inputs; see docs/supplier.md."

@@ -4,6 +4,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from itertools import zip_longest
 from pathlib import Path
 
 from convoy.errors import Refused
@@ -58,8 +59,9 @@ class Stepper:
         self._held_step = 0 if create.start.moving else create.start.held_step
         self._keep_from(1)
         self._note_progress()
+        self._in_setup = True
         with self._loading():
-            self.group = make()
+            self.group, self._in_setup = make(), False
             self.close = self.group.close
             self._initialise(create)
 
@@ -85,10 +87,10 @@ class Stepper:
         group, beginning = self.group, create.start.beginning
         reading = group.read()
         if beginning is None:
-            self._send(Reading(self._copy, *reading))
+            self._send(Reading(self._copy, *reading, *group.doubts()))
             return
-        for inputs in beginning.inputs:
-            group.set(inputs)
+        for inputs, gaps in zip_longest(beginning.inputs, beginning.gaps):
+            group.set(inputs, gaps)
             group.read()
         if self._start() != beginning.row:
             raise ModelError(self._spec.units[0].name, 0, "differs", "row 0 differs from the saved one")
@@ -116,6 +118,7 @@ class Stepper:
         unit = [unit.name for unit in self._spec.units].index(error.unit)
         consumed = digest(error.step, inputs)
         failed = Failed(self._copy, unit, error.step, error.kind, "", consumed, self._restored_step > 0)
+        failed.in_setup = self._in_setup
         self._broke = Broke(failed, error.detail)
         self._queue.clear()
         self._send(self._broke)
@@ -128,19 +131,19 @@ class Stepper:
                 if message.turn == self._turn and not self._broke:
                     self._queue.append(message)
             case Exchange() if not self._broke:
-                self._exchange(message.inputs)
+                self._exchange(message)
             case Restore():
                 self._restore(message.path)
             case Save():
                 self._save(Path(message.path))
 
-    def _exchange(self, inputs: bytes | None) -> None:
+    def _exchange(self, exchange: Exchange) -> None:
         try:
-            if inputs is None:
+            if exchange.inputs is None:
                 self._send(Reading(self._copy, self._start(), False))
             else:
-                self.group.set(inputs)
-                self._send(Reading(self._copy, *self.group.read()))
+                self.group.set(exchange.inputs, exchange.gaps)
+                self._send(Reading(self._copy, *self.group.read(), *self.group.doubts()))
         except ModelError as error:
             self._fail(error, b"")
 
@@ -166,7 +169,7 @@ class Stepper:
     def _save(self, path: Path) -> None:
         """A model that fails here ends the worker, as its state may be anything afterwards."""
         began_s, step, size_bytes = self._cpu_s(), None, 0
-        if not self._broke:
+        if not (self._broke or self.group.has_ended):
             with suppress(OSError):  # a full disk costs only the snapshot
                 size_bytes, step = self.group.save(path), self.group.step
         self._send(Saved(step, size_bytes, self._cpu_s() - began_s))

@@ -49,9 +49,10 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
     stepper: Stepper | None = None
 
     def create(message: Create) -> Stepper:
+        care = (message.start.beginning or message.start).care
         return Stepper(
             message,
-            lambda: Group(message.spec, message.models, folder, progress_fd),
+            lambda: Group(message.spec, message.models, folder, progress_fd, care),
             lambda reply: frames.append(frame(reply)),
             time.process_time,
             _give_way,

@@ -9,12 +9,14 @@ from typing import Literal
 
 from convoy.master.copies import failure, mishaps
 from convoy.master.copies.copy import Copy, Slot
+from convoy.master.copies.mishaps import Mishap
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Role
 from convoy.master.exact.run import ExactRun, Failure
 from convoy.master.placement.host import Host
 from convoy.master.runlog import ExchangeRecord
 from convoy.master.surroundings import Surroundings
+from convoy.scenario.initialisation import CURABLE, Gaps, Moment, Rounds, Treatments
 from convoy.scenario.plan import Group
 from convoy.scenario.wording import printable
 from convoy.wire.stepping import (
@@ -46,7 +48,6 @@ class Opening:
         self._roster = roster
         self._slots = roster.slots
         self._around = around
-        self._most_rounds = len(exact.plan.units)
         self._started_s = 0.0
         self._troubled_s: float | None = None  # since when a model has failed to load
         self.phase: Literal["waiting", "reserving", "exchanging", "leaving"] = "waiting"
@@ -54,8 +55,11 @@ class Opening:
         self._retry_s = 0.0
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
         self._pending = set(roster.slots)
-        self._inputs: list[list[bytes]] = []
-        self._changed = self._settled = False
+        self._treatments = Treatments()
+        self._rounds = Rounds(exact.plan, self._treatments)
+        self._sent: list[list[tuple[bytes, Gaps]]] = []  # to each group, in each round
+        self._readings: dict[int, Reading] = {}  # these two are of this round, by group
+        self._failures: dict[int, tuple[Mishap, Moment]] = {}
         self._refusals: dict[Slot, dict[str, str]] = {slot: {} for slot in roster.slots}  # host: reason
         self._lost_on = {slot: Counter[Host]() for slot in roster.slots}
         self._crashes: Counter[tuple[Slot, int]] = Counter()
@@ -174,7 +178,7 @@ class Opening:
             case Reading() if self.phase != "reserving" and slot in self._pending:
                 self._exact.take_first_row(slot.marks, message.row)
                 slot.history.trouble = None
-                self._changed |= message.changed
+                self._readings[slot.marks.index] = message
                 self._pending.remove(slot)
                 if not self._pending:
                     self._next_round()
@@ -201,40 +205,76 @@ class Opening:
         return now_s - self._troubled_s < _LOAD_PATIENCE_S
 
     def _fail(self, copy: Copy, message: Failed | Lost) -> None:
-        self.outcome = failure.describe(copy.slot.marks, mishaps.of_message(copy, message)._replace(step=0))
+        """In a later round one unit's cure may spare another, so all answer, and the first group's counts."""
+        mishap, slot = mishaps.of_message(copy, message)._replace(step=0), copy.slot
+        if mishap.kind not in CURABLE or self.phase == "reserving":
+            self.outcome = failure.describe(slot.marks, mishap)
+            return
+        in_setup = isinstance(message, Failed) and message.in_setup
+        moment: Moment = "setup" if in_setup else "leaving" if self.phase == "leaving" else "reading"
+        self._failures[slot.marks.index] = mishap, moment
+        self._pending.discard(slot)
+        if not self._pending or not self._sent[0]:
+            self._next_round()
 
     def _start(self) -> None:
         if self._under_way:
             self.outcome = "placed"
             return
+        plan = self._exact.plan
         self._started_s = self._around.clock.now_s
         self.phase, self._pending = "exchanging", set(self._slots)
-        self._inputs = [[] for _ in self._slots]
+        self._sent, self._readings, self._failures = [[] for _ in self._slots], {}, {}
+        self._rounds, self._treatments.unsound = Rounds(plan, self._treatments), []
         for slot in self._slots:
             assert slot.working
-            self._roster.send(
-                slot.working, Start(slot.working.name, slot.working.stream.turn, slot.marks.group.exact_state)
-            )
+            start = Start(slot.working.name, slot.working.stream.turn, slot.marks.group.exact_state)
+            start.care = self._treatments.care(plan, slot.marks.index)
+            self._roster.send(slot.working, start)
 
     def _next_round(self) -> None:
-        sheet, rounds = self._exact.sheet, len(self._inputs[0])
-        if self.phase == "leaving":
-            beginnings = [
-                Beginning(i, rows.get(0, 1)) for i, rows in zip(self._inputs, sheet.rows, strict=True)
-            ]
-            for slot in self._slots:
-                assert slot.working
-                slot.working.stream.attached, slot.working.restored_step = True, 0
-            self.outcome = ExchangeRecord(beginnings, self._settled)
-            return
-        self._settled = rounds > 0 and not self._changed
-        if self._settled or rounds == self._most_rounds:
+        if self._failures:
+            self._treat(min(self._failures))
+        elif self.phase != "leaving":
+            self._exchange([self._readings[slot.marks.index] for slot in self._slots])
+        elif self._treatments.note_success():
+            self._finish()
+        else:
+            self._try_again()
+
+    def _treat(self, group: int) -> None:
+        (mishap, moment), marks = self._failures[group], self._exact.groups[group]
+        unit = marks.units[failure.culprit(marks, mishap)]
+        if self._treatments.note_failure(self._exact.plan, unit, mishap.kind, moment):
+            self._try_again()
+        else:
+            self.outcome = failure.describe(marks, mishap)
+
+    def _try_again(self) -> None:
+        self._roster.release_all()
+        self.reserve()
+
+    def _exchange(self, readings: list[Reading]) -> None:
+        for slot, reading in zip(self._slots, readings, strict=True):
+            self._treatments.unsound += [u for at, u in enumerate(slot.marks.units) if at in reading.unsound]
+        if not self._rounds.go_on(any(reading.changed for reading in readings)):
             self.phase = "leaving"
-        self._changed, self._pending = False, set(self._slots)
+        self._pending, unread = set(self._slots), [set(reading.unread) for reading in readings]
         for slot in self._slots:
             assert slot.working
-            inputs = None
+            exchange, index = Exchange(slot.working.name, None), slot.marks.index
             if self.phase == "exchanging":
-                inputs = sheet.inputs(slot.marks.index, 0, 1)
-                self._inputs[slot.marks.index].append(inputs)
-            self._roster.send(slot.working, Exchange(slot.working.name, inputs))
+                exchange.inputs = self._exact.sheet.inputs(index, 0, 1)
+                exchange.gaps = self._rounds.gaps(index, unread)
+                self._sent[index].append((exchange.inputs, exchange.gaps))
+            self._roster.send(slot.working, exchange)
+
+    def _finish(self) -> None:
+        beginnings = []
+        for slot, sent, rows in zip(self._slots, self._sent, self._exact.sheet.rows, strict=True):
+            assert slot.working
+            slot.working.stream.attached, slot.working.restored_step = True, 0
+            care = self._treatments.care(self._exact.plan, slot.marks.index)
+            gaps = [gaps for _, gaps in sent] if self._treatments.late else []
+            beginnings.append(Beginning([inputs for inputs, _ in sent], rows.get(0, 1), care, gaps))
+        self.outcome = ExchangeRecord(beginnings, self._rounds.settled)

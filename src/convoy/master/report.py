@@ -63,6 +63,8 @@ class Report:
         result = self.status(opening, state)
         result.error, result.ended_at = error, self._around.clock.unix_s
         result.saved_step = self._saver.written_step
+        if state == "finished" and self._exact.stop:
+            result.steps, result.stopped_by = self._exact.stop
         confirmed_step = min(marks.confirmed for marks in self._exact.groups)
         result.confirmed_step = confirmed_step if confirmed_step < result.saved_step else None
         return result
@@ -103,9 +105,18 @@ class Report:
         for index in record.unfaithful_groups:
             units = _names(self._slots[index])
             result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")
+        if self._crew:
+            result.notes += self._treatments(self._crew)
         if self._crew and not self._crew.exchange.settled:
             result.notes.append("The initial values did not settle; the run went on from the last reading.")
         return result
+
+    def _treatments(self, crew: Crew) -> Iterator[str]:
+        for slot, beginning in zip(self._slots, crew.exchange.beginnings, strict=True):
+            for at in beginning.care.told_stop:
+                yield f"{slot.marks.units[at]} was told the stop time, as it did not start without."
+            for at in beginning.care.asleep:
+                yield f"{slot.marks.units[at]} was given its inputs before its first reading."
 
     def _waits(self, opening: Opening | None, lacking: list[Slot]) -> Iterator[str]:
         for slot in lacking:

@@ -11,7 +11,6 @@ import sys
 import tempfile
 import threading
 from collections.abc import Iterator, Mapping
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -19,35 +18,66 @@ import msgspec
 from convoy.errors import ConvoyError
 from convoy.fmi import instance_files, progress
 from convoy.fmi.model import Model
+from convoy.scenario.initialisation import Treatments
 from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.lookout import Stop
 from convoy.scenario.plan import Plan
 
 _READ_BYTES = 1 << 20
 _ORDER_FILE, _ERROR_FILE, _DISTURBED_FILE, _PROGRESS_FOLDER = "order", "error", "disturbed", "progress"
+_TREATMENTS_FILE, _STOP_FILE = "treatments", "stop"
 HANG_TIMEOUT_S = 60.0
 _LOOKS = 10  # at the units' progress, in one hang timeout
+
+
+class _Stopped(Exception):
+    def __init__(self, stop: Stop) -> None:
+        self.stop = stop
+
+
+class _Again(Exception):
+    """A model crashed as it initialised, and may not if it is treated so."""
+
+    def __init__(self, treatments: Treatments) -> None:
+        self.treatments = treatments
+
+
+def find_stop(plan: Plan, models: Mapping[str, Model], hang_timeout_s: float) -> Stop | None:
+    """Runs a plan that can end early. None if it fails or reaches its stop time."""
+    try:
+        for _ in blocks(plan, models, hang_timeout_s, 0) if plan.endings else ():
+            pass
+    except _Stopped as stopped:
+        return stopped.stop
+    except ConvoyError:
+        pass
+    return None
 
 
 def blocks(
     plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, _first_wanted: int
 ) -> Iterator[tuple[int, int, bytes]]:
     """All the plan's rows, as `client.result.Blocks`. `models` is keyed by SHA-256."""
-    given = 0
+    given, treatments = 0, Treatments()
     while True:
-        with suppress(instance_files.Disturbed):  # the next child gets a copy of that file
-            for step, count, rows in _attempt(plan, models, hang_timeout_s):
+        try:
+            for step, count, rows in _attempt(plan, models, hang_timeout_s, treatments):
                 if (skipped := given - step) < count:
                     yield given, count - skipped, rows[skipped * plan.row_cells * CELL_BYTES :]
                     given = step + count
             return
+        except instance_files.Disturbed:
+            pass  # the next child gets a copy of that file
+        except _Again as again:
+            treatments = again.treatments
 
 
 def _attempt(
-    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float
+    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, treatments: Treatments
 ) -> Iterator[tuple[int, int, bytes]]:
     row_bytes = plan.row_cells * CELL_BYTES
     with tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch:
-        Path(scratch, _ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models)))
+        Path(scratch, _ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models, treatments)))
         Path(scratch, _PROGRESS_FOLDER).mkdir()
         child = subprocess.Popen(
             [sys.executable, "-P", "-m", __name__, scratch],
@@ -74,10 +104,20 @@ def _attempt(
             raise instance_files.Disturbed(plan.name)
         if (error := Path(scratch, _ERROR_FILE)).exists():
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
+        if (stop := Path(scratch, _STOP_FILE)).exists():
+            raise _Stopped(msgspec.msgpack.decode(stop.read_bytes(), type=Stop))
         if status or row_bytes:
             how = signal.strsignal(-status) if status < 0 else f"exit status {status}"
             deed = f"hung for {hang_timeout_s:g} s" if watch.hung else f"ended its process ({how})"
             if call := watch.call():
+                treatments = msgspec.msgpack.decode(
+                    Path(scratch, _TREATMENTS_FILE).read_bytes(), type=Treatments
+                )
+                kind = "hung" if watch.hung else "crashed"
+                if not call.step and treatments.note_failure(
+                    plan, plan.units[call.unit_index], kind, "reading"
+                ):
+                    raise _Again(treatments)
                 raise ConvoyError(f"{plan.name}: {plan.units[call.unit_index]} {deed} at step {call.step}")
             raise ConvoyError(f"{plan.name}: a model {deed} at step {step} or later")
         yield 0, plan.steps + 1, b""  # no unit has an output
@@ -116,19 +156,24 @@ class _Watch:
 
 def _child(scratch: Path) -> None:
     from convoy.fmi.isolate import dedicate_process
-    from convoy.fmi.reference import run
+    from convoy.fmi.reference import Attempts, run
 
     pipe = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
-    plan, models = msgspec.msgpack.decode(
-        (scratch / _ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model]]
+    plan, models, treatments = msgspec.msgpack.decode(
+        (scratch / _ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model], Treatments]
+    )
+    attempts = Attempts(
+        plan, treatments, lambda each: (scratch / _TREATMENTS_FILE).write_bytes(msgspec.msgpack.encode(each))
     )
     dedicate_process()
     with pipe:
         try:
             try:
-                for rows in run(plan, models, scratch / _PROGRESS_FOLDER, scratch):
+                for rows in run(plan, models, scratch / _PROGRESS_FOLDER, scratch, attempts):
                     instance_files.check()
+                    if attempts.lookout.stop:  # now, as a model may block while it is closed
+                        (scratch / _STOP_FILE).write_bytes(msgspec.msgpack.encode(attempts.lookout.stop))
                     pipe.write(rows)
                     pipe.flush()
             except ConvoyError:

@@ -1,7 +1,9 @@
 """Scenarios resolved against a folder of FMUs, as results like a cluster's."""
 
+import os
 import tempfile
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -12,7 +14,7 @@ from convoy.errors import Refused
 from convoy.fmi.describe import unpack
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
-from convoy.reference.process import HANG_TIMEOUT_S, blocks
+from convoy.reference.process import HANG_TIMEOUT_S, blocks, find_stop
 from convoy.scenario.definition import Scenario
 from convoy.scenario.interface import Interface
 from convoy.scenario.resolve import resolve_all
@@ -25,16 +27,25 @@ def reference_results(
     folder: Path,
     selection: Selection,
     hang_timeout_s: float = HANG_TIMEOUT_S,
+    jobs: int | None = None,
 ) -> Iterator[list[Result]]:
-    """A result for each scenario, which is computed as it is read. `folder` holds SUPPLIER/MODEL.fmu."""
+    """A result for each scenario, which is computed as it is read. `folder` holds SUPPLIER/MODEL.fmu.
+
+    A result knows its length, so a scenario that can end early is first run to find that.
+    """
     with tempfile.TemporaryDirectory(prefix="convoy-models-") as scratch:
         fmus = _find_fmus(scenarios, folder)
         models = {name: unpack(fmu, Path(scratch, str(n))) for n, (name, fmu) in enumerate(fmus.items())}
         plans = resolve_all(scenarios, [_interface(name, model) for name, model in models.items()])
         by_hash = {model.sha256: model for model in models.values()}
+        with ThreadPoolExecutor(jobs or len(os.sched_getaffinity(0))) as pool:
+            stops = list(pool.map(lambda plan: find_stop(plan, by_hash, hang_timeout_s), plans))
         yield [
-            Result(plan, partial(blocks, plan, by_hash, hang_timeout_s), plan.steps, selection)
-            for plan in plans
+            Result(
+                plan, partial(blocks, plan, by_hash, hang_timeout_s), last_step, selection, stopped_by=reason
+            )
+            for plan, stop in zip(plans, stops, strict=True)
+            for last_step, reason in [stop or (plan.steps, None)]
         ]
 
 

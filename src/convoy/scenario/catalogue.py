@@ -1,10 +1,11 @@
 """The models on offer, indexed for looking up."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from convoy.errors import Refused
+from convoy.scenario import fitting
 from convoy.scenario.definition import Unit
-from convoy.scenario.interface import Interface, Variable
+from convoy.scenario.interface import Interface, Value, Variable
 from convoy.scenario.wording import listed, quoted, suggestion
 
 _SHORTEST_HASH = 6
@@ -21,10 +22,28 @@ class Entry:
             "output": {variable.name: variable for variable in interface.outputs},
             "parameter": {variable.name: variable for variable in interface.parameters},
         }
+        self.size_names = fitting.size_names(interface)
+        self._is_sized = any(each.sized_by for each in (*fitting.settable(interface), *interface.outputs))
+        self._fitted: dict[tuple[object, ...], Entry] = {}
+
+    def fitted(self, sizes: Mapping[str, Value], may_end: bool) -> "Entry":
+        """As a unit with these values of `size_names` has it."""
+        if not (self._is_sized or may_end):
+            return self
+        if (key := (may_end, *sorted(sizes.items()))) not in self._fitted:
+            self._fitted[key] = Entry(fitting.fitted(self.interface, sizes, may_end))
+        return self._fitted[key]
 
     def variable(self, unit: str, kind: str, name: str) -> Variable:
-        """The "input", "output" or "parameter" of that name."""
+        """The "input", "output" or "parameter" of that name.
+
+        A tunable parameter serves as an input, and an input's start value as a parameter.
+        """
         if found := self._variables[kind].get(name):
+            return found
+        if kind == "parameter" and (found := self._variables["input"].get(name)):
+            return found
+        if kind == "input" and (found := self._variables["parameter"].get(name)) and found.tunable:
             return found
         for other, variables in self._variables.items():
             if name in variables:

@@ -76,6 +76,11 @@ def resolve(plan: Plan, rules: Rules) -> tuple[dict[str, Watch], dict[str, Watch
     return checks, figures
 
 
+def watch_of(plan: Plan, name: str, check: Check) -> Watch:
+    _check_name(name)
+    return _check(check, plan, {column.name: column for column in (*plan.columns, *table_columns(plan))})
+
+
 def require_few(rules: Rules) -> None:
     limits.require(len(rules.checks) + len(rules.figures), MOST_RULES, "checks and figures")
 

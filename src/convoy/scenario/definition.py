@@ -8,7 +8,7 @@ from msgspec import Struct, field
 
 from convoy.errors import Refused
 from convoy.scenario.interface import Value
-from convoy.scenario.rules import Rules
+from convoy.scenario.rules import Check, Rules
 from convoy.scenario.wording import printable
 
 CONSTANTS = "constants"
@@ -23,6 +23,9 @@ class Unit(Struct, frozen=True, omit_defaults=True):
     spelled: dict[
         str, str
     ] = {}  # parameters from CSV cells as typed, since only the model knows if 007 is text
+    start_s: float = 0.0  # what the model's own clock shows at row 0
+    tolerance: float | None = None  # for its solver
+    may_end: bool = False  # its request to end finishes the run
 
 
 class Wire(Struct, frozen=True, omit_defaults=True):
@@ -61,6 +64,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     tables: dict[str, Series] = {}
     keep: tuple[str, ...] | None = None  # None keeps every output
     rules: Rules | None = None
+    stops: dict[str, Check] = {}
     resolutions: dict[str, float] = {}  # by a pattern for UNIT.INPUT
     labels: dict[str, str] = {}  # what describes the case and sets nothing, by heading
     seeming_labels: tuple[str, ...] = ()  # the headings that nobody declared to be labels

@@ -25,6 +25,9 @@ class _UnitEntry(Struct):
     parameters: dict[str, Any] = {}
     version: str | None = None
     platform: str | None = None
+    start: float = 0.0
+    tolerance: float | None = None
+    may_end: bool = False
 
 
 class _VehicleFile(Struct):
@@ -39,6 +42,7 @@ class _VehicleFile(Struct):
     sweep: SweepEntry | None = None
     checks: dict[str, Check] = {}
     figures: dict[str, Figure] = {}
+    stops: dict[str, Check] = {}
 
 
 class _SweepFile(Struct):
@@ -48,8 +52,9 @@ class _SweepFile(Struct):
     stop: float | None = None
     keep: tuple[str, ...] | None = None
     resolutions: dict[str, Any] = {}
-    checks: dict[str, Check] = {}  # these two are added to the base's
+    checks: dict[str, Check] = {}  # these are added to the base's
     figures: dict[str, Figure] = {}
+    stops: dict[str, Check] = {}
 
 
 def load(path: Path) -> list[Scenario]:
@@ -127,7 +132,10 @@ class _Vehicle:
         for name, entry in file.units.items():
             with at(f"{path}: units.{name}.parameters"):
                 parameters = plain.flattened(entry.parameters)
-            self._units[name] = Unit(entry.model, parameters, entry.version, entry.platform)
+            self._units[name] = Unit(
+                entry.model, parameters, entry.version, entry.platform,
+                start_s=entry.start, tolerance=entry.tolerance, may_end=entry.may_end,
+            )  # fmt: skip
         wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
         self._rules = Rules(file.checks, file.figures)
         kept = (name for name in file.keep or () if "*" not in name and "?" not in name)
@@ -188,6 +196,7 @@ class _Vehicle:
                 tables,
                 file.keep,
                 self._rules or None,
+                stops=file.stops,
                 resolutions={
                     p: form.check_resolution(f"resolutions: {quoted(p)}", r) for p, r in resolutions.items()
                 },

@@ -71,6 +71,11 @@ def check(scenario: Scenario) -> int:
         check_unit_name(name)
     if both := scenario.units.keys() & scenario.tables.keys():
         raise Refused(f"{quoted(min(both))} names both a unit and a table; rename one")
+    for name, unit in scenario.units.items():
+        try:
+            check_solver(unit.start_s, unit.tolerance)
+        except Refused as error:
+            raise placed(f"units.{name}", error) from None
     for number, wire in enumerate(scenario.connections, 1):
         try:
             _check_wire(wire)
@@ -89,6 +94,13 @@ def check_resolution(key: str, resolution: object) -> float:
     ):
         raise Refused(f"{key}: must be a finite number above 0, not {quoted(resolution)}")
     return float(resolution)
+
+
+def check_solver(start_s: float, tolerance: float | None) -> None:
+    if not math.isfinite(start_s):
+        raise Refused(f"start: must be a finite number of seconds, not {start_s}")
+    if tolerance is not None and not 0 < tolerance < 1:
+        raise Refused(f"tolerance: must lie between 0 and 1, not {tolerance}")
 
 
 def _check_wire(wire: Wire) -> None:

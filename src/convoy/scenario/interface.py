@@ -29,8 +29,20 @@ class BaseUnit(Struct, frozen=True):
     offset: float = 0.0
 
 
+class DisplayUnit(Struct, frozen=True, array_like=True):
+    """Another unit for a variable: shown = factor * value + offset, or factor / value if it is inverse."""
+
+    name: str
+    factor: float
+    offset: float
+    inverse: bool
+
+
 class Variable(Struct, frozen=True, omit_defaults=True):
-    """An input, output or parameter. FMI 2.0's Real is Float64, and its Integer is Int32."""
+    """An input, output or parameter. FMI 2.0's Real is Float64, and its Integer is Int32.
+
+    An output whose start value can be set is also a parameter, of the same name.
+    """
 
     name: str
     type: VariableType = "Float64"
@@ -44,6 +56,10 @@ class Variable(Struct, frozen=True, omit_defaults=True):
     maximum: int | float | None = None
     items: tuple[tuple[str, int], ...] = ()  # an enumeration's names and values
     description: str = ""
+    display_units: tuple[DisplayUnit, ...] = ()  # of an input or a parameter
+    sized_by: tuple[str, ...] = ()  # for each dimension, the parameter that gives its length, or ""
+    tunable: bool = False  # a parameter that a connection can feed
+    local: bool = False  # a parameter that is the start value of an inner variable
 
 
 class Timing(Struct, frozen=True, omit_defaults=True):

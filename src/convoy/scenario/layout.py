@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from convoy.scenario import graph, limits
+from convoy.scenario import fitting, graph, limits
+from convoy.scenario.definition import Unit
 from convoy.scenario.interface import Interface, Value
 from convoy.scenario.plan import Column, Feed, Group, GroupSpec, Source, Table, UnitSpec, plain_name
 from convoy.scenario.wiring import Coupling
@@ -18,6 +19,7 @@ class Member(NamedTuple):
     name: str
     interface: Interface
     parameters: dict[str, Value]
+    stated: Unit
 
 
 class Layout:
@@ -35,6 +37,7 @@ class Layout:
         self._places: dict[str, tuple[int, int]] = {}  # signal: its producer, and its cell in that one's row
         self._outputs: dict[str, tuple[str, ...]] = {}
         self._namesakes = _namesakes(members)
+        self.ended_cells: dict[str, int] = {}  # in the saved row, by unit
         partition = _partition(members, couplings)
         in_rows = None if kept is None else kept | {each.wire.source for each in couplings.values()}
         columns: dict[str, list[Column]] = {member.name: [] for member in members}
@@ -42,12 +45,14 @@ class Layout:
         row_cells = 0
         for index, (_, group) in enumerate(partition):
             cell = 0
-            for name, interface, _ in group:
+            for name, interface, *_ in group:
                 outputs = []
                 for variable in interface.outputs:
                     signal = f"{name}.{variable.name}"
-                    if in_rows is None or signal in in_rows:
-                        if kept is None or signal in kept:
+                    if in_rows is None or signal in in_rows or variable is fitting.ENDED:
+                        if variable is fitting.ENDED:
+                            self.ended_cells[name] = row_cells + cell
+                        elif kept is None or signal in kept:
                             columns[name].append(Column(name, variable, row_cells + cell))
                         self._places[signal] = (index, cell)
                         outputs.append(variable.name)
@@ -71,9 +76,9 @@ class Layout:
         sources: list[Source] = []
         input_cells: dict[tuple[str, Source], int] = {}
         units = []
-        for name, interface, parameters in members:
+        for name, interface, parameters, stated in members:
             feeds = []
-            for variable in interface.inputs:
+            for variable in fitting.inlets(interface):
                 coupling = self._couplings.get(f"{name}.{variable.name}")
                 if coupling is None:
                     continue
@@ -106,8 +111,11 @@ class Layout:
                     sources.extend(replace(source, cell=cell + i) for i in range(variable.cells))
                 feeds.append(Feed(variable.name, input_cells[key], conversion=conversion, map=coupling.map))
             pin = (interface.name, interface.sha256, interface.platform)
-            outputs, namesakes = self._outputs[name], self._namesakes[name]
-            units.append(UnitSpec(name, *pin, parameters, tuple(feeds), outputs, namesakes))
+            unit = UnitSpec(
+                name, *pin, parameters, tuple(feeds), self._outputs[name], self._namesakes[name],
+                stated.start_s, stated.tolerance, stated.may_end,
+            )  # fmt: skip
+            units.append(unit)
         # With other parameters than the probe's, a model may yet have scouts. So its run still tries.
         problems = {each.name: why for each in members if (why := each.interface.scouts_problem)}
         without_scouts = tuple(m.name for m in members if not m.interface.scouts and m.name not in problems)

@@ -3,6 +3,8 @@
 import math
 import re
 import unicodedata
+from contextlib import suppress
+from functools import partial
 
 from convoy.errors import Refused
 from convoy.scenario.interface import BaseUnit, Variable
@@ -108,6 +110,20 @@ def is_temperature(variable: Variable) -> bool:
 
 def conversion(source: Variable, target: Variable) -> tuple[float, float] | None:
     """The factor and offset from the source's unit to the target's; None if the value passes unchanged."""
+    shown = (each for each in target.display_units if each.name == source.unit != target.unit)
+    if source.base_unit or not (own := next(shown, None)):
+        return _by_base_units(source, target)
+    if own.inverse:
+        raise Refused(f"{quoted(source.unit)} is the inverse of {quoted(target.unit)}")
+    defined = 1 / own.factor, 0.0 if target.relative else 0.0 - own.offset / own.factor
+    with suppress(Refused):  # where the model means the usual unit, our constants have more digits
+        change = _by_base_units(source, target)
+        if all(map(partial(math.isclose, rel_tol=1e-4), change or (1.0, 0.0), defined)):
+            return change
+    return None if defined == (1.0, 0.0) else defined
+
+
+def _by_base_units(source: Variable, target: Variable) -> tuple[float, float] | None:
     if not source.unit or not target.unit:
         return None
     if source.base_unit and target.base_unit:

@@ -93,13 +93,20 @@ def _real(value: Value, variable: Variable) -> float:
     if isinstance(value, str) and (quantity := QUANTITY.fullmatch(value)):
         if not variable.unit:
             raise Refused(f"the model declares no unit for it, so give a plain number, not {quoted(value)}")
-        change = measures.conversion(Variable("", unit=quantity[2]), variable)
-        value = change[0] * float(quantity[1]) + change[1] if change else float(quantity[1])
+        value = _converted(float(quantity[1]), quantity[2], variable)
     if isinstance(value, bool) or not isinstance(value, int | float):
         raise Refused(f"must be a number, not {quoted(value)}")
     if not abs(value) <= _FLOAT_LIMITS[variable.type]:
         raise Refused(f"must be a finite {variable.type} number, not {quoted(value)}")
     return float(value)
+
+
+def _converted(number: float, unit: str, variable: Variable) -> float:
+    shown = next((each for each in variable.display_units if each.name == unit != variable.unit), None)
+    if shown and shown.inverse:
+        return shown.factor / number if number else math.inf
+    change = measures.conversion(Variable("", unit=unit), variable)
+    return change[0] * number + change[1] if change else number
 
 
 def _integer(value: Value, variable: Variable) -> int:

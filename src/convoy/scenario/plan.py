@@ -9,7 +9,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from convoy.scenario.interface import Value, Variable, VariableType
-from convoy.scenario.rules import Rules
+from convoy.scenario.rules import Check, Rules
 
 
 class Feed(Struct, frozen=True, omit_defaults=True):
@@ -39,9 +39,12 @@ class UnitSpec(Struct, frozen=True, omit_defaults=True):
     sha256: str
     platform: str
     parameters: dict[str, Value]
-    feeds: tuple[Feed, ...]  # in the order of the model's inputs
+    feeds: tuple[Feed, ...]  # in the order of `fitting.inlets`
     outputs: tuple[str, ...]  # those that are connected or kept, in the model's order
     namesakes: int = 0  # the run's earlier units with the same `plain_name`
+    start_s: float = 0.0
+    tolerance: float | None = None
+    may_end: bool = False  # its outputs then end with `fitting.ENDED`
 
     @property
     def instance_name(self) -> str:
@@ -132,6 +135,20 @@ class Connection(Struct, frozen=True, array_like=True, omit_defaults=True):
     map: tuple[tuple[int, int], ...] = ()
 
 
+class Ending(Struct, frozen=True):
+    """The run finishes once more than `allowed_steps` rows in succession lie outside these limits."""
+
+    reason: str
+    cell: int  # of the saved row
+    cells: int
+    type: VariableType
+    first_step: int  # only these rows count
+    last_step: int
+    low: int | float | None = None
+    high: int | float | None = None
+    allowed_steps: int = 0
+
+
 class Stated(Struct, frozen=True, omit_defaults=True):
     """What people wrote, and no host needs. With its units of measure, a rerun converts afresh."""
 
@@ -140,6 +157,7 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     quantities: dict[str, dict[str, Value]] = {}  # parameters such as "20 degC", by unit
     versions: dict[str, str] = {}  # what suppliers call their models' builds, by unit
     remarks: tuple[str, ...] = ()  # where the run departs from what a model's description suggests
+    stops: dict[str, Check] = {}
     labels: dict[str, str] = {}  # what describes the case and sets nothing, by heading
 
 
@@ -154,6 +172,7 @@ class Plan(Struct, frozen=True):
     connections: tuple[Connection, ...]
     stated: Stated = field(default_factory=Stated)
     rules: Rules = field(default_factory=Rules)
+    endings: tuple[Ending, ...] = ()  # the first of those that one row meets gives the reason
 
     @property
     def row_cells(self) -> int:

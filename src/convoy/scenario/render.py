@@ -16,6 +16,9 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
             unit.parameters | stated.quantities.get(unit.name, {}),
             version=None if current_models else unit.sha256,
             platform=None if current_models else unit.platform,
+            start_s=unit.start_s,
+            tolerance=unit.tolerance,
+            may_end=unit.may_end,
         )
         for group in plan.groups
         for unit in group.spec.units
@@ -30,6 +33,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         tables={table.name: _series(table, stated.column_units) for table in plan.tables},
         keep=tuple(column.name for column in plan.columns) or None,
         rules=plan.rules or None,
+        stops=stated.stops,
         labels=stated.labels,
     )
 

@@ -1,11 +1,23 @@
 """From a scenario and the models on offer to a plan. Nothing about the scenario is trusted."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import checks, form, labels, limits, parameters, patterns, resolutions, timing, wiring
+from convoy.scenario import (
+    checks,
+    endings,
+    fitting,
+    form,
+    labels,
+    limits,
+    parameters,
+    patterns,
+    resolutions,
+    timing,
+    wiring,
+)
 from convoy.scenario.catalogue import Catalogue, Entry
 from convoy.scenario.definition import Scenario, Unit, at, placed
 from convoy.scenario.interface import Interface, Value, Variable
@@ -62,12 +74,12 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
     members, quantities = [], {}
     for name, unit in scenario.units.items():
         try:
-            entry = entries[name] = catalogue.find(unit)
+            entry = entries[name] = _fitted(name, unit, catalogue.find(unit))
             timing.check(scenario.step_s, entry.interface)
             values, measured = _parameters(name, unit, entry)
         except Refused as error:
             raise placed(f"units.{name}", error) from None
-        members.append(Member(name, entry.interface, values))
+        members.append(Member(name, entry.interface, values, unit))
         if measured:
             quantities[name] = measured
     variables = sum(len(each.interface.inputs) + len(each.interface.outputs) for each in members)
@@ -112,9 +124,8 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
             for each in members
             if each.interface.version
         },
-        tuple(
-            said for each in members for said in timing.remarks(scenario.step_s, each.name, each.interface)
-        ),
+        tuple(said for each in members for said in _remarks(scenario.step_s, each, couplings)),
+        scenario.stops,
         scenario.labels,
     )
     plan = Plan(
@@ -123,7 +134,27 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
     )  # fmt: skip
     if scenario.rules:
         checks.resolve(plan := replace(plan, rules=scenario.rules), scenario.rules)
+    if scenario.stops or layout.ended_cells:
+        ended_cells = {name: layout.ended_cells[name] for name in entries if name in layout.ended_cells}
+        plan = replace(plan, endings=endings.resolve(plan, scenario.stops, ended_cells))
     return _with_kept_tables(plan, scenario)
+
+
+def _fitted(name: str, unit: Unit, entry: Entry) -> Entry:
+    """Sizes come first, as they decide what the other values must look like."""
+    if not entry.size_names:
+        return entry.fitted({}, unit.may_end)
+    given = {
+        key: value for key, value in unit.parameters.items() if entry.as_spelled(key) in entry.size_names
+    }
+    return entry.fitted(_parameters(name, replace(unit, parameters=given), entry)[0], unit.may_end)
+
+
+def _remarks(step_s: float, member: Member, couplings: dict[str, wiring.Coupling]) -> Iterator[str]:
+    yield from timing.remarks(step_s, member.name, member.interface, member.stated.start_s)
+    for signal in (f"{member.name}.{key}" for key in member.parameters):
+        if signal in couplings:
+            yield f"{signal} is connected, so the value in its unit's parameters is only a first guess"
 
 
 def _parameters(name: str, unit: Unit, entry: Entry) -> tuple[dict[str, Value], dict[str, Value]]:
@@ -166,9 +197,15 @@ def _kept(scenario: Scenario, members: list[Member]) -> set[str] | None:
     with at("keep"):
         if not scenario.keep:
             raise Refused("is empty, so the result would hold nothing; remove it to keep every output")
-        names = [f"{each.name}.{variable.name}" for each in members for variable in each.interface.outputs]
+        names = [
+            f"{each.name}.{variable.name}"
+            for each in members
+            for variable in each.interface.outputs
+            if variable is not fitting.ENDED
+        ]
         kept = patterns.select([each for each in scenario.keep if not _is_of_table(each, scenario)], names)
-    known, judged = set(names), scenario.rules.signals() if scenario.rules else ()
+    known, judged = set(names), [stop.signal for stop in scenario.stops.values()]
+    judged += scenario.rules.signals() if scenario.rules else ()
     return kept | {checks.column_name(signal, known) for signal in judged}
 
 
@@ -192,7 +229,7 @@ def unconnected_inputs(plans: Sequence[Plan], models: Sequence[Interface]) -> li
     found: dict[str, None] = {}
     for group in (group for plan in plans for group in plan.groups):
         for unit in group.spec.units:
-            fed = {feed.variable for feed in unit.feeds}
+            fed = {feed.variable for feed in unit.feeds} | unit.parameters.keys()
             offered = inputs.get((group.supplier, unit.model, unit.sha256), ())
             found.update((f"{unit.name}.{each.name}", None) for each in offered if each.name not in fed)
     return list(found)

@@ -19,13 +19,16 @@ def check(step_s: float, model: Interface) -> None:
         )
 
 
-def remarks(step_s: float, name: str, model: Interface) -> Sequence[str]:
+def remarks(step_s: float, name: str, model: Interface, start_s: float) -> Sequence[str]:
     said = []
-    own_s, start_s = model.timing.internal_step_s, model.timing.start_s
+    own_s, suggested_s = model.timing.internal_step_s, model.timing.start_s
     if own_s and not _is_multiple(step_s, own_s):
         said.append(f"{name} advances only every {own_s:.12g} s, its fixed internal step")
-    if start_s:
-        said.append(f"{name} starts at time 0, though its model suggests {start_s:.12g} s")
+    if suggested_s and not start_s:
+        said.append(
+            f"{name} starts at time 0, though its model suggests {suggested_s:.12g} s; "
+            f"to follow that, give the unit start = {suggested_s:.12g}"
+        )
     return said
 
 

@@ -45,7 +45,7 @@ class RunStatus(Struct):
     name: str
     state: State
     saved_step: int | None  # None without a majority
-    steps: int
+    steps: int  # fewer once it has finished early
     master: str | None
     units: dict[str, UnitStatus]
     waiting_for: list[str] = []
@@ -66,6 +66,7 @@ class RunStatus(Struct):
     submitted_by: str | None = None  # these three come from the directory, and are in no run's log
     cancelled_by: str | None = None
     cancelled_at: float | None = None
+    stopped_by: str | None = None  # of a finished run, the stop or the unit that ended it
 
     @property
     def served_step(self) -> int | None:

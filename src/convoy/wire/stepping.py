@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from xxhash import xxh3_64_intdigest
 
+from convoy.scenario.initialisation import Care, Gaps
 from convoy.scenario.plan import GroupSpec
 from convoy.wire.hosting import Amount, Brokers, Count, Elsewhere, Load, Message, Offer, Pulse, Remark
 from convoy.wire.receipts import Receipt, Receipts
@@ -33,6 +34,8 @@ class Beginning(Struct, array_like=True):
 
     inputs: list[bytes]
     row: bytes
+    care: Care = Care()
+    gaps: list[Gaps] = []  # for each round, if any unit of the run was late
 
 
 class ForCopy(Message):
@@ -67,12 +70,14 @@ class Start(ForCopy):
     second_chance: bool = False  # if it gets no snapshot, it may answer with Lost once the vault has one
     cores: Amount = 0.0  # that the group's other copy wants
     moving: bool = False  # that one is at work, so no run waits for this one to catch up
+    care: Care = Care()  # of a new run's copy
 
 
 class Exchange(ForCopy):
     """Set these inputs in initialisation mode or, with None, leave it. Answered with a Reading."""
 
     inputs: bytes | None
+    gaps: Gaps = Gaps()
 
 
 class Attach(ForCopy):
@@ -133,6 +138,8 @@ class Declined(ForCopy):
 class Reading(ForCopy):
     row: bytes
     changed: bool
+    unread: tuple[int, ...] = ()  # cells that hold no value, as their units sleep
+    unsound: tuple[int, ...] = ()  # units that gave a NaN or an infinity
 
 
 class Attached(ForCopy):
@@ -178,6 +185,7 @@ class Failed(ForCopy):
     reference: str
     digest: int  # of that step's input row
     restored: bool = False  # the copy had been given a snapshot
+    in_setup: bool = False  # before any input was set, or any output read
 
 
 class Lost(ForCopy):

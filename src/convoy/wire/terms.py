@@ -31,7 +31,12 @@ class Terms(Struct, frozen=True, omit_defaults=True):
     scouts: bool = False
 
     def publishes(self, parameter: Variable) -> bool:
-        """By default only the top level: exporters list every inner component's parameters, with values."""
+        """By default only the top level: exporters list every inner component's parameters, with values.
+
+        An inner variable's start value is published only under its full name, never by a pattern.
+        """
+        if parameter.local:
+            return parameter.name in (self.parameters or ())
         if self.parameters is None:
             return "." not in parameter.name and parameter.type != "Binary"
         return fits(parameter.name, self.parameters)
@@ -54,13 +59,27 @@ class Shared(Struct, frozen=True):
 
 def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
     """What is left of the interface once all the terms hold."""
+    outputs = {v.name for v in interface.outputs}
+    hidden = {v.name for v in interface.outputs if not all(fits(v.name, each.outputs) for each in terms)}
+    hidden |= {v.name for v in interface.parameters if not all(each.publishes(v) for each in terms)} - outputs
+
+    def left(variables: Iterable[Variable]) -> tuple[Variable, ...]:
+        return tuple(_with_fixed(v, hidden) if v.sized_by else v for v in variables if v.name not in hidden)
+
     return structs.replace(
         interface,
         customers=_in_all([interface.customers, *(each.customers for each in terms)]),
-        parameters=tuple(v for v in interface.parameters if all(each.publishes(v) for each in terms)),
-        outputs=tuple(v for v in interface.outputs if all(fits(v.name, each.outputs) for each in terms)),
+        inputs=left(interface.inputs),
+        parameters=left(v for v in interface.parameters if all(each.publishes(v) for each in terms)),
+        outputs=left(interface.outputs),
         scouts=interface.scouts and all(each.scouts for each in terms),
         scouts_problem=interface.scouts_problem if all(each.scouts for each in terms) else None,
+    )
+
+
+def _with_fixed(variable: Variable, sizes: set[str]) -> Variable:
+    return structs.replace(
+        variable, sized_by=tuple("" if name in sizes else name for name in variable.sized_by)
     )
 
 

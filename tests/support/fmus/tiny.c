@@ -5,6 +5,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 enum { OK, DISCARD = 2, ERROR };
 enum { INSTANTIATED, CONFIGURING, INITIALISING, EVENTS, STEPPING };
@@ -16,22 +17,16 @@ typedef struct {
 } Model;
 #define V m->v
 #define MOVE(from, to) return m->mode == (from) ? m->mode = (to), OK : ERROR
-#define ACCESS(kind, T)                                                   \
-    int NAME(Get##kind)(Model *m, unsigned *refs, size_t count, T *values) { \
-        for (size_t i = 0; i < count; i++) {                              \
-            unsigned ref = refs[i];                                       \
-            ON_GET;                                                       \
-            values[i] = V[ref];                                           \
-        }                                                                 \
-        return OK;                                                        \
-    }                                                                     \
-    int NAME(Set##kind)(Model *m, unsigned *refs, size_t count, T *values) { \
-        for (size_t i = 0; i < count; i++) {                              \
-            unsigned ref = refs[i];                                       \
-            ON_SET;                                                       \
-            V[ref] = values[i];                                           \
-        }                                                                 \
-        return OK;                                                        \
+/* An array is the values from its reference on. A call has one array, or scalars only. */
+#define EACH_VALUE for (unsigned i = 0, ref; i < (FMI == 2 ? count : total) && (ref = i < count ? refs[i] : ref + 1, 1); i++)
+#define ACCESS(kind, T)                                                                       \
+    int NAME(Get##kind)(Model *m, unsigned *refs, size_t count, T *values, size_t total) { \
+        EACH_VALUE { ON_GET; values[i] = V[ref]; }                                            \
+        return OK;                                                                            \
+    }                                                                                         \
+    int NAME(Set##kind)(Model *m, unsigned *refs, size_t count, T *values, size_t total) { \
+        EACH_VALUE { ON_SET; V[ref] = values[i]; }                                            \
+        return OK;                                                                            \
     }
 
 static Model *make(const char *name, bool events) {
@@ -41,7 +36,7 @@ static Model *make(const char *name, bool events) {
     ON_NEW;
     return m;
 }
-static int set_up(Model *m, double start, bool has_stop, double stop) {
+static int set_up(Model *m, double tolerance, double start, bool has_stop, double stop) {
     m->time = start, m->has_stop = has_stop, m->stop = stop;
     ON_SETUP;
     return OK;
@@ -60,7 +55,7 @@ void NAME(FreeInstance)(Model *m) { free(m); }
 ACCESS(Real, double) ACCESS(Integer, int) ACCESS(Boolean, int)
 void *fmi2Instantiate(const char *name) { return make(name, false); }
 int fmi2SetupExperiment(Model *m, int has_tolerance, double tolerance, double start, int has_stop, double stop) {
-    return set_up(m, start, has_stop, stop);
+    return set_up(m, has_tolerance ? tolerance : 0, start, has_stop, stop);
 }
 int fmi2EnterInitializationMode(Model *m) { MOVE(INSTANTIATED, INITIALISING); }
 int fmi2DoStep(Model *m, double t, double h) {
@@ -77,7 +72,7 @@ int fmi3EnterConfigurationMode(Model *m) { MOVE(INSTANTIATED, CONFIGURING); }
 int fmi3ExitConfigurationMode(Model *m) { MOVE(CONFIGURING, INSTANTIATED); }
 int fmi3EnterInitializationMode(Model *m, bool has_tolerance, double tolerance, double start, bool has_stop,
                                 double stop) {
-    if (set_up(m, start, has_stop, stop)) return ERROR;
+    if (set_up(m, has_tolerance ? tolerance : 0, start, has_stop, stop)) return ERROR;
     MOVE(INSTANTIATED, INITIALISING);
 }
 int fmi3EnterEventMode(Model *m) { MOVE(STEPPING, EVENTS); }

@@ -68,20 +68,27 @@ void assemble_free(LoopObject *self) {
     Py_TYPE(self)->tp_free(self);
 }
 
+static bool remember_inputs(Loop *loop) {
+    return loop->applied || (loop->applied = calloc(loop->staged_cells + 1, sizeof(Cell)));
+}
+
 PyObject *add_unit(LoopObject *self, PyObject *args) {
     Loop *loop = &self->loop;
     const char *folder, *library, *prefix, *name, *token, *resources;
     int version, own_namespace, uses_events, draws_random, varies_steps;
-    double step, internal_step;
-    if (!PyArg_ParseTuple(args, "yypsisszpp(ddp)", &folder, &library, &own_namespace, &prefix,
+    double step, internal_step, start, stop, tolerance;
+    long long last_step;
+    Py_ssize_t ended_cell;
+    if (!PyArg_ParseTuple(args, "yypsisszpp(ddpdddLn)", &folder, &library, &own_namespace, &prefix,
                           &version, &name, &token, &resources,
-                          &uses_events, &draws_random, &step, &internal_step, &varies_steps) ||
+                          &uses_events, &draws_random, &step, &internal_step, &varies_steps,
+                          &start, &stop, &tolerance, &last_step, &ended_cell) ||
         !ready(self, ASSEMBLING))
         return NULL;
     if (version != 2 && version != 3) return invalid("the FMI version must be 2 or 3");
     if (!(isfinite(step) && step > 0)) return invalid("the step must be a positive time");
-    if (uses_events && !loop->applied && !(loop->applied = calloc(loop->staged_cells + 1, sizeof(Cell))))
-        return PyErr_NoMemory();
+    if (ended_cell >= (Py_ssize_t)loop->reading_cells) return invalid("a variable lies outside its row");
+    if (uses_events && !remember_inputs(loop)) return PyErr_NoMemory();
     Unit **units = realloc(loop->units, (loop->unit_count + 1) * sizeof *units);
     if (!units) return PyErr_NoMemory();
     loop->units = units;
@@ -91,6 +98,8 @@ PyObject *add_unit(LoopObject *self, PyObject *args) {
                    .draws_random = draws_random, .prefix = strdup(prefix), .name = strdup(name),
                    .token = strdup(token), .step = step, .internal_step = internal_step,
                    .varies_steps = varies_steps, .events.next_time = INFINITY,
+                   .start = start, .stop = stop, .tolerance = tolerance, .last_step = last_step,
+                   .ended_cell = ended_cell,
                    .resources = resources ? strdup(resources) : NULL};
     units[loop->unit_count++] = unit;
     if (!place_new(folder, &unit->place)) return PyErr_SetFromErrno(PyExc_OSError);
@@ -137,6 +146,7 @@ PyObject *add_batch(LoopObject *self, PyObject *args) {
     Batch **end = gets ? &unit->outputs : &unit->inputs;
     while (*end) end = &(*end)->next;
     *end = batch;
+    if (discrete && !remember_inputs(loop)) return PyErr_NoMemory();
     return outcome(self, batch_bind(loop, unit, batch, gets ? "Get" : "Set"));
 }
 
@@ -147,7 +157,8 @@ PyObject *assign(LoopObject *self, PyObject *args) {
     Unit *unit;
     Batch *batch;
     int repeats;
-    if (!PyArg_ParseTuple(args, "nOSp", &index, &fields, &row, &repeats) || !ready(self, ASSEMBLING) ||
+    if (!PyArg_ParseTuple(args, "nOSp", &index, &fields, &row, &repeats) ||
+        !ready(self, loop->phase == INITIALISING ? INITIALISING : ASSEMBLING) ||
         !(unit = unit_at(self, index)) || !(batch = parse_batch(fields, PyBytes_GET_SIZE(row) / sizeof(Cell))))
         return NULL;
     unit_enter(loop, unit);

@@ -25,6 +25,7 @@ static void stage(Loop *loop, const char *input_row, int64_t step) {
     if (loop->applied) memcpy(loop->applied, loop->staged, loop->staged_cells * sizeof(Cell));
     for (const Feed *feed = loop->feeds; feed < loop->feeds + loop->feed_count; feed++) {
         const void *from;
+        if (feed->held) continue;
         if (!feed->inside) from = input_row + feed->from_cell * sizeof(Cell);
         else if (!feed->ring_depth || step == 0) from = loop->reading + feed->from_cell;
         else from = ring_slot(loop, feed, step > feed->delay_steps ? step - feed->delay_steps : 0);
@@ -52,11 +53,14 @@ static bool set_inputs(Loop *loop, Unit *unit) {
     return true;
 }
 
-/* A discrete input is set only when it changes, and then in event mode. */
-static bool set_inputs_with_events(Loop *loop, Unit *unit) {
-    for (Batch *batch = unit->inputs; batch; batch = batch->next)
-        if (batch->discrete && (!unit->events.has_inputs || batch_differs(batch, loop->staged, loop->applied)))
-            return unit_call(loop, unit, "EnterEventMode") && set_inputs(loop, unit) && unit_settle_events(loop, unit);
+/* A discrete input is set only when it changes, and then in event mode if the unit uses that. */
+static bool set_inputs_for_step(Loop *loop, Unit *unit) {
+    if (!loop->applied) return set_inputs(loop, unit);
+    for (Batch *batch = unit->inputs; batch; batch = batch->next) {
+        if (!batch->discrete || (unit->events.has_inputs && !batch_differs(batch, loop->staged, loop->applied))) continue;
+        if (!unit->uses_events) return set_inputs(loop, unit);
+        return unit_call(loop, unit, "EnterEventMode") && set_inputs(loop, unit) && unit_settle_events(loop, unit, false);
+    }
     for (Batch *batch = unit->inputs; batch; batch = batch->next)
         if (!batch->discrete && !batch_set(loop, unit, batch, loop->staged)) return false;
     return true;
@@ -70,6 +74,7 @@ static bool get_outputs(Loop *loop, Unit *unit) {
 
 static bool for_each_unit(Loop *loop, bool (*action)(Loop *, Unit *)) {
     for (size_t i = 0; i < loop->unit_count; i++) {
+        if (loop->units[i]->asleep) continue;
         unit_enter(loop, loop->units[i]);
         bool ok = action(loop, loop->units[i]);
         unit_leave(loop, loop->units[i]);
@@ -88,6 +93,8 @@ bool loop_set(Loop *loop, const char *input_row) {
 }
 
 bool loop_start(Loop *loop) {
+    for (size_t i = 0; i < loop->unit_count; i++) loop->units[i]->asleep = false;
+    for (size_t i = 0; i < loop->feed_count; i++) loop->feeds[i].held = false;
     if (!for_each_unit(loop, unit_start)) return false;
     loop->phase = STEPPING;
     if (!loop_read(loop)) return false;
@@ -100,10 +107,11 @@ bool loop_step(Loop *loop, const char *input_row, char *output_row) {
     stage(loop, input_row, loop->step + 1);
     for (size_t i = 0; i < loop->unit_count; i++) {
         Unit *unit = loop->units[i];
-        volatile double time = (double)loop->step * unit->step; /* rounded here, not in the unit's modes */
+        if (unit->ended) continue;
+        volatile double time = unit->start + (double)loop->step * unit->step; /* rounded here, not in its modes */
         unit_enter(loop, unit);
-        bool ok = (unit->uses_events ? set_inputs_with_events(loop, unit) : set_inputs(loop, unit)) &&
-                  unit_step(loop, unit, time) && get_outputs(loop, unit);
+        bool ok = set_inputs_for_step(loop, unit) && (unit->ended || unit_step(loop, unit, time)) &&
+                  get_outputs(loop, unit);
         unit_leave(loop, unit);
         if (!ok) return false;
     }

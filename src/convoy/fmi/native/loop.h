@@ -39,7 +39,7 @@ typedef struct Batch {
     uint32_t *cells; /* each value's place in the row */
     bool kept;       /* its outputs are in the output row, so they must fit */
     bool guarded;    /* its String inputs may not name a path */
-    bool discrete;   /* its inputs change only in event mode */
+    bool discrete;   /* its inputs are set only when they change */
     void *values;    /* as the FMI call wants them */
     size_t *sizes;   /* of Binary values */
     char *texts;     /* room to end each String with a NUL */
@@ -51,7 +51,7 @@ typedef struct {
     int32_t random_state[32];
 } Surroundings;
 
-/* What the importer must remember for a unit that uses event mode. */
+/* What the importer must remember for a unit with events or discrete inputs. */
 typedef struct {
     double next_time; /* of its next time event, or infinity */
     int64_t has_inputs; /* they have been set before, so a change can be seen */
@@ -62,6 +62,10 @@ typedef struct {
     int index, version;
     bool uses_events, draws_random, varies_steps;
     double step, internal_step; /* the second is 0 unless it is fixed */
+    double start, stop, tolerance; /* it is told no stop that is NaN, and no tolerance that is 0 */
+    int64_t last_step;             /* it may ask to end after this one */
+    ptrdiff_t ended_cell;          /* of the reading, if it may ask to end at any time; otherwise -1 */
+    bool asleep, ended;            /* either way it is left alone */
     Events events;
     void *library, *instance, *do_step;
     void *callbacks[5];
@@ -82,6 +86,7 @@ typedef struct {
     size_t ring_cell, ring_depth; /* its sampled rows in `history`; none if it reads the row before */
     Cell *map;                    /* pairs of a value and its replacement */
     size_t map_cells;
+    bool held; /* while initialising, its producer has no value yet */
 } Feed;
 
 /* Shared with the host agent; see progress.py. */
@@ -103,7 +108,7 @@ typedef struct {
     size_t input_cells, output_cells, reading_cells, staged_cells, history_cells;
     Cell *reading; /* the output row, then the outputs that are not kept */
     Cell *staged;  /* every connected input's value */
-    Cell *applied; /* the same for the step before; NULL unless a unit uses event mode */
+    Cell *applied; /* the same for the step before; NULL if there is no event or discrete input */
     Cell *history;
     Unit **units;
     Feed *feeds;
@@ -125,7 +130,7 @@ bool unit_call(Loop *, Unit *, const char *name); /* one that takes only the ins
 bool unit_set_up(Loop *, Unit *); /* FMI 2.0 only */
 bool unit_initialise(Loop *, Unit *);
 bool unit_start(Loop *, Unit *);
-bool unit_settle_events(Loop *, Unit *); /* from event mode to step mode */
+bool unit_settle_events(Loop *, Unit *, bool step_is_done); /* from event mode to step mode */
 bool unit_step(Loop *, Unit *, double time);
 bool unit_serialize(Loop *, Unit *, char **bytes, size_t *size); /* the caller frees *bytes */
 bool unit_deserialize(Loop *, Unit *, const char *bytes, size_t size);

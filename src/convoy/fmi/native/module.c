@@ -59,6 +59,32 @@ static PyObject *set_inputs(LoopObject *self, PyObject *args) {
     return result;
 }
 
+static PyObject *hold(LoopObject *self, PyObject *args) {
+    Loop *loop = &self->loop;
+    const char *asleep, *held;
+    Py_ssize_t unit_count, feed_count;
+    if (!ready(self, INITIALISING) || !PyArg_ParseTuple(args, "y#y#", &asleep, &unit_count, &held, &feed_count))
+        return NULL;
+    if ((size_t)unit_count != loop->unit_count || (size_t)feed_count != loop->feed_count)
+        return invalid("there must be a flag for each unit and each feed");
+    for (size_t i = 0; i < loop->unit_count; i++) loop->units[i]->asleep = asleep[i];
+    for (size_t i = 0; i < loop->feed_count; i++) loop->feeds[i].held = held[i];
+    Py_RETURN_NONE;
+}
+
+static PyObject *preset(LoopObject *self, PyObject *args) {
+    Loop *loop = &self->loop;
+    const char *cells;
+    Py_ssize_t first, size;
+    int is_output;
+    if (!ready(self, INITIALISING) || !PyArg_ParseTuple(args, "pny#", &is_output, &first, &cells, &size)) return NULL;
+    size_t room = is_output ? loop->reading_cells : loop->staged_cells;
+    if ((size_t)first > room || (size_t)size > (room - first) * sizeof(Cell))
+        return invalid("a variable lies outside its row");
+    memcpy((is_output ? loop->reading : loop->staged) + first, cells, size);
+    Py_RETURN_NONE;
+}
+
 static PyObject *start(LoopObject *self, PyObject *unused) {
     if (!ready(self, INITIALISING)) return NULL;
     if (!loop_start(&self->loop)) return outcome(self, false);
@@ -192,6 +218,12 @@ static PyObject *close_units(LoopObject *self, PyObject *unused) {
 
 static PyObject *get_step(LoopObject *self, void *unused) { return PyLong_FromLongLong(self->loop.step); }
 
+static PyObject *get_has_ended(LoopObject *self, void *unused) {
+    for (size_t i = 0; i < self->loop.unit_count; i++)
+        if (self->loop.units[i]->ended) Py_RETURN_TRUE;
+    Py_RETURN_FALSE;
+}
+
 #define METHOD(name, function, flags) {name, (PyCFunction)function, flags, NULL}
 
 static PyMethodDef METHODS[] = {
@@ -204,6 +236,8 @@ static PyMethodDef METHODS[] = {
     METHOD("initialise", initialise, METH_NOARGS),
     METHOD("read", read_outputs, METH_NOARGS),
     METHOD("set", set_inputs, METH_VARARGS),
+    METHOD("hold", hold, METH_VARARGS),
+    METHOD("preset", preset, METH_VARARGS),
     METHOD("start", start, METH_NOARGS),
     METHOD("advance", advance, METH_VARARGS),
     METHOD("failure", failure, METH_NOARGS),
@@ -224,7 +258,7 @@ static PyTypeObject LoopType = {
     .tp_new = assemble_new,
     .tp_dealloc = (destructor)assemble_free,
     .tp_methods = METHODS,
-    .tp_getset = (PyGetSetDef[]){{"step", (getter)get_step}, {NULL}},
+    .tp_getset = (PyGetSetDef[]){{"step", (getter)get_step}, {"has_ended", (getter)get_has_ended}, {NULL}},
 };
 
 static PyObject *follow_units(PyObject *module, PyObject *unused) {

@@ -11,7 +11,7 @@
 #include "loop.h"
 #include "modes.h"
 
-enum { FMI2_CO_SIMULATION = 1, FMI2_TERMINATED = 3, MOST_ROUNDS = 100000 };
+enum { FMI2_CO_SIMULATION = 1, FMI2_LAST_SUCCESSFUL_TIME = 2, FMI2_TERMINATED = 3, MOST_ROUNDS = 100000 };
 
 /* Exports disagree on what to pass as the logger's environment, so the thread keeps the message. */
 static __thread struct {
@@ -135,21 +135,29 @@ bool unit_instantiate(Loop *loop, Unit *unit, const char *library, bool own_name
     return ok;
 }
 
-bool unit_set_up(Loop *loop, Unit *unit) {
-    return CALL("SetupExperiment", (void *, int, double, double, int, double), 0, 0, 0, 0, 0);
-}
+#define EXPERIMENT(name, Flag)                                                                                       \
+    CALL(name, (void *, Flag, double, double, Flag, double), unit->tolerance > 0, unit->tolerance, unit->start,      \
+         !isnan(unit->stop), isnan(unit->stop) ? 0 : unit->stop)
+
+bool unit_set_up(Loop *loop, Unit *unit) { return EXPERIMENT("SetupExperiment", int); }
 
 bool unit_initialise(Loop *loop, Unit *unit) {
-    if (unit->version == 3)
-        return CALL("EnterInitializationMode", (void *, bool, double, double, bool, double), false, 0, 0, false, 0);
+    if (unit->version == 3) return EXPERIMENT("EnterInitializationMode", bool);
     return unit_call(loop, unit, "EnterInitializationMode");
 }
 
-static bool asked_to_end(Loop *loop, Unit *unit) {
-    return unit_fail(loop, unit, "terminate", "the model asked to end the simulation");
+/* No failure if the scenario allows it, or if nothing of the run is left. */
+static bool asked_to_end(Loop *loop, Unit *unit, bool step_is_done) {
+    if (unit->ended_cell >= 0) loop->reading[unit->ended_cell] = 1;
+    else if (!step_is_done || loop->progress->step != unit->last_step)
+        return unit_fail(loop, unit, "terminate", "the model asked to end the simulation");
+    return unit->ended = true;
 }
 
-bool unit_settle_events(Loop *loop, Unit *unit) {
+/* Loosely, since some models add up their own time. */
+static bool has_reached(const Unit *unit, double reached, double end) { return reached >= end - 1e-3 * unit->step; }
+
+bool unit_settle_events(Loop *loop, Unit *unit, bool step_is_done) {
     for (int round = 0; round < MOST_ROUNDS; round++) {
         bool again = false, ends = false, has_next = false, unused[2];
         double next_time = INFINITY;
@@ -157,19 +165,28 @@ bool unit_settle_events(Loop *loop, Unit *unit) {
                   unused, unused + 1, &has_next, &next_time))
             return false;
         unit->events.next_time = has_next ? next_time : INFINITY;
-        if (ends) return asked_to_end(loop, unit);
+        if (ends) return asked_to_end(loop, unit, step_is_done);
         if (!again) return unit_call(loop, unit, "EnterStepMode");
     }
     return unit_fail(loop, unit, "error", "its events did not settle in %d rounds", MOST_ROUNDS);
 }
 
 bool unit_start(Loop *loop, Unit *unit) {
-    return unit_call(loop, unit, "ExitInitializationMode") && (!unit->uses_events || unit_settle_events(loop, unit));
+    return unit_call(loop, unit, "ExitInitializationMode") &&
+           (!unit->uses_events || unit_settle_events(loop, unit, false));
 }
 
 /* DoStep's last input, as FMPy passes it. It holds: a state is only ever restored into a new instance, and a
  * scout rewinds its memory. Told otherwise, some models undo every step, with no error. */
 enum { NO_EARLIER_STATE = 1 };
+
+static bool has_reached2(Unit *unit, double end) {
+    char symbol[1024];
+    snprintf(symbol, sizeof symbol, "%sfmi2GetRealStatus", unit->prefix);
+    Status (*query)(void *, int, double *) = dlsym(unit->library, symbol);
+    double reached = -INFINITY;
+    return query && query(unit->instance, FMI2_LAST_SUCCESSFUL_TIME, &reached) == OK && has_reached(unit, reached, end);
+}
 
 static bool step2(Loop *loop, Unit *unit, double time) {
     typedef Status DoStep(void *, double, double, int);
@@ -177,7 +194,8 @@ static bool step2(Loop *loop, Unit *unit, double time) {
     if (status == DISCARD) {
         Status (*query)(void *, int, int *) = unit_function(loop, unit, "GetBooleanStatus");
         int ends = 0;
-        if (query && query(unit->instance, FMI2_TERMINATED, &ends) == OK && ends) return asked_to_end(loop, unit);
+        if (query && query(unit->instance, FMI2_TERMINATED, &ends) == OK && ends)
+            return asked_to_end(loop, unit, loop->step + 1 == unit->last_step && has_reached2(unit, time + unit->step));
     }
     return unit_check(loop, unit, status, "DoStep");
 }
@@ -202,15 +220,16 @@ static bool step3(Loop *loop, Unit *unit, double time) {
         double to = cuts ? next : end, reached = to;
         Status status = ((DoStep *)unit->do_step)(unit->instance, from, length, NO_EARLIER_STATE, &event, &ends,
                                                   &early, &reached);
-        if (ends && status <= DISCARD) return asked_to_end(loop, unit);
+        if (ends && status <= DISCARD)
+            return asked_to_end(loop, unit, status != DISCARD && has_reached(unit, reached, end));
         if (!unit_check(loop, unit, status, "DoStep")) return false;
         if (unit->internal_step > unit->step + slack && reached > to + unit->internal_step + slack)
             return unit_fail(loop, unit, "ahead", "it reached the time %g, and was asked for %g", reached, to);
         from = early ? reached : to;
         if (unit->uses_events && (event || next <= from + slack) &&
-            !(unit_call(loop, unit, "EnterEventMode") && unit_settle_events(loop, unit)))
+            !(unit_call(loop, unit, "EnterEventMode") && unit_settle_events(loop, unit, has_reached(unit, from, end))))
             return false;
-        if ((length = end - from) <= 0) return true;
+        if (unit->ended || (length = end - from) <= 0) return true;
     }
     return unit_fail(loop, unit, "discard", "one step was cut short %d times", MOST_ROUNDS);
 }

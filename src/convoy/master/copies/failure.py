@@ -9,7 +9,7 @@ from convoy.scenario.wording import printable
 _DEEDS = {
     "error": "reported an error",
     "discard": "discarded its step",
-    "terminate": "asked to end the simulation",
+    "terminate": "asked to end the simulation, which only a unit with may_end = true may,",
     "nan": "gave a NaN",
     "too_long": "gave a text or binary value longer than its owner allows",
     "ahead": "ran ahead of the time, as the step is shorter than its own,",

@@ -15,6 +15,7 @@ from convoy.master.exact.marks import UNLIMITED, Marks, Stage
 from convoy.master.exact.sheet import Past, Sheet
 from convoy.master.runlog import RunLog
 from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.lookout import Lookout, Stop
 from convoy.scenario.plan import Plan
 from convoy.wire.stepping import digest
 
@@ -49,7 +50,7 @@ class ExactRun:
         """Raises Unreadable if the log cannot be read yet. `unconfirmed` is as it was last saved."""
         self.plan = plan
         self.saved_step = saved_step
-        self.end_step = plan.steps  # lowered to the step before a failure
+        self.end_step = plan.steps  # lowered to the step before a failure, or to a stop
         self.sheet = Sheet(plan, max(saved_step, 0))
         self.sheet.load(log, saved_step)
         self.groups, self.stages = marking.build(plan, max(saved_step, 0))
@@ -57,6 +58,16 @@ class ExactRun:
         for index, step in unconfirmed.items():
             if step < saved_step:
                 self.groups[index].confirmed = step
+        # An earlier master may have saved the last row and no more, or a part of a stay outside a limit.
+        first = max(saved_step - max((each.allowed_steps for each in plan.endings), default=0), 0)
+        self._lookout = Lookout(plan, first)
+        if plan.endings and saved_step >= 0:
+            self._look(Past(plan, log).sheet(first, saved_step), saved_step)
+
+    @property
+    def stop(self) -> Stop | None:
+        """The released row that meets one of the plan's endings. No later row or failure counts."""
+        return self._lookout.stop
 
     def take_first_row(self, marks: Marks, row: bytes) -> None:
         """A reading of the initialisation exchange. The last one is row 0."""
@@ -114,8 +125,20 @@ class ExactRun:
         return True
 
     def released(self) -> int:
-        """The last step that may be saved."""
-        return min(self.end_step, *(stage.released for stage in self.stages))
+        """The last step that may be saved. Rows are first searched for a stop, so none is saved after it."""
+        last = min(self.end_step, *(stage.released for stage in self.stages))
+        if self.plan.endings:
+            self._look(self.sheet, last)
+        return min(last, self.end_step)
+
+    def _look(self, sheet: Sheet, last: int) -> None:
+        if not self.stop and (first := self._lookout.next_step) <= last:
+            self._lookout.take(sheet.whole(first, last + 1 - first))
+            self.end_step = self._end()
+
+    def _end(self) -> int:
+        last = self.stop.step if self.stop else self.plan.steps
+        return min([last, *(failure.step - 1 for failure in self._failures.values())])
 
     def unconfirmed(self) -> dict[int, int]:
         """By group: its last confirmed step, if it has later rows. This must be saved before those are."""
@@ -136,7 +159,7 @@ class ExactRun:
         """How the run ends, once its log has the rows up to `written_step`. None if it goes on."""
         if written_step < self.end_step or any(marks.confirmed < self.end_step for marks in self.groups):
             return None
-        if not self._failures:
+        if not self._failures or (self.stop and self.stop.step == self.end_step):
             return "finished"
         failure = min(self._failures.values())
         if failure.digest is not None:
@@ -162,11 +185,12 @@ class ExactRun:
             self.confirm(marks, marks.confirmed)
             if marks.index in self._failures and self._failures[marks.index].step > stage.released:
                 del self._failures[marks.index]
-        self.end_step = min([self.plan.steps, *(failure.step - 1 for failure in self._failures.values())])
+        self.end_step = self._end()
 
     def validate(self) -> None:
         """Assert every invariant. The simulators call it after each event."""
-        assert self.end_step == min([self.plan.steps, *(f.step - 1 for f in self._failures.values())])
+        assert self.end_step == self._end()
+        assert not self.stop or self.saved_step <= self.stop.step <= min(s.released for s in self.stages)
         for stage in self.stages:
             assert self.saved_step <= stage.released == min(marks.checked for marks in stage.groups)
         for marks in self.groups:

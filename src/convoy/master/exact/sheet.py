@@ -48,9 +48,13 @@ class Sheet:
         wiring = self.wirings[group]
         return wiring.guess(first_step, count) if guessed else wiring.gather(first_step, count)
 
+    def whole(self, first_step: int, count: int) -> bytes:
+        """Rows as they are saved."""
+        return self._whole.gather(first_step, count)
+
     def pack(self, first_step: int, count: int) -> bytes:
         """The data of a ROWS record."""
-        return blocks.pack(first_step, count, self._plan.row_cells, self._whole.gather(first_step, count))
+        return blocks.pack(first_step, count, self._plan.row_cells, self.whole(first_step, count))
 
     def load(self, log: RunLog, last_step: int) -> None:
         """Add saved rows, up to `last_step` at least."""

@@ -1,0 +1,76 @@
+"""A model's variables as one unit has them: arrays in the sizes that its parameters give."""
+
+import math
+from collections.abc import Mapping
+from typing import Protocol, TypeVar
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from convoy.errors import Refused
+from convoy.scenario.interface import Value, Variable
+from convoy.scenario.wording import quoted
+
+MOST_CELLS = 1 << 22  # of one variable
+
+ENDED = Variable("(ended)", "Boolean")
+"""One more output of a unit that may end its run. So its wish is saved and checked like any value."""
+
+_TEXT_CELLS = 33  # of each text, in an array that starts out empty
+
+
+class HasVariables(Protocol):
+    @property
+    def inputs(self) -> tuple[Variable, ...]: ...
+    @property
+    def outputs(self) -> tuple[Variable, ...]: ...
+    @property
+    def parameters(self) -> tuple[Variable, ...]: ...
+
+
+M = TypeVar("M", bound=HasVariables)
+
+
+def inlets(model: HasVariables) -> tuple[Variable, ...]:
+    """All that a connection can feed: inputs, then tunable parameters."""
+    return (*model.inputs, *(each for each in model.parameters if each.tunable))
+
+
+def settable(model: HasVariables) -> tuple[Variable, ...]:
+    """All that a unit's `parameters` can give a value."""
+    return (*model.parameters, *model.inputs)
+
+
+def size_names(model: HasVariables) -> set[str]:
+    """The parameters that give an array's size."""
+    return {name for each in (*settable(model), *model.outputs) for name in each.sized_by if name}
+
+
+def fitted(model: M, parameters: Mapping[str, Value], may_end: bool = False) -> M:
+    """`model` is an Interface, or a host's Model. The values need not have been checked."""
+
+    def each(variables: tuple[Variable, ...]) -> tuple[Variable, ...]:
+        return tuple(_sized(one, parameters) if one.sized_by else one for one in variables)
+
+    assert isinstance(model, Struct)
+    outputs = each(model.outputs) + (ENDED,) * may_end
+    return replace(model, inputs=each(model.inputs), outputs=outputs, parameters=each(model.parameters))
+
+
+def _sized(variable: Variable, parameters: Mapping[str, Value]) -> Variable:
+    shape = tuple(
+        parameters.get(name, length) if name else length
+        for name, length in zip(variable.sized_by, variable.shape, strict=False)
+    )
+    if shape == variable.shape:
+        return replace(variable, sized_by=())
+    if not all(type(length) is int and length >= 0 for length in shape):
+        raise Refused(f"the size of {quoted(variable.name)} must be a whole number, and not below 0")
+    cells = 1
+    if variable.type in ("String", "Binary"):
+        cells = variable.cells // math.prod(variable.shape) if variable.cells else _TEXT_CELLS
+    if (cells := cells * math.prod(shape)) > MOST_CELLS:
+        raise Refused(
+            f"{quoted(variable.name)} would have over {MOST_CELLS:,} values; give it a smaller size"
+        )
+    return replace(variable, shape=shape, cells=cells, start=None, sized_by=())

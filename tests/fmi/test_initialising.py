@@ -1,0 +1,97 @@
+"""Models that cannot pass the plain initialisation."""
+
+import pytest
+from support.tiny import U, Y, var
+
+from convoy.client.selection import Selection
+from convoy.fmi import qualify
+from convoy.fmi.group import ModelError
+from convoy.reference.results import reference_results
+from convoy.scenario import file
+from convoy.scenario.initialisation import Treatments
+
+DIVIDES = {
+    "error": "if (!V[1] || V[9]) return V[9] = 1, ERROR; V[2] = 1000 / V[1]",
+    "infinity": "V[2] = 1000 / V[1] + 0 * V[2]",
+}
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("hook", ["setup", "start", "get"])
+def test_a_model_that_needs_a_stop_time_is_told_one_that_it_can_reach(lab, version, hook):
+    lab.model("m", [Y], version, step="V[2] = m->stop", **{hook: "if (!m->has_stop) return ERROR"})
+    lab.model("other", [Y], version, step="V[2] = m->has_stop")
+    columns = lab.run({"a": "other", "b": "m"}, stop=0.6, checked=False)
+    assert (columns["a.y"][-1], columns["b.y"][-1]) == (0, pytest.approx(0.6, rel=1e-15))
+
+
+@pytest.mark.parametrize("habit", DIVIDES)
+def test_a_chain_of_models_that_divide_by_their_inputs_starts(lab, habit):
+    lab.model("divides", [U, Y], get=DIVIDES[habit])
+    lab.model("passes", [U, Y], get="V[2] = V[1]")
+    units = {"d": "divides", "c": "passes", "b": "divides", "a": "passes"}
+    wires = [("constants.v", "a.u"), ("a.y", "b.u"), ("b.y", "c.u"), ("c.y", "d.u")]
+    columns = lab.run(units, wires, more="[constants]\nv = 400", checked=False)
+    assert (set(columns["b.y"]), set(columns["d.y"])) == ({2.5}, {400})
+
+
+@pytest.mark.parametrize("habit", DIVIDES)
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_loop_with_such_a_model_starts(lab, habit, order):
+    lab.model("inverter", [U, Y], get=DIVIDES[habit])
+    lab.model("pack", [U, Y], get="V[2] = 400 + 0 * V[1]")
+    units = dict([("a", "pack"), ("b", "inverter")][::order])
+    columns = lab.run(units, [("a.y", "b.u"), ("b.y", "a.u")], checked=False)
+    assert (columns["a.y"][0], columns["b.y"][0]) == (400, 2.5)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_late_units_of_one_loop_find_the_order_that_works(lab, order):
+    lab.model("inverter", [U, Y], get=DIVIDES["error"])
+    lab.model("pack", [U, Y], set="V[9] = 1", get="if (!V[9]) return ERROR; V[2] = 400")
+    units = dict([("a", "pack"), ("b", "inverter")][::order])
+    assert lab.run(units, [("a.y", "b.u"), ("b.y", "a.u")], checked=False)["b.y"][0] == 2.5
+
+
+def test_a_loop_in_which_all_divide_starts_from_a_declared_or_a_given_value(lab):
+    lab.model("m", [U, Y], get=DIVIDES["error"])
+    lab.model("guessing", [U, var("y", 2, "output", start=400, initial="approx")], get=DIVIDES["error"])
+    wires = [("a.y", "b.u"), ("b.y", "a.u")]
+    with pytest.raises(ModelError, match="at step 0"):
+        lab.run({"a": "m", "b": "m"}, wires, checked=False)
+    for unit in ("guessing", "m\nparameters = { u = 2.5 }"):
+        assert lab.run({"a": unit, "b": "m"}, wires, checked=False)["b.y"][0] == 2.5
+
+
+def test_the_reference_outlives_a_model_that_crashes_without_its_inputs(lab):
+    lab.model("m", [U, Y], get="if (!V[1]) abort(); V[2] = 1000 / V[1]")
+    path = lab.scenario({"a": "m"}, [("constants.v", "a.u")], more="[constants]\nv = 400")
+    with reference_results(file.load(path), lab.folder / "models", Selection()) as (result,):
+        assert result.table()["a.y"].to_pylist() == [2.5] * 11
+
+
+def test_a_passing_trouble_leaves_no_treatment(lab):
+    lab.model("m", [Y])
+    plan, treatments = lab.plan({"a": "m"}), Treatments()
+    assert treatments.note_failure(plan, "a", "error", "setup")
+    assert treatments.care(plan, 0).told_stop == (0,)
+    assert not treatments.note_success()
+    assert treatments.note_success()
+    assert treatments.care(plan, 0).told_stop == ()
+
+
+def test_a_host_can_probe_such_models(lab):
+    model = lab.model("m", [U, Y], setup="if (!has_stop) return ERROR", get=DIVIDES["error"])
+    assert qualify.probe(model).problem is None
+
+
+@pytest.mark.parametrize(
+    ("step", "grows"),
+    [("V[2] += h * (V[1] - V[2])", False), ("V[2] = 3.9 * V[2] * (1 - V[2]) + V[1] * V[1]", True)],
+)
+def test_qualify_measures_what_becomes_of_a_last_bit(lab, step, grows, monkeypatch):
+    monkeypatch.setattr(qualify.time, "sleep", lambda _: None)
+    model = lab.model("m", [var("u", 1, "input", start=0.1), Y], new="V[2] = 0.5", step=step)
+    growth = dict(qualify.evidence(model, 700).growth)
+    assert list(growth) == [100, 500]
+    assert growth[500] > 1e-3 if grows else growth[500] < 1e-14

@@ -1,0 +1,71 @@
+"""On a real fleet, models that start with difficulty or end early give the reference's rows."""
+
+import pytest
+from support.fleets import Night
+from support.tiny import Lab, U, Y, var
+
+from convoy.client.api import Client
+from convoy.fleet.fleet import Fleet
+
+SUPPLIER = '[suppliers.{0}]\nhosts = 2\nround_trip_ms = 2\nmodels = "models/{0}"\nscouts = true\n'
+LOOP = [("pack.y", "inverter.u"), ("inverter.y", "pack.u")]
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    lab = Lab(tmp_path_factory.mktemp("ordinary"))
+    size = '<Dimension valueReference="4"/>'
+    sized = [var("n", 4, "structuralParameter", "UInt64", start=1), var("y", 10, "output", inside=size)]
+    pack = [
+        U,
+        var("y", 2, "output", start=400, initial="exact"),
+        var("k", 3, "parameter", variability="tunable"),
+    ]
+    lab.model(
+        "pack", pack, new="V[2] = 400", setup="if (!has_stop) return ERROR", step="V[2] -= h * V[1] * V[3]"
+    )
+    lab.model("inverter", [U, Y], 2, get="if (!V[1]) abort(); V[2] = 1000 / V[1]", step="usleep(2000)")
+    lab.model("cycle", sized, step="V[10] = V[11] = t; m->ends = t + h > 2 - 1e-9")
+    (lab.folder / "models" / "t").mkdir()
+    (lab.folder / "models" / "s" / "inverter.fmu").rename(lab.folder / "models" / "t" / "inverter.fmu")
+    return lab
+
+
+@pytest.fixture(scope="module")
+def night(lab):
+    (lab.folder / "fleet.toml").write_text("[brokers]\ncount = 1\n" + "".join(map(SUPPLIER.format, "st")))
+    with Fleet.up(lab.folder / "fleet.toml", lab.folder / "fleet") as fleet, Client(fleet.profile) as client:
+        yield Night(lab.folder, [lab.folder / "run.toml"], fleet, client)
+
+
+def submit(lab, night, units, *wires, **keywords):
+    path = lab.scenario(units, wires, step=0.01, **keywords)
+    path.write_text(path.read_text().replace("s/inverter", "t/inverter"))
+    return night.client.submit([path]).batch
+
+
+def test_a_loop_that_needs_care_is_rebuilt_the_same_way_and_stops_at_its_limit(lab, night):
+    units = {"inverter": "inverter", "pack": "pack\nparameters = { y = 500 }"}
+    more = '[constants]\nk = 10\n[stops.empty]\nsignal = "pack.y"\nmin = 250'
+    batch = submit(lab, night, units, *LOOP, ("constants.k", "pack.k"), stop=12, more=more)
+    run = night.until(batch, lambda run: (run.saved_step or 0) > 0 or run.error)
+    night.fleet.kill(*(unit.host for unit in run.units.values()))
+    (run,) = night.client.wait(batch)
+    night.assert_matches_reference([run])
+    result = night.client.result(run)
+    volts = result.table()["pack.y"].to_pylist()
+    assert (volts[0], volts[-2] >= 250 > volts[-1], len(volts)) == (500, True, run.steps + 1)
+    assert (run.stopped_by, result.manifest().partial) == ("empty: pack.y was below 250", False)
+    assert len(run.notes) == 2 and run.recoveries
+    assert "finished early: empty" in night.convoy("status", run.id).stdout
+
+
+@pytest.mark.parametrize(
+    ("stop", "may_end", "state"), [(2, "false", "finished"), (5, "true", "finished"), (5, "false", "failed")]
+)
+def test_a_model_ends_its_run_only_at_the_stop_or_with_leave(lab, night, stop, may_end, state):
+    units = {"a": f"cycle\nmay_end = {may_end}\nparameters = {{ n = 2 }}"}
+    (run,) = night.client.wait(submit(lab, night, units, stop=stop))
+    assert (run.state, run.saved_step) == (state, 200 if state == "finished" else 199)
+    if state == "finished":
+        night.assert_matches_reference([run])
