@@ -32,7 +32,7 @@ energy = {{ signal = "motor.power", take = "integral", unit = "kWh" }}
 final_soc = {{ signal = "pack.soc", take = "final" }}
 warm_after = {{ signal = "motor.temperature", take = "crossing", above = "35 degC" }}
 """
-HOTTEST_K = 303.0
+HOTTEST_K = 305.0
 CHECKED_RUNS = 3
 
 
@@ -94,8 +94,10 @@ def main():
         (fleet.folder / "changed.toml").write_text(changed)
 
         timed("check", "check", "scenarios")
-        batch = json.loads(timed("submit --wait", "submit", "scenarios", "--wait", "--json"))["batch"]
-        print(f"  {timed('report', 'report', batch).splitlines()[-1]}")
+        batch = json.loads(timed("submit", "submit", "scenarios", "--json"))["batch"]
+        ended = client.wait(batch)  # unlike --wait, this asks for no verdicts
+        print(f"  the runs took {max(run.ended_at for run in ended) - ended[0].submitted_at:.1f} s")
+        print(f"  {timed('report, as the last run ends', 'report', batch).splitlines()[-1]}")
         runs = json.loads(timed("report --json", "report", batch, "--json"))["runs"]
         if unfinished := [run for run in runs if run["state"] != "finished"]:
             raise SystemExit(f"{unfinished[0]['name']}: {unfinished[0]['reason']}")

@@ -48,6 +48,7 @@ def plans(tmp_path):
         ('checks.c = { signal = "u.heat", max = 1, from = 0.11, to = 0.19 }', "no row lies"),
         ('checks.c = { signal = "u.heat", max = 1, longer_than = 11 }', "could never fail"),
         ('checks.c = { signal = "u.heat", max = 1, to = -1 }', "not be below 0"),
+        ('checks.c = { signal = "u.heat", max = 100000000000000000000 }', "beyond 64 bits"),
         ('checks."=c" = { signal = "u.heat", max = 1 }', "the name must be"),
         ('figures.f = { signal = "u.heat", take = "maximum" }', 'did you mean "max"'),
         ('figures.f = { signal = "u.heat", take = "crossing" }', "either above or below"),

@@ -4,6 +4,7 @@ import math
 import re
 from collections.abc import Collection
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from convoy.scenario.wording import quoted, suggestion
 Number = int | float
 
 MOST_RULES = 1_000
+MOST_BYTES = 256 << 10  # of their text
 MOST_CELLS = 4_096  # that a run's rules read, counting each rule's own
 
 _NAME = re.compile(r"\w[\w .-]*")  # it heads a spreadsheet's column, and must not be a formula
@@ -83,6 +85,10 @@ def watch_of(plan: Plan, name: str, check: Check) -> Watch:
 
 def require_few(rules: Rules) -> None:
     limits.require(len(rules.checks) + len(rules.figures), MOST_RULES, "checks and figures")
+    try:
+        limits.require(len(msgspec.msgpack.encode(rules)), MOST_BYTES, "bytes of checks and figures")
+    except OverflowError:
+        raise Refused("a check or a figure has a whole number beyond 64 bits; write it as 1e20") from None
 
 
 def column_name(signal: str, names: Collection[str]) -> str:

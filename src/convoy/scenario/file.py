@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import form, limits, plain, sweep, table_file, toml_file
+from convoy.scenario import checks, form, limits, plain, sweep, table_file, toml_file
 from convoy.scenario.definition import CONSTANTS, Series, Unit, Wire, at
 from convoy.scenario.definition import Scenario as Scenario
 from convoy.scenario.rules import Check, Figure, Rules
@@ -83,6 +83,8 @@ def load_rules(path: Path) -> Rules:
         rules = toml_file.convert(document, Rules, path)
     if not rules:
         raise Refused(f"{path}: has no [checks.NAME] and no [figures.NAME]")
+    with at(str(path)):
+        checks.require_few(rules)
     return rules
 
 
@@ -145,6 +147,7 @@ class _Vehicle:
                 wired[producer][column] = None
         self._columns = {name: tuple(columns) for name, columns in wired.items()}
         with at(str(path)):
+            checks.require_few(self._rules)
             limits.require(len(file.tables), limits.TABLES, "tables")
             if file.constants and CONSTANTS in file.tables:
                 raise Refused(f"tables.{CONSTANTS}: the name is taken by [{CONSTANTS}]; rename the table")

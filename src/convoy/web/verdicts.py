@@ -34,6 +34,7 @@ class Sheet(Struct):
     figures: list[str]  # headings; a check's worst value counts as a figure
     parameters: list[str]
     runs: dict[str, Row]  # those that have ended, and have checks or figures
+    ended: int  # all that have
 
 
 class Verdicts:
@@ -66,7 +67,12 @@ class Verdicts:
             )
             for index, run in enumerate(report.runs)
         }
-        return Sheet([column.heading for column in figures], [column.heading for column in parameters], rows)
+        return Sheet(
+            [column.heading for column in figures],
+            [column.heading for column in parameters],
+            rows,
+            sum(run.state in ENDED for run in runs),
+        )
 
     def comparison(
         self, client: Client, before: RunStatus, after: RunStatus, reading: threading.Semaphore

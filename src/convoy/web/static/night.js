@@ -154,7 +154,7 @@ function chips({ overview, runs }, chosen) {
 function batchPage(view, signal, batch, given, picker) {
   const keys = ["state", "find", "sort", "view", "x", "y"];
   const settings = Object.fromEntries(keys.map((key) => [key, given.get(key) ?? ""]));
-  let [night, sheet, judged] = [null, { figures: [], parameters: [], runs: {} }, 0];
+  let [night, sheet] = [null, { figures: [], parameters: [], runs: {}, ended: 0 }];
   const loaded = Promise.withResolvers();
   Object.assign(listing, { batch, settings });
 
@@ -218,12 +218,11 @@ function batchPage(view, signal, batch, given, picker) {
   async function judge() {
     await loaded.promise;
     const [ended, isOver] = [night.runs.filter(isEnded).length, night.runs.every(isEnded)];
-    if (ended !== judged) {
+    if (ended > sheet.ended) {
       sheet = await get("verdicts", { id: batch }, signal);
-      judged = ended;
       drawRuns();
     }
-    return !isOver;
+    return !isOver || ended > sheet.ended;
   }
 
   poll(signal, 1500, judge, () => {});

@@ -169,10 +169,11 @@ export function runList(signal, settings, changed) {
     const longest = runs.reduce((most, run) => Math.max(most, run.name.length), 0);
     const widths = Object.values(columns).flatMap(({ width }) => width ?? []);
     const fixed = widths.reduce((sum, width) => sum + width + GAP_PX, GAP_PX + 2 * PADDING_PX + REMARK_PX);
-    const name = `clamp(${NAME_PX}px, 100% - ${fixed - 2 * PADDING_PX}px, ${longest + 1}ch)`;
+    const least = view === "results" ? Math.min(8 * longest, 2 * NAME_PX) : NAME_PX; // figures may scroll
+    const name = `clamp(${least}px, 100% - ${fixed - 2 * PADDING_PX}px, ${longest + 1}ch)`;
     const sizes = [name, ...widths.map((width) => `${width}px`), "minmax(0, 1fr)"];
     scroller.style.setProperty("--columns", sizes.join(" "));
-    scroller.style.setProperty("--least", `${NAME_PX + fixed}px`);
+    scroller.style.setProperty("--least", `${least + fixed}px`);
     scroller.style.setProperty("--numbers", Object.values(columns).findIndex((each) => each.isNumber) + 1);
     if (field.value !== settings.find) field.value = settings.find;
     tally.textContent =

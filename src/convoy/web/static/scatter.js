@@ -55,7 +55,7 @@ function plot(points, names) {
 /** `settings` holds `x` and `y`; `changed` is told when the user alters them. */
 export function scatter(settings, changed) {
   const chooser = (key, label) =>
-    h("select.cut", { "aria-label": label, onchange: ({ target }) => changed({ [key]: target.value }) });
+    h("select.cut.even", { "aria-label": label, onchange: ({ target }) => changed({ [key]: target.value }) });
   const [up, across, body] = [chooser("y", "Figure"), chooser("x", "Parameter"), h("div")];
   const element = h("section.card", { hidden: true }, h("header", up, h("span.dim", "against"), across), body);
 
