@@ -1,3 +1,4 @@
+# Runs at 5f60dc2.
 """Which rows `convoy compare` and LBNL's funnel find outside a tolerance. It needs `pip install pyfunnel`.
 
 PYTHONPATH=tests python journal/experiments/against_funnel.py
@@ -18,8 +19,8 @@ ROWS, STEP_S, PAIRS = 300, 0.1, 100
 def signals(random, kind):
     times = np.arange(ROWS + 8) * STEP_S
     wave = np.sin(times * random.uniform(0.3, 3)) * random.uniform(1, 5) + random.uniform(-3, 3)
-    values = {"smooth": wave, "thermostat": (wave > wave.mean()) * 1.0, "noisy": random.normal(wave, 0.3)}[kind]
-    late = random.integers(0, 5)
+    kinds = {"smooth": wave, "thermostat": (wave > wave.mean()) * 1.0, "noisy": random.normal(wave, 0.3)}
+    values, late = kinds[kind], random.integers(0, 5)
     return values[4:-4], values[4 - late :][:ROWS] + random.normal(0, 0.02, ROWS)
 
 
