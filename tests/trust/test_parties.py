@@ -22,6 +22,7 @@ from convoy.wire.hosting import Brokers, Elsewhere, Offer, Offered, Pulse
 from convoy.wire.identity import CA_FILE, Identity
 from convoy.wire.link import Denied
 from convoy.wire.peers import Ask, Propose, ReadJob
+from convoy.wire.receipts import Receipt
 
 POLICY = {
     "plain": {"parameters": ["gain", "y0"]},
@@ -98,9 +99,10 @@ async def test_a_supplier_gets_only_its_own_signals_and_cannot_speak_for_other_u
     assert result["hidden_reader.count"].to_pylist() == list(range(201))
 
     heard = [message for message in player.messages if not isinstance(message, Pulse | Brokers)]
-    everything = msgspec.msgpack.encode(heard)
+    everything = msgspec.msgpack.encode([m.saved if type(m) is Receipt else m for m in heard])
     assert [word for word in (b"hidden", b"ash", b"birch", b"plain", b"slow") if word in everything] == []
-    assert {type(m) for m in heard} <= {Elsewhere, st.Reserve, st.Start, st.Exchange, st.Inputs, st.Release}
+    kinds = {Elsewhere, Receipt, st.Reserve, st.Start, st.Exchange, st.Inputs, st.Release}
+    assert {type(m) for m in heard} <= kinds
     fed = b"".join(message.rows for message in heard if type(message) is st.Inputs)
     assert fed == result["hidden_feeder.y"].to_numpy()[:-1].tobytes()
     assert {m.inputs for m in heard if type(m) is st.Exchange} == {fed[:8], None}
