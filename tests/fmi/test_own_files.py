@@ -87,6 +87,13 @@ def test_nor_through_a_mapping_in_a_probe_or_a_qualification(tmp_path):
         assert (found.repeatable, found.problem) == (True, None)
 
 
+def test_a_probed_instance_finds_the_folder_of_the_one_before_gone(tmp_path):
+    start = f"""y = !access("{tmp_path}/last/small", F_OK);
+        unlink("{tmp_path}/last"), symlink(resource(""), "{tmp_path}/last");"""
+    assert probe(built(tmp_path, start=start, files=FILES)).repeatable
+    assert (tmp_path / "last").is_symlink()
+
+
 def test_a_unit_that_changes_its_working_folder_moves_alone(tmp_path):
     start = 'if (gain == 2) chdir(resource(""));'
     model = built(tmp_path, start=start, step='y = !access("small", F_OK);', files=FILES)

@@ -7,6 +7,7 @@ import math
 import os
 import random
 import resource
+import shutil
 import time
 import zlib
 from contextlib import suppress
@@ -78,10 +79,10 @@ def main() -> None:
             _Life(task, folder, outcome, progress_fd).run(one, steps if one.steps is None else one.steps)
         except ConvoyError as error:
             outcome.problem = str(error)
-        with suppress(
-            instance_files.Disturbed
-        ):  # by its own instance, so its runs will get a copy of that file
+        with suppress(instance_files.Disturbed):  # its own instance wrote, so runs will get a copy
             instance_files.check()
+        for own in folder.glob("unit-*"):  # as on another host, should a saved state hold a path
+            shutil.rmtree(own, ignore_errors=True)
         steps = max(outcome.rows, default=0)
         (folder / "partial").write_bytes(msgspec.msgpack.encode(outcome))
         (folder / "partial").rename(folder / f"outcome-{index}")
