@@ -9,6 +9,7 @@ from convoy.broker import decisions
 from convoy.broker.directory import Deleted
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
+from convoy.wire.packing import pack_scenarios
 
 COLLEAGUE = Identity("customer", "korvath", "cy")
 
@@ -149,7 +150,7 @@ def test_a_key_depends_on_the_scenarios_and_options_and_not_on_their_paths():
     cluster = Cluster()
 
     def request(origin, steps=20, **options):
-        return rq.Submit("night", rq.pack_scenarios([structs.replace(ring(steps), origin=origin)]), **options)
+        return rq.Submit("night", pack_scenarios([structs.replace(ring(steps), origin=origin)]), **options)
 
     batch = cluster.demand(request("night.toml")).batch
     assert cluster.demand(request("/home/ada/../ada/night.toml")).batch == batch

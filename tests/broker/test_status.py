@@ -8,7 +8,7 @@ from sim.disk import Image
 from support import toys
 from support.front import OPERATOR, Cluster, batch_of, ring
 
-from convoy.broker import desk
+from convoy.broker import customers
 from convoy.wire import requests as rq
 from convoy.wire.blocks import unpack
 
@@ -141,7 +141,7 @@ def test_an_unknown_id_is_refused(target):
 
 
 def test_a_status_without_targets_has_the_newest_batches(monkeypatch):
-    monkeypatch.setattr(desk, "LISTED_RUNS", 4)
+    monkeypatch.setattr(customers, "LISTED_RUNS", 4)
     cluster = Cluster()
     first, second, third = (cluster.submit([ring(1)] * 2) for _ in range(3))
     reply = cluster.demand(rq.GetStatus())

@@ -11,6 +11,7 @@ from support.front import RIVAL, SUPPLIERS, Cluster, ring
 from convoy.broker.held import ORPHAN_S
 from convoy.scenario.definition import Unit
 from convoy.wire import requests as rq
+from convoy.wire.packing import pack_scenarios
 
 
 def test_a_batch_runs_to_the_rows_of_lockstep():
@@ -39,12 +40,14 @@ def test_one_bad_scenario_refuses_the_batch_and_stores_nothing():
         b"",
         b"not zstd",
         zstandard.compress(b"\xc1"),
-        zstandard.compress(msgpack.encode([])),
-        zstandard.compress(msgpack.encode([{"name": 3}])),
+        zstandard.compress(msgpack.encode([[], []])),
+        zstandard.compress(msgpack.encode([[[{"name": 3}, {}]], []])),
+        zstandard.compress(msgpack.encode([[[ring(), {"cycle": 0}]], []])),
+        zstandard.compress(msgpack.encode([[[ring(), {"cycle": 0}]], [[b"", b""]]])),
         zstandard.compress(b"\x91" * 100_000),
-        zstandard.ZstdCompressor(write_content_size=False).compress(msgpack.encode([ring()])),
+        zstandard.ZstdCompressor(write_content_size=False).compress(msgpack.encode([[[ring(), {}]], []])),
     ],
-    ids=range(7),
+    ids=range(9),
 )
 def test_a_malformed_batch_is_refused(packed):
     assert Cluster().refusal(rq.Submit("key", packed))
@@ -59,7 +62,7 @@ def test_a_key_gives_one_batch_even_on_two_brokers_at_once():
     runs = {run.id for run in replies[0].value.runs}
     assert {status.id for status in cluster.status()} == runs
     assert all(machine.runs() == runs for machine in cluster.machines.values())
-    assert "other scenarios" in cluster.refusal(rq.Submit(request.key, rq.pack_scenarios([ring()])))
+    assert "other scenarios" in cluster.refusal(rq.Submit(request.key, pack_scenarios([ring()])))
     assert cluster.demand(request, who=RIVAL).batch != replies[0].value.batch
 
 
@@ -121,7 +124,7 @@ def test_a_batch_must_fit_beside_what_is_promised_to_runs_under_way():
     large = ring(1_000_000)  # 32 MB
     runs = cluster.submit([large])
     assert "do not fit" in cluster.refusal(cluster.submission([large]))
-    assert "do not fit" in cluster.refusal(rq.Check(rq.pack_scenarios([large])))
+    assert "do not fit" in cluster.refusal(rq.Check(pack_scenarios([large])))
     cluster.demand(rq.Cancel(runs[0]))
     cluster.run(1)
     assert cluster.submit([large])

@@ -24,6 +24,7 @@ from convoy.log.model import DIRECTORY
 from convoy.wire import blocks
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
+from convoy.wire.packing import pack_scenarios
 from convoy.wire.peers import PeerMessage
 from convoy.wire.receipts import Receipt
 from convoy.wire.status import ENDED
@@ -275,7 +276,7 @@ class Cluster:
         return reply.text
 
     def submission(self, scenarios, **settings):
-        return rq.Submit(f"{self.random.getrandbits(64):x}", rq.pack_scenarios(scenarios), **settings)
+        return rq.Submit(f"{self.random.getrandbits(64):x}", pack_scenarios(scenarios), **settings)
 
     def submit(self, scenarios, at=None, who=CUSTOMER, scouts=False):
         return [run.id for run in self.demand(self.submission(scenarios, scouts=scouts), at, who).runs]

@@ -9,9 +9,9 @@ from hypothesis import strategies as st
 
 from convoy.errors import Unavailable
 from convoy.web import series
-from convoy.web.cache import Cache
 from convoy.web.outline import Signal
 from convoy.web.series import Plotter
+from convoy.wire.cache import Cache
 
 ROWS = 300
 _dice = np.random.default_rng(1)

@@ -22,7 +22,7 @@ class Slot(Struct, frozen=True, array_like=True):
 
 
 class Details(Struct, frozen=True):
-    slots: tuple[Slot, ...]
+    slots: tuple[Slot, ...]  # of the runs, and then of the shared tables
     notes: list[str]
 
 
@@ -39,6 +39,7 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
     packed: bytes  # Details. They stay packed in memory too, where a night takes a few kB.
     submitted_by: str | None = None
     scouts: bool = True
+    tables: int = 0  # that its runs share. Their logs are named like further runs.
 
     @property
     def details(self) -> Details:
@@ -46,6 +47,9 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
 
     def run_ids(self) -> list[str]:
         return [run_id(self.id, index) for index in range(self.runs)]
+
+    def table_ids(self) -> list[str]:
+        return [run_id(self.id, self.runs + number) for number in range(self.tables)]
 
 
 def pack(details: Details) -> bytes:

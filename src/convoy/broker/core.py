@@ -13,15 +13,15 @@ from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
 from convoy.broker.catalogue import Catalogue, check_offer
 from convoy.broker.cluster import Cluster
-from convoy.broker.desk import Desk, customer_of
+from convoy.broker.customers import CustomerRequests, customer_of
 from convoy.broker.directory import Directory, Effect, Site
 from convoy.broker.directory_log import DirectoryLog
 from convoy.broker.held import Held
-from convoy.broker.office import Office
+from convoy.broker.operators import OperatorRequests
 from convoy.broker.peers import Peers
 from convoy.broker.placement import fill
 from convoy.broker.receipts import Notary, ReceiptBook
-from convoy.broker.submission import Submissions
+from convoy.broker.submission import Gone, Submissions
 from convoy.broker.tasks import Future, Tasks
 from convoy.broker.tickets import Overtaken, Tickets
 from convoy.broker.verdicts import FOLLOW_S, Verdicts
@@ -32,7 +32,7 @@ from convoy.master.masters import Masters
 from convoy.wire import peers as peer_wire
 from convoy.wire import requests as rq
 from convoy.wire.hosting import Brokers, Offer
-from convoy.wire.identity import Identity
+from convoy.wire.identity import PEOPLE, Identity
 from convoy.wire.peers import Beat, PeerMessage, Question, State
 from convoy.wire.receipts import Receipts
 from convoy.wire.stepping import FromHost
@@ -70,7 +70,10 @@ class Shell(Notary, Protocol):
 
 
 class Broker:
-    """Call `start` once, and then `tick` every TICK_S."""
+    """Ties the logs, the masters and the requests of one broker together.
+
+    Call `start` once, and then `tick` every TICK_S.
+    """
 
     def __init__(
         self,
@@ -111,9 +114,9 @@ class Broker:
         self._balancer = Balancer(cluster, held)
         self._submissions = Submissions(cluster, random)
         self._tickets = Tickets(cluster, random)
-        self._desk = Desk(cluster)
+        self._customers = CustomerRequests(cluster)
         self.verdicts = Verdicts(cluster)
-        self._office = Office(cluster, self._tickets)
+        self._operators = OperatorRequests(cluster, self._tickets)
         masters.is_over = held.is_over
 
     def start(self) -> None:
@@ -128,7 +131,7 @@ class Broker:
         self._tasks.repeat(_RECEIPTS_S, self._send_receipts)
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(30.0, self.held.sweep)
-        self._tasks.repeat(10.0, self._desk.expire)
+        self._tasks.repeat(10.0, self._customers.expire)
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
 
     def stop(self) -> Future[None]:
@@ -225,15 +228,16 @@ class Broker:
             if isinstance(entry, Batch) and entry.id in directory.batches:
                 self.held.committed(entry.id)
             elif isinstance(entry, Batch):
-                self.held.discard(entry.run_ids())
+                self.held.discard([*entry.run_ids(), *entry.table_ids()])
             elif isinstance(entry, entries.Abandoned) and entry.batch not in directory.batches:
                 self.held.discard([run for run in self._logs.names() if run.startswith(entry.batch)])
             elif isinstance(entry, entries.Cancelled):
                 self.held.cancel_soon(entry.batch)
-            elif isinstance(entry, entries.Deleted) and entry.index is not None:
-                self.held.discard([batches.run_id(entry.batch, entry.index)])
-            elif isinstance(entry, entries.Deleted) and entry.batch in directory.batches:
-                self.held.discard(directory.batches[entry.batch].run_ids())
+            elif isinstance(entry, entries.Deleted) and (batch := directory.batches.get(entry.batch)):
+                if not batch.packed:
+                    self.held.discard([*batch.run_ids(), *batch.table_ids()])
+                elif entry.index is not None:
+                    self.held.discard([batches.run_id(batch.id, entry.index)])
         if {type(entry) for entry in applied} & {entries.BrokerAdded, entries.BrokerRemoved, entries.Revoked}:
             self._brokers_changed()
 
@@ -284,12 +288,14 @@ class Broker:
                 return self.held.read_job(question)
             case peer_wire.Judge():
                 return await self.verdicts.judge(question.case)
+            case peer_wire.ReadTable():
+                return self.held.tables.read(question)
             case peer_wire.Store():
                 return await self.held.store(question)
             case peer_wire.Propose():
                 return await self._directory_log.serve(question)
             case peer_wire.AtRisk():
-                return self._office.at_risk(question)
+                return self._operators.at_risk(question)
 
     # Hosts
 
@@ -337,7 +343,9 @@ class Broker:
 
     # Customers and operators
 
-    def ask(self, who: Identity, request: rq.AnyRequest) -> Future[rq.Reply]:
+    def ask(self, who: Identity, request: rq.AnyRequest, gone: Gone = lambda: False) -> Future[rq.Reply]:
+        """`gone` says whether the caller has hung up, so that long work for it can stop."""
+
         def replied(reply: rq.Reply | ConvoyError) -> None:
             if isinstance(reply, Overtaken):
                 reply = rq.Void()
@@ -346,11 +354,11 @@ class Broker:
             result.set(msgspec.structs.replace(reply, id=request.id))
 
         result: Future[rq.Reply] = Future()
-        self._attempt(self._serve(who, request)).then(replied)
+        self._attempt(self._serve(who, request, gone)).then(replied)
         return result
 
     def redeem(self, token_sha256: str, name: str, key_sha256: str) -> Future[Identity | ConvoyError]:
-        return self._attempt(self._office.redeem(token_sha256, name, key_sha256))
+        return self._attempt(self._operators.membership.redeem(token_sha256, name, key_sha256))
 
     def _attempt(self, work: Coroutine[Any, Any, T]) -> Future[T | ConvoyError]:
         async def attempt() -> T | ConvoyError:
@@ -364,48 +372,56 @@ class Broker:
 
         return self._tasks.spawn(attempt())
 
-    async def _serve(self, who: Identity, request: rq.AnyRequest) -> rq.Reply:
-        if who.role not in ("customer", "operator"):
+    async def _serve(self, who: Identity, request: rq.AnyRequest, gone: Gone) -> rq.Reply:
+        if who.role not in PEOPLE:
             raise Refused(f"{who} may make no requests")
+        if who.role == "viewer" and isinstance(request, rq.Change):
+            raise Refused(f"a viewer can change nothing, and these are the credentials of {who}")
         if self._stopping and isinstance(request, rq.Submit):
             raise Unavailable("it is stopping")
         await self._probation.over()
         if self._logs.losses and not isinstance(request, _WHILE_HALTED):
             raise Unavailable(halt.explanation(self._logs))
-        customer, desk = customer_of(who), self._desk
-        tickets = self._tickets
+        customer, customers, tickets = customer_of(who), self._customers, self._tickets
         match request:
             case rq.GetTicket():
                 return await tickets.issue(request)
             case rq.Submit():
-                await tickets.decide(who, request, lambda: self._submissions.prepare(who, request))
+                await tickets.decide(who, request, lambda: self._submissions.prepare(who, request, gone))
                 return self._submissions.accepted(who.company, request.key)
             case rq.Check():
-                return await self._submissions.check(who.company, request)
+                return await self._submissions.check(who.company, request, gone)
             case rq.GetStatus():
-                return await desk.status(who, request)
+                return await customers.status(who, request)
             case rq.GetRows():
-                return await desk.rows(customer, request)
+                return await customers.rows(customer, request)
             case rq.GetJob():
-                return await desk.job(customer, request)
+                return await customers.job(customer, request)
             case rq.GetVerdicts():
-                await desk.require_runs(customer, request.last_steps)
+                await customers.require_runs(customer, request.last_steps)
                 return await self.verdicts.answer(request)
+            case rq.GetTable():
+                await customers.require_runs(customer, [request.run])
+                return rq.SharedTable(
+                    await self.held.tables.numbers(batches.split(request.run)[0], request.number)
+                )
             case rq.GetRunIds():
-                return await desk.run_ids(customer, request)
+                return await customers.run_ids(customer, request)
             case rq.GetBatches():
-                return await desk.batches(customer, request)
+                return await customers.batches(customer, request)
             case rq.GetModels():
-                return await desk.models(customer)
+                return await customers.models(customer)
             case rq.GetHosts():
-                return desk.hosts(customer)
+                return customers.hosts(customer)
             case rq.GetBrokers():
-                return await self._office.brokers()
+                return await self._operators.brokers()
             case rq.Cancel():
-                await tickets.decide(who, request, lambda: desk.prepare_cancel(who, request))
-                return await desk.cancelled(customer, request)
+                await tickets.decide(who, request, lambda: customers.prepare_cancel(who, request))
+                return await customers.cancelled(customer, request)
             case rq.Delete():
-                return rq.Done(await tickets.decide(who, request, lambda: desk.prepare_delete(who, request)))
+                return rq.Done(
+                    await tickets.decide(who, request, lambda: customers.prepare_delete(who, request))
+                )
         if who.role != "operator":
             raise Refused(f"only an operator may do that, and these are the credentials of {who}")
-        return await self._office.administer(who, request)
+        return await self._operators.administer(who, request)

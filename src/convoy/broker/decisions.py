@@ -26,6 +26,8 @@ class Outcome(Struct, frozen=True, gc=False):
 
 
 class Decisions:
+    """The outcomes of the latest requests. It is part of the directory, and the same on every broker."""
+
     def __init__(self) -> None:
         self._recent: OrderedDict[str, tuple[int, str, Outcome]] = OrderedDict()  # index, subject, outcome
         self._newest: dict[str, int] = {}  # by subject: the index of its last decision

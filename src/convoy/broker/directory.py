@@ -4,7 +4,7 @@ Entries are stored, so a field may be added but never changed or removed. Any br
 twice even, so whether it takes effect is decided here, the same way on every broker.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Literal
 
 from msgspec import Struct, structs
@@ -12,6 +12,7 @@ from msgspec import Struct, structs
 from convoy.broker import batches
 from convoy.broker.batches import Batch, Slot
 from convoy.broker.decisions import Claim, Decisions, Outcome
+from convoy.wire.identity import InvitedRole
 from convoy.wire.requests import Act
 from convoy.wire.terms import Statement
 
@@ -27,7 +28,7 @@ class Site(Struct, frozen=True):
 
 
 class Entry(Struct, frozen=True, tag=True):
-    pass
+    """A record of the directory's log."""
 
 
 class BrokerAdded(Entry, frozen=True):
@@ -83,10 +84,16 @@ class Retention(Entry, frozen=True):
 
 class Invited(Entry, frozen=True):
     token_sha256: str
-    role: Literal["host", "customer", "operator"]
+    role: InvitedRole
     company: str
     expires_unix_s: float
     uses: int
+
+
+class Withdrawn(Entry, frozen=True):
+    """Nobody more may enrol with this invitation."""
+
+    token_sha256: str
 
 
 class Enrolled(Entry, frozen=True):
@@ -98,7 +105,7 @@ class Enrolled(Entry, frozen=True):
 
 class Revoked(Entry, frozen=True):
     company: str
-    name: str | None  # None: all its hosts and customers
+    name: str | None  # None: all but its operators
     unix_s: float
 
 
@@ -108,7 +115,7 @@ class MetricsToken(Entry, frozen=True):
 
 Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
-    | ModelKnown | Invited | Enrolled | Revoked | MetricsToken | Stated
+    | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated
 )  # fmt: skip
 
 
@@ -132,6 +139,8 @@ def _first_act(acts: dict[str, dict[int | None, Act]], target: str) -> Act | Non
 
 
 class Directory:
+    """The batches, brokers, models, members and settings, after the entries applied so far."""
+
     def __init__(self, founders: Mapping[str, Site]) -> None:
         self._founders = founders
         self.clear()
@@ -197,6 +206,8 @@ class Directory:
                 self._state(entry.supplier, entry.host, entry.statement)
             case Invited():
                 self.invitations.setdefault(entry.token_sha256, entry)
+            case Withdrawn():
+                self._void.add(entry.token_sha256)
             case Enrolled():
                 self._enrol(entry)
             case Revoked():
@@ -232,6 +243,15 @@ class Directory:
         return (
             [run for index, run in enumerate(batch.run_ids()) if index not in deleted] if batch.packed else []
         )
+
+    def logs_of(self, batch: Batch) -> list[str]:
+        """Those of its runs and shared tables that are not deleted."""
+        return [*batch.table_ids(), *self.runs_of(batch)] if batch.packed else []
+
+    def is_table(self, log: str) -> bool:
+        """Of a committed log."""
+        batch_id, index = batches.split(log)
+        return index is not None and index >= self.batches[batch_id].runs
 
     def count_runs(self, batch: Batch) -> int:
         return batch.runs - len(self._deleted.get(batch.id, ())) if batch.packed else 0
@@ -306,6 +326,16 @@ class Directory:
         named = [(self.invitations[entry.token_sha256].company, entry.name) for entry in enrolled]
         named += [(supplier, host) for supplier, hosts in self.statements.items() for host in hosts]
         return {*named, *((company, None) for company in companies)}
+
+    def enrolments(self) -> Iterator[tuple[Invited, Enrolled]]:
+        """Those that have not been revoked."""
+        for token, enrolled in self._enrolled.items():
+            yield from ((self.invitations[token], entry) for entry in enrolled if entry not in self._void)
+
+    def uses_left(self, token_sha256: str) -> int:
+        """Of an invitation, whether or not it has expired."""
+        used = len(self._enrolled.get(token_sha256, ()))
+        return 0 if token_sha256 in self._void else self.invitations[token_sha256].uses - used
 
     def is_enrolled(self, entry: Enrolled) -> bool:
         """Whether this token has been spent on this name and key."""

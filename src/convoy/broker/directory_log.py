@@ -36,6 +36,8 @@ def confirmed(logs: Logs, names: list[str]) -> Future[set[str]]:
 
 
 class DirectoryLog:
+    """Keeps this broker's `Directory` up to date, and carries new entries to the directory's master."""
+
     def __init__(
         self,
         directory: Directory,

@@ -14,8 +14,9 @@ from convoy.broker.directory import Abandoned
 from convoy.broker.directory_log import confirmed
 from convoy.broker.receipts import ReceiptBook
 from convoy.broker.status import outline
+from convoy.broker.table_store import Missing, TableStore
 from convoy.broker.tasks import Signal
-from convoy.errors import Unavailable
+from convoy.errors import Refused, Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY
 from convoy.master.runlog import Unreadable, confirmed_step
@@ -24,13 +25,14 @@ from convoy.wire.blocks import cut, unpack
 from convoy.wire.peers import Findings, ReadJob, ReadRows, Store, Survey
 from convoy.wire.records import Job, Kind
 from convoy.wire.requests import MAX_DIGEST_BYTES, Rows
-from convoy.wire.status import RunStatus
+from convoy.wire.status import RunStatus, State
 
 log = logging.getLogger(__name__)
 
 STORE_S = 3.0
 ORPHAN_S = 120.0  # well beyond the time that a submission may take from its first log to its commit
 _MOST_FORGOTTEN = 100
+_TABLE_RETRY_S = 0.5
 _LEADS_A_TURN = 64  # a busy broker has few turns a second, and a failover must not take many
 _REPORTS_A_TURN = 200
 _LOOKUPS_A_TURN = 2000
@@ -72,6 +74,7 @@ class Held:
         self.epochs: dict[str, int] = {}  # unended logs that this broker leads
         self.promised_bytes = 0  # what the runs held here have yet to write
         self.counted_batches = 0
+        self.tables = TableStore(cluster)
         self._counted = counted
         self._receipts = receipts
         self._cluster = cluster
@@ -86,7 +89,10 @@ class Held:
             str, tuple[bytes, set[str]]
         ] = {}  # a job to save, and what its Store still lacks
         self._appended: set[str] = set()  # logs given a first record in this epoch
+        self._ending: set[str] = set()  # logs without a run to lead, given their end in this epoch
+        self._awaiting: dict[tuple[str, int], list[str]] = {}  # by run and epoch: who has its shared tables
         self._new_batches: deque[str] = deque()
+        self._queued_leads = 0
         self._due: dict[str, None] = {}
         self._unwritten_bytes: dict[str, int] = {}  # of the unended runs held here
         self._undecided_since_s: dict[str, float] = {}  # by batch
@@ -104,6 +110,7 @@ class Held:
     def deposed(self, run: str) -> None:
         self.epochs.pop(run, None)
         self._appended.discard(run)
+        self._ending.discard(run)
         self._inherited_steps.pop(run, None)
         if self.led.pop(run, None) is not None:
             del self.suppliers[run]
@@ -151,7 +158,7 @@ class Held:
 
         while self._new_batches:
             if batch := self._directory.batches.get(self._new_batches[0]):
-                await self._tasks.sliced(self._directory.runs_of(batch), _LOOKUPS_A_TURN // 4, take)
+                await self._tasks.sliced(self._directory.logs_of(batch), _LOOKUPS_A_TURN // 4, take)
             await self._tasks.pause()
             self._new_batches.popleft()
         self.counted_batches = len(self._directory.batches)
@@ -226,15 +233,7 @@ class Held:
             if run in self._arriving:
                 self._arriving.pop(run)[1].discard(run)
             if fate == "committed" and run in self.epochs and not self._logs.ended(run):
-                if (step := self._logs.last_mark(run, Kind.ROWS)) >= 0:
-                    self._inherited_steps[run] = step
-                    log.info("run taken over", extra={"run": run, "step": step})
-                job = _decode_job(record.data)
-                self.led[run] = self._tasks.now_s
-                self.suppliers[run] = frozenset(group.supplier for group in job.plan.groups)
-                self._masters.lead(job, self.epochs[run], _RunLog(self._logs, run), self._tasks.now_s)
-                if self._directory.cancellation(run):
-                    self._masters.cancel(run, self._tasks.now_s)
+                self._begin(run, record.data)
         elif run in self.epochs and run not in self._appended:
             if run in self._arriving:
                 self._logs.append(run, Kind.JOB, 0, self._arriving[run][0])
@@ -246,6 +245,75 @@ class Held:
                 end.ended_at = self._unix_s()
                 self._logs.append(run, Kind.END, 0, msgspec.msgpack.encode(end))
                 self._appended.add(run)
+
+    def _begin(self, run: str, first_record: bytes) -> None:
+        term = (run, self.epochs[run])
+        if run in self._ending or term in self._awaiting:
+            return
+        if self._directory.is_table(run):
+            self._end(run, b"")
+        elif (job := _decode_job(first_record)).shared:
+            self._awaiting[term] = []
+            self._tasks.spawn(self._await_tables(job, term))
+        else:
+            self._lead(job)
+
+    def _lead(self, job: Job) -> None:
+        run = job.id
+        if (step := self._logs.last_mark(run, Kind.ROWS)) >= 0:
+            self._inherited_steps[run] = step
+            log.info("run taken over", extra={"run": run, "step": step})
+        self.led[run] = self._tasks.now_s
+        self.suppliers[run] = frozenset(group.supplier for group in job.plan.groups)
+        self._masters.lead(job, self.epochs[run], _RunLog(self._logs, run), self._tasks.now_s)
+        if self._directory.cancellation(run):
+            self._masters.cancel(run, self._tasks.now_s)
+
+    async def _await_tables(self, job: Job, term: tuple[str, int]) -> None:
+        """Lead the run once its tables are here. Until then it can only be cancelled."""
+        run, epoch = term
+
+        def is_ours() -> bool:
+            return self.epochs.get(run) == epoch and self._directory.fate(run) == "committed"
+
+        while is_ours() and run not in self._ending:
+            try:
+                whole = await self.tables.complete(job)
+            except Missing as error:
+                self._awaiting[term] = error.brokers
+                if is_ours() and self._directory.cancellation(run):
+                    self._end_unled(run, "cancelled", None)
+            except Refused as error:
+                if is_ours():
+                    self._end_unled(run, "failed", f"{error}; submit the run again")
+            else:
+                await self._turn_to_lead()
+                if is_ours():
+                    self._lead(whole)
+                break
+            await self._tasks.sleep(_TABLE_RETRY_S)
+        del self._awaiting[term]
+        self._progress.fire()
+
+    async def _turn_to_lead(self) -> None:
+        """A table may arrive for hundreds of runs at once, and heartbeats must get through between them."""
+        turns, self._queued_leads = self._queued_leads // _LEADS_A_TURN, self._queued_leads + 1
+        for _ in range(1 + turns):
+            await self._tasks.pause()
+        self._queued_leads -= 1
+
+    def _end_unled(self, run: str, state: State, error: str | None) -> None:
+        if (served_step := self._last_served_step(run)) is None:
+            return  # its log is being repaired
+        end = outline(self._directory, run)
+        end.state, end.error, end.ended_at = state, error, self._unix_s()
+        end.saved_step = self._logs.last_mark(run, Kind.ROWS)
+        end.confirmed_step = served_step if served_step < end.saved_step else None
+        self._end(run, msgspec.msgpack.encode(end))
+
+    def _end(self, run: str, data: bytes) -> None:
+        self._logs.append(run, Kind.END, 0, data)
+        self._ending.add(run)
 
     async def store(self, question: Store) -> list[str]:
         wanted = [run.id for run in question.runs if run.job is not None]
@@ -304,7 +372,8 @@ class Held:
                     self._own_up(status)
                 findings.statuses[run] = msgspec.msgpack.encode(status)
             elif self._logs.holds(run):
-                findings.unsure[run] = (self._logs.members(run), self._logs.waiting_for(run))
+                lacking = self._awaiting.get((run, self.epochs.get(run, 0))) or self._logs.waiting_for(run)
+                findings.unsure[run] = (self._logs.members(run), lacking)
 
         await self._tasks.sliced(runs, _REPORTS_A_TURN, report)
         return findings

@@ -14,7 +14,7 @@ from convoy.wire.channel import PIECE_BYTES
 from convoy.wire.hosting import Load, Message
 from convoy.wire.link import Link
 from convoy.wire.peers import PeerMessage
-from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, Reply, Rows
+from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, Reply, Rows, SharedTable
 from convoy.wire.stepping import FromHost
 
 log = logging.getLogger(__name__)
@@ -166,11 +166,11 @@ class ClientLinks:
     def _serve(self, link: Link, client: _Client) -> None:
         def replied(reply: Reply) -> None:
             client.working -= 1
-            (link.send_bulk if isinstance(reply, Rows) else link.send)(reply)
+            (link.send_bulk if isinstance(reply, Rows | SharedTable) else link.send)(reply)
             self._serve(link, client)
 
         while client.waiting and client.working < _REQUESTS_AT_ONCE and link.backlog_bytes < _UNREAD_BYTES:
             if link.closed:
                 return
             client.working += 1
-            self.broker.ask(link.peer, client.waiting.popleft()).then(replied)
+            self.broker.ask(link.peer, client.waiting.popleft(), lambda: link.closed).then(replied)

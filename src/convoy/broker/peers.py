@@ -7,12 +7,12 @@ from typing import Any
 import msgspec
 
 from convoy.broker.tasks import Future, Signal, Tasks
-from convoy.wire.peers import Answer, Ask, Beat, PeerMessage, Question, ReadJob, ReadRows, Store
+from convoy.wire.peers import Answer, Ask, Beat, PeerMessage, Question, ReadJob, ReadRows, ReadTable, Store
 
 # The log judges who is alive. A broker whose disk has failed passes for dead there, but still beats.
 # These count this broker's own ticks, so that a pause here is not held against others.
 _SILENT_TICKS, _FAILED_SILENT_TICKS = 10, 30
-_BULKY = (Store, ReadJob, ReadRows)
+_BULKY = (Store, ReadJob, ReadRows, ReadTable)
 
 
 class Peers:

@@ -1,7 +1,8 @@
 """Accepting a batch: all of its runs or none, whichever broker dies when.
 
 1. Resolve every scenario, under a new random batch id.
-2. Save each job as the first record of its own log. Nothing runs yet, and no customer can see it.
+2. Save each job as the first record of its own log, and likewise each shared table.
+   Nothing runs yet, and no customer can see it.
 3. Commit the batch with the directory entry that decides the request: see `tickets`.
 
 A try that never gets to 3 leaves logs that belong to no batch; `Held.sweep` frees them.
@@ -10,6 +11,7 @@ A try that never gets to 3 leaves logs that belong to no batch; `Held.sweep` fre
 import hashlib
 import logging
 from collections import Counter
+from collections.abc import AsyncIterator, Callable
 from random import Random
 
 import msgspec
@@ -24,29 +26,23 @@ from convoy.broker.placement import Placer
 from convoy.broker.tickets import Overtaken, Proposal
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import MAX_RECORD_BYTES
-from convoy.scenario.definition import Scenario, at
+from convoy.scenario.definition import at
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.plan import Plan
 from convoy.scenario.resolve import notes, resolve_all
 from convoy.wire.identity import Identity
+from convoy.wire.packing import MAX_BATCH_BYTES, JobPacker, Parcel, unpack_scenarios
 from convoy.wire.peers import NewRun, Store
 from convoy.wire.records import Job
-from convoy.wire.requests import (
-    MAX_BATCH_BYTES,
-    Accepted,
-    Check,
-    Checked,
-    Submit,
-    Submitted,
-    unpack_scenarios,
-)
+from convoy.wire.requests import Accepted, Check, Checked, Submit, Submitted
+from convoy.wire.shared_tables import without_shared
 
 log = logging.getLogger(__name__)
 
 MAX_PRIORITY = 1000
 _MAX_KEY_LENGTH = 200
 _MAX_NOTES = 50
-_MAX_CHECKED_BYTES = 128 << 20  # of the jobs in one reply
+_MAX_CHECKED_BYTES = 128 << 20  # of the packed jobs in one reply
 _TURN_SCENARIOS = 16
 _TURN_BYTES = 256 << 10
 _PARCEL_RUNS = 100
@@ -59,7 +55,10 @@ _STORING_S = ORPHAN_S / 2
 _PARCEL_S = 15.0
 _NEWS_S = 0.25
 _SETTLING_S = 5.0  # after its start, a broker may not have met all hosts and peers
-_decode_scenario = msgspec.msgpack.Decoder(Scenario).decode
+_TABLE_SHARE = 16  # a byte of a shared table is that much less work than one of a scenario
+
+Gone = Callable[[], bool]
+"""Whether a request's caller has hung up."""
 
 
 class _Run(Struct, gc=False):
@@ -74,34 +73,46 @@ class _Run(Struct, gc=False):
 
 
 class Submissions:
+    """Checks batches of scenarios, and stores those that are submitted."""
+
     def __init__(self, cluster: Cluster, random: Random) -> None:
         self._cluster = cluster
         self._random = random
         self._settled_s = cluster.tasks.now_s + _SETTLING_S
 
-    async def check(self, customer: str, request: Check) -> Checked:
+    async def check(self, customer: str, request: Check, gone: Gone) -> Checked:
         await self._cluster.directory_log.try_to_catch_up()
-        runs, said = await self._resolve(customer, "", request.scenarios, 0, request.scouts)
-        await self._place("", runs)
-        if request.jobs and sum(len(run.job) for run in runs) > _MAX_CHECKED_BYTES:
+        parcel = unpack_scenarios(request.scenarios)
+        runs, said = await self._resolve(customer, "", parcel, 0, request.scouts, gone)
+        await self._place("", [*runs, *_tables(parcel)])
+        jobs: list[bytes] = []
+        if request.jobs:
+            packer = JobPacker()
+            async for turn in self._in_turns([len(run.job) // _TABLE_SHARE for run in runs], gone):
+                jobs += [packer.pack(runs[each].job) for each in turn]
+        if sum(map(len, jobs)) > _MAX_CHECKED_BYTES:
             raise Refused("the resolved scenarios are too large to send back; take fewer at a time")
-        jobs: list[Job] = []
-        await self._cluster.tasks.sliced(
-            runs if request.jobs else [],
-            50,
-            lambda run: jobs.append(msgspec.msgpack.decode(run.job, type=Job)),
-        )
         return Checked(said, sum(run.result_bytes for run in runs), jobs)
 
-    async def prepare(self, who: Identity, request: Submit) -> Proposal:
+    async def _in_turns(self, sizes_bytes: list[int], gone: Gone) -> AsyncIterator[range]:
+        """Ranges of a turn's work, for as long as the caller is there."""
+        for first, end in _parts(sizes_bytes, _TURN_SCENARIOS, _TURN_BYTES):
+            if first:
+                await self._cluster.tasks.pause()
+            if gone():
+                raise Unavailable("its caller has gone")
+            yield range(first, end)
+
+    async def prepare(self, who: Identity, request: Submit, gone: Gone) -> Proposal:
         if not 0 < len(request.key) <= _MAX_KEY_LENGTH:
             raise Refused(f"a submission's key has 1 to {_MAX_KEY_LENGTH} characters")
         if abs(request.priority) > MAX_PRIORITY:
             raise Refused(f"the priority must lie between -{MAX_PRIORITY} and {MAX_PRIORITY}")
-        digest = await self._digest(request.scenarios)
+        parcel = unpack_scenarios(request.scenarios)
+        digest = await self._digest(parcel, gone)
         batch = self._cluster.directory.batch_of_key(who.company, request.key)
         if batch is None:
-            return Proposal(await self._store_batch(who, request, digest))
+            return Proposal(await self._store_batch(who, request, parcel, digest, gone))
         whose = f"batch {batch.id}" + (f" of {batch.submitted_by}" if batch.submitted_by else "")
         if batch.digest != digest:
             raise Refused(f"this key was used for other scenarios, in {whose}; choose a new key")
@@ -120,32 +131,33 @@ class Submissions:
         if not batch.packed:
             return Submitted(batch.id, [], [f"batch {batch.id} was accepted, and has been deleted since"])
         details = batch.details
-        runs = [Accepted(run, slot.name) for run, slot in zip(batch.run_ids(), details.slots, strict=True)]
+        runs = [Accepted(run, slot.name) for run, slot in zip(batch.run_ids(), details.slots, strict=False)]
         return Submitted(batch.id, runs, details.notes)
 
-    async def _digest(self, packed: bytes) -> bytes:
+    async def _digest(self, parcel: Parcel, gone: Gone) -> bytes:
         """Of what is submitted, and not of where the files lay or how their paths were spelt."""
-        digest, encoded = hashlib.sha256(), unpack_scenarios(packed)
-        for first, end in _parts([len(each) for each in encoded], 8 * _TURN_SCENARIOS, _TURN_BYTES):
-            if first:
-                await self._cluster.tasks.pause()
-            for number in range(first, end):
-                scenario = msgspec.structs.replace(_decode(number, encoded[number]), origin="")
-                digest.update(msgspec.msgpack.encode(scenario))
+        digest = hashlib.sha256()
+        async for turn in self._in_turns([len(entry.scenario) for entry in parcel.entries], gone):
+            for index in turn:
+                scenario = msgspec.structs.replace(parcel.bare_scenario(index), origin="")
+                digest.update(msgspec.msgpack.encode((scenario, parcel.entries[index].shared)))
+        async for turn in self._in_turns([numbers.size_bytes for numbers in parcel.tables], gone):
+            digest.update(msgspec.msgpack.encode(parcel.tables[turn.start : turn.stop]))
         return digest.digest()[:16]
 
-    async def _store_batch(self, who: Identity, request: Submit, digest: bytes) -> Batch:
+    async def _store_batch(
+        self, who: Identity, request: Submit, parcel: Parcel, digest: bytes, gone: Gone
+    ) -> Batch:
         cluster, customer = self._cluster, who.company
         batch_id, submitted_at = batches.batch_id(self._random.getrandbits(64)), cluster.unix_s()
         if cluster.directory.fate(batch_id) != "undecided":
             raise Unavailable("the batch's random id was taken")
-        runs, said = await self._resolve(
-            customer, batch_id, request.scenarios, request.priority, request.scouts
-        )
-        slots = await self._place(batch_id, runs)
+        runs, said = await self._resolve(customer, batch_id, parcel, request.priority, request.scouts, gone)
+        logs = [*runs, *_tables(parcel)]
+        slots = await self._place(batch_id, logs)
         new = [
             NewRun(batches.run_id(batch_id, index), slot.members, run.job)
-            for index, (run, slot) in enumerate(zip(runs, slots, strict=True))
+            for index, (run, slot) in enumerate(zip(logs, slots, strict=True))
         ]
         if not await self._store_all(new):
             await cluster.directory_log.propose(Abandoned(batch_id))
@@ -154,13 +166,13 @@ class Submissions:
         log.info("batch stored", extra={"batch": batch_id, "by": str(who), "runs": len(runs)})
         return Batch(
             batch_id, customer, request.key, digest, submitted_at, request.priority, len(runs), packed,
-            who.name, request.scouts,
+            who.name, request.scouts, len(parcel.tables),
         )  # fmt: skip
 
     # Resolving
 
     async def _resolve(
-        self, customer: str, batch: str, packed: bytes, priority: int, scouts: bool
+        self, customer: str, batch: str, parcel: Parcel, priority: int, scouts: bool, gone: Gone
     ) -> tuple[list[_Run], list[str]]:
         cluster = self._cluster
         visible = cluster.catalogue.visible(customer)
@@ -169,16 +181,19 @@ class Submissions:
         runs: list[_Run] = []
         said: Counter[str] = Counter()
         used: set[str] = set()
-        encoded = unpack_scenarios(packed)
-        for first, end in _parts([len(each) for each in encoded], _TURN_SCENARIOS, _TURN_BYTES):
-            if first:
-                await cluster.tasks.pause()
-            scenarios = [_decode(number, encoded[number]) for number in range(first, end)]
+        work_bytes = [
+            len(entry.scenario)
+            + sum(parcel.tables[n].size_bytes for n in entry.shared.values()) // _TABLE_SHARE
+            for entry in parcel.entries
+        ]
+        async for turn in self._in_turns(work_bytes, gone):
+            scenarios = [parcel.scenario(index) for index in turn]
             for scenario, plan in zip(scenarios, resolve_all(scenarios, models), strict=True):
                 run_id = batch and batches.run_id(batch, len(runs))
                 with at(scenario.origin):
                     self._require_fit(plan)
-                    runs.append(_encode(Job(run_id, batch, customer, plan, submitted_at, priority, scouts)))
+                    job = Job(run_id, batch, customer, plan, submitted_at, priority, scouts)
+                    runs.append(_encode(without_shared(job, parcel.entries[len(runs)].shared)))
                 said.update(notes(plan))
                 used.update(unit.model for unit in scenario.units.values())
                 size_bytes += len(runs[-1].job)
@@ -296,11 +311,12 @@ def _parts(sizes_bytes: list[int], count: int, limit_bytes: int) -> list[tuple[i
     return parts
 
 
-def _decode(index: int, encoded: Raw) -> Scenario:
-    try:
-        return _decode_scenario(encoded)
-    except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
-        raise Refused(f"scenario {index + 1} of the batch is malformed: {error}") from None
+def _tables(parcel: Parcel) -> list[_Run]:
+    """A shared table is placed and stored like a run with no steps."""
+    no_units = msgspec.msgpack.encode({})
+    return [
+        _Run(msgspec.msgpack.encode(numbers), "table", 0, 0, no_units, False) for numbers in parcel.tables
+    ]
 
 
 def _encode(job: Job) -> _Run:

@@ -37,6 +37,8 @@ class Overtaken(ConvoyError):
 
 
 class Tickets:
+    """Issues tickets, and sees each request that has one through to its outcome."""
+
     def __init__(self, cluster: Cluster, random: Random) -> None:
         self._cluster = cluster
         self._random = random
@@ -123,4 +125,6 @@ def _subject(who: Identity, request: rq.Change) -> str:
             return "brokers"
         case rq.Invite() | rq.Revoke():
             return f"members of {request.company}"
+        case rq.Withdraw():
+            return f"invitation {request.invitation}"
     return type(request).__name__

@@ -1,4 +1,4 @@
-"""`convoy invite`, `convoy join` and `convoy revoke`: who belongs to a cluster."""
+"""`convoy invite`, `join`, `members` and `revoke`: who belongs to a cluster."""
 
 import asyncio
 import getpass
@@ -8,27 +8,31 @@ import shlex
 import sys
 import time
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import typer
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from convoy.cli import options
-from convoy.cli.output import print_json, say
+from convoy.cli.output import print_json, say, table
 from convoy.client import profile as profiles
 from convoy.client.api import Client
+from convoy.client.wording import moment
 from convoy.errors import Refused
 from convoy.wire import joining, requests
 from convoy.wire.handshake import token_sha256
-from convoy.wire.identity import CERTIFICATE_FILE, Credentials, check_name, write_secret
+from convoy.wire.identity import CERTIFICATE_FILE, Credentials, InvitedRole, check_name, write_secret
 from convoy.wire.route import Route
 
 _MAX_HOURS = 90 * 24
-_ROLE_HELP = "host: for a supplier's machines; customer: to submit runs; operator: to run the cluster."
+_ROLE_HELP = (
+    "host: for a supplier's machines; customer: to submit runs; viewer: only to see a customer's runs; "
+    "operator: to run the cluster."
+)
 
 
 def invite(
-    role: Annotated[Literal["host", "customer", "operator"], typer.Argument(metavar="ROLE", help=_ROLE_HELP)],
+    role: Annotated[InvitedRole, typer.Argument(metavar="ROLE", help=_ROLE_HELP)],
     company: Annotated[str, typer.Argument(help="The supplier or customer that it is for.")],
     uses: Annotated[int, typer.Option(min=1, max=10_000, help="How many may join with it.")] = 1,
     hours: Annotated[float, typer.Option(help="How long it can be used.")] = 72,
@@ -46,13 +50,15 @@ def invite(
         client.request(requests.Invite(token_sha256(token), role, company, expires_unix_s, uses))
     brokers = {broker.name: broker.address for broker in listing.brokers if not broker.leaving}
     text = joining.Invitation(role, company, token, expires_unix_s, brokers, ca_der).text()
+    id = requests.invitation_id(token_sha256(token))
     if as_json:
-        print_json({"invitation": text, "expires_unix_s": expires_unix_s, "uses": uses})
+        print_json({"invitation": text, "id": id, "expires_unix_s": expires_unix_s, "uses": uses})
         return
     say(text)
     command = "convoy host --invitation TEXT --models FOLDER" if role == "host" else "convoy join TEXT"
     until = time.strftime("%Y-%m-%d %H:%M %Z", time.localtime(expires_unix_s))
     say(f"Send this privately to {company}. Up to {uses} may join until {until}, with: {command}", err=True)
+    say(f"To withdraw it: convoy revoke --invitation {id}", err=True)
 
 
 def join(
@@ -68,7 +74,7 @@ def join(
     proxy: Annotated[str | None, typer.Option(help="A proxy's URL [default: $HTTPS_PROXY].")] = None,
     ca_file: Annotated[Path | None, typer.Option(help="The authority of a proxy that inspects TLS.")] = None,
 ) -> None:
-    """Join a cluster as a customer or an operator: make a key here, and write a profile."""
+    """Join a cluster as a customer, a viewer or an operator: make a key here, and write a profile."""
     from convoy.fleet import configs
 
     invitation = joining.Invitation.parse(sys.stdin.read() if text == "-" else text)
@@ -102,15 +108,52 @@ def _default_name(folder: Path) -> str:
         raise Refused(f"{folder}: cannot write a key there: {error.strerror}") from None
 
 
+def members(
+    company: Annotated[str | None, typer.Argument(help="Only this supplier or customer.")] = None,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
+    """List the hosts and people who may connect, and the invitations that can still be used.
+
+    Credentials from `convoy deploy` appear once their host has connected, or their holder has submitted.
+    """
+    with Client(profile) as client:
+        reply = client.session.ask(requests.GetMembers(), requests.Members)
+    joined = [each for each in reply.members if company in (None, each.company)]
+    invited = [each for each in reply.invitations if company in (None, each.company)]
+    if as_json:
+        print_json({"members": joined, "invitations": invited})
+        return
+    rows = ([m.company, m.name, m.role, moment(m.joined_at) if m.joined_at else None] for m in joined)
+    if joined:
+        table(["company", "name", "role", "joined"], rows)
+    else:
+        say("No member is known.")
+    say()
+    offers = ([i.id, i.company, i.role, i.uses_left, moment(i.expires_at)] for i in invited)
+    if invited:
+        table(["invitation", "company", "role", ">uses left", "expires"], offers)
+    else:
+        say("No invitation is open.")
+
+
 def revoke(
-    company: Annotated[str, typer.Argument()],
-    name: Annotated[str | None, typer.Argument(help="One host, customer or operator of the company.")] = None,
-    everyone: Annotated[bool, typer.Option("--all", help="All the company's hosts and customers.")] = False,
+    company: Annotated[str | None, typer.Argument()] = None,
+    name: Annotated[str | None, typer.Argument(help="One host or person of the company.")] = None,
+    everyone: Annotated[bool, typer.Option("--all", help="All of the company but operators.")] = False,
+    invitation: Annotated[str | None, typer.Option(metavar="ID", help="Withdraw this instead.")] = None,
     force: Annotated[bool, typer.Option("--force", help="Even if the brokers know no such party.")] = False,
     profile: options.Profile = None,
 ) -> None:
     """Void credentials and close their connections. Only a new invitation lets the party back."""
-    if everyone == (name is not None):
-        raise Refused("give either a name or --all")
+    request: requests.Request
+    if invitation is not None:
+        if company or everyone:
+            raise Refused("give either a company or --invitation")
+        request = requests.Withdraw(invitation)
+    elif company is None or everyone == (name is not None):
+        raise Refused("give a company, and either a name or --all; or --invitation ID")
+    else:
+        request = requests.Revoke(company, name, only_known=not force)
     with Client(profile) as client:
-        say(client.session.ask(requests.Revoke(company, name, only_known=not force), requests.Done).text)
+        say(client.session.ask(request, requests.Done).text)

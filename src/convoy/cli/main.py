@@ -48,9 +48,10 @@ COMMANDS = {
     "broker": Command("broker", "app", "Run a broker."),
     "host": Command("host", "app", "Run a supplier's host agent."),
     "deploy": Command("deploy", "deploy", "Write each machine's files for a real deployment."),
-    "invite": Command("invite", "invite", "Invite a supplier's hosts, a customer or an operator."),
+    "invite": Command("invite", "invite", "Invite a supplier's hosts, a customer, a viewer or an operator."),
     "join": Command("invite", "join", "Turn an invitation into a profile."),
-    "revoke": Command("invite", "revoke", "Void a party's credentials."),
+    "members": Command("invite", "members", "List the members and the open invitations."),
+    "revoke": Command("invite", "revoke", "Void a party's credentials, or withdraw an invitation."),
     "qualify": Command("host", "qualify", "Test whether a model repeats and restores exactly."),
 }
 _HAVE_OWN_SIGNALS = ("broker", "host", "qualify", "fleet", "dashboard")

@@ -190,10 +190,15 @@ def cancel(target: options.Id, as_json: options.Json = False, profile: options.P
         raise typer.Exit(1)
 
 
-def delete(target: options.Id, as_json: options.Json = False, profile: options.Profile = None) -> None:
+def delete(
+    target: options.Id,
+    not_mine: Annotated[bool, typer.Option("--not-mine", help="Even if a colleague submitted it.")] = False,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
     """Delete an ended run, or a batch of ended runs, with the results, for good."""
     with Client(profile) as client:
-        text = client.delete(target)
+        text = client.delete(target, not_mine=not_mine)
     if as_json:
         print_json({"deleted": target})
     else:

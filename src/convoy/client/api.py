@@ -20,7 +20,8 @@ from convoy.errors import Refused, Unavailable
 from convoy.scenario.definition import Scenario, placed
 from convoy.scenario.rules import Rules
 from convoy.scenario.wording import quoted
-from convoy.wire import requests
+from convoy.wire import packing, requests
+from convoy.wire.jobs import fetch_job
 from convoy.wire.records import Job
 from convoy.wire.status import ENDED, HostStatus, RunStatus
 from convoy.wire.verdicts import Judgement
@@ -112,8 +113,11 @@ class Client:
 
     def check(self, scenarios: Source | Iterable[Source], *, scouts: bool = True) -> requests.Checked:
         """All that `submit` checks, with nothing stored or run. The reply has each scenario as resolved."""
-        packed = requests.pack_scenarios(load_scenarios(scenarios))
-        return self.session.ask(requests.Check(packed, scouts, jobs=True), requests.Checked)
+        loaded = load_scenarios(scenarios)
+        request = requests.Check(packing.pack_scenarios(loaded), scouts, jobs=True)
+        checked = self.session.ask(request, requests.Checked)
+        jobs = packing.unpack_jobs(checked.packed_jobs, packing.shared_tables(loaded))
+        return requests.Checked(checked.notes, checked.result_bytes, jobs=jobs)
 
     def submit(
         self,
@@ -124,7 +128,7 @@ class Client:
         key: str | None = None,
     ) -> requests.Submitted:
         """Submit all the scenarios as one batch, or none. A `key` used before gets its batch back."""
-        packed = requests.pack_scenarios(load_scenarios(scenarios))
+        packed = packing.pack_scenarios(load_scenarios(scenarios))
         key = key or secrets.token_hex(16)
         try:
             return self.session.ask(requests.Submit(key, packed, priority, scouts), requests.Submitted)
@@ -242,25 +246,26 @@ class Client:
         """End the target's runs and keep their saved rows. One that lacks its brokers ends later."""
         return self._ask_by_id(requests.Cancel(_word(target)), requests.Statuses).runs
 
-    def delete(self, target: Target) -> str:
-        """Delete an ended run, or a batch of ended runs, for good. Returns what happened."""
-        return self._ask_by_id(requests.Delete(_word(target)), requests.Done).text
+    def delete(self, target: Target, *, not_mine: bool = False) -> str:
+        """Delete an ended run, or a batch of ended runs, for good. Returns what happened.
+
+        What a colleague submitted needs `not_mine`.
+        """
+        return self._ask_by_id(requests.Delete(_word(target), not_mine), requests.Done).text
 
     def job(self, run_id: str) -> Job:
         """A run as it was accepted, with its plan."""
-        return self.session.ask(requests.GetJob(run_id), requests.RunJob).job
+        return fetch_job(self.session, run_id)
 
     def jobs(self, runs: Sequence[RunStatus]) -> list[Job]:
         return in_parallel(self.job, [run.id for run in runs], at_once=_JOBS_AT_ONCE)
 
     def explain(self, target: Target, *, delay_steps: int | None = None) -> "Forecast":
         """When the target's runs will finish, what limits them, and what a declared delay would save."""
-        from convoy.client.forecast import forecast
+        from convoy.client.forecast import forecast, rivals
 
         runs = self.status(target)
-        crowded = len(runs) == 1 and runs[0].uncrowded_steps_per_s
-        batch = self.status(runs[0].batch, brief=True) if crowded else []
-        others = [run for run in batch if run.id != runs[0].id]
+        others = rivals(runs[0], lambda batch: self.status(batch, brief=True)) if len(runs) == 1 else []
         return forecast(self.jobs(runs), runs, self._conditions(runs), delay_steps, others=others)
 
     def forecast(

@@ -113,6 +113,11 @@ def forecast(
     return Forecast(remaining_s, now_s + remaining_s, reason or None, forecasts)
 
 
+def rivals(run: RunStatus, runs_of: Callable[[str], Sequence[RunStatus]]) -> list[RunStatus]:
+    """The rest of its batch, if it waits for CPU: its forecast then depends on them."""
+    return [other for other in runs_of(run.batch) if other.id != run.id] if run.uncrowded_steps_per_s else []
+
+
 def _shared_limits(runs: Sequence["_Run"], conditions: Conditions, now_s: float) -> list[tuple[float, str]]:
     """The times that runs need because they share hosts, each with its reason."""
     demand_s: dict[str, float] = defaultdict(float)

@@ -207,7 +207,10 @@ class _Brokers:
 
 
 class Session:
-    """Links to the brokers, kept on a thread of their own, so that callers may be running an event loop."""
+    """Sends requests and waits for replies.
+
+    It has links to the brokers, kept on a thread of their own, so that callers may be running an event loop.
+    """
 
     def __init__(self, profile: Profile, timeout_s: float) -> None:
         self.timeout_s = timeout_s

@@ -13,8 +13,9 @@ from convoy.errors import ConvoyError, Refused
 from convoy.judge.hearing import judge
 from convoy.judge.notes import Shelf
 from convoy.wire.errands import Session, serve
+from convoy.wire.jobs import fetch_job
 from convoy.wire.pages import stream
-from convoy.wire.requests import GetJob, GetRows, Rows, RunJob
+from convoy.wire.requests import GetRows, Rows
 from convoy.wire.verdicts import Case, Judgement
 
 _THREADS = 4  # so that a long run holds up no other, and the broker reads one page while another is decoded
@@ -40,7 +41,7 @@ class _Judge:
     def _judge(self, session: Session, case: Case) -> Judgement:
         if isinstance(notes := self._shelf.load(case), Judgement):
             return notes
-        plan = session.ask(GetJob(case.run), RunJob).job.plan
+        plan = fetch_job(session, case.run).plan
         blocks = partial(stream, lambda step: session.ask(GetRows(case.run, step), Rows))
         try:
             judgement = judge(case, plan, blocks, notes)

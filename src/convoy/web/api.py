@@ -14,17 +14,17 @@ from msgspec import Meta, Struct
 
 from convoy.client.api import Client
 from convoy.client.files import Format, destinations
-from convoy.client.forecast import forecast
+from convoy.client.forecast import forecast, rivals
 from convoy.client.pace import Conditions
 from convoy.errors import Refused, Unavailable
 from convoy.scenario import limits
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.wording import listed, quoted, suggestion
 from convoy.web import outline
-from convoy.web.cache import Cache
 from convoy.web.messages import failure, json_response
 from convoy.web.night import Nights
 from convoy.web.verdicts import Verdicts
+from convoy.wire.cache import Cache
 from convoy.wire.http import Response
 from convoy.wire.records import Job
 from convoy.wire.requests import BrokerList, GetBrokers, Models
@@ -135,8 +135,8 @@ class Api:
         if status.saved_step is not None:
             measured = all(unit.step_cost_s for unit in status.units.values())
             conditions = Conditions.of(client.hosts(), Models([], {}) if measured else client.models())
-            rivals = self._nights.rivals(client, status)
-            outlook = forecast([self._job(client, status)], [status], conditions, others=rivals).runs[0]
+            others = rivals(status, lambda batch: self._nights.statuses(client, batch))
+            outlook = forecast([self._job(client, status)], [status], conditions, others=others).runs[0]
         return {"now": time.time(), "status": status, "forecast": outlook}
 
     def _series(self, client: Client, asked: _Plot) -> Struct:

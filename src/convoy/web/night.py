@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from convoy.client.api import Client, in_parallel
 from convoy.client.overview import Overview, overview, times_left_s
-from convoy.web.cache import Cache
+from convoy.wire.cache import Cache
 from convoy.wire.requests import GetRunIds, RunIds
 from convoy.wire.status import ENDED, RunStatus, State
 
@@ -90,11 +90,6 @@ class Nights:
 
     def statuses(self, client: Client, batch: str) -> list[RunStatus]:
         return [each.status for each in self._gather(client, batch)]
-
-    def rivals(self, client: Client, run: RunStatus) -> list[RunStatus]:
-        """The rest of its batch, if it waits for CPU: its forecast then depends on them."""
-        seen = self._gather(client, run.batch) if run.uncrowded_steps_per_s else []
-        return [each.status for each in seen if each.status.id != run.id]
 
     def _gather(self, client: Client, batch: str) -> list[_Seen]:
         ids = client.session.ask(GetRunIds(batch), RunIds).ids  # which also proves that they are the user's

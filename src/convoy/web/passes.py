@@ -13,7 +13,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from convoy.wire.identity import DAY_S, Certificate, Credentials, Denied, Identity
+from convoy.wire.identity import DAY_S, PEOPLE, Certificate, Credentials, Denied, Identity
 
 LINK_S = 300
 COOKIE_S = DAY_S
@@ -91,7 +91,7 @@ class Passes:
         user = Certificate(claim.user, self._broker.ca)
         signer = user if whole.signer is None else Certificate(whole.signer, self._broker.ca)
         signer.check_proof(whole.signature, whole.claim)
-        if user.identity.role not in ("customer", "operator"):
+        if user.identity.role not in PEOPLE:
             raise Denied(f"the dashboard is for customers and operators, not for {user.identity}")
         if self._is_revoked(user) or self._is_revoked(signer):
             raise Denied("these credentials were revoked")

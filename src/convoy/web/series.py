@@ -7,8 +7,8 @@ import numpy as np
 from msgspec import Struct
 
 from convoy.judge.reader import NOTHING, Blocks, Cells, Reader, Tables, numbers
-from convoy.web.cache import Cache
 from convoy.web.outline import Signal
+from convoy.wire.cache import Cache
 
 CHUNK_ROWS = 8192
 _PLOTTED_BYTES = 96 << 20

@@ -18,7 +18,7 @@ import msgspec
 from picows import WSCloseCode, WSFrame, WSListener, WSMsgType, WSTransport
 
 from convoy.errors import Refused
-from convoy.wire.identity import Identity
+from convoy.wire.identity import PEOPLE, Identity
 
 log = logging.getLogger(__name__)
 
@@ -27,7 +27,7 @@ PIECE_BYTES = 32 * 1024  # a step waits behind a few of these at most: each is 1
 FRAME_LIMIT_BYTES = 1 + PIECE_BYTES
 STRANGER_LIMIT_BYTES = 4096
 # The largest message, by the role of its sender.
-MESSAGE_LIMIT_BYTES = {"broker": 160 * MIB, "customer": 80 * MIB, "operator": 80 * MIB, "host": 64 * MIB}
+MESSAGE_LIMIT_BYTES = {"broker": 160 * MIB, "host": 64 * MIB} | dict.fromkeys(PEOPLE, 80 * MIB)
 BACKLOG_LIMIT_BYTES = 1024 * MIB  # the last resort: senders watch `backlog_bytes`
 HANDSHAKE_LIMIT_S = 5.0
 TICK_S = 0.25

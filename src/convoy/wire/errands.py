@@ -29,7 +29,7 @@ PAGE_BYTES = 256 << 10  # of rows; the broker reads and sends one page in one tu
 
 Reading = (
     rq.GetBatches | rq.GetBrokers | rq.GetHosts | rq.GetJob | rq.GetModels | rq.GetRows | rq.GetRunIds
-    | rq.GetStatus | rq.GetVerdicts
+    | rq.GetStatus | rq.GetTable | rq.GetVerdicts
 )  # fmt: skip
 
 

@@ -21,7 +21,9 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from convoy.errors import Refused
 from convoy.wire.write_offs import WriteOffs
 
-Role = Literal["broker", "host", "customer", "operator"]
+Role = Literal["broker", "host", "customer", "viewer", "operator"]
+InvitedRole = Literal["host", "customer", "viewer", "operator"]
+PEOPLE = ("customer", "viewer", "operator")  # the roles that make requests
 
 KEY_FILE = "key.pem"
 CERTIFICATE_FILE = "certificate.pem"

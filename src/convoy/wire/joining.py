@@ -7,7 +7,7 @@ import socket
 import time
 import zlib
 from pathlib import Path
-from typing import Literal, Self
+from typing import Self
 
 import msgspec
 from cryptography import x509
@@ -22,6 +22,7 @@ from convoy.wire.identity import (
     Credentials,
     Denied,
     Identity,
+    InvitedRole,
     check_name,
     new_key,
     read_key,
@@ -48,7 +49,7 @@ def machine_name() -> str:
 class Invitation(msgspec.Struct, frozen=True, array_like=True):
     """All that a newcomer needs. Only the token counts: the brokers know what it was made for."""
 
-    role: Literal["host", "customer", "operator"]
+    role: InvitedRole
     company: str
     token: str
     expires_unix_s: float

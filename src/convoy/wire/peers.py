@@ -74,6 +74,12 @@ class ReadJob(Part):
     run: str
 
 
+class ReadTable(Part):
+    """Answer: the encoded Numbers; none at all from a broker that is sure to have no copy; or None."""
+
+    log: str
+
+
 class ReadRows(Part):
     """Answer: `requests.Rows`, or None from a broker that cannot tell."""
 
@@ -95,7 +101,7 @@ class AtRisk(Part):
     lost: list[str]
 
 
-Question = Store | Propose | Survey | ReadJob | ReadRows | Judge | AtRisk
+Question = Store | Propose | Survey | ReadJob | ReadTable | ReadRows | Judge | AtRisk
 
 
 class Ask(Part):

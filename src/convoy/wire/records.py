@@ -13,7 +13,7 @@ from convoy.scenario.plan import Plan
 class Kind(IntEnum):
     """Kinds below 16 belong to the log itself."""
 
-    JOB = 16  # a Job, once, before all others
+    JOB = 16  # a Job, once, before all others; or a shared table's Numbers, followed only by an empty END
     EXCHANGE = 17  # the initialisation exchange, once, before row 0
     ROWS = 18  # saved rows, packed by `wire.blocks`; the mark is the last row's step
     PLACES = 19  # where the groups run, and what has befallen them; the newest counts
@@ -30,3 +30,4 @@ class Job(Struct, frozen=True):
     submitted_at: float
     priority: int = 0  # higher goes first
     scouts: bool = True
+    shared: dict[str, int] = {}  # the tables whose numbers lie elsewhere: see `shared_tables`

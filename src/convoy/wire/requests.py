@@ -5,22 +5,18 @@ its docstring names, or a `Failure`. Replies may come in any order. Every reques
 to the same broker or another. For a `Change`, its ticket makes that safe: see `broker.tickets`.
 """
 
-from collections.abc import Sequence
 from typing import Annotated, Literal
 
-import msgspec
-import zstandard
-from msgspec import Meta, Raw, Struct
+from msgspec import Meta, Struct
 
-from convoy.errors import Refused
-from convoy.scenario import limits
 from convoy.scenario.interface import Interface
 from convoy.scenario.rules import Rules
+from convoy.wire.identity import InvitedRole
 from convoy.wire.records import Job
+from convoy.wire.shared_tables import Numbers
 from convoy.wire.status import HostStatus, RunStatus
 from convoy.wire.verdicts import Judgement
 
-MAX_BATCH_BYTES = 1 << 30  # of a batch's scenarios with their tables, before compression
 MAX_PAGE_BYTES = 8 << 20
 MAX_DIGEST_BYTES = 32 << 20  # of the rows in one digest
 MAX_JUDGED_RUNS = 50  # in one request
@@ -77,42 +73,6 @@ class Void(Reply):
 # Submitting
 
 
-def pack_scenarios(scenarios: Sequence[Struct]) -> bytes:
-    """The `scenarios` of a Submit or Check. A sweep's cases are much alike, so they shrink a lot."""
-    data = msgspec.msgpack.encode(scenarios, enc_hook=_plain)
-    _check_size(len(scenarios), len(data))
-    settings = zstandard.ZstdCompressionParameters.from_level(3, window_log=25, enable_ldm=True)
-    return zstandard.ZstdCompressor(compression_params=settings).compress(data)
-
-
-def _plain(value: object) -> object:
-    """Scenarios that are built in Python often hold numpy's numbers and arrays."""
-    if not hasattr(value, "tolist"):
-        raise Refused(f"a scenario cannot hold a {type(value).__name__}; use numbers, text and lists")
-    return value.tolist()
-
-
-def unpack_scenarios(packed: bytes) -> list[Raw]:
-    """Each scenario, still encoded, so that a broker can take them a few at a time."""
-    try:
-        _check_size(1, zstandard.frame_content_size(packed))
-        scenarios = msgspec.msgpack.decode(zstandard.decompress(packed), type=list[Raw])
-    except (zstandard.ZstdError, msgspec.DecodeError, RecursionError) as error:
-        raise Refused(f"the batch is damaged: {error}") from error
-    _check_size(len(scenarios), 0)
-    return scenarios
-
-
-def _check_size(count: int, size_bytes: int) -> None:
-    if not 1 <= count <= limits.SCENARIOS:
-        raise Refused(f"a batch holds 1 to {limits.SCENARIOS:,} scenarios, and this one has {count:,}")
-    if size_bytes > MAX_BATCH_BYTES:
-        raise Refused(
-            f"the scenarios and their tables take {size_bytes >> 20:,} MiB, and a batch may take "
-            f"{MAX_BATCH_BYTES >> 20:,} MiB; submit them in several batches"
-        )
-
-
 class Submit(Change):
     """Accept all the scenarios or none. Reply: Submitted.
 
@@ -120,7 +80,7 @@ class Submit(Change):
     """
 
     key: str
-    scenarios: bytes  # from pack_scenarios
+    scenarios: bytes  # from `packing.pack_scenarios`
     priority: int = 0
     scouts: bool = True
 
@@ -147,7 +107,8 @@ class Submitted(Reply):
 class Checked(Reply):
     notes: list[str]
     result_bytes: int  # of all the saved rows, before compression
-    jobs: list[Job] = []  # with empty ids
+    packed_jobs: list[bytes] = []  # from `packing.JobPacker`
+    jobs: list[Job] = []  # the client unpacks them into this; their ids are empty
 
 
 # Looking
@@ -252,7 +213,18 @@ class GetJob(Request):
 
 
 class RunJob(Reply):
-    job: Job
+    job: Job  # without the numbers of its shared tables
+
+
+class GetTable(Request):
+    """One of the `shared` tables of a run's job. Reply: SharedTable."""
+
+    run: str
+    number: int
+
+
+class SharedTable(Reply):
+    numbers: Numbers
 
 
 class GetRows(Request):
@@ -306,6 +278,7 @@ class Delete(Change):
     """Delete an ended run or a batch of ended runs, for good. Reply: Done."""
 
     target: str
+    not_mine: bool = False  # even if a colleague submitted it
 
 
 # Operators only
@@ -346,14 +319,49 @@ class Invite(Change):
     """Let whoever shows the token enrol in this role, `uses` times. Reply: Done."""
 
     token_sha256: str
-    role: Literal["host", "customer", "operator"]
+    role: InvitedRole
     company: str
     expires_unix_s: float
     uses: int = 1
 
 
+def invitation_id(token_sha256: str) -> str:
+    """A name for an invitation that does not give its secret away."""
+    return f"i{token_sha256[:12]}"
+
+
+class Withdraw(Change):
+    """Let nobody more enrol with an invitation. Reply: Done."""
+
+    invitation: str  # its id
+
+
+class GetMembers(Request):
+    """Reply: Members."""
+
+
+class Member(Struct):
+    role: InvitedRole
+    company: str
+    name: str
+    joined_at: float | None  # None: its credentials were issued directly
+
+
+class OpenInvitation(Struct):
+    id: str
+    role: InvitedRole
+    company: str
+    uses_left: int
+    expires_at: float
+
+
+class Members(Reply):
+    members: list[Member]  # by company
+    invitations: list[OpenInvitation]  # oldest first
+
+
 class Revoke(Change):
-    """Void one party's credentials, or those of all a company's hosts and customers. Reply: Done."""
+    """Void one party's credentials, or those of all a company but its operators. Reply: Done."""
 
     company: str
     name: str | None = None
@@ -368,11 +376,14 @@ class SetMetricsToken(Change):
 
 CustomerRequest = (
     Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows
-    | GetRunIds | GetVerdicts | GetTicket | Cancel | Delete
+    | GetRunIds | GetTable | GetVerdicts | GetTicket | Cancel | Delete
 )  # fmt: skip
-OperatorRequest = AddBroker | RemoveBroker | Override | SetRetention | Invite | Revoke | SetMetricsToken
+OperatorRequest = (
+    AddBroker | RemoveBroker | Override | SetRetention | Invite | Withdraw | GetMembers | Revoke
+    | SetMetricsToken
+)  # fmt: skip
 AnyRequest = CustomerRequest | OperatorRequest
 AnyReply = (
     Failure | Done | Submitted | Checked | Statuses | Batches | Models | Hosts | BrokerList | RunJob | Rows
-    | RunIds | Verdicts | Issued | Void
+    | RunIds | Members | SharedTable | Verdicts | Issued | Void
 )  # fmt: skip

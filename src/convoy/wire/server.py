@@ -29,6 +29,7 @@ from convoy.wire.http import Gate, Http
 from convoy.wire.identity import (
     CERTIFICATE_FILE,
     KEY_FILE,
+    PEOPLE,
     Authority,
     Certificate,
     Credentials,
@@ -42,7 +43,7 @@ from convoy.wire.route import join_address, split_address
 log = logging.getLogger(__name__)
 
 # A person's program may be busy with its results for a while, and holds nobody up.
-_SILENCE_LIMIT_S = {"broker": 10.0, "host": 10.0, "customer": 300.0, "operator": 300.0}
+_SILENCE_LIMIT_S = {"broker": 10.0, "host": 10.0} | dict.fromkeys(PEOPLE, 300.0)
 _RENEWAL_PERIOD_S = 3600.0
 FAILED_ENROLMENTS = 100  # from one address, and then one a second. Each costs the directory a round
 
@@ -65,12 +66,16 @@ class Revocation(Struct, frozen=True):
     """Voids the credentials that a party got before `unix_s`, with all their renewals."""
 
     company: str
-    name: str | None  # None: all the company's hosts and customers
+    name: str | None  # None: all the company's hosts, customers and viewers
     unix_s: float
 
     def covers(self, certificate: Certificate) -> bool:
         identity = certificate.identity
-        named = identity.role in ("host", "customer") if self.name is None else identity.name == self.name
+        named = (
+            identity.role in ("host", "customer", "viewer")
+            if self.name is None
+            else identity.name == self.name
+        )
         return named and identity.company == self.company and certificate.enrolled_unix_s <= self.unix_s
 
 

@@ -51,6 +51,7 @@ class Checker(checker.Checker):
         self.oracles = {}  # by the name of a scenario, or of any of its units
         self.runs = defaultdict(Run)
         self.started_runs = set()
+        self.shared_tables = set()  # their logs
         self._copy_epochs = {}
         self._batch_names = {}  # by scenario: those submitted with it
         self._batch_ids = {}  # by those names; None if it was refused
@@ -105,7 +106,9 @@ class Checker(checker.Checker):
 
     def _newly_saved(self, log, record):
         super()._newly_saved(log, record)
-        if log == DIRECTORY:
+        if record.kind == Kind.JOB and isinstance(msgpack.decode(record.data), list):
+            self.shared_tables.add(log)
+        if log == DIRECTORY or log in self.shared_tables:
             return
         run = self.runs[log]
         require(run.end is None, f"{log} saved a record after its end")
@@ -213,7 +216,8 @@ def leftovers(machines, hosts, deleted_runs):
         masters, held = machine.broker.cluster.masters, machine.broker.held
         tables[machine.name] = {
             "runs": masters._runs, "unreadable runs": masters._unreadable, "copies": masters._copies,
-            "led runs": held.led, "arriving jobs": held._arriving, "promised bytes": held.promised_bytes,
+            "led runs": held.led, "arriving jobs": held._arriving, "awaited tables": held._awaiting,
+            "promised bytes": held.promised_bytes,
             "deleted runs": machine.runs() & deleted_runs,
         }  # fmt: skip
     for host in hosts:

@@ -4,6 +4,7 @@ from contextlib import ExitStack
 from random import Random
 from unittest.mock import patch
 
+from msgspec.structs import replace
 from support import toys
 
 from convoy.log.model import DIRECTORY
@@ -34,6 +35,7 @@ SMALL_LIMITS = {
     "convoy.master.scouts.window._LONG_REST": 32,
     "convoy.master.copies.crew._MOVE_S": 3.0,
     "convoy.master.copies.crew._STANDBY_FROM_S": 0.0,
+    "convoy.wire.packing._SHARED_FROM_BYTES": 0,
     "convoy.host.snapshotting._ORIGIN_FROM_BYTES": 0,
     "convoy.host.snapshotting.WHOLE_BYTES": 0,
     "convoy.host.stepper._RESEND_BYTES": 300,
@@ -152,6 +154,8 @@ class Story(Faults):
         self.batches += 1
         names = [f"s{self.batches}{letter}" for letter in "abc"[: random.choice([1, 1, 2, 3])]]
         scenarios = [self.scenario(name) for name in names]
+        if tables := next((each.tables for each in scenarios if each.tables), None):
+            scenarios = [replace(each, tables=each.tables and tables) for each in scenarios]
         self.clients.submit(scenarios, scouts=random.random() < 0.7, priority=random.choice([0, 0, 1, -1]))
 
     def scenario(self, name):
@@ -164,7 +168,8 @@ class Story(Faults):
         return [DIRECTORY, *self.unended(), *self.clients.runs]
 
     def unended(self):
-        return [run for run in self.clients.runs if not self.checker.runs[run].end]
+        """A run that full disks have stalled can be deleted without ever ending."""
+        return [run for run in self.clients.kept() if not self.checker.runs[run].end]
 
     def tend(self):
         for name in self.cluster.live():
@@ -408,7 +413,7 @@ class Story(Faults):
     def check_tidy(self):
         def left():
             hosts = [host for host in self.hosts.values() if host.process.alive]
-            deleted = set(self.clients.runs) - set(self.clients.kept())
+            deleted = {log for log in self.checker.truth if log.startswith(tuple(self.clients.deleted))}
             return leftovers([self.brokers[name] for name in self.staying()], hosts, deleted)
 
         def brokers():

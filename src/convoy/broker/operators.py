@@ -1,8 +1,7 @@
-"""What operators ask for, and enrolment."""
+"""Operators' requests. Those about hosts and people are passed on to `members`."""
 
 import logging
 import math
-import re
 from collections.abc import Callable
 
 from convoy.broker import directory as entries
@@ -10,27 +9,28 @@ from convoy.broker import halt
 from convoy.broker.cluster import Cluster
 from convoy.broker.config import check_site
 from convoy.broker.directory import Site
+from convoy.broker.members import Membership, token_digest
 from convoy.broker.tickets import Proposal, Tickets
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY
 from convoy.scenario.wording import listed, quoted, suggestion
 from convoy.wire import requests as rq
-from convoy.wire.identity import Identity, check_name
+from convoy.wire.identity import Identity
 from convoy.wire.peers import AtRisk
 
 log = logging.getLogger(__name__)
 
-_ENROLLING_S = 3.5  # a handshake has only a little longer
-_MAX_USES = 10_000
 _UNCHANGED = "Nothing was changed. To go ahead, repeat with --accept-loss."
 
 
-class Office:
+class OperatorRequests:
+    """Lists and changes the brokers and the cluster's settings."""
+
     def __init__(self, cluster: Cluster, tickets: Tickets) -> None:
         self._tickets = tickets
         self._cluster = cluster
         self._directory = cluster.directory
-        self._propose = cluster.directory_log.propose
+        self.membership = Membership(cluster)
 
     async def brokers(self) -> rq.BrokerList:
         current = await self._cluster.directory_log.try_to_catch_up()
@@ -44,7 +44,9 @@ class Office:
             rows.append(row)
         return rq.BrokerList(rows, not current, self._directory.retention_days)
 
-    async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Done:
+    async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Reply:
+        if isinstance(request, rq.GetMembers):
+            return await self.membership.listing()
         log.info("operator request", extra={"operator": operator.name, "request": repr(request)[:500]})
         if isinstance(request, rq.Override):
             return rq.Done(await self._tickets.decide_here(request, lambda: self._override(request)))
@@ -61,11 +63,13 @@ class Office:
             case rq.SetRetention():
                 return self._set_retention(request.days)
             case rq.Invite():
-                return self._invite(request)
+                return self.membership.invite(request)
+            case rq.Withdraw():
+                return self.membership.withdraw(request)
             case rq.Revoke():
-                return self._revoke(operator, request)
+                return self.membership.revoke(operator, request)
         assert isinstance(request, rq.SetMetricsToken)
-        return Proposal(entries.MetricsToken(_digest(request.token_sha256)))
+        return Proposal(entries.MetricsToken(token_digest(request.token_sha256)))
 
     # Brokers
 
@@ -180,6 +184,16 @@ class Office:
             ]
             if doomed:
                 lines.append(f"{len(doomed):,} runs began on these brokers only, and fail: {listed(doomed)}.")
+            if batches := [
+                batch.id
+                for batch in directory.batches.values()
+                if batch.packed
+                and any(gone.issuperset(directory.slot(t)[1].members) for t in batch.table_ids())
+            ]:
+                lines.append(
+                    "The runs of these batches share a table that began on these brokers only, so they may "
+                    f"fail, and their results can no longer be exported: {listed(batches)}."
+                )
         if down := sorted(directory.brokers.keys() - self._cluster.peers.beats.keys() - gone):
             lines.append(f"These brokers are down too, and their logs are not counted here: {listed(down)}.")
         if len(lines) == 1:
@@ -192,65 +206,3 @@ class Office:
         if days is None:
             return Proposal(entries.Retention(None), "batches are kept until they are deleted")
         return Proposal(entries.Retention(days), f"a batch is deleted {days:g} days after its last run ended")
-
-    # Credentials
-
-    def _invite(self, request: rq.Invite) -> Proposal:
-        company = check_name(request.company, "company")
-        if not 1 <= request.uses <= _MAX_USES:
-            raise Refused(f"an invitation has 1 to {_MAX_USES:,} uses")
-        if not self._cluster.unix_s() < request.expires_unix_s < math.inf:
-            raise Refused("an invitation must expire, and in the future; check the clocks")
-        token = _digest(request.token_sha256)
-        return Proposal(entries.Invited(token, request.role, company, request.expires_unix_s, request.uses))
-
-    def _revoke(self, operator: Identity, request: rq.Revoke) -> Proposal:
-        company, name = check_name(request.company, "company"), request.name
-        if name is not None:
-            check_name(name, "name")
-        if (company, name) == (operator.company, operator.name):
-            raise Refused("an operator cannot revoke its own credentials; have another operator do it")
-        if name in self._directory.brokers:
-            raise Refused(f"{name} is a broker; take it out with `convoy broker remove`")
-        doubt = None
-        known = self._directory.parties() | {
-            (host.supplier, host.name) for host in self._cluster.masters.hosts
-        }
-        names = sorted(each for owner, each in known if owner == company and each)
-        if company not in (companies := sorted({owner for owner, _ in known})):
-            doubt = f"the brokers know of no such company{suggestion(company, companies)}"
-        elif name is not None and name not in names:
-            doubt = f"the brokers know of nobody there by that name{suggestion(name, names)}"
-        if doubt and request.only_known:
-            raise Refused(
-                f"nothing was revoked, as {doubt}\n"
-                "They do not list the credentials that `convoy deploy` made; for those, add --force."
-            )
-        entry = entries.Revoked(company, name, self._cluster.unix_s())
-        text = f"revoked {name or 'all hosts and customers'} of {company}"
-        return Proposal(entry, f"{text}\nBut {doubt}" if doubt else text)
-
-    async def redeem(self, token_sha256: str, name: str, key_sha256: str) -> Identity:
-        """Spend an invitation on a newcomer's name and key. The same newcomer may ask again."""
-        directory = self._directory
-        entry = entries.Enrolled(token_sha256, name, key_sha256, self._cluster.unix_s())
-        await self._propose(None, _ENROLLING_S)
-        if not directory.is_enrolled(entry) and not directory.objection(entry):
-            invitation = directory.invitations[token_sha256]
-            # Hosts whose credentials were issued directly are in no directory, but they have been met.
-            others = {
-                host.name for host in self._cluster.masters.hosts if host.supplier != invitation.company
-            }
-            if invitation.role == "host" and name in others:
-                raise Refused(f"another supplier has a host named {name}; choose another name")
-            await self._propose(entry, _ENROLLING_S)
-        if not directory.is_enrolled(entry):
-            raise Refused(directory.objection(entry))
-        invitation = directory.invitations[token_sha256]
-        return Identity(invitation.role, invitation.company, name)
-
-
-def _digest(text: str) -> str:
-    if not re.fullmatch("[0-9a-f]{64}", text):
-        raise Refused("a token must be given as its SHA-256, in hexadecimal")
-    return text

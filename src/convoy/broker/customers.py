@@ -41,7 +41,9 @@ def _not_a_run(batch: str) -> Refused:
     return Refused(f"{batch} is a batch; name one of its runs, such as {batches.run_id(batch, 0)}")
 
 
-class Desk:
+class CustomerRequests:
+    """Shows, reads, cancels and deletes a company's runs, and lists the models and hosts open to it."""
+
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._directory = cluster.directory
@@ -236,6 +238,11 @@ class Desk:
         statuses = await self._surveyor.gather(await self._find(customer_of(who), request.target))
         if not statuses:
             return Proposal(None, f"{request.target} is deleted")
+        owner = self._directory.batches[batches.split(request.target)[0]].submitted_by
+        if who.role != "operator" and owner not in (None, who.name) and not request.not_mine:
+            raise Refused(
+                f"nothing was deleted, as {owner} submitted {request.target}; to go ahead, add --not-mine"
+            )
         if going := [s.id for s in statuses if s.state not in ENDED and s.saved_step is not None]:
             raise Refused(
                 f"nothing was deleted, as some runs have not ended: {listed(going)}; cancel them first"

@@ -1,0 +1,21 @@
+"""Asking the brokers for a run's job, from blocking code."""
+
+from typing import Any, Protocol, TypeVar
+
+from convoy.wire.records import Job
+from convoy.wire.requests import GetJob, GetTable, Reply, RunJob, SharedTable
+from convoy.wire.shared_tables import TableCache
+
+R = TypeVar("R", bound=Reply)
+
+_tables = TableCache()  # users may share it: only a job that a broker has given out leads to a table
+
+
+class Asking(Protocol):
+    def ask(self, request: Any, expected: type[R]) -> R: ...
+
+
+def fetch_job(session: Asking, run: str) -> Job:
+    """With the numbers of all its tables."""
+    job = session.ask(GetJob(run), RunJob).job
+    return _tables.complete(job, lambda number: session.ask(GetTable(run, number), SharedTable).numbers)
