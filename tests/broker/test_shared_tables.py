@@ -77,12 +77,14 @@ def test_a_key_depends_on_a_shared_tables_numbers():
 @pytest.fixture
 def cut_off_from_its_table():
     """A run whose new master cannot reach any replica of its table, though the run has a majority."""
-    cluster = Cluster(brokers=12)
     cases = [case(number, 300) for number in range(30)]
-    runs = cluster.submit(cases)
-    cluster.run(1)
-    keepers = holders(cluster, f"{batch_of(runs)}-31")
-    assert len(keepers & {"b1", "b2", "b3"}) < 2  # the directory's
+    for seed in range(20):  # until the table lies where its loss leaves the directory a majority
+        cluster = Cluster(seed, brokers=12)
+        runs = cluster.submit(cases)
+        cluster.run(1)
+        keepers = holders(cluster, f"{batch_of(runs)}-31")
+        if not keepers & {"b1", "b2", "b3"}:
+            break
     run = next(run for run in runs if not holders(cluster, run) & keepers)
     for name in keepers:
         cluster[name].kill()

@@ -11,7 +11,7 @@ from convoy.client import report_columns
 from convoy.client.api import Client
 from convoy.client.report import Report, assemble
 from convoy.client.verdict import Verdict
-from convoy.web.cache import Cache
+from convoy.wire.cache import Cache
 from convoy.wire.status import ENDED, RunStatus
 from convoy.wire.verdicts import Judgement
 
