@@ -1,4 +1,4 @@
-# Runs at 5f60dc2.
+# Runs at commit 736d681, in this place.
 """Which rows `convoy compare` and LBNL's funnel find outside a tolerance. It needs `pip install pyfunnel`.
 
 PYTHONPATH=tests python journal/experiments/against_funnel.py

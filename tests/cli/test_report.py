@@ -141,6 +141,19 @@ def test_a_timeout_leaves_the_runs_going_and_only_the_failed_are_run_again(night
     assert [run["name"] for run in again["runs"]] == ["sweep_gain=3.0"]
 
 
+def test_a_run_that_ends_early_is_judged_on_its_rows(night):
+    stop = 'stops.full = { signal = "east.x", max = 1 }\n'
+    late = 'checks.late = { signal = "east.x", max = 9, from = 150 }\n'
+    for name, more in (("short", stop), ("too-short", stop + late)):
+        text = CAR.format(stop=200).replace("[checks.low]", more + "[checks.low]")
+        (night.folder / f"{name}.toml").write_text(text)
+    batch = night.client.submit([night.folder / "short.toml", night.folder / "too-short.toml"])
+    rows = night.client.result(night.client.wait(batch)[0]).table()
+    short, too_short = night.client.report(batch).runs
+    assert (short.verdict, too_short.verdict) == ("passed", "not judged") and "full" in short.stopped_by
+    assert short.figures[0].value == rows["east.x"][-1].as_py() and len(rows) < 10_000
+
+
 def test_another_company_gets_no_verdict(night, tmp_path):
     from convoy import Client
     from convoy.errors import Refused

@@ -34,3 +34,5 @@ def test_every_step_works(tmp_path):
     assert len(list((tmp_path / "results").glob("*.parquet"))) == 4
     assert "start values: " in done.stdout and "pack.plate_temperature" in done.stdout
     assert "4 identical" in done.stdout
+    assert "4 runs: 4 passed" in done.stdout and "a limit is broken" in done.stdout
+    assert (tmp_path / "stricter.html").read_text().count("<svg") == 2

@@ -62,7 +62,12 @@ def _show_runs(found: Report) -> None:
     table(
         ["name", "verdict", *(f">{column.heading}" for column in columns), "reason"],
         [
-            [run.name, run.verdict, *(number(column.values[index]) for column in columns), run.reason]
+            [
+                run.name,
+                run.verdict,
+                *(number(column.values[index]) for column in columns),
+                run.reason or run.stopped_by,
+            ]
             for index, run in sorted(enumerate(found.runs), key=lambda pair: not pair[1].passed)
         ],
     )
@@ -85,8 +90,8 @@ def _show_run(found: Report) -> None:
         ],
     )
     table(["figure", ">value", "unit"], [[f.name, number(f.value) or "none", f.unit] for f in run.figures])
-    if run.reason:
-        say(f"{run.name}: {run.reason}")
+    for remark in filter(None, (run.stopped_by, run.reason)):
+        say(f"{run.name}: {remark}")
     _show_headline(found)
 
 

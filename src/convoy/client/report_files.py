@@ -48,7 +48,7 @@ def _columns(runs: Sequence[RunReport]) -> list[Column]:
     """All of them, under different names."""
     own = [
         Column(key, None, [getattr(run, key) for run in runs])
-        for key in ("name", "id", "state", "passed", "verdict", "reason")
+        for key in ("name", "id", "state", "passed", "verdict", "reason", "stopped_by")
     ]
     others = report_columns.parameters(runs), report_columns.figures(runs), report_columns.checks(runs)
     named: dict[str, Column] = {}
@@ -70,7 +70,7 @@ def table(runs: Sequence[RunReport]) -> "pa.Table":
         elif kinds == {int} or (not kinds and column.name.endswith(".first_step")):
             fits = all(value < 1 << 63 for value in values if isinstance(value, int))
             kind = pa.int64() if fits else pa.uint64()
-        elif kinds <= {int, float} and column.name != "reason":
+        elif kinds <= {int, float} and column.name not in ("reason", "stopped_by"):
             kind, values = pa.float64(), [None if value is None else float(value) for value in values]
         else:
             kind, values = pa.string(), [None if value is None else str(value) for value in values]

@@ -42,9 +42,8 @@ def page(runs: Sequence[RunReport]) -> str:
         name = _tag("a", run.name, href=f"#{run.id}") if run.id in linked else _text(run.name)
         verdict = _tag("td", run.verdict, **{"class": "passed" if run.passed else "failed"})
         values = "".join(_tag("td", number(column.values[index])) for column in columns)
-        parts.append(
-            f"<tr><td>{name}</td>{_tag('td', run.id)}{verdict}{values}{_tag('td', run.reason or '')}</tr>"
-        )
+        reason = _tag("td", run.reason or run.stopped_by or "")
+        parts.append(f"<tr><td>{name}</td>{_tag('td', run.id)}{verdict}{values}{reason}</tr>")
     parts.append("</table>")
     for run in plotted:
         parts += _failure(run)

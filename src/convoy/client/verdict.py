@@ -27,6 +27,7 @@ class RunReport(Struct):
     checks: list[CheckResult]
     figures: list[FigureResult]
     step_s: float
+    stopped_by: str | None  # why it finished early
 
 
 def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> RunReport:
@@ -47,7 +48,7 @@ def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> Ru
     parameters = {name: judgement.settings[name] for name in shown if name in judgement.settings}
     return RunReport(
         run.name, run.id, run.state, verdict == "passed", verdict, reason, parameters,
-        judgement.checks, judgement.figures, judgement.step_s,
+        judgement.checks, judgement.figures, judgement.step_s, run.stopped_by,
     )  # fmt: skip
 
 

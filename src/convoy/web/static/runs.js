@@ -32,6 +32,7 @@ function remark(run) {
   if (run.waiting_for) return `waiting for ${run.waiting_for.join(", ")}`;
   if (run.cancelled_by) return `by ${run.cancelled_by}, ${moment(run.cancelled_at)}`;
   if (isBroken(run)) return run.reason;
+  if (run.stopped_by) return run.stopped_by;
   const rebuilt = [
     run.recoveries && count(run.recoveries, "recovery", "recoveries"),
     run.moves && count(run.moves, "move"),

@@ -1,0 +1,46 @@
+# Judging a night in five seconds
+
+A full night is 72 million rows, and the report may take 5 s. It may not send the rows to the client, or hold up a broker's
+steps. The figures are from `python -m bench morning --streamed --runs 400 --steps 180000`, with three brokers and all
+hosts on 8 cores of a busy machine: 21 signals in the first run, and 3.4 GB on each broker.
+
+| Option | A full night | |
+| --- | --- | --- |
+| Read every row when asked, in a child of each broker | 21.8 s | It is the path for runs without notes, so it is measured. |
+| Judge while rows are saved, and keep the results | 0.5 s | A changed limit would cost the 21.8 s again. |
+| Also keep each signal's extremes and sums for every 4,096 rows | 0.5 s, and 1.2 s with changed checks | Chosen. |
+| Judge in the master, and save the verdict in the log | Not built | It puts numpy on the steps' path, must survive takeovers, and an ended log takes no new verdict. |
+| Let the child read the SQLite file | Not built | It would need the log's knowledge of what is saved, repaired and confirmed, a second time. |
+
+Reading on demand was ruled out on paper first: at 0.5 kB a step on three disks, a real night has 12 GB to checksum and
+decompress. The measurement agrees, and is the kind case, since a real night saves a few dozen rows a record and this one
+thousands.
+
+## One fold for everything
+
+A check and a figure are the same fold over stretches of rows. A stretch offers its summary first, and its rows only on
+request. A check needs the rows only where a limit lies between the stretch's extremes and it has not failed yet, or where its
+span ends. So the quick path is no second implementation, and one property test holds both to a plain loop, through series
+of questions that reuse each other's notes.
+
+Stretches begin at multiples of 4,096 steps. Records are cut by the clock, so sums over records would differ in their last
+bits between two runs with equal rows, and a figure would seem to have moved.
+
+## Notes are a cache
+
+Saved rows never change, so notes cannot be stale, and need neither replication nor fsync. The asker names the last step that
+counts, taken from status. The first design had the judge note that a run had ended; an operator's override can undo an end,
+and that note would then have been wrong.
+
+Only one of a run's three replicas follows it. With that broker down, its share is read again from the rows. Following on all
+three would triple the cost of every night to speed up a rare morning. Runs without checks or figures are not followed, so
+they cost nothing, and no judge starts for them.
+
+The judge and the dashboard's analyst share their plumbing, `wire/errands.py`, but not a process: under one GIL, a long
+report would stall every page.
+
+## Meanings that could have gone the other way
+
+- A check that saw no row does not pass. A run that a stop ends before the span would otherwise look tested.
+- JUnit has a case for each run, not each check, so that a run with no checks that crashed is still red.
+- `rerun --failed` leaves out runs that broke a limit, unless the models may have changed: the bits would be the same.

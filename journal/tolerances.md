@@ -1,0 +1,32 @@
+# Tolerances in `compare`
+
+A battery that was exported again, 1.8 mV apart, made all 54 runs of a night "different", with no sizes.
+
+## The tube
+
+For each new row, `compare` finds the least and the greatest old value within the time tolerance, clips the new value to that range,
+and asks whether the distance is at most `abs + rel * |clipped|`. With no time tolerance that is the plain rule, bit for bit. For
+`rel` up to 1 it is the tube around the old signal that funnel draws. Clipping keeps the signal's type, so 64-bit integers are
+subtracted as integers; building the tube's edges in doubles would have blurred them. The window's extremes take log2(width) passes.
+
+[`experiments/against_funnel.py`](experiments/against_funnel.py) gave pyfunnel 2.1.1 and Convoy the same 1,200 pairs of 300 rows:
+smooth, switching and noisy signals, up to four steps late, with absolute or relative tolerances, and with and without two steps in time.
+In every pair, both found the same number of rows outside and the same first one.
+
+| Where they differ | funnel | Convoy | Why |
+| --- | --- | --- | --- |
+| Absolute and relative together | Not tried | Their sum | The contract says so. |
+| A time tolerance that is no whole number of steps | Interpolates | Rounds down | Nothing is known between rows. |
+| Enumerations and text | Numbers only | The same value must occur nearby | A gear change from 1 to 3 does not excuse a 2. |
+
+Like funnel's, the tube is one-sided: with a time tolerance, a short spike that only the old run has goes unnoticed.
+
+## Ranking
+
+Volts and kelvins need one scale. A distance over the signal's range makes any last-bit change of a constant 100%. Over the
+tolerance, it is undefined where there is none. So `moved` is the distance over the signal's greatest size in either run. That
+understates temperatures in kelvin, which is why the table gives the distance with its unit too, and why a signal outside its tolerance
+always ranks before one inside.
+
+Comparing stays in the client, unlike [judging](judging.md): two runs' rows lie on different brokers, and no summary shows how far
+they are apart.
