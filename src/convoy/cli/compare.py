@@ -53,8 +53,8 @@ def compare(
     from convoy.client.comparison import ALIKE
 
     with Client(profile) as client:
-        if before is None:
-            after = client.status("last")[0].batch
+        if before in (None, "previous"):
+            after = client.status(after or "last")[0].batch
             before = client.batch_before(after)
         elif before == "last" and after is None:
             raise Refused(
