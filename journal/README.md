@@ -13,5 +13,5 @@ figures are from the time of the decision. The current ones are in [docs](../doc
 | Load | [Placement and moves](placement-and-moves.md), [spreading masters](spreading.md), [too many runs](overload.md), [seats](seats.md), [the night](the-night.md) |
 | Trust | [Identity](identity.md), [boundaries](boundaries.md), [the model library](model-library.md), [an instance's files](own-files.md), [the audit log](audit-log.md) |
 | Connections | [The transport](transport.md), [a client's failover](client-failover.md), [late requests](late-requests.md), [the fleet's relay](relay.md) |
-| Engineers' tools | [Submission](submission.md), [status](status.md), [forecasts](forecast.md), [result files](result-files.md), [CSV](csv-reading.md), [units in headings](units-in-headings.md), [SSP](ssp-import.md), [the dashboard](dashboard.md), [judging a night](judging.md), [tolerances](tolerances.md) |
+| Engineers' tools | [Submission](submission.md), [shared tables](shared-tables.md), [status](status.md), [forecasts](forecast.md), [result files](result-files.md), [CSV](csv-reading.md), [units in headings](units-in-headings.md), [SSP](ssp-import.md), [the dashboard](dashboard.md), [judging a night](judging.md), [tolerances](tolerances.md) |
 | Checking | [The whole-system simulator](whole-system-simulator.md), [the promises](checking-the-promises.md), [old experiments](experiments/README.md) |
