@@ -30,3 +30,4 @@ The broker also looks between slices whether the caller is still there.
 | --- | --- | --- |
 | `check`, 400 and then 4,000 cases on that cycle, in 4 GB of address space | refused; crashed | both pass, in 7 s together with starting the fleet |
 | `check`, `explain` and `submit` of those 400 vehicles | only `submit` passed | all pass, in 11 s likewise |
+| Those 4,000 cases, with 100 steps each | not possible | submitted in 4.9 s; 35 MB on each broker when all had finished, where the copies would be 11.5 GB |
