@@ -25,6 +25,8 @@ def lab(tmp_path_factory):
         "pack", pack, new="V[2] = 400", setup="if (!has_stop) return ERROR", step="V[2] -= h * V[1] * V[3]"
     )
     lab.model("inverter", [U, Y], 2, get="if (!V[1]) abort(); V[2] = 1000 / V[1]", step="usleep(2000)")
+    lab.model("divides", [U, Y], get="if (!V[1]) return ERROR; V[2] = 1000 / V[1]")
+    lab.model("unread", [U, Y], set="V[9] = 1", get="if (!V[9]) return ERROR; V[2] = 400 - V[1]")
     lab.model("cycle", sized, step="V[10] = V[11] = t; m->ends = t + h > 2 - 1e-9")
     (lab.folder / "models" / "t").mkdir()
     (lab.folder / "models" / "s" / "inverter.fmu").rename(lab.folder / "models" / "t" / "inverter.fmu")
@@ -58,6 +60,15 @@ def test_a_loop_that_needs_care_is_rebuilt_the_same_way_and_stops_at_its_limit(l
     assert (run.stopped_by, result.manifest().partial) == ("empty: pack.y was below 250", False)
     assert len(run.notes) == 2 and run.recoveries
     assert "finished early: empty" in night.convoy("status", run.id).stdout
+
+
+def test_late_units_in_one_group_start_as_they_do_apart(lab, night):
+    units = {"a": "divides", "b": "unread", "c": "inverter"}
+    runs = night.client.wait(
+        submit(lab, night, units, ("a.y", "b.u"), ("b.y", "a.u"), ("a.y", "c.u"), stop=0.1)
+    )
+    night.assert_matches_reference(runs)
+    assert night.client.result(runs[0]).table()["c.y"][0].as_py() == pytest.approx(397.48, abs=0.01)
 
 
 @pytest.mark.parametrize(

@@ -372,3 +372,12 @@ def test_mappings_along_a_connection_become_one(tmp_path):
     assert dict(feed(plan_of(tmp_path, text), "drive.mode").map) == {20: 10, 30: 10}
     with pytest.raises(Refused, match="only Booleans, integers and enumerations can be mapped"):
         plan_of(tmp_path, text.replace('endConnector="mode"', 'endConnector="demand"'))
+
+
+def test_a_tunable_parameter_may_be_fed_by_another_component(tmp_path):
+    tunable = replace(MODELS[0], parameters=(Variable("T0", tunable=True),))
+    models = [tunable, *MODELS[1:]]
+    text = system(pack() + INVERTER, connection("drive.current", "pack.T0"))
+    (tmp_path / "car.toml").write_text(imported(tmp_path, text, models).toml)
+    (plan,) = resolve_all(load(tmp_path / "car.toml"), models)
+    assert [(each.source, each.target) for each in plan.connections] == [("drive.current", "pack.T0")]

@@ -105,6 +105,7 @@ def _describe(model: Interface, offered: Models) -> None:
 
 def _row(variable: Variable) -> list[object]:
     kind = variable.type + (str(list(variable.shape)) if variable.shape else "")
+    kind += ", tunable" * variable.tunable
     bounds = ["" if bound is None else f"{bound:g}" for bound in (variable.minimum, variable.maximum)]
     allowed = ", ".join(name for name, _ in variable.items) or (any(bounds) and "..".join(bounds)) or None
     start = None if variable.start is None else repr(variable.start)[:40]

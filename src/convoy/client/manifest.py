@@ -21,7 +21,7 @@ class UnitManifest(Struct, omit_defaults=True):
     platform: str
     parameters: dict[str, Any]
     version: str = ""  # as its supplier calls it
-    start_s: float = 0.0
+    start_s: float | None = None
     tolerance: float | None = None
 
 
@@ -68,7 +68,7 @@ def describe(plan: Plan) -> ScenarioManifest:
         supplier, unit = specs[name]
         model, version = f"{supplier}/{unit.model}", plan.stated.versions.get(name, "")
         units[name] = UnitManifest(
-            model, unit.sha256, unit.platform, unit.parameters, version, unit.start_s, unit.tolerance
+            model, unit.sha256, unit.platform, unit.parameters, version, unit.start_s or None, unit.tolerance
         )
     connections = [
         ConnectionManifest(

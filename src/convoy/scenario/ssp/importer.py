@@ -144,19 +144,21 @@ class _Draft:
         if unit:
             elements = [f"{element!r} {unit}" for element in elements]
         value = elements if is_array else elements[0]
-        if kind == "parameter":
+        if kind == "parameter" or (kind == "input" and not is_number):
             self.units[self._matches[end.element].unit].setdefault("parameters", {})[end.connector] = value
-        elif kind == "input" and is_number:
+        elif kind == "input":
             self.constants[self._name(end)] = value
             self.connections.append({"from": f"{CONSTANTS}.{self._name(end)}", "to": self._name(end)})
         else:
             self.note("values that the model does not let a scenario set are left out", self._name(end))
 
     def _connect(self, source: End, target: End, hops: list[Hop]) -> None:
-        if target.element.kinds[target.connector] in ("parameter", "structuralParameter"):
+        variable = self._published(target)[1]
+        is_parameter = target.element.kinds[target.connector] in ("parameter", "structuralParameter")
+        if is_parameter and not (variable and variable.tunable):
             raise Refused(
                 f"{hops[-1].node}: sets the parameter {quoted(str(target))} from another model's variable, "
-                "but a scenario's parameters are fixed before any model runs; bind a value instead"
+                "but unless tunable, parameters are fixed before any model runs; bind a value instead"
             )
         change = values.linear(self._unit(source), hops)
         needed = _needed(self._published(source)[1], self._published(target)[1])

@@ -166,6 +166,7 @@ function notices({ status, report }) {
   return [
     status.error && h("p.notice.failed", status.error),
     status.stopped_by && h("p.notice.finished", `Finished early: ${status.stopped_by}`),
+    status.stopped_by && h("p.notice.finished", `Finished early. ${status.stopped_by}.`),
     cancelled && h("p.notice.cancelled", cancelled),
     status.state === "finished" && report?.reason && h("p.notice.failed", report.reason),
     waiting && h("p.notice.stalled", waiting),

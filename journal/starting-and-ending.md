@@ -1,0 +1,50 @@
+# Starting with difficulty, and ending early
+
+## Models that cannot pass the plain initialisation
+
+Exporters give inputs the start value 0, so a model that computes power over voltage fails at its first reading, and often
+stays failed. Others refuse to start without a stop time. Neither is declared anywhere, and scenarios that ran had to keep
+their bits.
+
+| Option | Why not |
+| --- | --- |
+| Always pass the stop time, and read in the order of the wiring | Some models' results depend on either. |
+| Let the host's probe find out | It knows only default parameters and start values. A model that fails with those may pass the plain way in a scenario. `convoy reference` has no probe. |
+| A key in the scenario | The customer cannot know, and is not shown the model's message. |
+| Try again inside the worker | A crash or a Fatal ends that, and a model's producers lie in other workers. |
+
+So the master tries: each failure changes one unit's treatment, and the run begins again in new workers. What worked is
+saved with the exchange, so a rebuilt copy does not search.
+
+Three things were not in the first sketch:
+
+- **The unit that fails need not be the cause.** An infinity from a division travels round a loop, and surfaces as
+  another model's NaN in row 0. Readings now say which units gave a value that is not finite, and those are treated first.
+- **The order of failures must not matter.** In the first round they are independent. In a later one, one unit's cure may spare
+  another, so the master waits for the whole round and takes the first group's.
+- **A passing trouble looks like a need.** If a licence server refuses once, the next attempt passes with a stop time, and might
+  give other bits than an undisturbed run. So a search that changed anything is repeated from the start, until two agree.
+
+The price is that a model which needs a stop time is instantiated four times, and a broken one up to three times before its run
+fails. Scenarios that pass the plain way pay nothing. The checker's lockstep knows only the plain way.
+
+## Ending early
+
+Our first design passed a model's wish to end as a failure of the next step, which the master would turn into a finish. But
+if another unit fails in that same step, the run's state depends on whose message comes first, and a new master has not
+heard either.
+
+Instead the wish is one more cell in the unit's row, and the unit is then left alone. That makes it a stop like any other:
+a limit on a cell. It is saved, compared in replays, proven by scouts and confirmed after a snapshot, with no code for any
+of those. The master searches rows as they are released, so a row after the last is never saved, and a failure after it is
+never reached. A new master searches the last saved rows again, as its predecessor may have died between the rows and the end.
+
+Upstream units may have run far past the last row. That CPU is wasted, but holding them back would slow every run that has a stop.
+
+`convoy reference` runs such a scenario twice, first to learn its length. Spooling the rows would have needed a night's worth of disk.
+
+## Start values of inner variables
+
+FMI lets an importer set any local variable with an exact or approximate start. Publishing those like parameters would have
+shown suppliers' inner names to customers on the day of the upgrade, also under `parameters = ["*"]`. So they need their full
+name in the policy. Outputs' start values are open by default, since their names are known already.
