@@ -97,7 +97,7 @@ def test_a_death_during_a_change_of_members_takes_one_election(seed):
 
 
 def test_two_members_that_stand_at_once_do_not_split_the_vote(cluster, monkeypatch):
-    monkeypatch.setattr("convoy.log.election.Elections._turn", lambda *_: 0)
+    monkeypatch.setattr("convoy.log.election.Elections._rank", lambda *_: 0)
     cluster.network.delay_s = 0.1
     cluster.kill("a", closing=True)
     cluster.master(LOG, among="bc")

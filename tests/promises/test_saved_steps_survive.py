@@ -1,12 +1,15 @@
 """Promise 1: a saved step is on a majority of the brokers, and survives any crash."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from random import Random
+from threading import Event
 
-from support.checker import assert_promises_kept, under_way
+from support.checker import assert_promises_kept, under_way, until
 
+from convoy.client.api import Client
 from convoy.fleet.chaos import Options, stage
+from convoy.wire.requests import BrokerList, GetBrokers
 
 
 def test_saved_steps_outlive_their_master_a_minority_an_old_disk_and_a_power_cut(tmp_path):
@@ -23,29 +26,55 @@ def test_saved_steps_outlive_their_master_a_minority_an_old_disk_and_a_power_cut
     assert assert_promises_kept(tmp_path)["statuses without a majority"]
 
 
+@contextmanager
+def lasting(fault):
+    """Makes a fault, given the event that ends it, for as long as the block runs."""
+    with ThreadPoolExecutor(1) as pool:
+        made = pool.submit(fault, over := Event())
+        try:
+            yield
+        finally:
+            over.set()
+    made.result()
+
+
+@contextmanager
+def killed(faults, name):
+    with lasting(lambda over: faults.outage(Random(2), over, [name], "kill")):
+        until(lambda: faults.fleet.status(name)[0].state == "dead")
+        yield
+
+
+def brokers(faults):
+    with Client(faults.fleet.operator_profile) as operator:
+        return {each.name: each for each in operator.session.ask(GetBrokers(), BrokerList).brokers}
+
+
 def test_a_broker_that_lagged_and_one_with_an_old_disk_are_no_majority(tmp_path):
     """Only broker-2 holds the newest steps, and it is away while the other two find each other."""
-    dice = Random(1)
-    with stage(tmp_path, Options("exact", steps=1000, open_runs=3)) as faults, ThreadPoolExecutor() as pool:
+    with stage(tmp_path, Options("exact", steps=1000, open_runs=3)) as faults, ExitStack() as away:
         under_way(faults)
-        faults.outage(dice, 0.0, ["broker-1"], "kill")  # its disk is copied
-        time.sleep(3.0)
-        lagging = pool.submit(faults.outage, Random(2), 5.0, ["broker-3"], "kill")
-        time.sleep(4.0)
-        away = pool.submit(faults.outage, Random(3), 8.0, ["broker-2"], "kill")
-        faults.swap_disk(dice, 0.0, "broker-1", "an old")
-        lagging.result()
-        away.result()
+        faults.outage(Random(1), 0.0, ["broker-1"], "kill")  # its disk is copied
+        until(lambda: {broker.state for broker in brokers(faults).values()} == {"up"})
+        with Client(faults.fleet.profile) as client:
+            with killed(faults, "broker-3"):
+                run = under_way(faults).id
+                lagging_step = until(lambda: client.status(run)[0].saved_step)
+                until(lambda: (client.status(run)[0].saved_step or 0) > lagging_step)
+                away.enter_context(killed(faults, "broker-2"))
+                faults.swap_disk(Random(1), 0.0, "broker-1", "an old")
+            until(lambda: [each.state == "down" for each in brokers(faults).values()] == [False, True, False])
+            until(lambda: client.status(run)[0].waiting_for == ["broker-2"])
+            assert client.status(run)[0].saved_step is None
     assert_promises_kept(tmp_path)
 
 
 def test_saved_steps_survive_a_broker_joining_and_leaving_amid_a_power_cut(tmp_path):
-    with stage(tmp_path, Options("exact", steps=1000, open_runs=6)) as faults, ThreadPoolExecutor() as pool:
+    with stage(tmp_path, Options("exact", steps=1000, open_runs=6)) as faults:
         under_way(faults)
-        guest = pool.submit(faults.guest, Random(1), 2.0)
-        time.sleep(6.0)
-        faults.power_cut(Random(1), 0.0)
-        guest.result()
+        with lasting(lambda over: faults.guest(Random(1), 2.0, over)):
+            until(lambda: (guest := brokers(faults).get("broker-4")) and guest.logs)
+            faults.power_cut(Random(1), 0.0)
     assert assert_promises_kept(tmp_path)["brokers added and removed"]
 
 

@@ -13,7 +13,7 @@ from convoy.log.model import DIRECTORY
 log = logging.getLogger(__name__)
 
 PERIOD_S = 0.5
-_HAND_OVERS_A_TURN = 8
+_HAND_OVERS_AT_ONCE = 8
 _COPIES_AT_ONCE = 8  # logs on their way to a new replica
 _STEADY_S = 3.0  # a broker gets no runs sooner after its return, and a run is not passed on sooner
 _UNFIT_S = (
@@ -26,10 +26,12 @@ _AWAY_S = 2.0  # the others have taken over from a broker that was paused for so
 _LAG_S = 0.012  # from which a broker is short of CPU, and its runs' scouts give way
 _GIVE_UP_S = 60.0
 _AUDIT_S = 60.0
-_LOOKUPS_A_TURN = 1000
+_LOOKUPS_A_SLICE = 1000
 
 
 class Balancer:
+    """Hands runs to other masters, and moves logs to other members."""
+
     def __init__(self, cluster: Cluster, held: Held) -> None:
         self.settled_version = -1  # the list of brokers that every log here was last found to agree with
         self._cluster = cluster
@@ -82,7 +84,7 @@ class Balancer:
             lagging = now_s - self._last_prompt_s >= _STEADY_S
             takers = {name for name in takers if lagging and fit[name].lag_s < cluster.masters.lag_s / 2}
         runs = [run for run, since_s in self._held.led.items() if now_s - since_s >= _STEADY_S]
-        for _ in range(_HAND_OVERS_A_TURN):
+        for _ in range(_HAND_OVERS_AT_ONCE):
             if not takers:
                 return
             # Givers that act at once should not all pick the same taker.
@@ -221,7 +223,7 @@ class Balancer:
             if self._wanted(name) is not None:
                 misplaced.append(name)
 
-        await cluster.tasks.sliced(cluster.logs.names(), _LOOKUPS_A_TURN, look)
+        await cluster.tasks.sliced(cluster.logs.names(), _LOOKUPS_A_SLICE, look)
         # Every replica takes them in the same order, and those of runs under way first.
         self._misplaced = sorted(
             misplaced, key=lambda name: (name != DIRECTORY, cluster.logs.ended(name), name)

@@ -15,6 +15,8 @@ _LONGEST_GAP_S = 600.0
 
 
 class Collector:
+    """Decides when Python's garbage collector is worth its pause."""
+
     def __init__(self) -> None:
         gc.freeze()
         gc.set_threshold(_YOUNG_OBJECTS, 5, _NEVER)

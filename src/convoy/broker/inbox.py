@@ -1,8 +1,8 @@
 """Where hosts' messages wait for a busy broker, so that nothing else queues behind steps.
 
-Taken as they come, the steps of a thousand runs would make each turn of the event loop last for most of a
-second. A handshake, a `status` and the saving of a new run each take several turns of several brokers. So
-steps get a short slice of each turn, and wait here for the rest.
+Taken as they come, the steps of a thousand runs would hold the event loop for most of a second at a time.
+A handshake, a `status` and the saving of a new run each need several passes of several brokers' loops. So
+steps get a short slice of each pass, and wait here for the rest.
 """
 
 import asyncio
@@ -20,6 +20,8 @@ _GATHERING_SHARE = 0.25  # of the wait
 
 
 class Inbox(Generic[T]):
+    """A queue that is served in short slices of the event loop."""
+
     def __init__(self, take: Callable[[T, float], None], clock: Callable[[], float] = time.monotonic) -> None:
         """`take` is given each item in order, with the time. It must not raise."""
         self.gathering_s = 0.0  # how long an answer may wait for others, since a frame for each slice is dear

@@ -24,10 +24,12 @@ _HOST_COUNTERS = {
     "step_cpu_s": ("step_cpu_seconds", "CPU spent on real steps"),
     "scout_cpu_s": ("scout_cpu_seconds", "CPU spent on scouts"),
 }
-_RUNS_A_TURN = 50
+_RUNS_A_SLICE = 50
 
 
 class Monitor(Collector):
+    """One broker's /health and /metrics."""
+
     def __init__(self, broker: Broker) -> None:
         self.late_s = 0.0  # summed over ticks
         self.errors = 0
@@ -62,7 +64,7 @@ class Monitor(Collector):
                 stalled.update(status.waiting_for)
                 paces.append(status.steps_per_s or 0.0)
 
-        await cluster.tasks.sliced(list(self._broker.held.led), _RUNS_A_TURN, count)
+        await cluster.tasks.sliced(list(self._broker.held.led), _RUNS_A_SLICE, count)
         self._states, self._stalled, self._steps_per_s = states, stalled, sum(paces)
         return Response(200, generate_latest(self._registry), CONTENT_TYPE_LATEST)
 

@@ -16,6 +16,8 @@ def dismissal(broker: str) -> str:
 
 
 class Standing:
+    """Whether this broker must turn its callers away."""
+
     def __init__(self, broker: str, write_offs: WriteOffs) -> None:
         self._broker = broker
         self._write_offs = write_offs

@@ -21,7 +21,7 @@ _GRACE_S = 1.0  # for brokers that have only just started, or whose links are be
 _SURVEY_S = 4.0
 _RETRY_S = 0.05
 _FINAL_STATUSES = 4096
-_DECODES_A_TURN = 500
+_DECODES_A_SLICE = 500
 _decode = msgspec.msgpack.Decoder(RunStatus).decode
 
 
@@ -50,6 +50,8 @@ class _Round:
 
 
 class Surveyor:
+    """Asks the brokers for runs' statuses, and waits out a failover."""
+
     def __init__(self, cluster: Cluster) -> None:
         self._directory = cluster.directory
         self._logs = cluster.logs
@@ -94,7 +96,7 @@ class Surveyor:
             if brief and statuses:
                 statuses[-1].units, statuses[-1].loops, statuses[-1].moves = {}, [], []
 
-        await self._tasks.sliced(runs, _DECODES_A_TURN, add)
+        await self._tasks.sliced(runs, _DECODES_A_SLICE, add)
         return statuses
 
     async def _survey(self, question: Survey, found: dict[str, bytes]) -> _Round:

@@ -77,7 +77,7 @@ class Tasks:
         return result
 
     def repeat(self, period_s: float, chore: Callable[[], Awaitable[None]]) -> None:
-        """Do a chore for ever, with this long between turns. One that lacks other brokers waits its turn."""
+        """Do a chore for ever, resting this long in between. One that lacks other brokers is tried again."""
 
         async def loop() -> None:
             while True:
@@ -123,7 +123,7 @@ class Tasks:
         return future.value if future.done else None
 
     def run(self, now_s: float) -> bool:
-        """Do one turn: what is due and ready now, but not what that makes ready. True if there is such."""
+        """Do one slice: what is due and ready now, but not what that makes ready. True if there is such."""
         self.now_s = now_s
         while self._timers and self._timers[0][0] <= now_s:
             heapq.heappop(self._timers)[2].set(None)

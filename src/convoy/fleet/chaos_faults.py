@@ -24,6 +24,7 @@ from convoy.fleet.fleet import Fleet
 from convoy.wire.requests import BrokerList, GetBrokers, RemoveBroker
 
 Disk = Literal["its own", "an empty", "an old", "a damaged"]
+Lasting = float | threading.Event  # for so many seconds, or until it is set
 _DISKS: list[Disk] = ["an empty", "an old", "a damaged"]
 _ROUND_TRIPS_MS = [0, 8, 70, 150]
 _GUEST_S = 5.0  # an added broker is given runs once it has been up for 3 s
@@ -36,7 +37,7 @@ class Faults:
     """
 
     def __init__(self, fleet: Fleet, customers: Customers, replicas: int) -> None:
-        self._fleet, self.customers, self._writer = fleet, customers, customers.writer
+        self.fleet, self.customers, self._writer = fleet, customers, customers.writer
         self._minority = replicas // 2
         self._nodes = {node.name: node for node in fleet.status()}
         self.brokers = [name for name, node in self._nodes.items() if node.role == "broker"]
@@ -60,7 +61,7 @@ class Faults:
     def broker_restart(self, dice: Random, seconds: float) -> None:
         """As for an upgrade. It goes on answering for a while, so the outage is never sure."""
         with self._take([self._busy_broker(dice)]) as names:
-            for node in self._fleet.status(*names) if names else ():
+            for node in self.fleet.status(*names) if names else ():
                 with (
                     self._recorded("outage", "SIGTERM", names),
                     contextlib.suppress(psutil.Error, IndexError),
@@ -69,22 +70,22 @@ class Faults:
                     process.terminate()
                     while process.status() != psutil.STATUS_ZOMBIE and not self.stopping.wait(0.05):
                         pass
-                self._fleet.kill(*names)
-                self._fleet.start(*names)
+                self.fleet.kill(*names)
+                self.fleet.start(*names)
 
     def broker_disk(self, dice: Random, seconds: float) -> None:
         name = dice.choice(sorted(self._damaged) * 4 + self.brokers)
         self.swap_disk(dice, seconds, name, dice.choice(_DISKS))
 
-    def guest(self, dice: Random, seconds: float) -> None:
+    def guest(self, dice: Random, seconds: float, until: threading.Event | None = None) -> None:
         """A broker is added, takes over its share, and is removed. Other faults come meanwhile."""
         with self._take(["a guest"]) as free, contextlib.ExitStack() as stack:
             names: list[str] = []
             hold = stack.enter_context(self._recorded("guest", "added and removed", names))
             names += self._add_broker() if free else []
             if names:
-                stack.callback(self._fleet.kill, *names)
-                hold(_GUEST_S + seconds)
+                stack.callback(self.fleet.kill, *names)
+                hold(until or _GUEST_S + seconds)
                 self._see_off(dice, seconds, names[0])
 
     def successor(self, dice: Random, seconds: float) -> None:
@@ -96,16 +97,16 @@ class Faults:
             times = {"held_s": self._writer.now_s(), "lifted_s": NEVER_S, "ended_s": NEVER_S}
             self._writer.add(Fault(effect="guest", what="added", nodes=names, began_s=began_s, **times))
             with self._lock:
-                self._nodes |= {node.name: node for node in self._fleet.status(*names)}
+                self._nodes |= {node.name: node for node in self.fleet.status(*names)}
                 self.brokers = self.brokers + names
             if not stack.enter_context(self._take([founder])):
                 return
             if dice.random() < 0.5 and self._may_lose_data(founder):
                 stack.enter_context(self._recorded("outage", "dead for good", [founder]))
-                self._fleet.kill(founder)
+                self.fleet.kill(founder)
             with self._recorded("removal", "removed", [founder]):
                 self._see_off(dice, seconds, founder)
-            self._fleet.kill(founder)
+            self.fleet.kill(founder)
             with self._lock:
                 self.customers.leavers.add(founder)
                 self.brokers = [name for name in self.brokers if name != founder]
@@ -115,7 +116,7 @@ class Faults:
     def _add_broker(self) -> list[str]:
         """Or none: adding needs a majority, and holds the fleet's other commands up."""
         with self._take(self.brokers) as names:
-            return [self._fleet.add_broker()] if names == self.brokers and not self._damaged else []
+            return [self.fleet.add_broker()] if names == self.brokers and not self._damaged else []
 
     def _see_off(self, dice: Random, seconds: float, name: str) -> None:
         with ThreadPoolExecutor(1) as pool:
@@ -129,7 +130,7 @@ class Faults:
     def _remove(self, name: str) -> bool:
         deadline_s = time.monotonic() + PATIENCE_S
         while time.monotonic() < deadline_s and not self.stopping.wait(0.3):
-            with contextlib.suppress(ConvoyError), Client(self._fleet.operator_profile, 2.0) as operator:
+            with contextlib.suppress(ConvoyError), Client(self.fleet.operator_profile, 2.0) as operator:
                 listed = operator.session.ask(GetBrokers(), BrokerList)
                 found = [broker for broker in listed.brokers if broker.name == name]
                 if not found and not listed.stale:
@@ -164,9 +165,9 @@ class Faults:
         with self._take([f"{company}'s route"]) as names:
             if names:
                 with self._recorded("harmless", f"a round trip of {round_trip_ms} ms", names) as hold:
-                    self._fleet.link(company, round_trip_ms)
+                    self.fleet.link(company, round_trip_ms)
                     hold(seconds)
-                    self._fleet.link(company, self._fleet.layout.lines[company].round_trip_ms)
+                    self.fleet.link(company, self.fleet.layout.lines[company].round_trip_ms)
 
     def worker(self, dice: Random, seconds: float) -> None:
         """Any of a host's processes but the agent and the scouts."""
@@ -191,7 +192,7 @@ class Faults:
 
     def vault(self, dice: Random, seconds: float) -> None:
         company = self._nodes[self._busy_host(dice)].company
-        vault, what = self._fleet.folder / "vaults" / company, dice.choice(["away", "emptied", "damaged"])
+        vault, what = self.fleet.folder / "vaults" / company, dice.choice(["away", "emptied", "damaged"])
         with self._take([f"{company}'s vault"]) as names, self._recorded("harmless", what, names) as hold:
             if names and what == "damaged":
                 _damage(dice, vault, files=1000)
@@ -203,13 +204,13 @@ class Faults:
                     hold(seconds)
                     shutil.copytree(away, vault, dirs_exist_ok=True)
 
-    def outage(self, dice: Random, seconds: float, wanted: Sequence[str], how: str | None = None) -> None:
+    def outage(self, dice: Random, seconds: Lasting, wanted: Sequence[str], how: str | None = None) -> None:
         how = how or dice.choice(["kill", "pause", "cut"])
         with self._take(wanted) as names:
             if how == "kill":
                 self._kill(dice, seconds, names, lose_memory=dice.random() < 0.3)
             elif names:
-                fleet = self._fleet
+                fleet = self.fleet
                 do, undo = (fleet.pause, fleet.resume) if how == "pause" else (fleet.cut, fleet.heal)
                 with self._recorded("outage", how, names) as hold:
                     do(*names)
@@ -227,17 +228,17 @@ class Faults:
         """As a service manager would. Only a broker with a damaged disk may have exited by itself."""
         with self._lock:
             free = [name for name in self._nodes if name not in self._taken | self.customers.leavers]
-            dead = [node.name for node in self._fleet.status(*free) if node.state == "dead"] if free else []
+            dead = [node.name for node in self.fleet.status(*free) if node.state == "dead"] if free else []
             findings = [f"{name} exited by itself" for name in dead if name not in self._damaged]
             self._writer.add(Inspection(of="processes", amount=len(free), findings=findings))
             if dead:
                 with self._recorded("outage", "exited", dead):
-                    self._fleet.start(*dead)
+                    self.fleet.start(*dead)
 
     def _kill(
         self,
         dice: Random,
-        seconds: float,
+        seconds: Lasting,
         names: list[str],
         lose_memory: bool = False,
         disk: Disk = "its own",
@@ -246,17 +247,17 @@ class Faults:
             return
         what = f"{'reboot' if lose_memory else 'kill'}, back with {disk} disk"
         with self._recorded("outage", what, names) as hold:
-            self._fleet.kill(*names, lose_memory=lose_memory)
+            self.fleet.kill(*names, lose_memory=lose_memory)
             for name in names:
                 self._change_disk(dice, name, disk)
             hold(seconds)
             for name in dice.sample(names, len(names)):
-                self._fleet.start(name)
+                self.fleet.start(name)
                 time.sleep(dice.uniform(0.0, 1.0) if name in self.brokers and len(names) > 1 else 0.0)
 
     def _change_disk(self, dice: Random, name: str, disk: Disk) -> None:
         data = Path(self._nodes[name].data)
-        backup = self._fleet.folder / "backups" / name
+        backup = self.fleet.folder / "backups" / name
         if disk == "its own":
             if name not in self._damaged and (not backup.exists() or dice.random() < 0.5):
                 shutil.rmtree(backup, ignore_errors=True)
@@ -274,7 +275,7 @@ class Faults:
     def _may_lose_data(self, name: str) -> bool:
         """If so, the broker counts as lacking data until it says that it is `up`."""
         for other in self._refilling - self._taken:
-            with contextlib.suppress(ConvoyError), Client(self._fleet.operator_profile, 1.0) as operator:
+            with contextlib.suppress(ConvoyError), Client(self.fleet.operator_profile, 1.0) as operator:
                 listed = operator.session.ask(GetBrokers(), BrokerList).brokers
                 if other not in self._taken and any(b.name == other and b.state == "up" for b in listed):
                     self._refilling.discard(other)
@@ -285,7 +286,7 @@ class Faults:
 
     def _hit_process(self, dice: Random, seconds: float, effect: Effect, scout: bool) -> None:
         with self._take([self._busy_host(dice)]) as names, contextlib.suppress(psutil.NoSuchProcess):
-            pids = self._fleet.status(*names)[0].pids[1:] if names else []
+            pids = self.fleet.status(*names)[0].pids[1:] if names else []
             found = [
                 process
                 for process in map(psutil.Process, pids)
@@ -322,14 +323,14 @@ class Faults:
                 self._taken.difference_update(names)
 
     @contextlib.contextmanager
-    def _recorded(self, effect: Effect, what: str, names: list[str]) -> Iterator[Callable[[float], None]]:
+    def _recorded(self, effect: Effect, what: str, names: list[str]) -> Iterator[Callable[[Lasting], None]]:
         """Gives the function that waits while the fault is surely in force."""
         began_s = held_s = lifted_s = self._writer.now_s()
 
-        def hold(seconds: float) -> None:
+        def hold(seconds: Lasting) -> None:
             nonlocal held_s, lifted_s
             held_s = self._writer.now_s()
-            self.stopping.wait(seconds)
+            seconds.wait() if isinstance(seconds, threading.Event) else self.stopping.wait(seconds)
             lifted_s = self._writer.now_s()
 
         try:

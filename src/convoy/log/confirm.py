@@ -13,6 +13,8 @@ CONFIRM_S = 1.0
 
 @dataclass(slots=True)
 class _Round:
+    """One question to the peers, and the answers so far."""
+
     done: Callable[[set[str]], None]
     until_s: float
     unproven: dict[str, tuple[Lead, set[str]]]  # with the brokers that have agreed

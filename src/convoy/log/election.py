@@ -10,7 +10,7 @@ from convoy.log.replica import Ballot, Replica
 from convoy.log.replication import HAND_OVER_S, Replication
 from convoy.log.state import LogState
 
-TURN_S = 0.6  # how long each replica leaves to the one before it
+HEAD_START_S = 0.6  # that each member has over the next in standing for election
 FIRST_RETRY_S = 0.2
 BALLOT_S = 1.0
 LONGEST_RETRY_S = 3.0
@@ -45,25 +45,25 @@ class Elections:
             replica.ballot = None
             self._due_s.pop(replica, None)
         elif replica not in self._due_s:
-            self._due_s[replica] = self._turn_at_s(replica)
+            self._due_s[replica] = self._stand_at_s(replica)
 
     def hurry(self, replica: Replica) -> None:
         """Starts the timer afresh, because an election that failed might now succeed."""
         replica.tries = 0
         if replica in self._due_s and (replica.ballot is None or replica.ballot.trial):
-            self._due_s[replica] = min(self._due_s[replica], self._turn_at_s(replica))
+            self._due_s[replica] = min(self._due_s[replica], self._stand_at_s(replica))
 
     def doubt(self, replica: Replica) -> None:
         """Asks the master whether it still is one, since its resignation may have been lost."""
         assert replica.master
         self._state.outbox.send(replica.master, Seek(replica.log))
         replica.master = None
-        self._due_s[replica] = self._turn_at_s(replica) + TURN_S
+        self._due_s[replica] = self._stand_at_s(replica) + HEAD_START_S
 
     def mourn(self, replica: Replica) -> None:
         """Gives up a dead master. A member that noticed sooner was refused, and should ask again."""
         replica.master = None
-        if self._turn(replica):
+        if self._rank(replica):
             self._state.tell_involved(replica, Seek(replica.log))
 
     def poll(self) -> None:
@@ -133,7 +133,7 @@ class Elections:
         if ballot and ballot.trial and (canvass.position > replica.position or peer < state.name):
             replica.ballot = None
         if replica in self._due_s:
-            self._due_s[replica] = max(self._due_s[replica], state.now_s + TURN_S)
+            self._due_s[replica] = max(self._due_s[replica], state.now_s + HEAD_START_S)
 
     def on_vote(self, peer: str, replica: Replica, vote: Vote) -> None:
         ballot = replica.ballot
@@ -228,13 +228,13 @@ class Elections:
         replica.tries += 1
         self._due_s[replica] = self._state.now_s + wait_s * (1 + self._state.random.random() / 2)
 
-    def _turn_at_s(self, replica: Replica) -> float:
-        return max(self._state.now_s, replica.yields_until_s) + TURN_S * self._turn(replica)
+    def _stand_at_s(self, replica: Replica) -> float:
+        return max(self._state.now_s, replica.yields_until_s) + HEAD_START_S * self._rank(replica)
 
-    def _turn(self, replica: Replica) -> int:
+    def _rank(self, replica: Replica) -> int:
         """The preferred member goes first. The rest go by a hash, which spreads a dead master's logs.
 
-        During a change of members, those that stay go before those that come or leave. No two share a turn:
+        During a change of members, those that stay go before those that come or leave. No two share a rank:
         each may need the other's vote, and they would split it again and again.
         """
         state, members = self._state, replica.members

@@ -19,6 +19,8 @@ _PATIENT_TRIES = 3  # by then, a member that held the record would have been ele
 
 @dataclass(slots=True)
 class _Search:
+    """Who has been asked for one missing record, and who lacks it."""
+
     position: Position
     serial: int
     awaited: set[str]

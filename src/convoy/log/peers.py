@@ -48,6 +48,8 @@ class _Gaps:
 
 @dataclass(slots=True)
 class _Peer:
+    """The envelopes exchanged with one peer, and how long it counts as heard."""
+
     boot: int = 0
     received: int = 0
     sent: int = 0

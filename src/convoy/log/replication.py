@@ -126,7 +126,7 @@ class Replication:
             while queue and self._has_room(peer):
                 replica = next(iter(queue))
                 del queue[replica]
-                self._send(replica, peer, in_turn=True)
+                self._send(replica, peer, from_queue=True)
                 yield replica
 
     def _announce(self, replica: Replica, lead: Lead) -> None:
@@ -169,14 +169,14 @@ class Replication:
         for peer in list(replica.lead.progress) if replica.lead else ():
             self._send(replica, peer)
 
-    def _send(self, replica: Replica, peer: str, in_turn: bool = False) -> None:
+    def _send(self, replica: Replica, peer: str, from_queue: bool = False) -> None:
         progress, head = replica.lead and replica.lead.progress.get(peer), replica.head
         if not progress or progress.awaited or peer not in self._state.present(replica):
             return
         if progress.next > head.length:
             if not progress.counts or progress.match < head.length or progress.saved < head.saved:
                 self._post(replica, peer, [])
-        elif not in_turn and (self._queued.get(peer) or not self._has_room(peer)):
+        elif not from_queue and (self._queued.get(peer) or not self._has_room(peer)):
             self._queued.setdefault(peer, {})[replica] = None
         elif (records := self._gather(replica, progress.next)) is not None:
             progress.flight_bytes = sum(len(record.data) for record in records)
