@@ -1,13 +1,12 @@
-"""Keeping masters evenly spread, and every log on the brokers that the directory says there are."""
+"""Keeping masters evenly spread, and each on a broker that its suppliers reach."""
 
-import itertools
 import logging
 from collections.abc import Sequence, Set
 
 from convoy.broker.cluster import Cluster
-from convoy.broker.directory import BrokerLeaving, BrokerRemoved
 from convoy.broker.held import Held
 from convoy.broker.placement import fill, ranked
+from convoy.broker.rehoming import Rehoming
 from convoy.log.model import DIRECTORY
 
 log = logging.getLogger(__name__)
@@ -16,24 +15,18 @@ PERIOD_S = 0.5
 _HAND_OVERS_AT_ONCE = 8
 _COPIES_AT_ONCE = 8  # logs on their way to a new replica
 _STEADY_S = 3.0  # a broker gets no runs sooner after its return, and a run is not passed on sooner
-_UNFIT_S = (
-    10.0  # a broker that hosts have not reached for so long, though they reach others, gives up its runs
-)
+_UNFIT_S = 10.0  # a broker that fewer hosts have reached for so long gives up its runs
 _DEAF_S = 2.0  # a supplier that returns dials every broker within this time
-_LOST_S = 300.0  # then the copies on a broker that is down are made anew on the others
 _LEVELLING_S = 20.0  # after a broker has come or gone, masters are evened out for at least so long
 _AWAY_S = 2.0  # the others have taken over from a broker that was paused for so long
 _LAG_S = 0.012  # from which a broker is short of CPU, and its runs' scouts give way
 _GIVE_UP_S = 60.0
-_AUDIT_S = 60.0
-_LOOKUPS_A_SLICE = 1000
 
 
 class Balancer:
-    """Hands runs to other masters, and moves logs to other members."""
+    """Hands this broker's runs to other masters."""
 
     def __init__(self, cluster: Cluster, held: Held) -> None:
-        self.settled_version = -1  # the list of brokers that every log here was last found to agree with
         self._cluster = cluster
         self._held = held
         self._fit_since_s: dict[str, float] = {}
@@ -41,13 +34,8 @@ class Balancer:
         self._levelling_since_s: float | None = None
         self._losses = 0
         self._unheard_since_s: dict[str, float] = {}  # by supplier
-        self._up_at_s: dict[str, float] = {}  # when each broker was last heard
-        self._lost: set[str] = set()
         self._moves: dict[str, tuple[list[str], str, float]] = {}  # by run: members, new master, deadline
-        self._misplaced: list[str] = []
-        self._audit_s = 0.0
-
-    # Masters
+        self.rehoming = Rehoming(cluster, self._moves)
 
     async def spread(self) -> None:
         """Give a few runs to the brokers that lead the fewest, if this one is unfit or leads clearly more.
@@ -143,7 +131,7 @@ class Balancer:
                 runs.remove(run)
                 log.info("handing over", extra={"run": run, "to": to})
                 return True
-        if shared or not candidates or len(self._moves) >= _COPIES_AT_ONCE or self._misplaced:
+        if shared or not candidates or len(self._moves) >= _COPIES_AT_ONCE or self.rehoming.busy:
             return False
         run = candidates[-1]  # the youngest has the least to copy
         members = self._with(to, logs.members(run))
@@ -168,7 +156,7 @@ class Balancer:
             if given_up or (logs.change_members(run, members) and logs.hand_over(run, to)):
                 del self._moves[run]
                 if given_up:
-                    self._audit_s = 0.0  # it may have been left with a member too many
+                    self.rehoming.audit_soon()  # it may have been left with a member too many
 
     def hand_over_all(self) -> int:
         """Before stopping. Returns how many logs this broker still leads that another could."""
@@ -183,90 +171,3 @@ class Balancer:
             if heir := next((each for each in heirs if cluster.logs.hand_over(name, each)), None):
                 loads[heir] += 1
         return left
-
-    # Members
-
-    async def mend(self) -> None:
-        """Move logs off brokers that are leaving or long down, and give each its full number of replicas."""
-        cluster = self._cluster
-        self._note_lost()
-        version = cluster.directory.brokers_version
-        if not self._misplaced and (self.settled_version != version or cluster.tasks.now_s >= self._audit_s):
-            await self._audit(version)
-        waiting = [name for name in self._misplaced if self._wanted(name) is not None]
-        for name in itertools.islice(filter(self._can_move, waiting), _COPIES_AT_ONCE * 4):
-            cluster.logs.change_members(name, self._wanted(name) or ())
-        self._misplaced = waiting
-        await self._retire()
-
-    def _note_lost(self) -> None:
-        """A broker counts as lost only while the others have a machine for every replica."""
-        cluster, now_s = self._cluster, self._cluster.tasks.now_s
-        machines, before = cluster.machines(), self._up_at_s
-        up = cluster.peers.beats
-        self._up_at_s = {name: now_s if name in up else before.get(name, now_s) for name in machines}
-        lost = {name for name, up_at_s in self._up_at_s.items() if now_s - up_at_s >= _LOST_S}
-        needed = min(cluster.replicas, len(set(machines.values())))
-        left = [machine for name, machine in machines.items() if name not in lost]
-        if len(left) < cluster.replicas or len(set(left)) < needed:
-            lost = set()
-        if lost - self._lost:
-            log.warning("copying the logs of brokers that stay down", extra={"brokers": sorted(lost)})
-            self._audit_s = 0.0
-        self._lost = lost
-
-    async def _audit(self, version: int) -> None:
-        cluster = self._cluster
-        misplaced: list[str] = []
-
-        def look(name: str) -> None:
-            if self._wanted(name) is not None:
-                misplaced.append(name)
-
-        await cluster.tasks.sliced(cluster.logs.names(), _LOOKUPS_A_SLICE, look)
-        # Every replica takes them in the same order, and those of runs under way first.
-        self._misplaced = sorted(
-            misplaced, key=lambda name: (name != DIRECTORY, cluster.logs.ended(name), name)
-        )
-        self._audit_s = cluster.tasks.now_s + _AUDIT_S
-        if not misplaced:
-            self.settled_version = version
-
-    def _wanted(self, name: str) -> list[str] | None:
-        """The members that a log should have, unless it has them and no change is under way."""
-        cluster = self._cluster
-        members = cluster.logs.members(name)
-        machines = {
-            broker: machine for broker, machine in cluster.machines().items() if broker not in self._lost
-        }
-        if not members or name in self._moves:
-            return None
-        count = min(cluster.replicas, len(machines))
-        if len(members) == count and all(member in machines for member in members):
-            return list(members) if cluster.logs.changing(name) else None
-        if set(members) - cluster.directory.brokers.keys() - cluster.directory.removed:
-            return None  # this broker's directory is behind
-        order = ranked(name, machines)
-        staying = fill([], [member for member in order if member in members], machines, count)
-        return fill(staying, order, machines, count)
-
-    def _can_move(self, name: str) -> bool:
-        """A log that waits for a broker must not hold up those behind it."""
-        logs, ready = self._cluster.logs, self._cluster.peers.beats
-        newcomers = set(self._wanted(name) or ()).difference(logs.members(name))
-        return newcomers <= ready.keys() and not logs.waiting_for(name)
-
-    async def _retire(self) -> None:
-        """The directory's master forgets a leaving broker once no log names it."""
-        cluster = self._cluster
-        directory, beats = cluster.directory, cluster.peers.beats
-        if cluster.directory_log.epoch is None:
-            return
-        for name in sorted((cluster.logs.written_off() & directory.brokers.keys()) - directory.leaving):
-            await cluster.directory_log.propose(BrokerLeaving(name))
-        version = directory.brokers_version
-        if all(name in beats and beats[name].settled_version == version for name in directory.machines()):
-            for name in sorted(directory.leaving):
-                if name not in beats or beats[name].settled_version == version:
-                    await cluster.directory_log.propose(BrokerRemoved(name))
-                    log.info("broker removed", extra={"removed": name})

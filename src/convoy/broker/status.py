@@ -136,9 +136,10 @@ class Surveyor:
         if run not in latest.members and not silent and written_off.issuperset(members):
             return outline(self._directory, run, lost=True)
         status = outline(self._directory, run)
-        unready = {name for name in members if name not in self._peers.ready() or name not in latest.answered}
-        suspects = latest.waiting_for.get(run, set()) | (unready & self._directory.brokers.keys())
-        status.waiting_for = sorted(suspects or silent or members)
+        listed = self._directory.brokers.keys() & members
+        absent = listed - (self._peers.willing().keys() & latest.answered)
+        starting = listed - self._peers.ready().keys()  # as a rule, these wait for the absent too
+        status.waiting_for = sorted(absent.union(latest.waiting_for.get(run, ())) or starting or silent or members)
         return status
 
     def _halted(self, run: str) -> RunStatus:
