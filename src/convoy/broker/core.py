@@ -127,7 +127,8 @@ class Broker:
         self._tasks.repeat(0.25, self._record_models)
         self._tasks.repeat(5.0, self._record_terms)  # a host may be cut off from the directory's master
         self._tasks.repeat(PERIOD_S, self._balancer.spread)
-        self._tasks.repeat(PERIOD_S, self._balancer.mend)
+        self._tasks.repeat(PERIOD_S, self._balancer.rehoming.mend)
+        self._tasks.repeat(PERIOD_S, self._balancer.rehoming.retire)
         self._tasks.repeat(_RECEIPTS_S, self._send_receipts)
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(30.0, self.held.sweep)
@@ -184,7 +185,7 @@ class Broker:
         heard = frozenset(host.supplier for host in hosts if host.connected and host.quiet_s < _JUST_NOW_S)
         beat = Beat(
             self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
-            self.held.promised_bytes, self.held.counted_batches, self._balancer.settled_version,
+            self.held.promised_bytes, self.held.counted_batches, self._balancer.rehoming.settled_version,
             self._masters.lag_s, hosts.heard, heard,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):

@@ -33,10 +33,10 @@ STORE_S = 3.0
 ORPHAN_S = 120.0  # well beyond the time that a submission may take from its first log to its commit
 _MOST_FORGOTTEN = 100
 _TABLE_RETRY_S = 0.5
-_LEADS_A_TURN = 64  # a busy broker has few turns a second, and a failover must not take many
-_REPORTS_A_TURN = 200
-_LOOKUPS_A_TURN = 2000
-_DIGEST_BYTES_A_TURN = 128 << 10  # packed
+_LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
+_REPORTS_A_SLICE = 200
+_LOOKUPS_A_SLICE = 2000
+_DIGEST_BYTES_A_SLICE = 128 << 10  # packed
 _decode_job = msgspec.msgpack.Decoder(Job).decode
 
 
@@ -158,7 +158,7 @@ class Held:
 
         while self._new_batches:
             if batch := self._directory.batches.get(self._new_batches[0]):
-                await self._tasks.sliced(self._directory.logs_of(batch), _LOOKUPS_A_TURN // 4, take)
+                await self._tasks.sliced(self._directory.logs_of(batch), _LOOKUPS_A_SLICE // 4, take)
             await self._tasks.pause()
             self._new_batches.popleft()
         self.counted_batches = len(self._directory.batches)
@@ -192,7 +192,7 @@ class Held:
                 unwritten_bytes = slot.size_bytes * unsaved_rows // (slot.steps + 1)
             self._promise(run, unwritten_bytes)
 
-        await self._tasks.sliced(list(self._unwritten_bytes), _REPORTS_A_TURN, measure)
+        await self._tasks.sliced(list(self._unwritten_bytes), _REPORTS_A_SLICE, measure)
         return len(self._logs.names()) - self._logs.holds(DIRECTORY)
 
     def _promise(self, run: str, size_bytes: int) -> None:
@@ -209,12 +209,12 @@ class Held:
         self._due.update(dict.fromkeys(runs))
 
     async def _work(self) -> None:
-        turn = list(itertools.islice(self._due, _LEADS_A_TURN))
-        for run in turn:
+        some = list(itertools.islice(self._due, _LEADS_A_SLICE))
+        for run in some:
             del self._due[run]
         if self._due:
             self._tasks.spawn(self._work())
-        for run in turn:
+        for run in some:
             try:
                 self._advance(run)
             except Unavailable:
@@ -297,7 +297,7 @@ class Held:
 
     async def _turn_to_lead(self) -> None:
         """A table may arrive for hundreds of runs at once, and heartbeats must get through between them."""
-        turns, self._queued_leads = self._queued_leads // _LEADS_A_TURN, self._queued_leads + 1
+        turns, self._queued_leads = self._queued_leads // _LEADS_A_SLICE, self._queued_leads + 1
         for _ in range(1 + turns):
             await self._tasks.pause()
         self._queued_leads -= 1
@@ -342,7 +342,7 @@ class Held:
                 batch = split(run)[0]
                 undecided[batch] = self._undecided_since_s.get(batch, self._tasks.now_s)
 
-        await self._tasks.sliced(self._logs.names(), _LOOKUPS_A_TURN, judge)
+        await self._tasks.sliced(self._logs.names(), _LOOKUPS_A_SLICE, judge)
         self._undecided_since_s = undecided
         for batch, since_s in undecided.items():
             if self._tasks.now_s - since_s > ORPHAN_S:
@@ -375,7 +375,7 @@ class Held:
                 lacking = self._awaiting.get((run, self.epochs.get(run, 0))) or self._logs.waiting_for(run)
                 findings.unsure[run] = (self._logs.members(run), lacking)
 
-        await self._tasks.sliced(runs, _REPORTS_A_TURN, report)
+        await self._tasks.sliced(runs, _REPORTS_A_SLICE, report)
         return findings
 
     def _own_up(self, status: RunStatus) -> None:
@@ -392,7 +392,7 @@ class Held:
             if run in self.led:
                 self._masters.cancel(run, self._tasks.now_s)
 
-        await self._tasks.sliced(runs, _REPORTS_A_TURN // 4, cancel)
+        await self._tasks.sliced(runs, _REPORTS_A_SLICE // 4, cancel)
         await self._progress.until(lambda: not any(run in self.led for run in runs), 1.0)
 
     def read_job(self, question: ReadJob) -> bytes | None:
@@ -437,7 +437,7 @@ class Held:
         if (last_step := self._last_served_step(run)) is None or last_step < end_step - 1:
             return None
         while self._logs.holds(run) and self._logs.last_mark(run, Kind.ROWS) >= end_step - 1:
-            records = self._logs.read(run, Kind.ROWS, step, _DIGEST_BYTES_A_TURN)
+            records = self._logs.read(run, Kind.ROWS, step, _DIGEST_BYTES_A_SLICE)
             for block in (unpack(record.data) for record in records):
                 row_bytes = block.cells * CELL_BYTES
                 if count * row_bytes > MAX_DIGEST_BYTES:

@@ -139,7 +139,9 @@ class Surveyor:
         listed = self._directory.brokers.keys() & members
         absent = listed - (self._peers.willing().keys() & latest.answered)
         starting = listed - self._peers.ready().keys()  # as a rule, these wait for the absent too
-        status.waiting_for = sorted(absent.union(latest.waiting_for.get(run, ())) or starting or silent or members)
+        status.waiting_for = sorted(
+            absent.union(latest.waiting_for.get(run, ())) or starting or silent or members
+        )
         return status
 
     def _halted(self, run: str) -> RunStatus:
