@@ -191,7 +191,7 @@ def test_a_brief_status_lacks_only_the_details_of_several_runs():
 
 
 def test_a_digest_is_of_the_rows_asked_for_and_a_page_stands_in_when_there_is_none(monkeypatch):
-    monkeypatch.setattr("convoy.broker.held._DIGEST_BYTES_A_TURN", 1)
+    monkeypatch.setattr("convoy.broker.held._DIGEST_BYTES_A_SLICE", 1)
     cluster = Cluster(brokers=4)
     [run] = cluster.submit([ring(60)])
     cluster.finish([run])
