@@ -23,3 +23,20 @@ the circle: marks had pointed at copies and at scouts only for the convenience o
 
 We expected `validate()` to turn up old faults. It found none in the 200 seeds. What the table turned up, by having no empty cell,
 was that an audit and a move need different answers to the same difference.
+
+## Did it cost speed?
+
+The release before it, `572dd92`, and the result, `e4240fc`, ran alternately, three times each, on a 32-core AMD EPYC virtual machine
+that ran nothing else. Each had its own virtual environment. The load was a shortened night with scouts, on a seed not used before:
+`python -m bench night --runs 100 --steps 3000 --seed 914277` (`python bench/night.py` at `572dd92`). Every result equalled the reference.
+
+| Median and range | `572dd92` | `e4240fc` |
+| --- | --- | --- |
+| The batch | 23.6 s (23.4 to 29.6) | 25.7 s (23.5 to 26.9) |
+| Brokers' CPU, where the master runs | 56 s (52 to 70) | 56 s (53 to 64) |
+| Host agents' CPU | 72 s (68 to 94) | 80 s (77 to 92) |
+| Workers' and scouts' CPU | 274 s (270 to 308) | 289 s (289 to 300) |
+
+The master costs what it did, and the batch's median lies inside the earlier range. That range is wide because other tenants of the physical
+machine slowed the first pair. In the other two pairs the hosts took 7 to 8% more CPU. `e4240fc` also gives each instance
+[its own files](own-files.md), which a run of 3,000 steps pays for at its start; we did not separate the two changes.
