@@ -4,7 +4,7 @@
 
 Each vehicle of the example `demo` gets three checks and four figures. `--streamed` leaves out the
 connections that close its loops, so that a full night's rows are saved in minutes. They then lie in larger
-records than a real night's, which flatters only the last report, for which all notes are deleted.
+records than a real night's, which flatters the reports that read rows: with changed checks, and no notes.
 Beside each command's seconds stands the longest that a broker took to answer a small request meanwhile.
 Some runs' verdicts are compared with their rows.
 """

@@ -6,15 +6,21 @@ hosts on 8 cores of a busy machine: 21 signals in the first run, and 3.4 GB on e
 
 | Option | A full night | |
 | --- | --- | --- |
-| Read every row when asked, in a child of each broker | 21.8 s | It is the path for runs without notes, so it is measured. |
-| Judge while rows are saved, and keep the results | 0.5 s | A changed limit would cost the 21.8 s again. |
-| Also keep each signal's extremes and sums for every 4,096 rows | 0.5 s, and 1.2 s with changed checks | Chosen. |
+| Read every row when asked, in a child of each broker | 22 and 19 s | It is the path for runs without notes, so it is measured. |
+| Judge while rows are saved, and keep the results | Not run alone | A changed limit would cost those 20 s again. |
+| Also keep each signal's extremes and sums for every 4,096 rows | 0.7 s as the last run ends, and 1.2 and 1.6 s with changed checks | Chosen. |
 | Judge in the master, and save the verdict in the log | Not built | It puts numpy on the steps' path, must survive takeovers, and an ended log takes no new verdict. |
 | Let the child read the SQLite file | Not built | It would need the log's knowledge of what is saved, repaired and confirmed, a second time. |
 
 Reading on demand was ruled out on paper first: at 0.5 kB a step on three disks, a real night has 12 GB to checksum and
-decompress. The measurement agrees, and is the kind case, since a real night saves a few dozen rows a record and this one
-thousands.
+decompress. The measurement agrees, and is the kind case, since a real night saves a few dozen to a few hundred rows a
+record, and this one up to thousands.
+
+My first benchmark timed the report after `submit --wait`, and got 0.5 s. But that wait asks for the verdicts itself, so it would have
+hidden any backlog. It now waits on status alone.
+
+A page of 256 kB looked like a bound on the broker's turn. It takes 1 ms with 27 rows of 29 values a record, but 15 ms with 8 rows of
+2 values, as a slow run saves them: a record costs 8 µs however small. So pages are also held to about 128 records.
 
 ## One fold for everything
 

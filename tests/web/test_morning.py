@@ -141,6 +141,16 @@ def test_a_waiting_run_with_a_long_name_fits_and_its_cancellation_is_told(page, 
     )
 
 
+def test_a_run_that_ended_early_says_why(page, nights):
+    batch = nights.submit("short", more='stops.enough = { signal = "east.x", max = 0.5 }')
+    (run,) = nights.night.client.wait(batch)
+    page.go(f"batch/{batch}")
+    expect(page.locator("a.run-row")).to_contain_text("passed")
+    expect(page.locator("a.run-row .remark")).to_have_text(run.stopped_by)
+    page.go(f"run/{run.id}")
+    expect(page.locator(".notice.finished")).to_contain_text("enough")
+
+
 def test_a_bookmark_outlives_signing_in(browser, nights):
     with dashboard(nights.night.fleet.profile) as link, browser.new_context() as context:
         first = context.new_page()

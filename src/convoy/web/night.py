@@ -39,6 +39,7 @@ class Row(Struct, omit_defaults=True):
     error: str | None = None
     recoveries: int = 0
     moves: int = 0
+    stopped_by: str | None = None
     cancelled_by: str | None = None
     cancelled_at: float | None = None
 
@@ -133,6 +134,7 @@ def _row(run: RunStatus, gain: float | None, left_s: float | None, now: float) -
         error=run.error,
         recoveries=len(run.recoveries),
         moves=len(run.moves),
+        stopped_by=run.stopped_by,
         cancelled_by=run.cancelled_by,
         cancelled_at=run.cancelled_at,
     )

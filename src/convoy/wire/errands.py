@@ -25,7 +25,10 @@ from convoy.wire import requests as rq
 R = TypeVar("R", bound=rq.Reply)
 
 LENGTH = struct.Struct("<Q")
-PAGE_BYTES = 256 << 10  # of rows; the broker reads and sends one page in one turn
+# The broker reads and sends a page of rows in one turn, and a slow run's records are small but many.
+_PAGE_BYTES = 256 << 10
+_PAGE_RECORDS = 128
+_FIRST_PAGE_BYTES = 16 << 10
 
 Reading = (
     rq.GetBatches | rq.GetBrokers | rq.GetHosts | rq.GetJob | rq.GetModels | rq.GetRows | rq.GetRunIds
@@ -106,13 +109,17 @@ class Session:
     def __init__(self, line: _Line, errand: int) -> None:
         self._line = line
         self._errand = errand
+        self._page_bytes = _FIRST_PAGE_BYTES
 
     def ask(self, request: Any, expected: type[R], doubtful: object = None) -> R:
         if isinstance(request, rq.GetRows):
-            request = msgspec.structs.replace(request, limit_bytes=min(request.limit_bytes, PAGE_BYTES))
+            request = msgspec.structs.replace(request, limit_bytes=self._page_bytes)
         reply = self._line.ask(self._errand, request)
         if isinstance(reply, rq.Failure):
             raise (Refused if reply.refused else Unavailable)(reply.text)
+        if isinstance(reply, rq.Rows) and reply.blocks:
+            record_bytes = sum(map(len, reply.blocks)) // len(reply.blocks)
+            self._page_bytes = min(record_bytes * _PAGE_RECORDS, _PAGE_BYTES)
         assert isinstance(reply, expected)
         return reply
 
