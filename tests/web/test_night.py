@@ -1,8 +1,10 @@
 """Gathering a large batch from a broker, a page at a time."""
 
 import threading
+from functools import partial
 from types import SimpleNamespace
 
+from convoy.client.forecast import rivals
 from convoy.web import night
 from convoy.web.night import PAGE_RUNS, Nights
 from convoy.wire.requests import RunIds, Statuses
@@ -43,8 +45,9 @@ def test_pages_are_small_and_an_ended_run_is_asked_for_once(monkeypatch):
 def test_only_a_run_that_waits_for_cpu_costs_a_look_at_its_batch():
     runs = [run(0, "running"), run(1, "running", uncrowded_steps_per_s=9.0), run(2, "running")]
     broker, nights = Broker(runs), Nights()
-    assert (nights.rivals(broker, runs[0]), broker.pages) == ([], [])
-    assert [each.id for each in nights.rivals(broker, runs[1])] == ["b-0", "b-2"]
+    statuses = partial(nights.statuses, broker)
+    assert (rivals(runs[0], statuses), broker.pages) == ([], [])
+    assert [each.id for each in rivals(runs[1], statuses)] == ["b-0", "b-2"]
 
 
 def test_slow_pages_do_not_wait_for_each_other():

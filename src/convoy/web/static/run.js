@@ -165,7 +165,6 @@ function notices({ status, report }) {
     `Waiting for ${status.waiting_for.join(", ")}. Its saved steps are kept, and it goes on by itself.`;
   return [
     status.error && h("p.notice.failed", status.error),
-    status.stopped_by && h("p.notice.finished", `Finished early: ${status.stopped_by}`),
     status.stopped_by && h("p.notice.finished", `Finished early. ${status.stopped_by}.`),
     cancelled && h("p.notice.cancelled", cancelled),
     status.state === "finished" && report?.reason && h("p.notice.failed", report.reason),
