@@ -346,6 +346,29 @@ def a_scout_disagrees(record, _):
     finished(record).loops = [Loop(scouts_off="a scout once disagreed with its real unit")]
 
 
+def a_finished_run_withholds_rows(record, _):
+    finished(record).recoveries += [Rebuild("east", 100, 200), Rebuild("east", 0, 300)]
+    finished(record).confirmed_step = 300
+
+
+def rows_are_withheld_without_a_snapshot(record, _):
+    run = next(run for _, run in running_statuses(record) if run.saved_step > 0)
+    run.confirmed_step = run.saved_step - 1
+
+
+def a_restored_unit_is_never_replayed(record, _):
+    finished(record).recoveries.append(Rebuild("east", 100, 200))
+    finished(record).moves.append(Rebuild("west", 0, 900))
+
+
+def nobody_submitted_a_run(record, _):
+    finished(record).submitted_by = None
+
+
+def nobody_cancelled_a_run(record, _):
+    finished(record).state = "cancelled"
+
+
 def a_deleted_batch_comes_back(record, _):
     afterwards(record, Delete, target=finished(record).batch)
 
@@ -422,6 +445,11 @@ def a_host_listens(record, _):
         (a_manifest_names_another_build, "results say what they are"),
         (scouts_run_against_the_customers_will, "scouts keep in bounds"),
         (a_scout_disagrees, "scouts keep in bounds"),
+        (a_finished_run_withholds_rows, "snapshots are confirmed"),
+        (rows_are_withheld_without_a_snapshot, "snapshots are confirmed"),
+        (a_restored_unit_is_never_replayed, "snapshots are confirmed"),
+        (nobody_submitted_a_run, "changes name their makers"),
+        (nobody_cancelled_a_run, "changes name their makers"),
         (a_deleted_batch_comes_back, "deletions hold"),
         (a_batch_goes_although_its_deletion_was_refused, "acknowledgements hold"),
         (a_late_copy_is_granted, "refusals hold"),

@@ -39,9 +39,10 @@ class End(Event, kw_only=True):
     at_s: float
 
 
-class UnitOnHost(Struct):
+class UnitOnHost(Struct, omit_defaults=True):
     model: str
     host: str | None
+    step_cost_s: float | None = None
 
 
 class Rebuild(Struct):
@@ -73,6 +74,9 @@ class Run(Struct, omit_defaults=True):
     moves: list[Rebuild] = []
     loops: list[Loop] = []
     confirmed_step: int | None = None
+    stopped_by: str | None = None
+    submitted_by: str | None = None
+    cancelled_by: str | None = None
 
     @property
     def served_step(self) -> int | None:

@@ -36,7 +36,9 @@ def _tenancies(record: Record) -> Iterator[tuple[str, float, float]]:
         first, run = started[0]
         since_s = submits[run.name].asked_s - SETTLE_S
         for name, unit in run.units.items():
-            *_, (last, _) = itertools.takewhile(lambda s: s[1].units.get(name) == unit, started)  # noqa: B023
+            trail = ((call, name in each.units and each.units[name].host) for call, each in started)
+            _, stay = next(itertools.groupby(trail, lambda sighting: sighting[1]))
+            *_, (last, _) = stay
             ends_s = [f.began_s for f in faults if unit.host in f.nodes and f.ended_s > since_s]
             to_s = min(last.asked_s, *ends_s, *(cancelled_s.get(each, math.inf) for each in (id, run.batch)))
             if unit.host and first.answered_s < to_s:

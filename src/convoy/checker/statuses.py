@@ -49,6 +49,37 @@ def _flaws(run: Run, scenario: dict[str, Any], setup: Setup) -> Iterator[str]:
             yield f"with {rebuild}"
 
 
+def snapshots_are_confirmed(record: Record) -> Iterator[str]:
+    """Rows are withheld only after a restore, and a run finishes only after a replay from step 0."""
+    for id, seen in record.sightings().items():
+        for call, run in seen:
+            if flaw := next(_confirmation_flaws(run), None):
+                yield f"{id}: {run.state} at step {run.saved_step}, {flaw}, from {told(call)}"
+                break
+
+
+def _confirmation_flaws(run: Run) -> Iterator[str]:
+    rebuilds = [*run.recoveries, *run.moves]
+    restored = [each for each in rebuilds if each.from_step]
+    if (step := run.confirmed_step) is not None:
+        if run.state == "finished" or run.saved_step is None or step >= run.saved_step:
+            yield f"with step {step} as the last that is confirmed"
+        if not any(each.from_step <= step for each in restored):
+            yield f"withholding the rows after step {step}, though no snapshot was restored by then"
+    if run.state == "finished" and not run.stopped_by:  # a stop may come long before a replay catches up
+        replayed = {each.unit for each in rebuilds if not each.from_step}
+        if unconfirmed := {each.unit for each in restored} - replayed:
+            yield f"though {sorted(unconfirmed)} came from a snapshot, and were never replayed from step 0"
+
+
+def changes_name_their_makers(record: Record) -> Iterator[str]:
+    for run in record.final_runs():
+        if not run.submitted_by:
+            yield f"{run.id} does not say who submitted it"
+        if (run.state == "cancelled") != bool(run.cancelled_by):
+            yield f"{run.id} is {run.state}, and is shown as cancelled by {run.cancelled_by}"
+
+
 def scouts_keep_in_bounds(record: Record) -> Iterator[str]:
     """The models repeat themselves, or no row could be checked. So a scout that disagrees is a bug."""
     without = {name for submit in record.all(Submit) if not submit.scouts for name in submit.scenarios}

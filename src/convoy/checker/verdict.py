@@ -51,6 +51,8 @@ def judge(record: Record, expected: dict[Path, lockstep.Columns] | None = None) 
         "refusals hold": history.refusals_hold(record),
         "runs finish": history.runs_finish(record),
         "results say what they are": bits.results_say_what_they_are(record),
+        "snapshots are confirmed": statuses.snapshots_are_confirmed(record),
+        "changes name their makers": statuses.changes_name_their_makers(record),
         "scouts keep in bounds": statuses.scouts_keep_in_bounds(record),
     }
     alone = any(status.alone for status in record.all(Status))
@@ -110,6 +112,7 @@ def _seen(record: Record) -> dict[str, int]:
         "rows": sum(fetch.count for fetch in record.all(Rows)),
         "recoveries": len(recoveries),
         "recoveries from snapshots": sum(recovery.from_step > 0 for recovery in recoveries),
+        "statuses with rows withheld": sum(run.confirmed_step is not None for run in shown),
         "moves": sum(len(run.moves) for run in runs),
         **{
             label: sum(look.amount for look in record.all(Inspection) if look.of == of)

@@ -27,6 +27,8 @@ Disk = Literal["its own", "an empty", "an old", "a damaged"]
 Lasting = float | threading.Event  # for so many seconds, or until it is set
 _DISKS: list[Disk] = ["an empty", "an old", "a damaged"]
 _ROUND_TRIPS_MS = [0, 8, 70, 150]
+_AMBUSH_S = 15.0
+_DEAD_S = 5.0  # a host that is silent for so long has lost its units
 _GUEST_S = 5.0  # an added broker is given runs once it has been up for 3 s
 
 
@@ -145,6 +147,27 @@ class Faults:
 
     def host(self, dice: Random, seconds: float) -> None:
         self.outage(dice, seconds, [self._busy_host(dice)])
+
+    def costly_host(self, dice: Random, seconds: float) -> None:
+        """The host of the unit that is dearest to replay, for long enough that a snapshot is restored."""
+        costs: dict[str, float] = {}
+        for run in self.customers.running():
+            for unit in run.units.values():
+                if unit.host and unit.step_cost_s and run.saved_step and run.saved_step < run.steps:
+                    costs[unit.host] = max(costs.get(unit.host, 0.0), unit.step_cost_s * run.saved_step)
+        if costs:
+            self.outage(dice, seconds + _DEAD_S, [max(costs, key=costs.__getitem__)])
+
+    def during_audit(self, dice: Random, seconds: float) -> None:
+        """The master or a restored unit's host, as soon as a run has rows that are not confirmed."""
+        deadline_s = time.monotonic() + _AMBUSH_S
+        while time.monotonic() < deadline_s and not self.stopping.wait(0.1):
+            if runs := [run for run in self.customers.running() if run.confirmed_step is not None]:
+                run = dice.choice(runs)
+                hosts = [run.units[each.unit].host for each in run.recoveries if each.from_step]
+                victim = dice.choice([run.master, *hosts[-1:]])
+                self.outage(dice, seconds, [victim] if victim and victim in self._nodes else [])
+                return
 
     def host_disk(self, dice: Random, seconds: float) -> None:
         self.swap_disk(dice, seconds, self._busy_host(dice), dice.choice(_DISKS))
@@ -356,6 +379,8 @@ KINDS: dict[Callable[[Faults, Random, float], None], int] = {  # and how often e
     Faults.successor: 2,
     Faults.power_cut: 1,
     Faults.host: 4,
+    Faults.costly_host: 5,
+    Faults.during_audit: 3,
     Faults.host_disk: 2,
     Faults.master_and_host: 2,
     Faults.supplier: 3,
