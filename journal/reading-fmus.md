@@ -40,8 +40,8 @@ periodic ones are refused and triggered ones cannot be wired. That left discrete
 
 Our first plan was to refuse every step that is no multiple of `fixedInternalStepSize`. But a controller that ticks every
 0.1 s in a run of 0.01 s is ordinary, and holding its outputs is right. What goes wrong is a model that takes a whole step for
-each call, and `lastSuccessfulTime` shows that. So fractions run and are watched, and only steps that fit neither way are
-refused.
+each call, and `lastSuccessfulTime` shows that. So the reported time is watched, for multiples too, and only steps that fit
+neither way are refused.
 
 A declared start time is a suggestion, and a scenario's meaning fixes time 0. Obeying it unasked would change runs that are
 right today, so it is mentioned.

@@ -79,10 +79,17 @@ def test_a_step_must_fit_a_fixed_internal_step(lab):
     assert "only every 0.004 s" in notes(lab.plan({"a": "m"}, step=0.001))[0]
 
 
-def test_a_model_that_takes_a_whole_internal_step_for_each_shorter_one_fails(lab):
-    clock(lab, "s", flags='fixedInternalStepSize="0.5"', step="*reached = V[2] += 0.5")
-    with pytest.raises(ModelError, match=r"step 2: it reached the time 1, and was asked for 0.2"):
+@pytest.mark.parametrize(("own_s", "step"), [(0.5, 2), (0.02, 2), (0.05, 4)])
+def test_a_model_that_takes_one_internal_step_a_call_whatever_its_length_fails(lab, own_s, step):
+    clock(lab, "s", flags=f'fixedInternalStepSize="{own_s}"', step=f"*reached = V[2] += {own_s}")
+    with pytest.raises(ModelError, match=f"step {step}: it reached the time {step * own_s:g}, and was asked"):
         lab.run({"a": "m"})
+
+
+def test_a_step_that_a_model_was_not_exported_for_is_mentioned(lab):
+    clock(lab, "s", 2, experiment='<DefaultExperiment stepSize="0.004"/>')
+    assert "a was exported for steps of 0.004 s" in notes(lab.plan({"a": "m"}, step=0.01))[0]
+    assert not lab.plan({"a": "m"}, step=0.1).stated.remarks
 
 
 def test_a_suggested_start_time_is_mentioned(lab):

@@ -4,6 +4,8 @@ import pytest
 from support.fleets import Night
 from support.tiny import Lab, U, Y, var
 
+from convoy.checker.record import Record
+from convoy.checker.verdict import judge
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
 
@@ -27,6 +29,7 @@ def lab(tmp_path_factory):
     lab.model("inverter", [U, Y], 2, get="if (!V[1]) abort(); V[2] = 1000 / V[1]", step="usleep(2000)")
     lab.model("divides", [U, Y], get="if (!V[1]) return ERROR; V[2] = 1000 / V[1]")
     lab.model("unread", [U, Y], set="V[9] = 1", get="if (!V[9]) return ERROR; V[2] = 400 - V[1]")
+    lab.model("counts", [Y], step="V[2]++")
     lab.model("cycle", sized, step="V[10] = V[11] = t; m->ends = t + h > 2 - 1e-9")
     (lab.folder / "models" / "t").mkdir()
     (lab.folder / "models" / "s" / "inverter.fmu").rename(lab.folder / "models" / "t" / "inverter.fmu")
@@ -80,3 +83,14 @@ def test_a_model_ends_its_run_only_at_the_stop_or_with_leave(lab, night, stop, m
     assert (run.state, run.saved_step) == (state, 200 if state == "finished" else 199)
     if state == "finished":
         night.assert_matches_reference([run])
+
+
+def test_the_checker_accepts_only_the_right_last_row(lab, night, tmp_path):
+    path = lab.scenario({"a": "counts"}, stop=100, more='[stops.full]\nsignal = "a.y"\nmax = 500')
+    options = "--dir", tmp_path / "record", "--models", lab.folder / "models", "--seconds", 2, "--seed", 2
+    night.convoy("fleet", "record", path, *options)
+    (kept,) = (tmp_path / "record" / "scenarios").iterdir()
+    for limit in (500, 499, 501):
+        kept.write_text(path.read_text().replace("500", str(limit)))
+        broken = [each for found in judge(Record.read(tmp_path / "record")).broken.values() for each in found]
+        assert bool(broken) == (limit != 500), broken

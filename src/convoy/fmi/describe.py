@@ -63,11 +63,13 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
     changing = [source.name for source in public if source.causality == "input" and not source.is_continuous]
     tunable = [variable.name for variable in roles["parameter"] if variable.tunable]
     unit_s = _time_unit_s(description)
+    default_step_s = max(description.time("DefaultExperiment", "stepSize"), 0.0) * unit_s
+    varies_steps = description.can("canHandleVariableCommunicationStepSize")
     timing = Timing(
         start_s=description.time("DefaultExperiment", "startTime") * unit_s,
         internal_step_s=max(description.time("CoSimulation", "fixedInternalStepSize"), 0.0) * unit_s,
+        suggested_step_s=0.0 if varies_steps else default_step_s,
     )
-    default_step_s = max(description.time("DefaultExperiment", "stepSize"), 0.0) * unit_s
     uses_events = has_clocks and description.can("hasEventMode")
     in_python = is_python_model(folder / "resources")  # the tool that PythonFMU declares is the interpreter
     return Model(
@@ -86,7 +88,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
         default_step_s=max(default_step_s, timing.internal_step_s) or 0.01,
         timing=timing,
         time_unit_s=unit_s,
-        varies_steps=description.can("canHandleVariableCommunicationStepSize"),
+        varies_steps=varies_steps,
         can_serialize=description.can("canGetAndSetFMUState") and description.can("canSerializeFMUState"),
         needs_tool=description.can("needsExecutionTool") and not in_python,
         uses_events=uses_events,

@@ -67,6 +67,7 @@ class Timing(Struct, frozen=True, omit_defaults=True):
 
     start_s: float = 0.0  # of its default experiment
     internal_step_s: float = 0.0  # 0 unless it is fixed
+    suggested_step_s: float = 0.0  # of its default experiment, if it can take only equal steps
 
 
 class Interface(Struct, frozen=True, omit_defaults=True):

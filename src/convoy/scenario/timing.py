@@ -24,6 +24,10 @@ def remarks(step_s: float, name: str, model: Interface, start_s: float) -> Seque
     own_s, suggested_s = model.timing.internal_step_s, model.timing.start_s
     if own_s and not _is_multiple(step_s, own_s):
         said.append(f"{name} advances only every {own_s:.12g} s, its fixed internal step")
+    elif not own_s and (equal_s := model.timing.suggested_step_s) and not _is_multiple(step_s, equal_s):
+        said.append(
+            f"{name} was exported for steps of {equal_s:.12g} s, and the run's is no multiple of that"
+        )
     if suggested_s and not start_s:
         said.append(
             f"{name} starts at time 0, though its model suggests {suggested_s:.12g} s; "

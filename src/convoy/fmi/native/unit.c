@@ -200,6 +200,11 @@ static bool step2(Loop *loop, Unit *unit, double time) {
     return unit_check(loop, unit, status, "DoStep");
 }
 
+/* As a model does that takes one fixed step a call, however long the call's is. Some report no time but 0. */
+static bool has_drifted(const Unit *unit, double reached, double to) {
+    return unit->internal_step && reached && fabs(reached - to) > 1.001 * (unit->internal_step + unit->step);
+}
+
 /* A length that reaches `to` however the model's sum is rounded. */
 static double length_to(double from, double to) {
     double length = to - from;
@@ -223,8 +228,8 @@ static bool step3(Loop *loop, Unit *unit, double time) {
         if (ends && status <= DISCARD)
             return asked_to_end(loop, unit, status != DISCARD && has_reached(unit, reached, end));
         if (!unit_check(loop, unit, status, "DoStep")) return false;
-        if (unit->internal_step > unit->step + slack && reached > to + unit->internal_step + slack)
-            return unit_fail(loop, unit, "ahead", "it reached the time %g, and was asked for %g", reached, to);
+        if (!early && has_drifted(unit, reached, to))
+            return unit_fail(loop, unit, "drifted", "it reached the time %g, and was asked for %g", reached, to);
         from = early ? reached : to;
         if (unit->uses_events && (event || next <= from + slack) &&
             !(unit_call(loop, unit, "EnterEventMode") && unit_settle_events(loop, unit, has_reached(unit, from, end))))

@@ -12,7 +12,7 @@ _DEEDS = {
     "terminate": "asked to end the simulation, which only a unit with may_end = true may,",
     "nan": "gave a NaN",
     "too_long": "gave a text or binary value longer than its owner allows",
-    "ahead": "ran ahead of the time, as the step is shorter than its own,",
+    "drifted": "lost track of the time, so it needs the run's step to be its own fixed one,",
     "load": "could not be loaded or instantiated",
     "path": "was given a text that could name a file, which its owner does not allow",
     "crashed": "crashed, and did so again when rebuilt,",
