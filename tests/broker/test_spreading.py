@@ -63,3 +63,25 @@ def test_a_broker_gets_no_runs_until_every_host_has_dialled_it_again():
     cluster.until(lambda: cluster.masters()["b2"] >= 5, 5)
     cluster.run(5)
     assert not any(status.recoveries for status in cluster.status(runs))
+
+
+@pytest.mark.parametrize("another_dies", [False, True])
+def test_a_returning_broker_is_not_swamped_while_elections_are_slow(another_dies):
+    """Runs that are between two masters show in nobody's count, and must not make every broker a giver."""
+    cluster = Cluster(brokers=8)
+    cluster.submit([ring(10_000)] * 96)
+    cluster.run(4)
+    cluster["b1"].kill()
+    cluster.run(8)
+    cluster["b1"].boot()
+    cluster.until(lambda: cluster["b1"].broker.state == "up")
+    cluster.run(2)
+    cluster["b1"].disk.sync_s = 0.25
+    if another_dies:
+        cluster["b2"].kill()
+    counts = []
+    for _ in range(60):
+        cluster.run(0.25)
+        counts.append(cluster.masters()["b1"])
+    share = 96 / len(cluster.live())
+    assert share / 2 < counts[-1] and max(counts) < 1.5 * share, counts

@@ -1,6 +1,7 @@
 """Keeping masters evenly spread, and each on a broker that its suppliers reach."""
 
 import logging
+from collections import deque
 from collections.abc import Sequence, Set
 
 from convoy.broker.cluster import Cluster
@@ -17,6 +18,7 @@ _COPIES_AT_ONCE = 8  # logs on their way to a new replica
 _STEADY_S = 3.0  # a broker gets no runs sooner after its return, and a run is not passed on sooner
 _UNFIT_S = 10.0  # a broker that fewer hosts have reached for so long gives up its runs
 _DEAF_S = 2.0  # a supplier that returns dials every broker within this time
+_TRANSIT_S = 5.0  # the longest that a run should be between two masters
 _LEVELLING_S = 20.0  # after a broker has come or gone, masters are evened out for at least so long
 _AWAY_S = 2.0  # the others have taken over from a broker that was paused for so long
 _LAG_S = 0.012  # from which a broker is short of CPU, and its runs' scouts give way
@@ -33,6 +35,8 @@ class Balancer:
         self._last_fit_s = self._last_prompt_s = self._spread_s = cluster.tasks.now_s
         self._levelling_since_s: float | None = None
         self._losses = 0
+        self._lost_peer_s = float("-inf")
+        self._totals: deque[int] = deque(maxlen=round(_TRANSIT_S / PERIOD_S))  # of the runs that are led
         self._unheard_since_s: dict[str, float] = {}  # by supplier
         self._moves: dict[str, tuple[list[str], str, float]] = {}  # by run: members, new master, deadline
         self.rehoming = Rehoming(cluster, self._moves)
@@ -55,12 +59,15 @@ class Balancer:
         if cluster.name in fit:
             self._last_fit_s = now_s
         unfit = now_s - self._last_fit_s >= _UNFIT_S
-        if not (unfit or cluster.name in loads):
+        self._totals.append(sum(loads.values()))
+        # A dead broker's runs go first: hand-overs would queue with them at their new masters.
+        if not unfit and (cluster.name not in loads or now_s - self._lost_peer_s < _TRANSIT_S):
             return
         loads[cluster.name] = len(self._held.led)
         for _, to, _ in self._moves.values():
             self._count(loads, to)
-        mean = sum(loads.values()) / len(loads)
+        # A run between two masters is in nobody's count. With too low a mean, all would give to one taker.
+        mean = max(*self._totals, sum(loads.values())) / len(loads)
         margin = 2 + mean // 10
         even = loads[cluster.name] <= mean or loads[cluster.name] - min(loads.values()) < margin
         if even and self._levelling_since_s is not None and now_s - self._levelling_since_s >= _LEVELLING_S:
@@ -108,6 +115,8 @@ class Balancer:
         was_away = now_s - self._spread_s > _AWAY_S
         if was_away or fit != self._fit_since_s.keys() or cluster.peers.losses != self._losses:
             self._levelling_since_s = now_s
+        if cluster.peers.losses != self._losses:
+            self._lost_peer_s = now_s
         self._spread_s, self._losses = now_s, cluster.peers.losses
         if cluster.masters.lag_s < _LAG_S:
             self._last_prompt_s = now_s

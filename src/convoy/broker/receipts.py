@@ -42,6 +42,7 @@ class ReceiptBook:
         self._runs: defaultdict[str, dict[str, Position]] = defaultdict(dict)  # by supplier, the newest last
         self._signed: dict[str, Receipt] = {}  # by supplier, while it is up to date
         self._sent: dict[str, Receipt] = {}  # by host
+        self._believed: set[bytes] = set()  # just now; a supplier's hosts all show the same
 
     def note_run(self, run: str, suppliers: Iterable[str]) -> None:
         self._drop_overridden()
@@ -67,6 +68,7 @@ class ReceiptBook:
     def send(self) -> None:
         """To each host that has not had its supplier's newest receipt."""
         sent, self._sent = self._sent, {}
+        self._believed.clear()
         for host, supplier in self._hosts.items():
             if supplier not in self._signed and (positions := self._directory | self._runs[supplier]):
                 saved = msgspec.msgpack.encode(Saved(self._overrides, positions))
@@ -79,11 +81,12 @@ class ReceiptBook:
     def check(self, host: str, shown: Receipts) -> None:
         """A signature is checked only where a receipt has news, since every host shows many at once."""
         self._sent.pop(host, None)
-        for receipt in shown.kept:
+        for receipt in (each for each in shown.kept if each.saved not in self._believed):
             with suppress(msgspec.DecodeError):
                 saved = msgspec.msgpack.decode(receipt.saved, type=Saved)
                 news = {log: at for log, at in saved.positions.items() if self._logs.lacks(log, at)}
                 if news and saved.overrides >= self._logs.overrides and self._notary.is_genuine(receipt):
+                    self._believed.add(receipt.saved)
                     for log, position in news.items():
                         self._logs.was_saved(log, position, saved.overrides)
 
