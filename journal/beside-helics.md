@@ -34,3 +34,15 @@ so load may account for part of the chain's ratio.
 The median worker held 4 to 8 MB (PSS), a host agent 26 to 27 MB, and a broker 40 to 52 MB. Workers and agents stayed
 level during a run. Brokers did not quite: the median went from 44 to 50 MB between the halves of the
 500,000-step ring. These runs are too short to tell a bounded cache filling up from growth.
+
+## What was read of other tools
+
+[The comparison](../docs/comparison.md) rests on these. Only HELICS was timed, and libcosim and OMSimulator were run only to
+[compare results](figures/public-fmus.md#ssp-systems-against-other-tools).
+
+| Tool | Version | Read |
+| --- | --- | --- |
+| [HELICS](https://github.com/GMLC-TDC/HELICS) | `5dde0bad4`, August 2026 | `README.md`, `docs/ROADMAP.md`, and the user guide's pages on timing, core types, broker hierarchies, iteration, dynamic federations and encrypted communication; the README of [HELICS-FMI](https://github.com/GMLC-TDC/HELICS-FMI) |
+| [libcosim](https://github.com/open-simulation-platform/libcosim) | `52cc8251`, August 2025 | `README.md`, `CHANGELOG.md`, `include/cosim/`, `src/cosim/fmi/importer.cpp`, `src/cosim/algorithm/fixed_step_algorithm.cpp`, `src/cosim/proxy/`; the README and `boot.thrift` of [proxy-fmu](https://github.com/open-simulation-platform/proxy-fmu) |
+| [OMSimulator](https://github.com/OpenModelica/OMSimulator) | `2940ef11`, August 2026 | `README.md`, `BUILD.md`, the user guide's introduction and SSP page, `include/OMSimulator/Types.h` |
+| [Maestro](https://github.com/INTO-CPS-Association/maestro) | `64ca0ce5`, March 2025 | `docs/index.rst`, `docs/user/overview.rst`, `docs/user/file_formats.rst`, `interpreter/` |

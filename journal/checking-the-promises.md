@@ -245,7 +245,7 @@ times at 1575118 and never at 8c1959a. Two records of one commit can differ twof
 
 ### Counts
 
-Before 8c1959a, whose figures are in [docs/chaos.md](../docs/chaos.md#results). On one machine, with up to 40 open
+Before 8c1959a, whose figures are in [figures/promises.md](figures/promises.md). On one machine, with up to 40 open
 runs, 25 records from f5616a0 to 1575118 had a verdict, and only 97001 broke a rule. Records that were stopped
 for a newer commit are not counted. On separate machines:
 

@@ -168,7 +168,7 @@ sample, and not just at a few shares, found two faults:
 
 ## On seeds that were never used
 
-[The figures](../docs/forecast.md#how-good-it-is) were taken after the last change. The whole night had never been recorded, so it was
+[The figures](figures/forecasts.md) were taken after the last change. The whole night had never been recorded, so it was
 the real test: its finish was 8 to 12% off at a tenth, and 97% of its runs met the aim, against 77% by 0.2.0's rule. Not every run
 meets it. These misses were traced, and none is mended:
 

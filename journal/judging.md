@@ -50,3 +50,25 @@ report would stall every page.
 - A check that saw no row does not pass. A run that a stop ends before the span would otherwise look tested.
 - JUnit has a case for each run, not each check, so that a run with no checks that crashed is still red.
 - `rerun --failed` leaves out runs that broke a limit, unless the models may have changed: the bits would be the same.
+
+## Each command's time
+
+`python -m bench morning` times the tutorial's commands, at `5f60dc2` on 8 cores of the shared machine. Each
+run has three checks and four figures, and three verdicts were compared with their rows.
+
+| | 12 runs of 3,000 steps | `--streamed --runs 400 --steps 180000 --no-rerun` |
+| --- | --- | --- |
+| `check` | 0.35 s | 1.5 s |
+| `submit`, and then the runs | 0.35 s, 5.1 s | 1.4 s, 411 s |
+| `report`, as the last run ends; the target is 5 s | 0.28 s | 0.69 s |
+| Again, as JSON, XML, CSV or HTML | 0.25 to 0.28 s | 0.40 to 0.72 s |
+| As Parquet | 0.64 s | 0.80 s |
+| `report --checks`, with a new limit and a new signal | 0.38 s | 1.6 s |
+| `report` with no notes, as for runs that were submitted without checks | 0.26 s | **19 s** |
+| `rerun --failed`, with none | 0.21 s | 0.23 s |
+| `rerun --wait` | 5.4 s | Not run |
+| `compare` with tolerances: the batch and its rerun | 0.38 s | Not run |
+| Two runs that differ | 0.32 s | 0.63 s |
+| The slowest answer to a small request during a report | 6 ms | 41 ms |
+
+The full night's vehicles have their loops opened, so its rows lie in larger records than a real night's. That flatters the two reports that read rows.

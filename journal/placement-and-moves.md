@@ -36,7 +36,7 @@ nearly full (mean 0.65 busy, most 0.86), so that host did not stand out. **CPU u
 
 **3. CPU wanted.** A group that has rows in hand counts the time that it waits for a core as well. Three such groups on
 one core now read as 3, against 1 next door. The same night, started again with nothing else changed but a shared vault,
-had no such stragglers. `docs/performance-at-scale.md` has its figures.
+had no such stragglers. [The record](figures/separate-machines.md) has its figures.
 
 ## Wrong guesses
 

@@ -38,7 +38,7 @@ glibc's `glibc.cpu.hwcaps` tunable, which is read only when a process starts, so
 
 ## On a fleet
 
-[Running the public FMUs](../docs/public-fmus.md) with hosts killed showed the limit of a short test. A valve model passed
+[Running the public FMUs](figures/public-fmus.md) with hosts killed showed the limit of a short test. A valve model passed
 `convoy qualify`, and its snapshot then proved unfaithful in a coupled run, which fell back to replay and ended with the
 right bits. Plain FMPy restores it wrongly too, at each of four steps tried. The trial had moved its control current by
 0.05 in a range of 750, so the valve never opened. `qualify` now sweeps declared ranges, and catches it in one of its five

@@ -40,7 +40,7 @@ run, and at least 3 times in 49 of the 53 vehicles that have one. The chiller's 
 
 A model's cost is solver sub-steps or many cells, never a sleep or a clock, so it competes for CPU, scales
 with the processor, and is paid again by every scout. `bench/model_costs.py` measures it, and
-`docs/examples.md` has the figures. First guesses were off by up to a factor of two (the radiator cost 4.3 µs,
+[The record](figures/parts.md) has the figures. First guesses were off by up to a factor of two (the radiator cost 4.3 µs,
 not 8; the fine pack 34, not 50; acoustics 1.6 ms, not 1), and the sub-step counts were then set by measurement.
 A whole vehicle without a costly model takes 19 to 51 µs a step.
 

@@ -2,7 +2,7 @@
 
 The night needs 100 steps a second from its slowest run. Lockstep gives 12. This is the order in which things stood in
 the way on 207 separate machines, each found by starting the full night and reading `status` after a minute or ten.
-`docs/performance-at-scale.md` has the final figures.
+[The record](figures/separate-machines.md) has the final figures.
 
 | Try | What we saw | Cause | Change |
 | --- | --- | --- | --- |

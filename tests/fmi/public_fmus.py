@@ -4,7 +4,7 @@ In tests/:
     python -m fmi.public_fmus alone FOLDER [NAME...]      # each FMU
     python -m fmi.public_fmus coupled FOLDER [NAME...]    # the systems of public_systems.toml
 
-It prints the tables of docs/public-fmus.md, which describes the method.
+It prints the tables of journal/figures/public-fmus.md, which describes the method.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Every stand-in FMU, by name. docs/examples.md lists what a step of each costs."""
+"""Every stand-in FMU, by name. `python -m bench models` times a step of each."""
 
 from convoy.examples.description import Recipe
 
