@@ -332,3 +332,13 @@ def test_a_large_commit_is_a_few_statements(tmp_path):
         assert len(statements) < 20
         assert disk.record(logs[-1], 1) == record(1, bytes(6000))
         assert disk.record("run", 399) is None
+
+
+def test_a_commit_keeps_within_an_old_sqlites_limit_on_variables(tmp_path):
+    logs = [f"run-{number}" for number in range(1000)]
+    with opened(tmp_path) as (disk, _):
+        disk._writer.setlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER, 999)
+        disk.commit(batch(*(record(index) for index in range(1, 2000))))
+        changes = [Cut("run", 1), *(Put(log, record(1)) for log in logs)]
+        disk.commit(Batch(changes, dict.fromkeys(logs, b"head"), None))
+        assert all(disk.record(log, 1) == record(1) for log in logs)

@@ -22,6 +22,8 @@ class Slot(Struct, frozen=True, array_like=True):
 
 
 class Details(Struct, frozen=True):
+    """The part of a batch that is stored packed."""
+
     slots: tuple[Slot, ...]  # of the runs, and then of the shared tables
     notes: list[str]
 

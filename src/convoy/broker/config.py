@@ -14,6 +14,8 @@ from convoy.wire.server import PublicTls
 
 
 class BrokerConfig(Struct, frozen=True):
+    """The keys of broker.toml."""
+
     name: str
     listen: str
     data: Path

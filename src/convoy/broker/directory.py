@@ -32,19 +32,27 @@ class Entry(Struct, frozen=True, tag=True):
 
 
 class BrokerAdded(Entry, frozen=True):
+    """A broker joins, or has a new address."""
+
     name: str
     site: Site
 
 
 class BrokerLeaving(Entry, frozen=True):
+    """A broker's logs are to move to the others."""
+
     name: str
 
 
 class BrokerRemoved(Entry, frozen=True):
+    """No log names this broker any longer."""
+
     name: str
 
 
 class ModelKnown(Entry, frozen=True):
+    """The versions of a model that hosts offer."""
+
     model: str
     versions: tuple[bytes, ...]  # encoded Interfaces, the current one first
 
@@ -64,6 +72,8 @@ class Abandoned(Entry, frozen=True):
 
 
 class Deleted(Entry, frozen=True):
+    """A batch or one of its runs is deleted."""
+
     batch: str
     index: int | None  # None: all its runs
     act: Act | None = None
@@ -79,10 +89,14 @@ class Cancelled(Entry, frozen=True):
 
 
 class Retention(Entry, frozen=True):
+    """How long ended batches are kept."""
+
     days: float | None
 
 
 class Invited(Entry, frozen=True):
+    """An invitation was made."""
+
     token_sha256: str
     role: InvitedRole
     company: str
@@ -97,6 +111,8 @@ class Withdrawn(Entry, frozen=True):
 
 
 class Enrolled(Entry, frozen=True):
+    """An invitation was used."""
+
     token_sha256: str
     name: str
     key_sha256: str
@@ -104,12 +120,16 @@ class Enrolled(Entry, frozen=True):
 
 
 class Revoked(Entry, frozen=True):
+    """Credentials from before this time are void."""
+
     company: str
     name: str | None  # None: all but its operators
     unix_s: float
 
 
 class MetricsToken(Entry, frozen=True):
+    """The token for /metrics, which replaces the last."""
+
     token_sha256: str
 
 

@@ -297,8 +297,8 @@ class Held:
 
     async def _turn_to_lead(self) -> None:
         """A table may arrive for hundreds of runs at once, and heartbeats must get through between them."""
-        turns, self._queued_leads = self._queued_leads // _LEADS_A_SLICE, self._queued_leads + 1
-        for _ in range(1 + turns):
+        slices, self._queued_leads = self._queued_leads // _LEADS_A_SLICE, self._queued_leads + 1
+        for _ in range(1 + slices):
             await self._tasks.pause()
         self._queued_leads -= 1
 

@@ -16,6 +16,8 @@ _SWEEP_S = 10.0
 
 
 class JudgeDriver:
+    """The link between a broker and its judge."""
+
     def __init__(self, name: str, data: Path, ask: AskBroker) -> None:
         self._folder = data / "notes"
         self._liaison = Liaison(["convoy.judge", str(self._folder)], ask, Judgement)

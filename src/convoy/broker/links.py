@@ -73,6 +73,8 @@ class PeerLinks:
 
 
 class HostLinks:
+    """One link for each host. All but heartbeats wait in the inbox."""
+
     message_type = FromHost
     broker: Broker
 
@@ -125,6 +127,8 @@ class HostLinks:
 
 
 class _Client:
+    """The open requests of one link."""
+
     def __init__(self) -> None:
         self.waiting: deque[AnyRequest] = deque()
         self.working = 0

@@ -12,6 +12,8 @@ Holders = dict[tuple[str, Terms], list[str]]  # by model and terms: the hosts th
 
 
 class Statements:
+    """Each host's newest statement, by supplier."""
+
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
         self._heard: dict[str, dict[str, Statement]] = {}  # by supplier and host; it outlasts the link

@@ -43,8 +43,8 @@ MAX_PRIORITY = 1000
 _MAX_KEY_LENGTH = 200
 _MAX_NOTES = 50
 _MAX_CHECKED_BYTES = 128 << 20  # of the packed jobs in one reply
-_TURN_SCENARIOS = 16
-_TURN_BYTES = 256 << 10
+_SLICE_SCENARIOS = 16
+_SLICE_BYTES = 256 << 10
 _PARCEL_RUNS = 100
 _PARCEL_BYTES = 4 << 20
 _PARCELS_AT_ONCE = 12  # each takes several commits in a row, which are slow on a busy broker
@@ -88,15 +88,15 @@ class Submissions:
         jobs: list[bytes] = []
         if request.jobs:
             packer = JobPacker()
-            async for turn in self._in_turns([len(run.job) // _TABLE_SHARE for run in runs], gone):
-                jobs += [packer.pack(runs[each].job) for each in turn]
+            async for part in self._in_slices([len(run.job) // _TABLE_SHARE for run in runs], gone):
+                jobs += [packer.pack(runs[each].job) for each in part]
         if sum(map(len, jobs)) > _MAX_CHECKED_BYTES:
             raise Refused("the resolved scenarios are too large to send back; take fewer at a time")
         return Checked(said, sum(run.result_bytes for run in runs), jobs)
 
-    async def _in_turns(self, sizes_bytes: list[int], gone: Gone) -> AsyncIterator[range]:
-        """Ranges of a turn's work, for as long as the caller is there."""
-        for first, end in _parts(sizes_bytes, _TURN_SCENARIOS, _TURN_BYTES):
+    async def _in_slices(self, sizes_bytes: list[int], gone: Gone) -> AsyncIterator[range]:
+        """Ranges of work for one slice of the event loop, for as long as the caller is there."""
+        for first, end in _parts(sizes_bytes, _SLICE_SCENARIOS, _SLICE_BYTES):
             if first:
                 await self._cluster.tasks.pause()
             if gone():
@@ -137,12 +137,12 @@ class Submissions:
     async def _digest(self, parcel: Parcel, gone: Gone) -> bytes:
         """Of what is submitted, and not of where the files lay or how their paths were spelt."""
         digest = hashlib.sha256()
-        async for turn in self._in_turns([len(entry.scenario) for entry in parcel.entries], gone):
-            for index in turn:
+        async for part in self._in_slices([len(entry.scenario) for entry in parcel.entries], gone):
+            for index in part:
                 scenario = msgspec.structs.replace(parcel.bare_scenario(index), origin="")
                 digest.update(msgspec.msgpack.encode((scenario, parcel.entries[index].shared)))
-        async for turn in self._in_turns([numbers.size_bytes for numbers in parcel.tables], gone):
-            digest.update(msgspec.msgpack.encode(parcel.tables[turn.start : turn.stop]))
+        async for part in self._in_slices([numbers.size_bytes for numbers in parcel.tables], gone):
+            digest.update(msgspec.msgpack.encode(parcel.tables[part.start : part.stop]))
         return digest.digest()[:16]
 
     async def _store_batch(
@@ -186,8 +186,8 @@ class Submissions:
             + sum(parcel.tables[n].size_bytes for n in entry.shared.values()) // _TABLE_SHARE
             for entry in parcel.entries
         ]
-        async for turn in self._in_turns(work_bytes, gone):
-            scenarios = [parcel.scenario(index) for index in turn]
+        async for part in self._in_slices(work_bytes, gone):
+            scenarios = [parcel.scenario(index) for index in part]
             for scenario, plan in zip(scenarios, resolve_all(scenarios, models), strict=True):
                 run_id = batch and batches.run_id(batch, len(runs))
                 with at(scenario.origin):

@@ -23,7 +23,7 @@ _JUDGING_S = 140.0  # a client waits a little longer
 _FOLLOWED_S = 3 * 86_400  # older batches, which a broker meets when it starts, are judged only on request
 _STRIDE_ROWS = 8192  # a whole number of the judge's chunks
 _MOST_STRIDES = 64
-_LOOKS_A_TURN = 100
+_LOOKS_A_SLICE = 100
 _LOOKS_A_PERIOD = 400
 
 
@@ -34,6 +34,8 @@ def _nobody(case: Case) -> Future[Judgement]:
 
 
 class Verdicts:
+    """One broker's share of judging runs against their checks."""
+
     def __init__(self, cluster: Cluster) -> None:
         self.judge: Callable[[Case], Future[Judgement]] = _nobody  # this broker's, which its shell sets
         self._cluster = cluster
@@ -76,7 +78,7 @@ class Verdicts:
         await self._take_in()
         logs, directory = self._cluster.logs, self._cluster.directory
         for number, run in enumerate(list(itertools.islice(self._followed, _LOOKS_A_PERIOD)), 1):
-            if not number % _LOOKS_A_TURN:
+            if not number % _LOOKS_A_SLICE:
                 await self._cluster.tasks.pause()
             judged_rows = self._followed[run] = self._followed.pop(run)
             if directory.fate(run) != "committed":

@@ -47,6 +47,8 @@ _PROBE_SIZE = 10_000  # about 0.1 ms of work
 
 
 class Service:
+    """The agent's `Shell`, on a real machine."""
+
     def __init__(self, config: HostConfig, path: Path | None = None) -> None:
         """`path` is the file that `config` came from, whose policy it follows."""
         self._path = path

@@ -34,6 +34,8 @@ class Beat(Part):
 
 
 class NewRun(Struct, array_like=True):
+    """A run whose log is to be made."""
+
     id: str
     members: tuple[str, ...]
     job: bytes | None  # None: only make the log, as another member is expected to lead it
@@ -64,6 +66,8 @@ class Survey(Part):
 
 
 class Findings(Struct, array_like=True):
+    """What one broker can say of the runs in a Survey."""
+
     statuses: dict[str, bytes]  # an encoded RunStatus: final, or from a master that has proven itself
     unsure: dict[str, tuple[tuple[str, ...], list[str]]]  # the log's members, and whom it waits for
 
@@ -105,11 +109,15 @@ Question = Store | Propose | Survey | ReadJob | ReadTable | ReadRows | Judge | A
 
 
 class Ask(Part):
+    """A question, with a number for its answer."""
+
     id: int
     question: Question
 
 
 class Answer(Part):
+    """The reply to the Ask with this number."""
+
     id: int
     value: Raw  # its type depends on the question
 
