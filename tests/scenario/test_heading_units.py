@@ -103,9 +103,18 @@ def test_units_around_the_header_count(tmp_path, top):
     assert (floats(plan.tables[0].times_s), feed(plan, "inverter.speed").conversion) == ([0, 60], MPH)
 
 
+@pytest.mark.parametrize("top", ["h,\ntime,v", "time,v\n# h,", "h,-,K\ntime,gear,v"])
+def test_a_row_of_units_may_have_only_single_letters(tmp_path, top):
+    rows = "\n0,1,1\n1,2,2" if "gear" in top else "\n0,1\n1,2"
+    [plan] = plans(tmp_path, driven(tmp_path, top + rows, rest="factor = 1"))
+    assert floats(plan.tables[0].times_s) == [0, 3600]
+
+
 @pytest.mark.parametrize(
     ("top", "options", "message"),
     [
+        ("s,fpf\ntime,v", "", '"fpf"'),
+        ("time,v\n# s,K", "", "different quantities"),
         ("time,v, mph", "", 'write "v [mph]"'),
         ("time,v [m/s]\ns,mph", "", 'in both "m/s" and "mph"'),
         ("time [ms],v", 'time_unit = "s"', 'in both "s" and "ms"'),

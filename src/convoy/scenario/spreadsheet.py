@@ -139,16 +139,23 @@ def _refuse_split_headings(header: Row, path: Path) -> None:
 
 def units_beside(row: Row | None, places: Collection[int]) -> dict[int, str]:
     """The units in a title row or a comment that lies next to the header, if it is a row of units."""
-    if row is None or (len(list(filter(None, row.cells))) == 1 and not measures.usual(row.cells[0] or "s")):
+    if row is None:
+        return {}
+    if len(list(filter(None, row.cells))) == 1 and not measures.usual(row.cells[0].lstrip("# ") or "s"):
         return {}
     cells = {p: row.cells[p].lstrip("# ") for p in places if p < len(row.cells)}
     if any(re.fullmatch(r"[-+\d.,]*\d[.,\d]*", cell) and cell != "1" for cell in cells.values()):
         return {}  # such as "min,0"
     labelled = {p: unit for p, cell in cells.items() if measures.usual(unit := split_unit(cell)[1] or "")}
-    if any(cell != measures.bare(cell) or (measures.usual(cell) and cell[1:]) for cell in cells.values()):
+    if any(map(_can_only_be_a_unit, cells.values())):
         alone = {p: measures.bare(cell) for p, cell in cells.items() if not re.match(r"(?i)units?\b|$", cell)}
         return alone | labelled
     return labelled
+
+
+def _can_only_be_a_unit(cell: str) -> bool:
+    """Most single letters may just number the columns."""
+    return cell != measures.bare(cell) or cell in ("s", "h") or bool(measures.usual(cell) and cell[1:])
 
 
 def one_unit(heading: str, *units: str | None) -> str | None:
