@@ -1,4 +1,8 @@
+import ctypes
 import math
+import os
+import re
+from pathlib import Path
 
 import pytest
 from support.fmi import Bench
@@ -10,6 +14,14 @@ from convoy.fmi import scouts
 @pytest.fixture(scope="session")
 def bench(tmp_path_factory):
     return Bench(tmp_path_factory.mktemp("fmus"))
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _python_models_finalised():
+    """At exit PythonFMU's library frees its state, and then writes to it, unless it has been finalised."""
+    yield
+    for library in set(re.findall(r"/\S+/PythonLag\.so", Path("/proc/self/maps").read_text())):
+        ctypes.CDLL(library, os.RTLD_NOLOAD).finalizePythonInterpreter()
 
 
 @pytest.fixture(autouse=True)
