@@ -152,6 +152,38 @@ def test_a_recovery_that_no_host_can_start_stalls_with_the_reason_and_keeps_tryi
     assert (log.status().state, log.rows()) == ("finished", rows)
 
 
+@pytest.mark.parametrize("busy_s", [10, 14, 18, 22])
+def test_a_sound_snapshot_is_not_blamed_for_what_befalls_a_copy_from_step_0_too(busy_s):
+    world, log, host, rows = running()
+    for each in birch(world):
+        refuse_to_load(each, "crash")
+    host.kill()
+    world.run(busy_s)
+    for each in birch(world):
+        del each.make_group
+    world.finish()
+    assert (log.status().state, log.status().notes, log.rows()) == ("finished", [], rows)
+
+
+def test_audits_that_crash_once_in_each_of_several_steps_fail_no_run(monkeypatch):
+    world, log, host, rows = running()
+    slow_down_replays(world)
+    steps, advance = [360, 400, 440], toys.ToyGroup.advance
+
+    def unlucky(group, inputs, count, *rest):
+        behind = group.step + 50 < log.status().saved_step
+        if behind and steps and group.step < steps[0] <= group.step + count:
+            if group.step + 1 == steps[0]:
+                raise toys.Crash(0, steps.pop(0), False)
+            count = steps[0] - 1 - group.step
+        return advance(group, inputs, count, *rest)
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", unlucky)
+    host.kill()
+    world.finish()
+    assert (log.status().error, log.status().notes, log.rows(), steps) == (None, [], rows, [])
+
+
 def test_a_recovery_tries_the_suppliers_other_hosts():
     world, log, host, rows = running(hosts=4)
     for each in [each for each in birch(world) if each is not host][:2]:

@@ -1,7 +1,6 @@
 """Groups leave busy and slow hosts, under several masters, and stay where a move would gain nothing."""
 
 from collections import Counter
-from functools import partial
 from random import Random
 
 import pytest
@@ -28,15 +27,9 @@ def loaded(runs=12, steps=ENDLESS, cost_s=0.002, **layout):
     return world
 
 
-def until_moved(world, condition, limit_s, replays_s):
-    """A move replays from step 0. The limit is on all but the CPU time of those replays."""
-    taken_s = world.until(condition, 3 * limit_s)
-    assert taken_s - replays_s() < limit_s
-
-
-def replays_s(logs, cost_s):
-    """Of the moves that these runs list."""
-    return sum(move.to_step for log in logs for move in log.status().moves if move.unit == "u0") * cost_s
+def replay_s(logs, cost_s):
+    """The CPU time of the longest of these runs' moves, which replay from step 0."""
+    return cost_s * max(move.to_step for log in logs for move in log.status().moves)
 
 
 def runs_on(world, host):
@@ -70,7 +63,7 @@ def test_an_excess_that_passes_moves_nothing_and_one_that_lasts_does():
     world.run(15)
     assert world.moves() == before
     set_costs(world, logs, 0.008)
-    until_moved(world, lambda: world.moves() > before, 30, lambda: replays_s(logs, 0.008))
+    assert world.until(lambda: world.moves() > before) - replay_s(logs, 0.008) < 25
 
 
 def test_groups_that_take_all_the_cpu_they_get_soon_have_a_core_each():
@@ -80,8 +73,7 @@ def test_groups_that_take_all_the_cpu_they_get_soon_have_a_core_each():
     world.add_host()
     world.add_host()
     taken_s = world.until(lambda: len({world.host_of(log) for log in hungry}) == 3)
-    longest_replay_s = 0.02 * max(move.to_step for log in hungry for move in log.status().moves)
-    assert taken_s - longest_replay_s < 10
+    assert taken_s - replay_s(hungry, 0.02) < 7
 
 
 def test_many_masters_do_not_give_all_of_a_dead_hosts_groups_to_the_emptiest():
@@ -103,8 +95,7 @@ def test_many_masters_do_not_give_all_of_a_dead_hosts_groups_to_the_emptiest():
 def test_a_host_that_joins_gets_its_share():
     world = loaded(cost_s=0.008, hosts=2)
     joiner = world.add_host()
-    joined = partial(runs_on, world, joiner)
-    until_moved(world, lambda: len(joined()) >= 3, 30, lambda: replays_s(joined(), 0.008))
+    world.until(lambda: len(runs_on(world, joiner)) >= 3, 30)
     world.run(10)
     assert len(runs_on(world, joiner)) <= 4
     world.check_rows()
@@ -136,8 +127,7 @@ def test_groups_go_to_another_host_if_the_emptiest_cannot_run_them():
     world = loaded(cost_s=0.008, hosts=2)
     full, joiner = world.add_host(), world.add_host()
     full.seats = 0
-    joined = partial(runs_on, world, joiner)
-    until_moved(world, joined, 30, lambda: replays_s(joined(), 0.008))
+    world.until(lambda: runs_on(world, joiner), 30)
     assert not full.agent.tenants
 
 

@@ -44,8 +44,9 @@ def test_the_run_fails_at_the_first_wrong_row_and_the_build_gets_no_more_snapsho
         (run,) = client.wait(batch)
         assert (run.state, run.confirmed_step) == ("failed", WRONG_STEP - 1)
         assert "ash/counter" in run.error and f"step {WRONG_STEP}" in run.error
-        with pytest.raises(Refused):
+        with pytest.raises(Refused, match=f"and {WRONG_STEP:,} confirmed"):
             client.result(run)
+        assert f"results end at step {WRONG_STEP - 1:,}" in night.convoy("status", run.id).stdout
         assert client.result(run, partial=True).table()["c.y"].to_pylist() == list(range(WRONG_STEP))
         page = client.session.ask(requests.GetRows(run.id, WRONG_STEP - 1), requests.Rows)
         last = blocks.unpack(page.blocks[-1])

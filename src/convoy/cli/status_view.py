@@ -146,6 +146,8 @@ def _progress(run: RunStatus) -> str:
     if run.saved_step < 0:
         return f"none of its {run.steps:,} steps is saved"
     text = f"step {run.saved_step:,} of {run.steps:,} saved"
+    if run.confirmed_step is not None:
+        text += f" (results end at step {run.confirmed_step:,}, the last that is confirmed)"
     if (left_s := times_left_s([run])[0]) is not None:
         caveat = " if its hosts stay as busy" if run.uncrowded_steps_per_s else ""
         return f"{text}, {run.steps_per_s:,.0f} steps a second, about {duration(left_s)} left{caveat}"

@@ -541,6 +541,8 @@ def _unfinished(run: RunStatus) -> str:
     """Why a run has no whole result."""
     how = {"failed": "has failed", "cancelled": "was cancelled"}.get(run.state, f"is {run.state}")
     rows = "" if run.saved_step is None else f", with {run.saved_step + 1:,} of {run.steps + 1:,} rows saved"
+    if run.confirmed_step is not None:
+        rows += f" and {run.confirmed_step + 1:,} confirmed"
     return f"{run.name} ({run.id}) {how}{rows}"
 
 

@@ -182,6 +182,10 @@ class Checker(checker.Checker):
                 run.shown_ended = True
             run.shown_step = max(run.shown_step, status.saved_step)
             withheld = status.confirmed_step is not None
+            if withheld:
+                restored = [each.from_step for each in status.recoveries + status.moves if each.from_step]
+                sound = restored and min(restored) <= status.confirmed_step < status.saved_step
+                require(sound, f"{name} withholds the rows after {status.confirmed_step}, from {restored}")
             run.served_step = max(run.served_step, status.confirmed_step if withheld else status.saved_step)
 
         return check

@@ -13,7 +13,6 @@ from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import ExactRun, Inconsistent
 
 _MOST_REWINDS = 3
-_MOST_DIFFERENCES = 2  # the first may be its host's fault
 _STRIKES = {"crashed": 3, "hung": 3, "killed": 1}  # anyone can kill a process
 _MOST_STRIKES = 6  # at one step
 
@@ -46,9 +45,16 @@ class Blame:
                 crew.follow(copy)
 
     def note_progress(self, copy: Copy) -> None:
-        suspicion = copy.slot.history.suspicion
-        if suspicion and not copy.from_snapshot and copy.stream.done >= suspicion.step:
-            self._crew.distrust_snapshots(copy.slot, suspicion.unit)
+        """A copy from step 0 that gets past a step where another went wrong shows whose fault that was."""
+        if copy.from_snapshot:
+            return
+        history, done = copy.slot.history, copy.stream.done
+        if history.suspicion and done >= history.suspicion.step:
+            if not history.suspicion.excused:
+                self._crew.distrust_snapshots(copy.slot, history.suspicion.unit)
+            history.suspicion = None
+        if history.differed_step is not None and done >= history.differed_step:
+            history.differed_step = None
 
     def note_mishap(self, copy: Copy, mishap: Mishap) -> None:
         """Raises Inconsistent or Deadlocked if the run must act as a whole."""
@@ -62,6 +68,8 @@ class Blame:
                 crew.shun(copy)
             case Action.RETRY:
                 slot.history.trouble = failure.trouble(slot.marks, copy.host.name, mishap)
+                if slot.history.suspicion and slot.history.suspicion.unit is None:
+                    slot.history.suspicion.excused = True
                 crew.shun(copy)
             case Action.POSTPONE:
                 crew.postpone(copy)
@@ -80,8 +88,8 @@ class Blame:
 
     def _recheck(self, copy: Copy, mishap: Mishap) -> None:
         slot, marks = copy.slot, copy.slot.marks
-        slot.history.differences += 1
-        if slot.history.differences < _MOST_DIFFERENCES:
+        if slot.history.differed_step is None:  # the first may be its host's fault
+            slot.history.differed_step = mishap.step
             self._crew.drop(copy)
         elif mishap.step > marks.confirmed:
             self._exact.confirm(marks, mishap.step - 1 if mishap.kind == "differs" else copy.stream.done)

@@ -58,6 +58,7 @@ class Suspicion:
 
     step: int
     unit: int | None  # that gave another row than before, if that is what happened
+    excused: bool = False  # a copy from step 0 has met trouble since, which may have been the same
 
 
 @dataclass(slots=True)
@@ -73,7 +74,7 @@ class History:
     lost_on: Counter[Host] = field(default_factory=Counter)  # likewise, successors included
     shunned: dict[str, float] = field(default_factory=dict)  # host: until when
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
-    differences: int = 0  # replays from step 0 that gave other rows, since one last caught up
+    differed_step: int | None = None  # where a replay from step 0 went wrong, until another gets past
     suspicion: Suspicion | None = None
     trouble: str | None = None  # why its last replay could not be done, until one has caught up
 

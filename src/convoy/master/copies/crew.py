@@ -303,6 +303,4 @@ class Crew:
         history = copy.slot.history
         history.lost_on.clear()
         history.trouble = None
-        if not copy.from_snapshot:
-            history.differences = 0
         self._changed = True

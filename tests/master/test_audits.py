@@ -1,0 +1,92 @@
+"""Through random faults, no row of a snapshot that goes wrong late is served, and every run ends."""
+
+from random import Random
+
+import pytest
+from support import toys
+from support.stepping import Worker, World
+
+from convoy.host.pipe import Create
+from convoy.master.runlog import confirmed_step
+from convoy.wire.records import Kind
+
+SUPPLIERS = ["ash", "birch", "cedar"]
+STEPS = 600
+
+
+class SlowToStart(Worker):
+    """If no run waits for it, so that audits overlap with later faults."""
+
+    ready_s = 0.0
+
+    def send(self, message):
+        world = self.host.world
+        if isinstance(message, Create) and message.start.moving:
+            self.ready_s = world.now_s + world.random.choice([0.0, 5.0, 30.0])
+        self.ready_s = max(self.ready_s, world.now_s) + self.delay_s
+        self.host.after(self.ready_s - world.now_s, self._attempt, self._receive, message)
+
+
+def spoil(monkeypatch, unit, wrong_step, deed):
+    """The restored copies of this unit's group."""
+    restore = toys.ToyGroup.restore
+
+    def flawed(group, path):
+        def flaw(what, step):
+            if step == wrong_step and what == "step" and deed == "crash":
+                raise toys.Crash(0, step, False)
+            return step == wrong_step and deed == "differ"
+
+        restore(group, path)
+        if unit in [each.name for each in group.spec.units]:
+            group.flaw = flaw
+
+    monkeypatch.setattr(toys.ToyGroup, "restore", flawed)
+
+
+def strike(world, random, log):
+    used = sorted({unit.host for unit in log.status().units.values() if unit.host})
+    host = world.hosts[random.choice(used or sorted(world.hosts))]
+    match random.choice(["kill", "kill", "kill", "hang up", "worker", "fail over", "drain"]):
+        case "kill" if host.agent:
+            host.kill()
+            world.after(random.uniform(0, 10), host.start)
+        case "hang up":
+            host.hang_up()
+        case "worker" if workers := [worker for worker in host.workers if worker.events]:
+            random.choice(workers).events.ended(-9)
+        case "fail over":
+            world.fail_over()
+        case "drain" if agent := host.agent:
+            agent.draining = True
+            world.after(random.uniform(0, 10), setattr, agent, "draining", False)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_only_right_rows_are_served_and_only_a_wrong_one_fails_the_run(monkeypatch, seed):
+    random, world = Random(seed), World(seed)
+    scenario = toys.random_scenario(random, SUPPLIERS, STEPS) if seed % 2 else toys.ring(SUPPLIERS[:2], STEPS)
+    rows, wrong_step = toys.lockstep(scenario), random.choice([STEPS, random.randrange(200, STEPS)])
+    deed = random.choice(["differ", "differ", "differ", "crash", "nothing"])
+    spoil(monkeypatch, random.choice(sorted(scenario.units)), wrong_step, deed)
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=random.choice([1, 2, 3]), seats=random.choice([None, len(scenario.units)]))
+    for host in world.hosts.values():
+        host.worker_type = SlowToStart
+    log, served_step, faults = world.submit(scenario, scouts=random.random() < 0.3), -1, 12
+    while not log.last(Kind.END):
+        assert world.now_s < 500, log.status()
+        if faults and served_step > 100 and random.random() < 0.25:
+            faults -= 1
+            strike(world, random, log)
+        world.run(random.uniform(0.1, 1.5))
+        saved, limit = log.rows(), confirmed_step(log)
+        served = saved if limit is None else saved[: limit + 1]
+        assert served == rows[: len(served)] and len(served) > served_step
+        served_step = len(served) - 1
+    status = log.status()
+    if saved == rows:
+        assert (status.state, served_step) == ("finished", STEPS)
+    else:
+        assert (deed, status.state, served_step) == ("differ", "failed", wrong_step - 1)
+        assert "snapshot" in status.error and f"step {wrong_step}." in status.error
