@@ -5,6 +5,7 @@ python -m bench models
 
 import tempfile
 import time
+from contextlib import chdir
 from pathlib import Path
 from statistics import median
 
@@ -35,8 +36,9 @@ def step_cost_s(fmu: Path) -> float:
 
 def main() -> None:
     arguments(__doc__).parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        for name, data in build(RECIPES).items():
+    quick = [name for name, recipe in RECIPES.items() if "SLOW_START" not in recipe.macros]
+    with tempfile.TemporaryDirectory() as folder, chdir(folder):  # one model writes a log there
+        for name, data in build(quick).items():
             path = Path(folder, f"{name}.fmu")
             path.write_bytes(data)
             print(f"{name:16} FMI {RECIPES[name].fmi_version}.0 {step_cost_s(path) * 1e6:9.2f} µs")
