@@ -165,23 +165,42 @@ def test_a_sound_snapshot_is_not_blamed_for_what_befalls_a_copy_from_step_0_too(
     assert (log.status().state, log.status().notes, log.rows()) == ("finished", [], rows)
 
 
-def test_audits_that_crash_once_in_each_of_several_steps_fail_no_run(monkeypatch):
-    world, log, host, rows = running()
+def afflict_replays(monkeypatch, world, flaw):
+    """The copies from step 0 that are made from now on. `flaw` may raise, or say that a step goes wrong."""
+
+    def restore(group, path, restore=toys.ToyGroup.restore):
+        restore(group, path)
+        group.flaw = lambda what, step: False
+
+    monkeypatch.setattr(toys.ToyGroup, "restore", restore)
+    world.flaw = lambda what, step: flaw(step)
     slow_down_replays(world)
-    steps, advance = [360, 400, 440], toys.ToyGroup.advance
 
-    def unlucky(group, inputs, count, *rest):
-        behind = group.step + 50 < log.status().saved_step
-        if behind and steps and group.step < steps[0] <= group.step + count:
-            if group.step + 1 == steps[0]:
-                raise toys.Crash(0, steps.pop(0), False)
-            count = steps[0] - 1 - group.step
-        return advance(group, inputs, count, *rest)
 
-    monkeypatch.setattr(toys.ToyGroup, "advance", unlucky)
+def test_audits_that_differ_once_in_each_of_several_steps_fail_no_run(monkeypatch):
+    (world, log, host, rows), steps = running(), [360, 400, 440]
+    afflict_replays(monkeypatch, world, lambda step: steps[:1] == [step] and bool(steps.pop(0)))
     host.kill()
     world.finish()
     assert (log.status().error, log.status().notes, log.rows(), steps) == (None, [], rows, [])
+
+
+@pytest.mark.parametrize("licences", [0, 1])
+def test_an_audit_that_crashes_is_believed_only_once_it_is_the_only_copy(monkeypatch, licences):
+    world, log, host, rows = running()
+
+    def take_licence(step):
+        copies = [worker for each in birch(world) for worker in each.workers if worker.events]
+        if step == 380 and len(copies) > licences:
+            raise toys.Crash(0, step, False)
+        return False
+
+    afflict_replays(monkeypatch, world, take_licence)
+    host.kill()
+    world.finish()
+    status = log.status()
+    assert log.rows() == rows and ("step 380" in (status.error or "")) == (not licences)
+    assert status.state == "finished" if licences else status.confirmed_step == 379
 
 
 def test_a_recovery_tries_the_suppliers_other_hosts():

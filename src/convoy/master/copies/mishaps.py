@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from convoy.master.copies.copy import Copy
-from convoy.master.copies.table import Event
+from convoy.master.copies.table import Event, Role
 from convoy.wire.stepping import Declined, Failed, Lost
 
 _WRONG_ROWS = ("differs", "nan", "terminate")  # no trouble of a host's makes a model do these
@@ -60,5 +60,7 @@ def _from_step_0(copy: Copy, kind: str, step: int) -> Event | None:
         return None
     if step > marks.stage.released:
         return Event.CONTRADICTED
-    # A step that only a restored copy has taken may truly fail.
-    return Event.DIFFERED if kind in _WRONG_ROWS or step > marks.confirmed else Event.TROUBLE
+    # A step that only a restored copy has taken may truly fail. But an audit is a second instance, and may
+    # just lack a licence or memory. If it never gets through, the run ends with a replay by the only copy.
+    may_be_true = step > marks.confirmed and copy.role is not Role.AUDIT
+    return Event.DIFFERED if kind in _WRONG_ROWS or may_be_true else Event.TROUBLE
