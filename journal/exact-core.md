@@ -37,6 +37,16 @@ that ran nothing else. Each had its own virtual environment. The load was a shor
 | Host agents' CPU | 72 s (68 to 94) | 80 s (77 to 92) |
 | Workers' and scouts' CPU | 274 s (270 to 308) | 289 s (289 to 300) |
 
-The master costs what it did, and the batch's median lies inside the earlier range. That range is wide because other tenants of the physical
-machine slowed the first pair. In the other two pairs the hosts took 7 to 8% more CPU. `e4240fc` also gives each instance
-[its own files](own-files.md), which a run of 3,000 steps pays for at its start; we did not separate the two changes.
+The batch's median lies inside the earlier range, but that range is wide because other tenants of the physical machine slowed the first
+pair. In the other two pairs the hosts took 7 to 8% more CPU. Other changes lie between those commits, so we timed the rewrite's own
+commit against its parent in the same way, four times each:
+
+| Median and range | `4799b91` | `1e0542b` |
+| --- | --- | --- |
+| The batch | 23.0 s (20.6 to 26.0) | 22.8 s (20.8 to 24.8) |
+| Brokers' CPU | 47 s (43 to 60) | 48 s (47 to 50) |
+| Host agents' CPU | 61 s (55 to 78) | 61 s (60 to 63) |
+| Workers' and scouts' CPU | 270 s (262 to 315) | 274 s (269 to 280) |
+
+So the rewrite changed no speed that these runs can show; a batch's time scatters by a tenth. The hosts' further CPU, if it is real, comes
+from another change. Giving each instance [its own files](own-files.md) is our guess, which we have not tested.
