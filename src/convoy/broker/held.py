@@ -287,7 +287,7 @@ class Held:
                 if is_ours():
                     self._end_unled(run, "failed", f"{error}; submit the run again")
             else:
-                await self._turn_to_lead()
+                await self._wait_to_lead()
                 if is_ours():
                     self._lead(whole)
                 break
@@ -295,7 +295,7 @@ class Held:
         del self._awaiting[term]
         self._progress.fire()
 
-    async def _turn_to_lead(self) -> None:
+    async def _wait_to_lead(self) -> None:
         """A table may arrive for hundreds of runs at once, and heartbeats must get through between them."""
         slices, self._queued_leads = self._queued_leads // _LEADS_A_SLICE, self._queued_leads + 1
         for _ in range(1 + slices):

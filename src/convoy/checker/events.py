@@ -20,10 +20,12 @@ Effect = Literal[
 
 
 class Event(Struct, tag=str.lower, tag_field="event", kw_only=True, omit_defaults=True):
-    pass
+    """One line of a record."""
 
 
 class Setup(Event, kw_only=True):
+    """The cluster on which the record was made."""
+
     tag: str  # begins the name of every run of this record
     brokers: list[str]
     hosts: dict[str, str]  # each host's supplier
@@ -36,22 +38,30 @@ class Setup(Event, kw_only=True):
 
 
 class End(Event, kw_only=True):
+    """The recorder has finished, so the record is whole."""
+
     at_s: float
 
 
 class UnitOnHost(Struct, omit_defaults=True):
+    """A unit, as a status showed it."""
+
     model: str
     host: str | None
     step_cost_s: float | None = None
 
 
 class Rebuild(Struct):
+    """A recovery or a move, as a status listed it."""
+
     unit: str
     from_step: int
     to_step: int
 
 
 class Loop(Struct, omit_defaults=True):
+    """A loop's scouts, as a status showed them."""
+
     window_steps: int = 0
     scout_steps_per_step: float = 0.0
     scouts_off: str | None = None
@@ -90,6 +100,8 @@ class Run(Struct, omit_defaults=True):
 
 
 class Call(Event, kw_only=True):
+    """A client's request, with when it was asked and answered."""
+
     asked_s: float
     answered_s: float
     broker: str | None = None  # None: the client could use any
@@ -98,6 +110,8 @@ class Call(Event, kw_only=True):
 
 
 class Submit(Call, kw_only=True):
+    """A submission, and the ids that it got."""
+
     key: str
     scenarios: dict[str, str]  # each run's name, and its file
     valid: bool = True
@@ -108,6 +122,8 @@ class Submit(Call, kw_only=True):
 
 
 class Status(Call, kw_only=True):
+    """A request for status, and the runs that it showed."""
+
     targets: list[str]
     runs: list[Run] = []
     final: bool = False  # of every batch that the cluster lists, after healing
@@ -115,11 +131,15 @@ class Status(Call, kw_only=True):
 
 
 class Cancel(Call, kw_only=True):
+    """A cancellation, and the runs that it showed."""
+
     target: str
     runs: list[Run] = []
 
 
 class Delete(Call, kw_only=True):
+    """A request to delete a batch."""
+
     target: str  # a batch
 
 
@@ -145,6 +165,8 @@ class Manifest(Struct):
 
 
 class Rows(Call, kw_only=True):
+    """A fetch of a run's result."""
+
     run: str
     whole: bool = False  # asked for without --partial
     manifest: Manifest | None = None
@@ -181,6 +203,8 @@ class Watched(Event, tag="start", kw_only=True):
 
 
 class Exit(Event, kw_only=True):
+    """A node's process ended."""
+
     node: str
     at_s: float
     status: int

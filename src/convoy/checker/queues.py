@@ -46,6 +46,8 @@ def _tenancies(record: Record) -> Iterator[tuple[str, float, float]]:
 
 
 class _Wait(NamedTuple):
+    """A run's time in the queue, as far as the statuses show it."""
+
     id: str
     submit: Submit
     accepted_s: float

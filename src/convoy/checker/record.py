@@ -74,6 +74,8 @@ class Writer:
 
 
 class Record:
+    """A record's events, by kind."""
+
     def __init__(self, folder: Path, events: Iterable[Event]) -> None:
         self.folder = folder
         self.events = list(events)

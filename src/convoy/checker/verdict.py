@@ -30,6 +30,8 @@ _AMOUNTS = {
 
 
 class Verdict(Struct):
+    """Which rules a record breaks, and which it cannot judge."""
+
     broken: dict[str, list[str]]  # for each rule, what broke it
     unchecked: list[str]  # rules for which the record holds nothing
     seen: dict[str, int]  # how much the rules had to go on

@@ -23,6 +23,8 @@ ALIKE: tuple[Verdict, ...] = ("identical", "within tolerance")
 
 
 class Change(Struct, frozen=True):
+    """One setting or model that differs between two runs."""
+
     what: str
     before: str | None  # None: it was not there
     after: str | None

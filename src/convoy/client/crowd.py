@@ -8,6 +8,8 @@ _STAGES = 24
 
 
 class Crowded(NamedTuple):
+    """A run that shares scarce CPU with others."""
+
     steps: int  # that it has left
     steps_per_s: float
     uncrowded_steps_per_s: float

@@ -71,6 +71,8 @@ def _with_neighbours(pieces: Iterator[pa.RecordBatch], reach: int) -> Iterator[t
 
 
 class _Signal:
+    """One signal's difference so far, as its rows stream past."""
+
     def __init__(
         self, name: str, unit: str | None, has_items: bool, tolerance: Tolerance | None, step_s: float
     ) -> None:

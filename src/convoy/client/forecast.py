@@ -49,6 +49,8 @@ class Saving(Struct):
 
 
 class RunForecast(Struct):
+    """When one run will finish, and what limits it."""
+
     name: str
     run: str | None
     remaining_s: float | None  # None while it is stalled
@@ -66,6 +68,8 @@ class RunForecast(Struct):
 
 
 class Forecast(Struct):
+    """When the last of some runs will finish."""
+
     remaining_s: float | None  # None while a run is stalled
     finish_at: float | None  # a Unix time
     reason: str | None  # if something other than the slowest run sets the finish
@@ -73,6 +77,8 @@ class Forecast(Struct):
 
 
 class _Stage(NamedTuple):
+    """The expected pace of one stage of a run."""
+
     groups: list[int]
     lockstep: Lockstep
     step_s: float
@@ -153,6 +159,8 @@ def _measured_step_s(run: RunStatus, left_s: float | None) -> float | None:
 
 
 class _Run:
+    """Works out one run's forecast from its stages."""
+
     def __init__(
         self, job: Job, conditions: Conditions, status: RunStatus | None = None, left_s: float | None = None
     ) -> None:

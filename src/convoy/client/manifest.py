@@ -16,6 +16,8 @@ MANIFEST_KEY = "convoy.manifest"
 
 
 class UnitManifest(Struct, omit_defaults=True):
+    """The build and the settings with which a unit ran."""
+
     model: str
     sha256: str
     platform: str
@@ -26,6 +28,8 @@ class UnitManifest(Struct, omit_defaults=True):
 
 
 class ConnectionManifest(Struct, omit_defaults=True):
+    """A connection, with all that it does to a value."""
+
     source: str = msgspec.field(name="from")
     target: str = msgspec.field(name="to")
     delay_steps: int = 1
@@ -36,6 +40,8 @@ class ConnectionManifest(Struct, omit_defaults=True):
 
 
 class ScenarioManifest(Struct, omit_defaults=True):
+    """The scenario from which a result came."""
+
     name: str
     step_s: float
     steps: int
@@ -46,6 +52,8 @@ class ScenarioManifest(Struct, omit_defaults=True):
 
 
 class Manifest(Struct, kw_only=True):
+    """Where a result came from, and the digest of its values."""
+
     format: int = 1
     run: str | None  # None for a reference result
     batch: str | None

@@ -17,6 +17,8 @@ _REFILL_S = 2.0  # a place that has been empty for less is about to be taken
 
 
 class Overview(Struct):
+    """The states and the progress of some runs, added up."""
+
     states: dict[State, int]  # only those that occur
     done: float  # the share of all steps that is saved or will never run
     waiting_for: dict[str, int]  # supplier or broker: the runs that are stalled on it
@@ -25,6 +27,8 @@ class Overview(Struct):
 
 
 class _Forerunners(NamedTuple):
+    """Finished runs, whose pace stands in for that of later ones."""
+
     first_ended_at: float
     steps_per_s: float
 

@@ -13,6 +13,8 @@ from convoy.wire.route import split_address
 
 
 class Profile(Struct, frozen=True):
+    """The contents of profile.toml."""
+
     credentials: Path  # a folder
     brokers: Annotated[dict[str, str], Meta(min_length=1)]  # name: "host:port"
     proxy: str | None = None

@@ -17,6 +17,8 @@ if TYPE_CHECKING:
 
 
 class Report(Struct):
+    """Each run's verdict, checks and figures."""
+
     runs: list[RunReport]
 
     @property

@@ -10,6 +10,8 @@ _Cells = Iterable[tuple[str, str | None, Setting | None]]
 
 
 class Column(NamedTuple):
+    """One column of a report's table."""
+
     name: str
     unit: str | None
     values: list[Setting | None]  # one a run

@@ -28,6 +28,8 @@ class Tolerance(NamedTuple):
 
 
 class _Entry:
+    """One tolerance as it was given, with the pattern of its signals."""
+
     def __init__(self, kind: str, pattern: str, amount: Amount) -> None:
         self.kind, self.pattern = kind, pattern
         self.text = f"{kind} tolerance {quoted(amount)}" + (pattern != "*") * f" for {quoted(pattern)}"
@@ -63,6 +65,8 @@ class _Entry:
 
 
 class Tolerances:
+    """All of a comparison's tolerances, looked up by signal."""
+
     def __init__(self, absolute: Amounts = None, relative: Amounts = None, time: Amounts = None) -> None:
         self._entries = [
             _Entry(kind, pattern, amount)

@@ -13,6 +13,8 @@ FULL_STEPS = 180_000
 
 @dataclass
 class Unit:
+    """One instance of a stand-in model."""
+
     supplier: str
     model: str  # a name in the catalogue
     parameters: dict[str, float] = field(default_factory=dict)
@@ -20,6 +22,8 @@ class Unit:
 
 @dataclass
 class Connection:
+    """An output that feeds an input."""
+
     source: str  # UNIT.VARIABLE
     target: str
     delay_steps: int | None = None
@@ -28,6 +32,8 @@ class Connection:
 
 @dataclass
 class Scenario:
+    """One run of an example."""
+
     comment: str  # the file's first line
     units: dict[str, Unit]
     connections: list[Connection]
@@ -53,6 +59,8 @@ class Scenario:
 
 @dataclass(frozen=True)
 class Supplier:
+    """An invented company's hosts and link."""
+
     hosts: int
     round_trip_ms: int
     cores: int = 1
@@ -61,6 +69,8 @@ class Supplier:
 
 @dataclass
 class Example:
+    """A fleet and the scenarios that run on it."""
+
     name: str
     suppliers: dict[str, Supplier]  # those that no scenario uses are left out of the fleet
     scenarios: list[Scenario]

@@ -14,6 +14,8 @@ from convoy.scenario.wording import quoted, suggestion
 
 
 class Entry(NamedTuple):
+    """How to make one named example."""
+
     make: Callable[[int, int], Example]  # from the number of runs and the seed
     runs: int
     summary: str

@@ -29,6 +29,8 @@ _RECOVERY_TARGET_S = 0.1  # so that even these short runs take snapshots
 
 @dataclass(frozen=True)
 class Options:
+    """The fleet, load and faults of one chaos run."""
+
     example: str = "demo"
     runs: int = 4  # different scenarios
     steps: int = 2000

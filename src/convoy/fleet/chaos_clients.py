@@ -54,6 +54,8 @@ C = TypeVar("C", bound=Call)
 
 
 class Workload(NamedTuple):
+    """How much the customers submit, and of what kind."""
+
     seed: int
     open_runs: int  # customers submit while fewer are under way
     scoutless: float  # the share of batches that have no scouts

@@ -30,6 +30,8 @@ class _Founding(Struct):
 
 
 class Deployment(Struct):
+    """What was written, and what is left for the operator to do."""
+
     machines: dict[str, list[str]]  # each one's nodes
     added: dict[str, Site]  # brokers that are not founders: the cluster must be told of them
     left_over: list[str]  # MACHINE/NODE of an earlier description; their files were not touched

@@ -19,6 +19,8 @@ MAX_HOSTS = 4000
 
 
 class BrokerSettings(Struct, frozen=True):
+    """The [brokers] table."""
+
     count: Annotated[int, Meta(ge=1, le=MAX_BROKERS)] = 3
     replicas: Literal[1, 3, 5] | None = None  # None: 3, or 1 if there are fewer brokers than that
     witness: bool = True
@@ -38,6 +40,8 @@ class FleetSupplier(Struct, kw_only=True):
 
 
 class Description(Struct, kw_only=True):
+    """The whole file."""
+
     brokers: BrokerSettings = BrokerSettings()
     suppliers: dict[str, FleetSupplier] = {}
 

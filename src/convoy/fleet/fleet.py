@@ -39,6 +39,8 @@ from convoy.scenario.wording import quoted, suggestion
 
 
 class NodeStatus(Struct):
+    """A node, as `convoy fleet status` shows it."""
+
     name: str
     role: Literal["broker", "host"]
     company: str

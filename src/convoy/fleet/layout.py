@@ -29,6 +29,8 @@ class Line(Struct, frozen=True):
 
 
 class Node(Struct, frozen=True):
+    """One broker or host of a fleet."""
+
     name: str
     role: Literal["broker", "host"]
     company: str
@@ -36,6 +38,8 @@ class Node(Struct, frozen=True):
 
 
 class Layout(Struct):
+    """A fleet's nodes and lines, as stored in its folder."""
+
     relay: str  # its address
     founders: int  # the first so many brokers founded the cluster; others were added
     nodes: list[Node]  # only ever appended to while the fleet is up: a node's place is its slot

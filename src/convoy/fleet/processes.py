@@ -30,12 +30,16 @@ _children: list[subprocess.Popen[bytes]] = []  # kept so that they are reaped
 
 
 class _Leader(msgspec.Struct):
+    """The note by which a node's main process is found again."""
+
     pid: int
     start_ticks: int  # tells the process from a later one with the same pid
     home: str  # tells the folder from a copy of it, and this boot from others
 
 
 class Process(NamedTuple):
+    """A process, as /proc shows it."""
+
     pid: int
     parent: int
     group: int

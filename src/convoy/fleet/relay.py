@@ -36,6 +36,8 @@ class _Rejected(Exception):
 
 
 class Relay:
+    """Accepts connections, and puts each on its line."""
+
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._switchboard = Switchboard(folder / SWITCHBOARD_FILE)

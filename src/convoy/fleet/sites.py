@@ -32,6 +32,8 @@ class Tls(Struct):
 
 
 class BrokerMachine(Struct):
+    """A [brokers.MACHINE] table."""
+
     address: Addresses  # as other brokers reach it
     processes: Processes | None = None
     public_address: Addresses | None = None  # as hosts and customers do, if that differs
@@ -100,6 +102,8 @@ class DeployedSupplier(Struct, kw_only=True):
 
 
 class Sites(Struct, kw_only=True):
+    """The whole file."""
+
     brokers: Annotated[dict[str, BrokerMachine], Meta(min_length=1)]  # by machine
     suppliers: dict[str, DeployedSupplier] = {}
     customers: list[str] = []

@@ -13,6 +13,8 @@ _CUT, _SENT, _RECEIVED, _ROUND_TRIP_NS = range(4)
 
 
 class Switchboard:
+    """Reads and writes the mapped file."""
+
     def __init__(self, path: Path) -> None:
         fd = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         try:

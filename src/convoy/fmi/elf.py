@@ -11,6 +11,8 @@ _SYMBOL = struct.Struct("<IBxH16x")  # name, binding and type, section
 
 
 class Symbol(NamedTuple):
+    """An entry of the dynamic symbol table."""
+
     name: bytes
     binding_offset: int  # in the file
     is_unique: bool  # the loader merges it across libraries

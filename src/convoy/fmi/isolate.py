@@ -26,6 +26,8 @@ _namespaces: list[Path] = []
 
 
 class Quarters(NamedTuple):
+    """Where one unit's own files lie."""
+
     folder: Path  # holds work/, home/, tmp/ and fmu/
     resources: Path
     library: Path

@@ -20,6 +20,8 @@ Placed = tuple[Variable, int]
 
 
 class Batch(NamedTuple):
+    """The variables of one type, which one FMI call sets or gets."""
+
     type: int  # an index into TYPES
     references: bytes  # UInt32, one for each variable
     cells: bytes  # UInt32, one for each element

@@ -31,6 +31,8 @@ class Pace(NamedTuple):
 
 
 class File(Struct, frozen=True, array_like=True):
+    """One file of an FMU, with the checksum that it must have."""
+
     path: str  # within the model's folder
     size_bytes: int
     checksum: int
@@ -45,6 +47,8 @@ class Stock(Struct, frozen=True):
 
 
 class Model(Struct, frozen=True, omit_defaults=True):
+    """Where an FMU's files lie, and what is needed to load it."""
+
     name: str  # the FMU's file name without .fmu
     folder: str
     sha256: str

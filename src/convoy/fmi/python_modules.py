@@ -17,6 +17,8 @@ _plain_import = builtins.__import__
 
 
 class _Unit:
+    """The modules that belong to one unit."""
+
     def __init__(self, resources: Path) -> None:
         self._resources = str(resources).lstrip("/")
         self._entries: list[str] = []  # of sys.path, as the unit spelt them

@@ -42,6 +42,8 @@ class Probe(Struct, frozen=True):
 
 
 class Restore(Struct, frozen=True):
+    """How a restore from one step went."""
+
     step: int
     state_bytes: int
     problem: str | None  # None if every later row had the same bits
@@ -139,6 +141,8 @@ def _restore_problem(first: Outcome, saving: Outcome, restores: list[Restore]) -
 
 
 class _Trials:
+    """Runs one model's trials, each in a new process."""
+
     def __init__(self, model: Model, step_s: float, timeout_s: float, folder: Path) -> None:
         self._model = model
         self._step_s = step_s

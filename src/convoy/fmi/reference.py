@@ -44,6 +44,8 @@ class _Wire(NamedTuple):
 
 
 class _Unit(NamedTuple):
+    """One loaded unit, and where its inputs lie."""
+
     group: Group
     inputs: slice  # of the bytes of all wires
     name: str

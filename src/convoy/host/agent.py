@@ -43,6 +43,8 @@ _SEAT_PATIENCE_S = 3.0  # a rebuilt copy's seat may still count as its lost host
 
 
 class Agent:
+    """Answers the brokers' messages for one host."""
+
     def __init__(self, config: HostConfig, library: Library, shell: Shell) -> None:
         self.config = config
         self.library = library

@@ -33,6 +33,8 @@ def folder(config: HostConfig) -> Path:
 
 
 class _Entry(NamedTuple):
+    """A line that waits to be written."""
+
     file_name: str
     fields: dict[str, object]
     made_s: float

@@ -37,6 +37,8 @@ _GREETING_S = 2.0
 
 
 class Finding(NamedTuple):
+    """One line of the check's report."""
+
     verdict: Literal["ok", "note", "problem"]
     subject: str
     text: str

@@ -68,6 +68,8 @@ def least(*limits: int | None) -> int | None:
 
 
 class S3(Struct, frozen=True):
+    """The [s3] table."""
+
     endpoint: str | None = None
     region: str = "us-east-1"
     access_key_id: str | None = None
@@ -96,6 +98,8 @@ class S3(Struct, frozen=True):
 
 
 class HostConfig(Struct, kw_only=True, dict=True):
+    """The whole file."""
+
     name: str
     supplier: str
     data: Path

@@ -6,6 +6,8 @@ from itertools import accumulate
 
 
 class Crowd:
+    """The replays of all a host's copies, sharing the heirs' cores."""
+
     def __init__(self, replays_s: Iterable[float], heir_cores: float) -> None:
         self._replays_s = sorted(replays_s)
         self._sums_s = [0.0, *accumulate(self._replays_s)]

@@ -6,6 +6,8 @@ from convoy.wire.stepping import Attach, Exchange, Guess, Inputs, Outputs
 
 
 class Dues:
+    """The answers that one worker has yet to give."""
+
     def __init__(self, meter: Meter) -> None:
         self._meter = meter
         self._since_s: float | None = None  # it has owed an answer ever since

@@ -48,6 +48,8 @@ Stamp = tuple[int, int, int, int]  # a file's size, inode, and times of modifica
 
 
 class Version(Struct):
+    """One build of a model."""
+
     name: str
     sha256: str
     stamp: Stamp | None  # of the owner's file; None once that has been replaced or removed
@@ -90,7 +92,7 @@ class Library:
         self._seen: dict[str, tuple[Path, Stamp]] | None = None
         self._broken: dict[str, tuple[Stamp, float]] = {}  # until when that file is left alone
         self._unusable: set[tuple[str, str]] = set()  # in the vault, but not for this host
-        self._turn = asyncio.Lock()
+        self._lock = asyncio.Lock()
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._not_before_s: dict[str, float] = {"scrub": time.monotonic() + _SCRUB_EVERY_S}
         self._spoilt: set[tuple[str, str]] = set()  # found by the scrub to be beyond mending
@@ -162,7 +164,7 @@ class Library:
         Work with the vault goes on in the background, and so does preparing what takes over `patience_s`.
         """
         try:
-            async with self._turn:
+            async with self._lock:
                 await self._follow_folder()
         except OSError as error:
             self._report(FOLDER, f"the models cannot be read or kept: {error}")
@@ -263,7 +265,7 @@ class Library:
                 self._prepare(Version(version.name, version.sha256, None), self._shelf.fmu(version.sha256))
 
     def _prepare(self, version: Version, fmu: Path) -> None:
-        """Call it during a turn. The version is offered once it is ready, and holds up no other."""
+        """Call it with the lock held. The version is offered once it is ready, and holds up no other."""
         if not version.name.isprintable():
             self._report(version.name, "its name is not printable text; rename the file")
         elif (version.name, fmu) not in self._preparing:
@@ -276,7 +278,7 @@ class Library:
             answer = await self._workshop.prepare(order)
             load = partial(where.load, answer.sha256, text_bytes)
             prepared = None if answer.problem else await in_thread(load)
-            async with self._turn:
+            async with self._lock:
                 if prepared:
                     self._add(Version(name, answer.sha256, version.stamp, time.time()), prepared, text_bytes)
                 elif version.stamp:
@@ -313,7 +315,7 @@ class Library:
         return self._config.policy_of(name).text_bytes or TEXT_BYTES
 
     async def _publish(self, finished: Version | None = None) -> None:
-        """Call it during a turn. `finished` is no longer being prepared."""
+        """Call it with the lock held. `finished` is no longer being prepared."""
         coming = [version for version, _ in self._preparing.values() if version is not finished]
         wanted = {key: version.stamp is not None for key, version in self._versions.items()}
         if self._offers_stale or wanted != {key: offer.current for key, offer in self._offers.items()}:
@@ -390,7 +392,7 @@ class Library:
             try:
                 fmu = Path(scratch) / "model.fmu"
                 if await self._archive.fetch(name, sha256, fmu):
-                    async with self._turn:
+                    async with self._lock:
                         self._prepare(Version(name, sha256, None), fmu)
                         _, task = self._preparing[name, fmu]
                     await task

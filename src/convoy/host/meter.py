@@ -4,6 +4,8 @@ ANSWER_CPU_S = 0.0002  # about what the agent and a worker spend on one exchange
 
 
 class Meter:
+    """Adds up the CPU that a host's steps and scouts take."""
+
     def __init__(self, scout_cores: float | None) -> None:
         self._scout_cores: float | None = None
         self.step_cpu_s = 0.0

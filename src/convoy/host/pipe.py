@@ -38,18 +38,26 @@ class Create(Message):
 
 
 class Restore(Message):
+    """Go on from this snapshot."""
+
     path: str | None  # None: there is no snapshot, so it stays at step 0
 
 
 class Initialised(Message):
+    """The group has left initialisation mode."""
+
     cpu_s: float  # that loading and initialising took
 
 
 class Save(Message):
+    """Write a snapshot to this file."""
+
     path: str
 
 
 class Saved(Message):
+    """The answer to `Save`."""
+
     step: int | None  # None if the file could not be written
     size_bytes: int
     took_s: float

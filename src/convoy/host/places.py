@@ -15,6 +15,8 @@ Refusal = Callable[[Reserve, Counter[str], Counter[str]], str | None]
 
 
 class Usage:
+    """What some places take together."""
+
     def __init__(self) -> None:
         self.cores = 0.0
         self.memory_bytes = 0
@@ -32,6 +34,8 @@ class Usage:
 
 
 class Places:
+    """A host's queue of reservations, and the room that it has for them."""
+
     def __init__(self, cores: float, memory_bytes: int, refusal: Refusal) -> None:
         self._cores = cores
         self._memory_bytes = memory_bytes

@@ -33,6 +33,8 @@ _SHORTAGE_S = 3.0  # a worker waits this long for files to open; then another ho
 
 
 class Process(asyncio.Protocol):
+    """One worker, and the pipe to it."""
+
     def __init__(self, nursery: "Nursery", number: int, folder: Path, events: WorkerEvents) -> None:
         self._nursery = nursery
         self._number = number
@@ -110,8 +112,10 @@ class Process(asyncio.Protocol):
 
 
 class Nursery:
+    """The process that forks the workers."""
+
     def __init__(self, folder: Path, cleared: Callable[[], Awaitable[bool]]) -> None:
-        """`cleared` is asked in a later turn. A worker is forked, and its folder removed, only after that."""
+        """A worker is forked, and its folder removed, only after `cleared`, which is asked later."""
         self._cleared = cleared
         remove(folder)  # what an earlier life left
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -2,7 +2,7 @@
 
 A host first tells the brokers that it holds a seat, and uses it only once each broker in reach has answered
 with what the other hosts hold. Of two hosts that reach for the last seat, a broker that both reach tells at
-least one about the other. Whose turn it is decides only who reaches.
+least one about the other. The queue's order decides only who reaches.
 """
 
 from collections import Counter
@@ -18,6 +18,8 @@ _OUT_OF_REACH_S = 3.0  # a broker without a pulse for so long is not waited for
 
 
 class Seats:
+    """What this host and the others hold, and which copies wait for seats."""
+
     def __init__(self, config: HostConfig, shell: Shell) -> None:
         self._config = config
         self._shell = shell

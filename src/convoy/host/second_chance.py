@@ -11,6 +11,8 @@ _MARGIN = 2.0  # times what starting again should take, since that is only an es
 
 
 class SecondChance:
+    """Watches the vault on behalf of one replaying copy."""
+
     def __init__(self, place: Reserve, at_most_step: int, shell: Shell) -> None:
         self._place = place
         self._shell = shell

@@ -51,6 +51,8 @@ class Burden:
 
 
 class Shedding:
+    """Chooses the groups that should leave this host."""
+
     def __init__(self, cores: float) -> None:
         self._cores = cores
         self.steady_cores = 0.0  # the sum of its copies' gauges

@@ -50,6 +50,8 @@ class Order(Struct):
 
 
 class Answer(Struct):
+    """The hash of a prepared FMU, or what is wrong with it."""
+
     sha256: str = ""
     problem: str | None = None
 
@@ -77,6 +79,8 @@ def read(path: Path, schema: type[T]) -> T | None:
 
 
 class Shelf:
+    """The folder of archives, unpacked models and their records."""
+
     def __init__(self, folder: Path, platform: str) -> None:
         self.folder = folder
         self.platform = platform

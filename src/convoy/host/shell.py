@@ -13,6 +13,8 @@ Transferred = Callable[[int | None], None]
 
 
 class WorkerEvents(Protocol):
+    """What the agent is told about a worker."""
+
     def answered(self, messages: list[FromWorker]) -> None: ...
 
     def ended(self, exit_code: int | None) -> None:
@@ -20,6 +22,8 @@ class WorkerEvents(Protocol):
 
 
 class Worker(Protocol):
+    """What the agent can do with a worker."""
+
     def send(self, message: ToWorker) -> None: ...
 
     def progress(self) -> Progress: ...
@@ -38,6 +42,8 @@ class Worker(Protocol):
 
 
 class Shell(Protocol):
+    """The clock, links, workers, files and vault."""
+
     def now_s(self) -> float: ...
 
     def send(self, broker: str, message: Message) -> None: ...

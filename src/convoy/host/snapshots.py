@@ -28,6 +28,8 @@ _COMPLAIN_EVERY_S = 60
 
 
 class Fetched(NamedTuple):
+    """A snapshot that has been downloaded."""
+
     step: int
     size_bytes: int  # that came over the link
 
@@ -125,9 +127,9 @@ class Snapshots:
         return Series(share or self._storage.vault, KIND, series_name(f"{run}/{group}"))
 
     async def _upload(self, run: str, group: int, step: int, file: Path) -> None:
-        share, turn = self._small if (await in_thread(file.stat)).st_size <= WHOLE_BYTES else self._large
+        share, slots = self._small if (await in_thread(file.stat)).st_size <= WHOLE_BYTES else self._large
         series = self._series(run, group, share)  # for a small state, tidying up sends more than storing it
-        async with turn:
+        async with slots:
             await series.write(step, file, share)
             await series.clean()
         if time.monotonic() > self._next_sweep_s:

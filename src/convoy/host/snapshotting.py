@@ -37,6 +37,8 @@ class State(Enum):
 
 
 class _Written(NamedTuple):
+    """The point in a copy's life at which it wrote a snapshot."""
+
     step: int = 0
     stepped_s: float = 0.0
     at_s: float = 0.0

@@ -36,6 +36,8 @@ _SCOUT_PATIENCE = 10  # times what the real steps have cost
 
 
 class Stepper:
+    """Answers the agent's messages for one copy."""
+
     def __init__(
         self,
         create: Create,

@@ -35,6 +35,8 @@ def open_store(config: HostConfig) -> Store:
 
 
 class Storage:
+    """A host's open vault."""
+
     def __init__(self, config: HostConfig) -> None:
         self.link_bytes_s = config.link_mbit_s * 1e6 / 8
         self._upload_bytes_s = self.link_bytes_s * config.upload_share * _PAYLOAD_SHARE

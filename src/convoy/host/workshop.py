@@ -18,8 +18,10 @@ _LONGEST_ANSWER_BYTES = 1 << 20
 
 
 class Workshop:
+    """The queue of FMUs to prepare."""
+
     def __init__(self) -> None:
-        self._turn = asyncio.Lock()
+        self._lock = asyncio.Lock()
         self._room = asyncio.Semaphore(_MOST_AT_ONCE)
         self._waiting = 0
         self._idle: list[Process] = []
@@ -30,7 +32,7 @@ class Workshop:
             self._waiting += 1
             try:
                 await stack.enter_async_context(self._room)
-                await self._turn.acquire()
+                await self._lock.acquire()
             finally:
                 self._waiting -= 1
             answer = asyncio.create_task(self._ask(order))
@@ -38,7 +40,7 @@ class Workshop:
             try:
                 await asyncio.wait([answer], timeout=SLOW_S)
             finally:
-                self._turn.release()
+                self._lock.release()
             return await answer
 
     def close(self) -> None:

@@ -23,6 +23,8 @@ _NICENESS = 10
 
 
 class _Judge:
+    """Answers the broker's errands."""
+
     def __init__(self, shelf: Shelf) -> None:
         self._shelf = shelf
         self._locks: WeakValueDictionary[str, threading.Lock] = WeakValueDictionary()

@@ -48,6 +48,8 @@ def judge(case: Case, plan: Plan, blocks: Blocks, notes: Notes) -> Judgement:
 
 
 class _Hearing:
+    """One pass over a run's checks and figures."""
+
     def __init__(self, plan: Plan, blocks: Blocks, notes: Notes, end: int, watches: list[Watch]) -> None:
         self._notes = notes
         self._end = end

@@ -16,12 +16,16 @@ _CHECKSUM_BYTES = 8
 
 
 class Notes(Struct):
+    """The sums and extremes that spare reading rows again."""
+
     summaries: dict[Probe, list[Summary]] = {}  # one for each chunk, from the first
     tallies: dict[Watch, Tally] = {}
     envelopes: dict[Probe, Envelope] = {}
 
 
 class _File(Struct):
+    """One run's notes and last judgement, as stored."""
+
     case: Case
     judgement: Judgement | None  # of that case
     notes: msgspec.Raw

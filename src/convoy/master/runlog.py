@@ -10,6 +10,8 @@ from convoy.wire.stepping import Beginning
 
 
 class RunLog(Protocol):
+    """A run's log, as its master sees it."""
+
     def append(self, kind: int, mark: int, data: bytes) -> int:
         """Returns the record's index. It is not saved yet."""
 
@@ -25,17 +27,23 @@ class Unreadable(Exception):
 
 
 class ExchangeRecord(Struct):
+    """The exchange of initial values, which every new copy repeats."""
+
     beginnings: list[Beginning]  # one for each group
     settled: bool
 
 
 class Place(Struct):
+    """The host on which a group's working copy lies."""
+
     copy: str
     host: str
     lost_at: float | None  # Unix time since which the group is being rebuilt
 
 
 class PlacesRecord(Struct):
+    """What a new master must know about the groups' copies."""
+
     places: list[Place | None] = []  # one for each group
     recoveries: list[Recovery] = []
     moves: list[Recovery] = []

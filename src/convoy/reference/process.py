@@ -31,6 +31,8 @@ _LOOKS = 10  # at the units' progress, in one hang timeout
 
 
 class _Stopped(Exception):
+    """Leaves the loop when the run ends early."""
+
     def __init__(self, stop: Stop) -> None:
         self.stop = stop
 

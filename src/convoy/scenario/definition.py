@@ -16,6 +16,8 @@ CONSTANTS = "constants"
 
 
 class Unit(Struct, frozen=True, omit_defaults=True):
+    """One instance of a model, with its settings."""
+
     model: str  # SUPPLIER/MODEL
     parameters: dict[str, Value] = {}
     version: str | None = None  # the model's version text, or the start of its SHA-256
@@ -55,6 +57,8 @@ class Series(Struct, frozen=True):
 
 
 class Scenario(Struct, frozen=True, omit_defaults=True):
+    """One run's units, connections, tables and times."""
+
     name: str
     origin: str  # the file, and the case of a sweep, for messages
     step_s: float

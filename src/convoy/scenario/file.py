@@ -21,6 +21,8 @@ _TablesRead = dict[tuple[TableEntry, tuple[str, ...]], Series]
 
 
 class _UnitEntry(Struct):
+    """A [units.NAME] table."""
+
     model: str
     parameters: dict[str, Any] = {}
     version: str | None = None
@@ -31,6 +33,8 @@ class _UnitEntry(Struct):
 
 
 class _VehicleFile(Struct):
+    """A file that has units of its own."""
+
     step: float
     stop: float
     units: dict[str, _UnitEntry]
@@ -46,6 +50,8 @@ class _VehicleFile(Struct):
 
 
 class _SweepFile(Struct):
+    """A file that sweeps the scenario in another."""
+
     base: Path
     sweep: SweepEntry
     step: float | None = None  # these stand in for the base's

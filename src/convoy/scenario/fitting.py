@@ -20,6 +20,8 @@ _TEXT_CELLS = 33  # of each text, in an array that starts out empty
 
 
 class HasVariables(Protocol):
+    """Anything that lists inputs, outputs and parameters."""
+
     @property
     def inputs(self) -> tuple[Variable, ...]: ...
     @property

@@ -10,6 +10,8 @@ from convoy.scenario.plan import Ending, Plan
 
 
 class Stop(NamedTuple):
+    """Where a run ends early, and why."""
+
     step: int  # the run's last row
     reason: str
 

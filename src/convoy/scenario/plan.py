@@ -162,6 +162,8 @@ class Stated(Struct, frozen=True, omit_defaults=True):
 
 
 class Plan(Struct, frozen=True):
+    """A run's groups, wiring and result columns."""
+
     name: str
     step_s: float
     steps: int

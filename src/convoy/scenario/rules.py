@@ -41,6 +41,8 @@ class Figure(Rule, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class Rules(Struct, frozen=True, omit_defaults=True):
+    """A scenario's checks and figures, by name."""
+
     checks: dict[str, Check] = {}
     figures: dict[str, Figure] = {}
 

@@ -22,11 +22,15 @@ COMMENT = re.compile(r"#+( |$)")  # "#DIV/0!" is no comment
 
 
 class Row(NamedTuple):
+    """A row's cells as text, with its line for messages."""
+
     line: int
     cells: list[str]
 
 
 class Sheet(NamedTuple):
+    """A header and the rows below it."""
+
     separator: str  # none in a workbook
     header: Row
     rows: list[Row]  # those that are not empty, each at least as wide as the header

@@ -50,12 +50,16 @@ class Key(NamedTuple):
 
 
 class Setting(NamedTuple):
+    """One value that a case changes."""
+
     key: Key
     value: Value
     spelled: str | None = None  # the CSV cell
 
 
 class Case(NamedTuple):
+    """One run of a sweep."""
+
     name: str
     origin: str
     settings: tuple[Setting, ...]

@@ -31,6 +31,8 @@ class Coupling(NamedTuple):
 
 
 class _Column(NamedTuple):
+    """What a table's heading says about its column's unit."""
+
     unit: str | None  # one that is set apart, as in "speed [km/h]"
     heading: str | None
 

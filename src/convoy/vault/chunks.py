@@ -15,6 +15,8 @@ _CHECKSUM_BYTES = 32
 
 
 class Cut(NamedTuple):
+    """Where one chunk lies in its file."""
+
     offset: int
     size_bytes: int
     digest: bytes

@@ -48,6 +48,8 @@ def _as_os_errors() -> Iterator[None]:
 
 
 class S3Store:
+    """Objects below one prefix of a bucket."""
+
     def __init__(
         self,
         bucket: str,

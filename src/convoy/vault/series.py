@@ -38,12 +38,16 @@ _VERSION_NAME = re.compile(r"(\d{1,20})-[0-9a-f]{16}\.(whole|parts|done)")
 
 
 class Part(msgspec.Struct, array_like=True, frozen=True):
+    """One chunk, as a manifest lists it."""
+
     name: str
     offset: int
     digest: bytes
 
 
 class Version(NamedTuple):
+    """The file as it was at one step."""
+
     step: int
     key: str  # of the whole, or of the manifest
     complete: bool

@@ -34,7 +34,7 @@ class Share:
         self._bytes_s = bytes_s
         self._weight = weight
         self._key = f"{_LEASES}/{secrets.token_hex(8)}.{weight}"
-        self._turn = asyncio.Lock()
+        self._lock = asyncio.Lock()
         self._renewed_s = -math.inf
         self._own_bytes_s = 0.0
         self._paid_until_s = -math.inf
@@ -57,7 +57,7 @@ class Share:
             await self._vault.delete(keys)
 
     async def _admit(self, body_bytes: int) -> None:
-        async with self._turn:
+        async with self._lock:
             await self._pay(body_bytes + REQUEST_BYTES)
 
     async def _pay(self, owed_bytes: float) -> None:

@@ -17,6 +17,8 @@ class VaultDown(ConvoyError):
 
 
 class Entry(NamedTuple):
+    """One object of a listing."""
+
     key: str
     size_bytes: int
     modified_s: float  # by the vault's clock: compare it only with other entries' times

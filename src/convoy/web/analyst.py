@@ -20,6 +20,8 @@ _NICENESS = 5
 
 
 class _ErrandClient(Client):
+    """A client that asks through the broker, as the errand's user."""
+
     def __init__(self, session: Session) -> None:
         self.session = session  # type: ignore[assignment]
 

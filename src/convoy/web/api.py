@@ -45,14 +45,20 @@ Step = Annotated[int, Meta(ge=0, le=limits.STEPS)]
 
 
 class _Target(Struct):
+    """A query that names a run or a batch."""
+
     id: str
 
 
 class _Pair(_Target):
+    """A query that names a run and its baseline."""
+
     base: str  # a run, or "earlier" for the like-named one of an earlier batch
 
 
 class _Range(_Target):
+    """A query for some signals over some steps."""
+
     signals: str = "[]"  # a JSON list, since a name may hold any character
     first: Step = 0
     last: Step = limits.STEPS
@@ -65,10 +71,14 @@ class _Range(_Target):
 
 
 class _Plot(_Range):
+    """A query for a plot."""
+
     points: Annotated[int, Meta(ge=1, le=4000)] = 1000
 
 
 class _Download(_Range):
+    """A query for a file."""
+
     format: Format = "parquet"
 
 
@@ -80,6 +90,8 @@ def _read(query: dict[str, str], shape: type[Q]) -> Q:
 
 
 class Api:
+    """Answers the dashboard's requests."""
+
     def __init__(self) -> None:
         self._nights = Nights()
         self._verdicts = Verdicts()

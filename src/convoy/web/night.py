@@ -14,7 +14,7 @@ from convoy.wire.cache import Cache
 from convoy.wire.requests import GetRunIds, RunIds
 from convoy.wire.status import ENDED, RunStatus, State
 
-PAGE_RUNS = 50  # the broker gathers one page in one turn
+PAGE_RUNS = 50  # the broker gathers one page in one pass of its event loop
 # Pages set out at a steady pace, and do not wait for each other: without a majority, each takes seconds.
 _PAGE_GAP_S = 0.012
 _PAGES_AT_ONCE = 64
@@ -26,6 +26,8 @@ _REST = 3
 
 
 class Row(Struct, omit_defaults=True):
+    """One run in the batch's list."""
+
     id: str
     name: str
     state: State
@@ -56,6 +58,8 @@ class Rebuild(Struct):
 
 
 class Night(Struct):
+    """All that the page of a batch shows."""
+
     now: float  # Unix times, by the broker's clock
     started_at: float | None
     ended_at: float | None
@@ -66,12 +70,16 @@ class Night(Struct):
 
 
 class _Seen(NamedTuple):
+    """A run's cached status."""
+
     status: RunStatus  # with only the units that were rebuilt
     gain: float | None
     good_until_s: float
 
 
 class Nights:
+    """Gathers batches' statuses, and caches them."""
+
     def __init__(self) -> None:
         self._seen: Cache[str, _Seen] = Cache(_CACHE_BYTES)
 

@@ -23,6 +23,8 @@ class Signal(Struct, omit_defaults=True):
 
 
 class Unit(Struct):
+    """A unit's model and parameters, as text."""
+
     name: str
     model: str
     sha256: str
@@ -38,6 +40,8 @@ class Box(Struct):
 
 
 class Outline(Struct):
+    """A run's times, signals and graph."""
+
     step_s: float
     steps: int
     signals: list[Signal]

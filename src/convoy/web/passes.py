@@ -22,6 +22,8 @@ _SPENT_LINKS = 1000  # of one user, that have yet to expire
 
 
 class _Claim(Struct, array_like=True):
+    """Whom a pass admits, and until when."""
+
     kind: Literal["dashboard link", "dashboard cookie"]
     broker: str  # where a link is to be spent, or a cookie was made
     expires_unix_s: float
@@ -30,6 +32,8 @@ class _Claim(Struct, array_like=True):
 
 
 class _Pass(Struct, array_like=True):
+    """A signed claim."""
+
     claim: bytes
     signature: bytes
     signer: bytes | None  # a certificate, unless it is the user's

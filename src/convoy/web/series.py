@@ -17,6 +17,8 @@ _SPARE_CELLS = 256  # a row comes whole, so up to this width its other signals a
 
 
 class Trace(Struct, omit_defaults=True):
+    """The points of one signal."""
+
     name: str
     low: list[float]
     high: list[float] | None = None  # None: each point is one row

@@ -36,6 +36,8 @@ _HEADERS = {
 
 
 class Site:
+    """Answers a browser's requests."""
+
     def __init__(
         self, broker: Credentials, ask: AskBroker, is_revoked: Callable[[Certificate], bool]
     ) -> None:

@@ -24,6 +24,8 @@ _PIECE_BYTES = 256 << 10
 
 
 class Tunnel:
+    """Carries a browser's requests to a broker."""
+
     def __init__(self, profile: Profile, ca: x509.Certificate) -> None:
         self._addresses = profile.brokers
         self._order = list(profile.brokers)  # whoever answered last comes first

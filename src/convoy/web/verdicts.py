@@ -24,6 +24,8 @@ _SHOWN_DIFFERENCES = 50
 
 
 class Row(Struct, omit_defaults=True):
+    """One run's verdict and values."""
+
     verdict: Verdict
     reason: str | None
     broken: list[str]  # the names of checks
@@ -31,6 +33,8 @@ class Row(Struct, omit_defaults=True):
 
 
 class Sheet(Struct):
+    """The table of a batch's verdicts."""
+
     figures: list[str]  # headings; a check's worst value counts as a figure
     parameters: list[str]
     runs: dict[str, Row]  # those that have ended, and have checks or figures

@@ -8,6 +8,8 @@ T = TypeVar("T")
 
 
 class Background:
+    """Holds tasks until they end."""
+
     def __init__(self) -> None:
         self._tasks: set[asyncio.Task[Any]] = set()
 

@@ -14,6 +14,8 @@ _compressor = zstandard.ZstdCompressor(level=1, write_content_size=False)
 
 
 class Block(NamedTuple):
+    """A range of rows, unpacked."""
+
     first_step: int
     count: int  # type: ignore[assignment]
     cells: int

@@ -34,7 +34,7 @@ TICK_S = 0.25
 
 _UNSENT_LIMIT_BYTES = 2 * PIECE_BYTES
 _TCP_NOTSENT_LOWAT = 25  # of linux/tcp.h: Pythons built against an old glibc, as conda's are, lack the name
-_TURN_LIMIT_BYTES = MIB  # then other links get their turn
+_PASS_LIMIT_BYTES = MIB  # in one pass of the event loop, so that other links are served too
 _LINGER_S = 2.0
 _PROMPT, _BULK, _MORE, _KEEPALIVE, _CERTIFICATE, _WRITE_OFFS = 0, 1, 2, 4, 5, 6  # _MORE is added to a lane
 _HEADER = b"\x00\xdd\x00\x00\x00\x00"  # the kind, and an array with a 32-bit length
@@ -142,7 +142,7 @@ class Link(WSListener):
     def send(self, message: object, gathering_s: float = 0.0) -> None:
         """Queues a message, encoded as it is now. Does nothing on a closed link.
 
-        If it begins a frame, later ones have `gathering_s` to join it, or else this turn of the loop.
+        If it begins a frame, later ones have `gathering_s` to join it, or else this pass of the loop.
         """
         if not self.closed:
             self._prompt.add(message)
@@ -167,10 +167,10 @@ class Link(WSListener):
         return prompt.sealed_bytes + bulk.sealed_bytes + filling_bytes
 
     def flush(self) -> None:
-        """Writes now what would be written at the end of this turn of the loop."""
+        """Writes now what would be written at the end of this pass of the loop."""
         self._due = False
         prompt, bulk = self._prompt, self._bulk
-        stop_at_bytes = self.sent_bytes + _TURN_LIMIT_BYTES
+        stop_at_bytes = self.sent_bytes + _PASS_LIMIT_BYTES
         while not (self._socket_full or self.closed):
             if prompt.count or prompt.sealed:
                 self._write(prompt.take_frame())

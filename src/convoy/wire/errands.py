@@ -25,7 +25,7 @@ from convoy.wire import requests as rq
 R = TypeVar("R", bound=rq.Reply)
 
 LENGTH = struct.Struct("<Q")
-# The broker reads and sends a page of rows in one turn, and a slow run's records are small but many.
+# The broker reads and sends a page of rows without a pause, and a slow run's records are small but many.
 _PAGE_BYTES = 256 << 10
 _PAGE_RECORDS = 128
 _FIRST_PAGE_BYTES = 16 << 10
@@ -51,10 +51,14 @@ class Ask(Struct, tag=True):
 
 
 class Told(Struct, tag=True):
+    """The broker's reply to a request that the process made."""
+
     reply: rq.AnyReply
 
 
 class Answer(Struct, tag=True):
+    """The outcome of an errand."""
+
     errand: int
     value: Raw
 

@@ -20,10 +20,12 @@ NONCE_BYTES = 16
 
 
 class _Step(Struct, tag=True, array_like=True):
-    pass
+    """The base of the handshake's messages."""
 
 
 class Challenge(_Step):
+    """The broker proves itself, and gives the dialler a nonce to sign."""
+
     certificate: bytes
     nonce: bytes
     signature: bytes
@@ -31,6 +33,8 @@ class Challenge(_Step):
 
 
 class Proof(_Step):
+    """The dialler proves itself."""
+
     certificate: bytes
     signature: bytes
 
@@ -44,14 +48,18 @@ class Enrol(_Step):
 
 
 class Welcome(_Step):
-    pass
+    """The broker accepts the dialler."""
 
 
 class Enrolled(_Step):
+    """The broker has certified a newcomer's key."""
+
     certificate: bytes
 
 
 class Refusal(_Step):
+    """The broker does not accept the dialler."""
+
     reason: str
     final: bool = True  # False: another broker, or this one later, may answer otherwise
 

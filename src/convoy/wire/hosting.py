@@ -66,6 +66,8 @@ class Load(Message):
 
 
 class Taker(Struct, array_like=True, frozen=True):
+    """An emptier host that could take some groups."""
+
     name: str
     cores: float
     share: float  # of those, that its groups want

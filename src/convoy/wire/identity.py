@@ -44,6 +44,8 @@ class Denied(Refused):
 
 
 class Identity(msgspec.Struct, frozen=True):
+    """What a certificate says about its holder."""
+
     role: Role
     company: str
     name: str

@@ -12,6 +12,8 @@ _tables = TableCache()  # users may share it: only a job that a broker has given
 
 
 class Asking(Protocol):
+    """Anything that can put a request to the brokers."""
+
     def ask(self, request: Any, expected: type[R]) -> R: ...
 
 

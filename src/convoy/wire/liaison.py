@@ -27,11 +27,15 @@ _decode = msgspec.msgpack.Decoder(Ask | Answer).decode
 
 
 class _Open(NamedTuple, Generic[T]):
+    """An errand that awaits its answer."""
+
     who: Identity
     answer: asyncio.Future[T | None]
 
 
 class Liaison(Generic[T]):
+    """Starts the child, gives it errands and collects their answers."""
+
     def __init__(
         self,
         command: Sequence[str],

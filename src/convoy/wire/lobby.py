@@ -21,7 +21,7 @@ log = logging.getLogger(__name__)
 
 MOST_STRANGERS = 4096  # and at most a quarter of the files that the process may open
 _ACCEPT_QUEUE = 4096
-_ACCEPTS_A_TURN = 256
+_ACCEPTS_A_PASS = 256
 _PAUSE_S = 1.0  # after the machine has run out of files or memory
 _COMPLAIN_EVERY_S = 60.0
 _NO_SUCH_FAMILY = errno.EAFNOSUPPORT, errno.EADDRNOTAVAIL
@@ -88,9 +88,9 @@ class Lobby:
             self._loop.add_reader(listener.fileno(), self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
-        if self._count + _ACCEPTS_A_TURN > self._most:
+        if self._count + _ACCEPTS_A_PASS > self._most:
             self._sweep()
-        for _ in range(_ACCEPTS_A_TURN):
+        for _ in range(_ACCEPTS_A_PASS):
             try:
                 connection, address = listener.accept()
             except ConnectionAbortedError:

@@ -22,11 +22,15 @@ _SHARED_FROM_BYTES = 16 << 10  # a smaller table is not worth a log of its own
 
 
 class Entry(Struct, array_like=True, gc=False):
+    """One scenario, with its shared tables taken out."""
+
     scenario: Raw  # still encoded, so that a broker can take them a few at a time
     shared: dict[str, int]  # by table: its place in `Parcel.tables`
 
 
 class Parcel(Struct, array_like=True):
+    """A batch's scenarios, and each shared table once."""
+
     entries: list[Entry]
     tables: list[Numbers]
 

@@ -24,10 +24,14 @@ MAX_OPEN_REQUESTS = 64  # on one connection
 
 
 class Request(Struct, tag=True, kw_only=True):
+    """The base of all requests."""
+
     id: int = 0  # chosen by the client
 
 
 class Reply(Struct, tag=True, kw_only=True):
+    """The base of all replies. It has the id of its request."""
+
     id: int = 0
 
 
@@ -39,6 +43,8 @@ class Failure(Reply):
 
 
 class Done(Reply):
+    """A request was carried out."""
+
     text: str = ""  # what happened, for people
 
 
@@ -46,6 +52,8 @@ class Done(Reply):
 
 
 class Ticket(Struct, frozen=True):
+    """Marks all copies of one request for a change, so that it is decided once."""
+
     nonce: Annotated[str, Meta(max_length=32)]
     version: int  # of the directory
 
@@ -57,6 +65,8 @@ class GetTicket(Request):
 
 
 class Issued(Reply):
+    """A new ticket."""
+
     ticket: Ticket
 
 
@@ -94,17 +104,23 @@ class Check(Request):
 
 
 class Accepted(Struct):
+    """One run of a submitted batch."""
+
     id: str
     name: str
 
 
 class Submitted(Reply):
+    """A batch was accepted."""
+
     batch: str
     runs: list[Accepted]  # in the order of the scenarios
     notes: list[str]  # each different note once
 
 
 class Checked(Reply):
+    """A batch would be accepted."""
+
     notes: list[str]
     result_bytes: int  # of all the saved rows, before compression
     packed_jobs: list[bytes] = []  # from `packing.JobPacker`
@@ -122,6 +138,8 @@ class GetStatus(Request):
 
 
 class Statuses(Reply):
+    """The status of each run that was asked about."""
+
     runs: list[RunStatus]  # in the order of submission
     older_runs: int = 0  # left out of an answer without targets
     stale: bool = False  # the broker has no majority, so it may not know the newest batches
@@ -135,6 +153,8 @@ class GetRunIds(Request):
 
 
 class RunIds(Reply):
+    """The runs that a target stands for."""
+
     ids: list[str]
 
 
@@ -152,6 +172,8 @@ class Act(Struct, frozen=True):
 
 
 class BatchStatus(Struct):
+    """A batch, and who did what to it."""
+
     id: str
     customer: str
     runs: int
@@ -163,6 +185,8 @@ class BatchStatus(Struct):
 
 
 class Batches(Reply):
+    """The batches that the asker may see."""
+
     batches: list[BatchStatus]  # oldest first
 
 
@@ -171,6 +195,8 @@ class GetModels(Request):
 
 
 class Models(Reply):
+    """The models that the asker may run."""
+
     models: list[Interface]  # the current version of each, by name
     hosts: dict[str, int]  # SUPPLIER/MODEL: how many connected hosts offer that version
     older: list[Interface] = []  # versions that a scenario can still pin
@@ -182,6 +208,8 @@ class GetHosts(Request):
 
 
 class Hosts(Reply):
+    """The hosts that the asker may see."""
+
     hosts: list[HostStatus]
 
 
@@ -190,6 +218,8 @@ class GetBrokers(Request):
 
 
 class BrokerStatus(Struct):
+    """A broker, as `convoy broker list` shows it."""
+
     name: str
     address: str  # where hosts and customers reach it
     machine: str
@@ -201,6 +231,8 @@ class BrokerStatus(Struct):
 
 
 class BrokerList(Reply):
+    """All the brokers, as the one that answers sees them."""
+
     brokers: list[BrokerStatus]
     stale: bool = False  # the broker has no majority, so its list may be old
     retention_days: float | None = None
@@ -213,6 +245,8 @@ class GetJob(Request):
 
 
 class RunJob(Reply):
+    """What a run was submitted to do."""
+
     job: Job  # without the numbers of its shared tables
 
 
@@ -224,6 +258,8 @@ class GetTable(Request):
 
 
 class SharedTable(Reply):
+    """The numbers of a table that runs share."""
+
     numbers: Numbers
 
 
@@ -259,6 +295,8 @@ class GetVerdicts(Request):
 
 
 class Verdicts(Reply):
+    """What some runs' checks and figures came to."""
+
     judgements: list[Judgement]  # in the order of the runs
 
 
@@ -341,6 +379,8 @@ class GetMembers(Request):
 
 
 class Member(Struct):
+    """A party that has credentials."""
+
     role: InvitedRole
     company: str
     name: str
@@ -348,6 +388,8 @@ class Member(Struct):
 
 
 class OpenInvitation(Struct):
+    """An invitation that can still be used."""
+
     id: str
     role: InvitedRole
     company: str
@@ -356,6 +398,8 @@ class OpenInvitation(Struct):
 
 
 class Members(Reply):
+    """Who has joined, and who still may."""
+
     members: list[Member]  # by company
     invitations: list[OpenInvitation]  # oldest first
 

@@ -27,6 +27,8 @@ def join_address(host: str, port: int) -> str:
 
 
 class Route(Struct, frozen=True):
+    """How to reach any address from this machine."""
+
     proxy: str | None = None  # None: as HTTPS_PROXY and NO_PROXY say; "": none
     ca_file: Path | str | None = None  # the authority of a proxy that inspects TLS
 

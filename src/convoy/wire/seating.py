@@ -25,6 +25,8 @@ class Quota(Struct, frozen=True, array_like=True):
 
 
 class Holding(Struct, frozen=True, array_like=True):
+    """How many instances of a model one customer has."""
+
     customer: str
     model: str
     count: Count
@@ -53,4 +55,4 @@ class Tally(Message):
 
     number: int
     elsewhere: list[Holding]  # on the supplier's other hosts
-    due: list[str]  # its waiting copies whose turn has come
+    due: list[str]  # its waiting copies that are next in the queue

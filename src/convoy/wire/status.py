@@ -9,6 +9,8 @@ ENDED: frozenset[State] = frozenset({"finished", "failed", "cancelled"})
 
 
 class UnitStatus(Struct):
+    """Where a unit runs, and how it would recover."""
+
     model: str
     host: str | None = None
     recovers_by: Literal["snapshot", "replay"] | None = "replay"  # None: no master can say
@@ -41,6 +43,8 @@ class LoopStatus(Struct):
 
 
 class RunStatus(Struct):
+    """How far a run has got, and what has happened to it."""
+
     id: str
     name: str
     state: State
@@ -75,6 +79,8 @@ class RunStatus(Struct):
 
 
 class HostStatus(Struct):
+    """A host's link and load."""
+
     name: str
     supplier: str
     connected: bool

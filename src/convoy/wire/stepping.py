@@ -39,6 +39,8 @@ class Beginning(Struct, array_like=True):
 
 
 class ForCopy(Message):
+    """The base of the messages that concern one copy."""
+
     copy: str
 
 
@@ -118,6 +120,8 @@ class Detach(ForCopy):
 
 
 class Release(ForCopy):
+    """End the copy, and free its place."""
+
     epoch: int
     run_over: bool
 
@@ -132,10 +136,14 @@ class Reserved(ForCopy):
 
 
 class Declined(ForCopy):
+    """The host will not have the copy."""
+
     reason: str
 
 
 class Reading(ForCopy):
+    """The group's outputs during initialisation."""
+
     row: bytes
     changed: bool
     unread: tuple[int, ...] = ()  # cells that hold no value, as their units sleep
@@ -153,6 +161,8 @@ class Attached(ForCopy):
 
 
 class Outputs(ForCopy):
+    """A block of rows from the real units, with the digest of the inputs that they took."""
+
     turn: int
     first_step: int
     count: int

@@ -41,12 +41,16 @@ class CheckResult(Struct, omit_defaults=True):
 
 
 class FigureResult(Struct):
+    """One figure's value."""
+
     name: str
     value: int | float | None  # None: it has no row, or never crosses
     unit: str | None
 
 
 class Judgement(Struct):
+    """The results of all a run's checks and figures."""
+
     step_s: float = 0.0
     settings: dict[str, Any] = {}  # see `scenario.settings`
     checks: list[CheckResult] = []

@@ -23,6 +23,8 @@ def _notice(broker: str) -> str:
 
 
 class _Link(Protocol):
+    """A link that can be closed."""
+
     def close(self, reason: str) -> None: ...
 
 

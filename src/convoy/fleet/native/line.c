@@ -18,9 +18,9 @@
 enum {
     READ_BYTES = 128 << 10,
     WINDOW_BYTES = 4 << 20, /* in flight on one flow, like TCP's largest window */
-    READS_A_TURN = 64,
+    READS_A_PASS = 64,
     EARLY_NS = 50000,     /* delivered this much too soon, to spare a wake-up */
-    QUANTUM_NS = 500000,  /* a flow's turn on a limited line */
+    QUANTUM_NS = 500000,  /* a flow's time slice on a limited line */
     AHEAD_NS = 1000000,   /* how far ahead a limited line is booked, to stay busy between wake-ups */
     HEAL_CHECK_NS = 5000000,
     /* Waking for each packet costs more than carrying it, so a busy line with a long delay works in rounds. */
@@ -134,7 +134,7 @@ static void queue_to_read(Flows *flows, Flow *flow) {
     PUSH(*flows, flow);
 }
 
-/* A pair is freed only between turns, because this turn's events may still point to it. */
+/* A pair is freed only between passes, because this pass's events may still point to it. */
 static void bury_if_done(Line *line, Pair *pair) {
     const Flow *flow = pair->flow;
     if (pair->dead || pair->parked || pair->chunks_in_flight) return;
@@ -196,7 +196,7 @@ static size_t read_chunk(Line *line, Flow *flow, int64_t now) {
 
 static void read_flows(Line *line, Direction *direction) {
     int64_t quantum = line->quantum_bytes;
-    for (int i = 0; i < READS_A_TURN && (direction->fresh.first || direction->busy.first); i++) {
+    for (int i = 0; i < READS_A_PASS && (direction->fresh.first || direction->busy.first); i++) {
         int64_t now = now_ns();
         if (direction->free_at_ns > now + AHEAD_NS) return;
         if (!direction->busy.first) direction->fresh_credit_bytes = quantum;

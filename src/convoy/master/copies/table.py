@@ -7,6 +7,8 @@ from enum import Enum, auto
 
 
 class Role(Enum):
+    """What a copy is for."""
+
     WORKING = auto()  # gives the group's new rows
     AUDIT = auto()  # replays from step 0 to confirm a restored copy's rows, and then takes over
     MOVING = auto()  # replays from step 0 on a better host, and then takes over
@@ -15,6 +17,8 @@ class Role(Enum):
 
 
 class Event(Enum):
+    """What can befall a copy."""
+
     REPEATED = auto()  # it has given more of the group's rows again
     LOST = auto()  # it is gone, through no fault of a model
     DECLINED = auto()  # its host will not have it
@@ -27,6 +31,8 @@ class Event(Enum):
 
 
 class Action(Enum):
+    """What the master does about it."""
+
     IGNORE = auto()
     LIST = auto()  # list the recovery, once it has caught up
     TAKE_OVER = auto()  # once it has nearly caught up

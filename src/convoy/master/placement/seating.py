@@ -15,6 +15,8 @@ _KEPT_S = 15.0  # a silent host's seats go to the recovery of its groups, and on
 
 @dataclass(slots=True)
 class _Account:
+    """One host's latest ledger, and what it was last told."""
+
     ledger: Ledger
     session: int  # the connection that brought it: a restarted host numbers its ledgers afresh
     told: Tally | None = None

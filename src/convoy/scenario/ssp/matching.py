@@ -16,6 +16,8 @@ _NAME_CHARACTERS = 48  # of up to 4 bytes each, which leaves room for a number
 
 
 class Match(NamedTuple):
+    """The unit and the model for one component."""
+
     unit: str
     model: str
     variables: dict[str, tuple[str, Variable]] | None  # kind and variable, by name; None if not on offer

@@ -41,6 +41,8 @@ class Element:
 
 
 class End(NamedTuple):
+    """One end of a connection."""
+
     element: Element
     connector: str
 
