@@ -36,6 +36,8 @@ The simulator of disasters failed 4 of its first 200 seeds, and 30 of 800 after 
   the real one. Now `known` falls only to the best copy that a search of all former members finds.
 - **A follower of the directory held the lost records, but could not stand,** and the log stalled with no reason given. It now stands.
 - **A disk that was put back during the halt was outvoted** by two brokers that had merged before it came. All now merge again.
+- **A former member refused every candidate** for a log whose later members had all lost it. It now asks again at an override.
+- **A false alarm,** in 1 of 2,500 seeds with no loss: a founder told its peers that it had merged, and died before that was on its disk.
 
 ## What is left
 

@@ -63,3 +63,10 @@ A broker that misses one host while hearing another that all its peers miss is t
   resigned, whenever its timer came before its heir's. The log now makes it wait.
 - Counting alone would give a share of every batch to a new broker that the suppliers' firewalls block, and
   those runs would stall. A broker now leads runs only while as many suppliers reach it as reach any other.
+
+## Removing a broker
+
+`broker remove` took 415 s with 27,000 ended runs, where refilling takes 60. Nothing was slow: it began 32 logs every half second. That
+limit protects running runs, whose records queue behind one append of each log that is being copied. So the window is now 64 MiB of such
+appends, which is 32 large logs or 512 small ones, and is topped up ten times a second. With 27,000 cancelled runs on a busy machine, one
+removal of a live broker took 35 s, and one of a dead broker 53 s. Large ended logs were not timed.

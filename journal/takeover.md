@@ -75,9 +75,28 @@ The next worst was at most 0.4 s behind, except in three faults (0.6 to 0.9 s). 
 **The second inbox is no fix,** and was dropped. It shortened the median wait, but the tail stayed, and the worst takeovers overlap.
 So queueing behind other runs' steps is not the whole cause.
 
-**Why that heir is slow is still open.** As first faults are spared, our guess is the previous victim, which had been up for only
-about 2 s and may spend its turns catching up on logs, leaving the inbox 2 ms of each. The summary did not name the heir. Next: name it,
-and if so, try slices that grow with the length of the turn, or electing a broker that is catching up last.
+## The slow heir was swamped with runs
+
+We guessed that it was the previous victim, busy catching up on logs. Half of that was right. A throwaway probe had each broker note, every
+second, the runs that it led and where its time went. It was the previous victim each time, and logs took under a tenth of its time.
+**It led 71 to 100 runs, where the others led 35.**
+
+Brokers give runs away while they lead more than the mean. A run between two masters is in nobody's count, so each hand-over and each of a
+dead broker's runs lowered the mean. All eleven kept giving to the one that led fewest, whose own count rose only as its elections
+ended. Each run then sent it all its unsaved rows again, and the dead broker's runs queued behind those.
+
+The mean now comes from the highest total of the last 5 s, and nobody evens out for 5 s after losing a peer. In the simulator, with 96 runs on
+8 brokers and a slow disk at the taker, its peak fell from 21 to 12, and from 26 to 15 when another broker died meanwhile.
+
+One run of each on a fleet: 400 runs, 12 brokers, seed 80505, five faults. Both had only 16 cores of a shared machine, so a broker waited for
+a core 70% of the time, and the figures cannot be held against the target. They were stopped after the faults, and **results were not compared**.
+
+| | Most runs on one broker | Longest wait in an inbox | Until saved: worst kill, cut, pause | Runs that changed master with no fault |
+| --- | --- | --- | --- | --- |
+| Before | 100 | 3.7 s | 4.7, 10.1, 4.1 s | 48 |
+| After | 45 | 2.0 s | 5.0, 6.0, 4.4 s | 4 |
+
+Longer slices for the inbox were not tried: it already had up to two thirds of that broker's time.
 
 ## What failed
 

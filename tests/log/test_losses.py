@@ -121,3 +121,35 @@ def test_records_that_nobody_reads_are_repaired_before_the_last_copy_goes():
         disk = cluster.brokers[name].disk
         disk.damage(LOG, 2)
         cluster.wait(lambda disk=disk: not disk.damaged(), f"the scrub of {name}", limit_s=40)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_log_that_moved_and_then_lost_every_copy_begins_again_after_one_override(seed):
+    cluster = founded(names="abcde", seed=seed)
+    cluster["a"].change_members(LOG, "ade")
+    cluster.expect_everything(LOG, "ade")
+    cluster.clock.run(2)
+    cluster.checker.suspend()
+    cluster.restart("ade", disk=Image())
+    cluster.create(LOG, "abc")
+    assert_halted(cluster, "was saved")
+    cluster["b"].accept_losses()
+    cluster.clock.run(15)
+    assert not any(cluster[name].losses for name in "abcde")
+    cluster.create(LOG, "abc")
+    cluster.save(LOG)
+
+
+def test_a_founder_that_dies_before_it_has_noted_its_merge_does_not_count_as_emptied():
+    cluster = Cluster("abc")
+    cluster.create(DIRECTORY, "abc")
+    slow = cluster.brokers["a"]
+    slow.disk.sync_s = 1.0
+    assert cluster.clock.run_until(lambda: not slow.logs._state.ledger.forgetful, 30, 0.001)
+    slow.disk.full = True
+    cluster.clock.run(2)
+    slow.disk.full, slow.disk.sync_s = False, 0.004
+    cluster.restart("b", disk=Image())
+    cluster.restart("a")
+    cluster.clock.run(5)
+    assert not any(cluster[name].losses for name in "abc")

@@ -153,6 +153,8 @@ class Engine:
             self._elections.review(replica)
         while state.notices:
             state.notices.popleft()()
+        if state.outbox.ledger_is_on_disk:
+            state.peers.forgetful = state.ledger.forgetful
         state.peers.post(state.outbox.take_messages(), state.now_s)
 
     def take_batch(self) -> Batch | None:

@@ -113,10 +113,11 @@ class Losses:
         state.ledger.accepted, state.ledger.losses = accepted, ()
         state.outbox.store_ledger(state.ledger)
         self._searches.clear()
-        for replica in list(state.active.values()):
+        for replica in list(state.replicas.values()):
             self._replication.step_down(replica)
             replica.master = replica.ballot = None
             if replica.position < replica.head.known:
-                replica.head.waived = True
+                # A former member asks again, or it would refuse all candidates for a log that was lost.
+                replica.head.waived, replica.head.successors = True, None
                 replica.store()
             self._elections.review(replica)

@@ -31,6 +31,10 @@ class Outbox:
         self._ledger = ledger
         self.wake()
 
+    @property
+    def ledger_is_on_disk(self) -> bool:
+        return self._ledger is None and (self.writing is None or self.writing.ledger is None)
+
     def send(self, peer: str, message: Message) -> None:
         self._after_next.append((peer, message))
         self.wake()

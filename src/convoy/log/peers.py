@@ -73,6 +73,7 @@ class Peers:
         self.roomy = {name}  # of those, the ones that serve runs' logs as well as the directory
         self.mute = False  # our disk does not work, so we pass for dead
         self.full = False  # it has room for the directory only, so for all other logs we pass for dead
+        self.forgetful = True  # until our disk says otherwise, since a restart would find only that
         self._own_gaps = _Gaps()
         self._alone_s = 0.0  # when we last heard none of several peers, which says nothing about any one
         self._name = name
@@ -152,7 +153,7 @@ class Peers:
                 peer.sent += 1
                 envelope = Envelope(
                     self._boot, peer.sent, hears, ledger.lives, ledger.written_off, part,
-                    self.full, ledger.forgetful, ledger.losses, ledger.accepted,
+                    self.full, self.forgetful, ledger.losses, ledger.accepted,
                 )  # fmt: skip
                 self._send(name, envelope)
 
