@@ -258,3 +258,68 @@ for a newer commit are not counted. On separate machines:
 The first had only the heir's case, three times: 53 to 80 motors, whose runs paused for 6.8, 11.6 and 6.6 s at worst. These
 machines finished twice as many runs as those on which fa8a59d had failed, and fa8a59d was not run on them. So the measure
 of that fix is `bench/heir.py`, which had both on one machine.
+
+## A fifth check, for 0.4.0
+
+It followed the changes that confirm snapshots from step 0, decide requests once, give instances their own files, halt on lost
+data and close models. It was made by a model that had written none of them.
+
+### The checker had stopped looking
+
+It took `confirmed_step` on trust, so a finished run that withheld half its rows would have passed. "Snapshots are confirmed"
+now bounds it, as does the system simulator, and "changes name their makers" is new too.
+
+The first two records had 52 faults and **one** recovery from a snapshot. A victim is one of many hosts, and most faults end
+before the 4 s that make it dead. Two new faults take the host with the dearest replay for long enough, and hit the master or the
+restored unit during an audit. From seed 410005 on they were also drawn far more often than by default: 16 and 8 times in about 50.
+
+| Seed | Example and steps | Faults | Runs finished | Rows compared | Recoveries (from snapshots) | Statuses with rows withheld |
+| --- | --- | --- | --- | --- | --- | --- |
+| 410001 | `night`, 12,000 | 22 | 21 | 2.2 million | 3 (0) | not counted |
+| 410002 | `costly`, 5,000 | 30 | 13 | 0.7 million | 3 (1) | not counted |
+| 410003 | `hard`, 15,000 | 38 | 11 | 3.5 million | 82 (1) | 4 |
+| 410004 | `demo`, 20,000, 5 seats | 22 | 15 | 3.9 million | 17 (9) | 757 |
+| 410005 | `heavy`, 12,000 | 20 | 24 | 3.6 million | 50 (13) | 2,210 |
+| 410006 | `demo`, 10,000, 5 replicas, no witness | 20 | 24 | 2.2 million | 58 (38) | 3,345 |
+| 410007 | `delayed`, 60,000 | 13 | 24 | 3.3 million | 58 (12) | 1,218 |
+| 410008 | `night`, 5,000, 9 seats | 26 | 41 | 0.8 million | 29 (9) | 874 |
+| 410009 | `costly`, 4,000 | 30 | 15 | 0.5 million | 20 (5) | 80 |
+| 410010 | `hard`, 3,000 | 28 | 31 | 0.6 million | 50 (35) | 1,046 |
+| 410011 | `demo`, 5,000 | 38 | 44 | 0.5 million | 292 (111) | 2,759 |
+
+No rule was broken. The code went from 9a3808e to 3b7789d, on 20 shared cores, with at most 8 open runs and no `--no-scouts` batch.
+
+Those models' snapshots are sound, and the system simulator's go wrong only at once. So `tests/master/test_audits.py` gives random
+scenarios a snapshot that goes wrong late, under random faults. In 3,000 seeds, 1,405 restored a snapshot and 272 saved a wrong
+row. None served one, and every run ended.
+
+### What it found
+
+| Fault | How it showed | Mended by |
+| --- | --- | --- |
+| Two audits that crashed in *different* steps failed a healthy run, and barred its build's snapshots. | Reading: `confirmed` follows the audit, so its every mishap lies in an unconfirmed step. | Forgetting a difference once a replay gets past it. |
+| So did an audit that lacked a second licence in the middle of a run. | The same. | Believing a crash or an error only from the sole copy, after the last step. |
+| A busy licence server made a sound snapshot "unfaithful". | 3 of 5 models on a fleet, whose licence check crashed or lay in the first step. | Excusing the snapshot if a copy from step 0 meets trouble too. |
+| A failed run had "6,001 of 6,001 rows saved", and gave 5,500. | On a fleet. | Showing the confirmed step. |
+| With `h,K` or `s,V` above a table's header, the units were ignored. | Trying spellings. | `s` and `h` now mark a row of units. |
+
+`corrupted double-linked list`, once printed by a test run, is almost surely PythonFMU's. It never came back under `MALLOC_CHECK_`,
+but valgrind shows its library's destructor using a `shared_ptr` that `exit()` has freed, also when FMPy alone loaded it, and nothing in
+Convoy's code. Workers leave by `_exit`. The tests now finalise that library first, and valgrind no longer reports it.
+
+Two of the four limits in `test_moves.py` that had been eased for replays from step 0 needed no easing, and are as before. The other
+two moves take 30.9 and 11.1 s, against 30 and 10, of which 8.1 and 6.9 s are replay. The rest is now limited to 25 and 7 s.
+
+### What held
+
+- Refused deletions and submissions, with each broker in turn paused or cut off; keys through links and other spellings.
+- Seven ways to write to a linked resource of 8 MiB, among them `mmap` and a restored time stamp; a flipped bit in a library.
+- Snapshots that go wrong in the last step, in one row only, with a NaN, a crash or an error, or so as to set off a stop or another unit's error.
+- Five losses of two or three brokers' disks. Each halted, and after the override the surviving run had the right bits.
+- A policy opened on one host of two, through a restart of all but the stricter host.
+
+### What is left
+
+- A row of units with another row between it and the header is ignored, and so is a unit in a title's prose.
+- A new run fails if a licence is refused after `Instantiate`, which cannot be told from a bad parameter.
+- A change of master or a dropped link begins an audit again.
