@@ -43,6 +43,20 @@ We expected hashing 500 MB at each start to be too dear, and planned to trust a 
 not worth having. The last row is the weak case. A model with over 100 files therefore has up to 32 MB of its smallest copied,
 which leaves few links in a usual Python package tree, though not in that row.
 
+That check came to 22 ms an answer on a busy machine, more than most round trips between steps can spare.
+
+| Option | Verdict |
+| --- | --- |
+| inotify on the shared files | Not built. It tells of a write after the content has changed, and never of one through a mapping. |
+| inotify on the instance's own folders, to check only what it reads | Not built. It merges like events and drops all once 16,384 wait, so it cannot say which files are still mapped. A user has 128 instances. |
+| Copy all but the 100 largest | Not built. It trades the time for 490 MB of disk an instance. |
+| Leases in the worker | Not built. A model that writes would wait 45 s for its own process, or be interrupted by a signal. |
+| **Leases in a helper process** | Chosen. The kernel holds a writer until the helper has named the file, so the order that the check rests on stays. |
+
+With 4,666 links a check now takes 10 µs, the first 100 ms, and the helper 5 MB. A named file is checked the old way from then on, and
+all are whenever the helper is not asleep, since a stopped one loses its leases after 45 s without a word. Leases do not cover `chmod`
+or `utime`, which change no content. Where a file system has no leases, the old cost remains.
+
 Switching the working folder costs about 0.4 µs for each step of a unit that shares its worker, twice our guess. A worker
 with one unit pays nothing, and scouts skip the system call. Telling from a library's imports that it cannot reach a file
 would save it, but a wrong guess would be a wrong result.

@@ -1,10 +1,14 @@
 """Each instance starts from pristine files, keeps what it writes, and never runs on damaged ones."""
 
+import mmap
 import os
+import signal
 import time
 import zipfile
 from pathlib import Path
+from unittest.mock import patch
 
+import psutil
 import pytest
 from support import fmus, snippets
 from support.fmi import floats, plan_of
@@ -39,6 +43,12 @@ PLACES = {
 @pytest.fixture(autouse=True)
 def _no_links_of_other_tests(monkeypatch):
     monkeypatch.setattr(instance_files, "_links", {})
+    monkeypatch.setattr(instance_files, "_unleased", set())
+    monkeypatch.setattr(instance_files, "_leases", leases := [])
+    yield
+    for each in leases:
+        each.holder.kill()
+        each.holder.wait()
 
 
 def built(folder, **parts):
@@ -142,6 +152,80 @@ def test_a_bit_that_flips_under_an_instance_is_seen(tmp_path, name):
     flip(Path(model.folder, name))
     with pytest.raises(instance_files.Disturbed):
         instance_files.check()
+
+
+MANY = {f"resources/{number}": b"%4d" % number for number in range(300)}
+
+
+@pytest.fixture
+def many(tmp_path, monkeypatch):
+    """An instance's 300 linked resources, once they are leased."""
+    monkeypatch.setattr(instance_files, "COPIED_BYTES", 0)
+    monkeypatch.setattr(instance_files, "_MOST_COPIED_BYTES", 0)
+    instance_files.lay_out(built(tmp_path, files=MANY), tmp_path / "instance")
+    return tmp_path / "instance/resources"
+
+
+def looked_at():
+    """The names of the files that a check looks at, once the holder of the leases has told all."""
+    instance_files.check()
+    (leases,) = instance_files._leases
+    while psutil.Process(leases.holder.pid).status() == psutil.STATUS_RUNNING:
+        time.sleep(0.01)
+    instance_files.check()
+    with patch.object(instance_files, "_is_unchanged", wraps=instance_files._is_unchanged) as look:
+        instance_files.check()
+    return {Path(call.args[1].path).name for call in look.call_args_list}
+
+
+def test_a_check_looks_only_at_those_of_many_files_that_were_opened_for_writing(many):
+    with (many / "3").open("r+b") as early:
+        assert looked_at() == {"3"}
+        (many / "4").read_bytes()
+        (many / "5").open("r+b").close()
+        assert looked_at() == {"3", "5"}
+        os.write(early.fileno(), b"late")
+        with pytest.raises(instance_files.Disturbed, match="resources/3 changed"):
+            instance_files.check()
+
+
+def write_to_a_mapping(path):
+    """It stays open, and then inotify tells nothing."""
+    with path.open("r+b") as file:
+        mapping = mmap.mmap(file.fileno(), 0)
+    mapping[0] = 0
+    return mapping
+
+
+@pytest.mark.parametrize("harm", [flip, write_to_a_mapping, lambda path: os.truncate(path, 1)])
+@pytest.mark.parametrize("holder", ["lives", "was killed"])
+def test_a_write_to_one_of_many_files_is_seen_at_once(many, harm, holder):
+    assert looked_at() == set()
+    if holder == "was killed":
+        instance_files._leases[0].holder.kill()
+    _kept = harm(many / "7")
+    with pytest.raises(instance_files.Disturbed, match="resources/7 changed"):
+        instance_files.check()
+
+
+def test_a_stopped_holder_vouches_for_nothing(many):
+    assert looked_at() == set()
+    holder = instance_files._leases[0].holder
+    holder.send_signal(signal.SIGSTOP)
+    assert looked_at() == {*map(str, range(300)), "model.so", "modelDescription.xml"}
+
+
+def test_the_holder_ends_with_its_socket(many):
+    assert looked_at() == set()
+    (leases,) = instance_files._leases
+    leases._socket.close()
+    assert leases.holder.wait(60) == 0
+
+
+def test_a_model_that_writes_to_one_of_very_many_files_in_its_third_step_shows_no_other_instance(tmp_path):
+    files = {f"resources/{number}": bytes(256 << 10) + b"%4d" % number for number in range(300)}
+    model = built(tmp_path, top=COUNT, step='if (t > 1.5 * h) y = count(resource("99"));', files=files)
+    assert ring(tmp_path, model) == [[max(step - 2, 0)] * 3 for step in range(6)]
 
 
 def test_no_instance_starts_on_a_file_that_cannot_be_mended(tmp_path):

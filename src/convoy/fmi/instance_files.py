@@ -2,7 +2,8 @@
 
 Small files are copied. Libraries and large files are hard links to the unpacked ones, and a model can write
 through those. So a process calls `check` before any result leaves it, and ends if one was changed.
-From then on each instance of that model gets a copy of that file.
+From then on each instance of that model gets a copy of that file. Where the links are many, leases spare
+`check` a look at each.
 """
 
 import fcntl
@@ -15,10 +16,11 @@ from typing import NamedTuple
 
 from convoy.errors import ConvoyError
 from convoy.fmi import pristine
+from convoy.fmi.leases import Leases
 from convoy.fmi.model import File, Model
 
 COPIED_BYTES = 1 << 20  # of an instance's smallest files together
-_FEW_LINKS = 100  # each costs time in `check`, so more is copied to avoid more of them...
+_FEW_LINKS = 100  # more need a process to hold leases, so more is copied to avoid them...
 _MOST_COPIED_BYTES = 32 << 20  # ...up to this
 _ALWAYS_REREAD_BYTES = 4 << 20
 _MOST_WRITTEN = 3  # a model that has written to so many linked files gets copies of all that are not code
@@ -38,7 +40,10 @@ class _Link(NamedTuple):
     seen: os.stat_result  # before its content was last verified
 
 
-_links: dict[tuple[int, int], _Link] = {}  # by device and inode
+_Key = tuple[int, int]  # a device and an inode
+_links: dict[_Key, _Link] = {}
+_unleased: set[_Key] = set()
+_leases: list[Leases[_Key]] = []
 
 
 def is_library(path: str) -> bool:
@@ -80,7 +85,9 @@ def _place(model: Model, file: File, path: str, links: bool) -> bool:
             seen = os.stat(path)
             key = seen.st_dev, seen.st_ino
             if pristine.is_stamped(seen, file) and (key in _links or pristine.is_pristine(path, file)):
-                _links.setdefault(key, _Link(model, file, original, path, seen))
+                if key not in _links:
+                    _links[key] = _Link(model, file, original, path, seen)
+                    _unleased.add(key)
                 return True
         else:
             _copy(original, path)
@@ -115,15 +122,20 @@ def check() -> None:
     The kernel changes a file's times before its content, so whatever was computed before this call returned
     came from pristine files.
     """
-    changed = [key for key, link in _links.items() if not _is_unchanged(key, link)]
-    if changed:
+    if len(_unleased) > _FEW_LINKS:
+        with suppress(OSError):
+            _leases.append(Leases({key: _links[key].original for key in _unleased}))
+            _unleased.clear()
+    doubted = _unleased.union(*(leases.doubted() for leases in _leases))
+    if changed := [key for key in doubted if key in _links and not _is_unchanged(key, _links[key])]:
+        _unleased.difference_update(changed)
         links = [_links.pop(key) for key in changed]
         for link in links:
             _note_if_written(link)
         raise Disturbed(f"{links[0].original} changed while it was in use")
 
 
-def _is_unchanged(key: tuple[int, int], link: _Link) -> bool:
+def _is_unchanged(key: _Key, link: _Link) -> bool:
     try:
         now = os.stat(link.original)
     except FileNotFoundError:
