@@ -5,11 +5,13 @@ import struct
 
 import pytest
 from msgspec.structs import replace
+from support import snippets
 from support.fmi import interface
 from support.tiny import CLOCK, Y
 
 from convoy.client.selection import Selection
 from convoy.errors import Refused
+from convoy.fmi.describe import unpack
 from convoy.fmi.group import ModelError
 from convoy.reference.results import reference_results
 from convoy.scenario import file, render, resolve
@@ -26,6 +28,17 @@ def ends_at(lab, time_s, version=3):
 def test_a_model_may_end_with_the_last_step(lab, version):
     ends_at(lab, 1, version)
     assert lab.run({"a": "m"})["a.y"][-1] == 1
+
+
+@pytest.mark.parametrize("answer", [None, "return 2", "return 0", "return *time = 0"])
+def test_an_fmi_2_model_that_tells_no_time_may_end_in_the_last_step_alone(lab, answer):
+    top = "int fmi2GetBooleanStatus(void *m, int kind, int *ends) { return *ends = 1, 0; }\n"
+    top += f"int fmi2GetRealStatus(void *m, int kind, double *time) {{ {answer}; }}" * bool(answer)
+    fmu = snippets.build(lab.folder / "m.fmu", top, step="if (++y == 10) return 2;")
+    lab.models["m"] = unpack(fmu, lab.folder / "m")
+    assert lab.run({"a": "m"}, checked=False)["a.y"] == list(range(11))
+    with pytest.raises(ModelError, match="step 10: the model asked to end"):
+        lab.run({"a": "m"}, stop=1.1, checked=False)
 
 
 def test_a_model_may_end_in_an_event_after_the_last_step(lab):

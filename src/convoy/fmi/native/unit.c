@@ -180,12 +180,14 @@ bool unit_start(Loop *loop, Unit *unit) {
  * scout rewinds its memory. Told otherwise, some models undo every step, with no error. */
 enum { NO_EARLIER_STATE = 1 };
 
-static bool has_reached2(Unit *unit, double end) {
+/* FMI 2.0 lets a model withhold its time, and some give none but 0. Only a time that it tells speaks against it. */
+static bool has_reached2(Unit *unit, double time) {
     char symbol[1024];
     snprintf(symbol, sizeof symbol, "%sfmi2GetRealStatus", unit->prefix);
     Status (*query)(void *, int, double *) = dlsym(unit->library, symbol);
-    double reached = -INFINITY;
-    return query && query(unit->instance, FMI2_LAST_SUCCESSFUL_TIME, &reached) == OK && has_reached(unit, reached, end);
+    double reached = NAN;
+    if (!query || query(unit->instance, FMI2_LAST_SUCCESSFUL_TIME, &reached) > WARNING) return true;
+    return isnan(reached) || (reached == 0 && time > 0) || has_reached(unit, reached, time + unit->step);
 }
 
 static bool step2(Loop *loop, Unit *unit, double time) {
@@ -195,7 +197,7 @@ static bool step2(Loop *loop, Unit *unit, double time) {
         Status (*query)(void *, int, int *) = unit_function(loop, unit, "GetBooleanStatus");
         int ends = 0;
         if (query && query(unit->instance, FMI2_TERMINATED, &ends) == OK && ends)
-            return asked_to_end(loop, unit, loop->step + 1 == unit->last_step && has_reached2(unit, time + unit->step));
+            return asked_to_end(loop, unit, loop->step + 1 == unit->last_step && has_reached2(unit, time));
     }
     return unit_check(loop, unit, status, "DoStep");
 }
