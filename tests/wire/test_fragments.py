@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import random
+import re
 import ssl
 
 import pytest
@@ -36,13 +37,15 @@ async def read_frame(reader):
 
 
 @contextlib.asynccontextmanager
-async def rewriting(keys, address, rewrite, pongs):
+async def rewriting(keys, address, rewrite, pongs, reply=lambda head: head):
     """Gives the address of a server that passes binary frames on, both ways, as `rewrite` says."""
 
     async def pump(reader, writer, masked):
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.IncompleteReadError):
             head = await reader.readuntil(b"\r\n\r\n")
-            writer.write(head.replace(b"Connection: ", b"connection: keep-alive, ") if masked else head)
+            writer.write(
+                head.replace(b"Connection: ", b"connection: keep-alive, ") if masked else reply(head)
+            )
             while True:
                 first, payload = await read_frame(reader)
                 if first == FIN | PONG:
@@ -98,3 +101,62 @@ async def test_fragments_that_make_no_frame_close_the_link(tmp_path, rewrite):
     async with broker(keys) as server, rewriting(keys, server.address, rewrite, set()) as address:
         with pytest.raises(Unavailable, match="malformed frame"):
             await dial("broker-1", address, keys.issue("host", "ash-1"), Recorder(), Note, Route(""))
+
+
+INTERIM = b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n"
+
+
+@contextlib.asynccontextmanager
+async def hesitant_tunnel():
+    """Gives the route through a proxy that answers CONNECT with interim replies first, a byte at a time."""
+
+    async def pump(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while data := await reader.read(4096):
+                writer.write(data)
+
+    async def serve(near_reader, near_writer):
+        address = (await near_reader.readuntil(b"\r\n\r\n")).split()[1].decode()
+        far_reader, far_writer = await asyncio.open_connection(*split_address(address))
+        for byte in INTERIM + b"HTTP/1.1 200 OK\r\n\r\n":
+            near_writer.write(bytes([byte]))
+            await asyncio.sleep(0)
+        await asyncio.gather(pump(near_reader, far_writer), pump(far_reader, near_writer))
+
+    with contextlib.closing(await asyncio.start_server(serve, "127.0.0.1", 0)) as server:
+        yield Route(f"127.0.0.1:{server.sockets[0].getsockname()[1]}")
+
+
+@pytest.mark.parametrize("tunnelled", [False, True])
+@pytest.mark.parametrize(
+    ("options", "opens"),
+    [
+        (b"keep-alive, Upgrade", True),
+        (b"upgrade ,x", True),
+        (b"keep-alive\r\nconnection: upgrade", True),
+        (b"keep-alive, no-upgrade", False),
+    ],
+)
+@on_uvloop
+async def test_interim_replies_and_a_list_of_connection_options(tmp_path, tunnelled, options, opens):
+    keys, near = Keys(tmp_path), Recorder()
+
+    def reply(head):
+        head, count = re.subn(rb"(?i)(?<=connection: )upgrade", options, head)
+        assert count == 1
+        return INTERIM + head
+
+    async with (
+        broker(keys, Echo()) as server,
+        rewriting(keys, server.address, lambda data: [(FIN | BINARY, data)], set(), reply) as address,
+        hesitant_tunnel() as tunnel,
+    ):
+        host = keys.issue("host", "ash", "ash-1")
+        dialling = dial(None, address, host, near, Note, tunnel if tunnelled else Route(""))
+        if opens:
+            link = await dialling
+            link.close()
+            assert link.peer.role == "broker"
+        else:
+            with pytest.raises(Unavailable, match="WebSocket was refused"):
+                await dialling

@@ -5,10 +5,8 @@ import hashlib
 import logging
 import os
 import random
-import socket
 import ssl
 from collections.abc import Callable
-from contextlib import ExitStack
 from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import Any
@@ -16,20 +14,18 @@ from typing import Any
 import picows
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
-from picows.url import WSParsedURL
 from python_socks import ProxyError
 
 from convoy.errors import ConvoyError, Unavailable
 from convoy.wire import handshake
-from convoy.wire.channel import FRAME_LIMIT_BYTES, HANDSHAKE_LIMIT_S, Handler, Link
+from convoy.wire.channel import HANDSHAKE_LIMIT_S, Handler, Link
 from convoy.wire.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome
 from convoy.wire.identity import Certificate, Credentials, Denied, Identity
+from convoy.wire.opening import open_websocket
 from convoy.wire.route import Route, describe_proxy, public_tls, split_address
 from convoy.wire.write_offs import WriteOffs
 
 log = logging.getLogger(__name__)
-picows_log = logging.getLogger("convoy.wire.picows")
-picows_log.setLevel(logging.ERROR)  # it tells of every connection
 # aiofastnet reports a peer that hangs up during the TLS handshake, such as a port probe, as a program error.
 logging.getLogger("asyncio").addFilter(lambda record: not str(record.msg).startswith("SSL handshake failed"))
 
@@ -110,47 +106,15 @@ class Greeter:
         return peer
 
 
-async def _connected_socket(url: WSParsedURL) -> socket.socket:
-    """A socket that only its transport will close.
-
-    aiofastnet closes a socket of its own making as soon as a dial is cancelled, even if TLS has just come up
-    and the loop still polls it. libuv then aborts the process.
-    """
-    loop = asyncio.get_running_loop()
-    failure = OSError(f"{url.host} has no address")
-    for family, kind, _, _, address in await loop.getaddrinfo(url.host, url.port, type=socket.SOCK_STREAM):
-        try:
-            with ExitStack() as unless_connected:
-                connection = unless_connected.enter_context(socket.socket(family, kind))
-                connection.setblocking(False)
-                await loop.sock_connect(connection, address)
-                unless_connected.pop_all()
-                return connection
-        except OSError as error:
-            failure = error
-    raise failure
-
-
 async def _open(address: str, route: Route, greeter: Greeter, link: Link) -> None:
     """Opens the WebSocket under the cluster's certificate or a public one, whichever the broker serves."""
 
     async def attempt(public: bool) -> None:
         greeter.public_tls = public
         own = _tls(route, greeter.ca.public_bytes(Encoding.DER))
-        _, listener = await picows.ws_connect(
-            lambda: link,
-            f"wss://{address}{handshake.PATH}{PROTOCOL}.{greeter.nonce.hex()}",
-            ssl_context=public_tls(not greeter.is_broker) if public else own,
-            proxy=route.proxy_for(address),
-            socket_factory=_connected_socket,
-            websocket_handshake_timeout=None,
-            enable_auto_pong=False,
-            max_frame_size=FRAME_LIMIT_BYTES,
-            max_redirects=0,
-            logger_name=picows_log,
-        )
-        if listener is None:
-            raise Unavailable("the connection was closed before the WebSocket opened")
+        url = f"wss://{address}{handshake.PATH}{PROTOCOL}.{greeter.nonce.hex()}"
+        tls = public_tls(not greeter.is_broker) if public else own
+        await open_websocket(url, route.proxy_for(address), tls, link)
 
     public = address in _public_addresses
     _public_addresses.discard(address)

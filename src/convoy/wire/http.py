@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from convoy.wire import handshake
 from convoy.wire.channel import HANDSHAKE_LIMIT_S
+from convoy.wire.websocket import feed
 
 log = logging.getLogger(__name__)
 
@@ -88,12 +89,7 @@ class Gate(asyncio.Protocol):
         protocol = self._websocket()
         self._transport.set_protocol(protocol)
         protocol.connection_made(self._transport)
-        data = self._data
-        while data:
-            buffer = memoryview(protocol.get_buffer(len(data)))
-            count = min(len(buffer), len(data))
-            buffer[:count], data = data[:count], data[count:]
-            protocol.buffer_updated(count)
+        feed(protocol, self._data)
 
     def _read_request(self) -> None:
         parser = h11.Connection(h11.SERVER)

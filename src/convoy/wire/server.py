@@ -21,9 +21,8 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from msgspec import Struct
 
 from convoy.errors import ConvoyError, Refused, Unavailable
-from convoy.wire import handshake
-from convoy.wire.channel import FRAME_LIMIT_BYTES, HANDSHAKE_LIMIT_S, Handler, Link
-from convoy.wire.dialer import picows_log
+from convoy.wire import handshake, websocket
+from convoy.wire.channel import Handler, Link
 from convoy.wire.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome, token_sha256
 from convoy.wire.http import Gate, Http
 from convoy.wire.identity import (
@@ -218,24 +217,7 @@ class Server:
         self._tls.load_cert_chain(folder / CERTIFICATE_FILE, folder / KEY_FILE)
 
     def _websocket(self, visitor: Visitor) -> asyncio.BufferedProtocol:
-        protocol = picows.picows.WSProtocol(  # type: ignore[attr-defined]
-            host_port=None,
-            ws_path=None,
-            is_client_side=False,
-            ws_listener_factory=partial(self._upgrade, visitor),
-            logger=picows_log,
-            disconnect_on_exception=True,
-            websocket_handshake_timeout=HANDSHAKE_LIMIT_S,
-            enable_auto_ping=False,
-            auto_ping_idle_timeout=0,
-            auto_ping_reply_timeout=0,
-            auto_ping_strategy=picows.WSAutoPingStrategy.PING_WHEN_IDLE,
-            enable_auto_pong=False,
-            max_frame_size=FRAME_LIMIT_BYTES,
-            extra_headers=None,
-            read_buffer_init_size=16 * 1024,
-        )
-        return cast(asyncio.BufferedProtocol, protocol)
+        return cast(asyncio.BufferedProtocol, websocket.protocol(partial(self._upgrade, visitor)))
 
     def _upgrade(
         self, visitor: Visitor, request: picows.WSUpgradeRequest
