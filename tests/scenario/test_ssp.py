@@ -349,6 +349,39 @@ def test_a_models_temperature_difference_takes_values_without_an_offset(tmp_path
     assert (unit(plan, "h").parameters, feed(plan, "h.u").conversion) == ({"rise": 5}, None)
 
 
+def heaters(on_the_way=""):
+    """Each takes 5 degrees Celsius on connectors in kelvin, and the first gives Celsius to the second."""
+    ports = "".join(
+        f'<Connector name="{name}" kind="{kind}"><Real unit="{unit}"/></Connector>'
+        for name, kind, unit in (
+            ("T", "parameter", "kelvin"),
+            ("u", "input", "kelvin"),
+            ("y", "output", "celsius"),
+        )
+    )
+    inside = f"<Connectors>{ports}</Connectors>" + bound(dict.fromkeys("Tu", real(5, "celsius")))
+    both = "".join(f'<Component name="{name}" source="heater.fmu">{inside}</Component>' for name in "ab")
+    return system(both, connection("a.y", "b.u", on_the_way))
+
+
+@pytest.mark.parametrize(("relative", "offset"), [(True, 0), (False, 273.15)])
+def test_an_offline_import_leaves_it_to_the_model_whether_a_temperature_is_a_difference(
+    tmp_path, relative, offset
+):
+    kelvin = Variable("T", unit="K", base_unit=KELVIN, relative=relative)
+    celsius = replace(kelvin, name="y", unit="degC", base_unit=replace(KELVIN, offset=273.15))
+    ports = {"inputs": (replace(kelvin, name="u"),), "outputs": (celsius,), "parameters": (kelvin,)}
+    (tmp_path / "car.toml").write_text(imported(tmp_path, heaters(), [], supplier="acme").toml)
+    [plan] = resolve_all(load(tmp_path / "car.toml"), [interface("acme/heater", **ports)])
+    assert (unit(plan, "a").parameters, floats(plan.tables[0].values)) == ({"T": 5 + offset}, [5])
+    assert {feed(plan, name).conversion for name in ("a.u", "b.u")} == {(1, offset) if offset else None}
+
+
+def test_or_refuses_where_a_transformation_hides_it(tmp_path):
+    with pytest.raises(Refused, match=r'whether "b\.u" is a difference; import without --offline'):
+        imported(tmp_path, heaters(DOUBLED), [], supplier="acme")
+
+
 def test_an_enumerations_item_reaches_an_input_and_an_integer(tmp_path):
     items = '<Enumerations><Enumeration name="e"><Item name="many" value="96"/></Enumeration></Enumerations>'
     cells = bound({"series": '<Enumeration name="e" value="many"/>'}).replace("<Units>", items + "<Units>")

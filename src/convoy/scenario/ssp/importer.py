@@ -141,6 +141,11 @@ class _Draft:
         is_number = not is_array and isinstance(elements[0], int | float)
         # With neither the model nor a connector to say which unit it needs, `check` must convert it later.
         unit = None if variable else values.unconverted_unit(bound, hops)
+        shifts = not variable and isinstance(bound.values[0], float) and values.shifts_zero(bound.unit, hops)
+        if shifts:
+            elements, unit = bound.values, values.usual_name(bound.unit)
+            if not (unit and values.only_converts(hops)):
+                raise _may_be_a_difference(end, hops)
         if unit:
             elements = [f"{element!r} {unit}" for element in elements]
         value = elements if is_array else elements[0]
@@ -149,6 +154,8 @@ class _Draft:
         elif kind == "input":
             self.constants[self._name(end)] = value
             self.connections.append({"from": f"{CONSTANTS}.{self._name(end)}", "to": self._name(end)})
+            if shifts:
+                self.connections[-1]["convert"] = True
         else:
             self.note("values that the model does not let a scenario set are left out", self._name(end))
 
@@ -163,13 +170,24 @@ class _Draft:
         change = values.linear(self._unit(source), hops)
         needed = _needed(self._published(source)[1], self._published(target)[1])
         connection: dict[str, Any] = {"from": self._name(source), "to": self._name(target)}
-        if change != needed:
+        if not (variable and self._published(source)[1]) and values.shifts_zero(self._unit(source), hops):
+            if not values.only_converts(hops):
+                raise _may_be_a_difference(target, hops)
+            connection["convert"] = True  # by the models' own units, once they are known
+        elif change != needed:
             connection["factor"], connection["offset"] = change
         elif change != IDENTITY:
             connection["convert"] = True
         if pairs := values.mapped(hops):
             connection["map"] = [list(pair) for pair in pairs.items()]
         self.connections.append(connection)
+
+
+def _may_be_a_difference(end: End, hops: list[Hop]) -> Refused:
+    return Refused(
+        f"{hops[-1].node}: converts between units with different zeros, and only the model can tell whether "
+        f"{quoted(str(end))} is a difference; import without --offline, once the model is on offer"
+    )
 
 
 def _needed(source: Variable | None, target: Variable | None) -> tuple[float, float] | None:

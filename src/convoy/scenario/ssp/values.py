@@ -1,7 +1,9 @@
 """Parameter sets (SSV), parameter mappings (SSM), units and transformations."""
 
+import math
 from collections import ChainMap
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -104,6 +106,26 @@ def linear(unit: Variable | None, hops: Sequence[Hop]) -> tuple[float, float]:
     return factor, offset
 
 
+def shifts_zero(unit: Variable | None, hops: Sequence[Hop]) -> bool:
+    """Whether the way would give a difference another value, as from degC to K."""
+    difference = unit and replace(unit, relative=True)
+    ways = [hop._replace(unit=hop.unit and replace(hop.unit, relative=True)) for hop in hops]
+    return not math.isclose(linear(unit, hops)[1], linear(difference, ways)[1], abs_tol=1e-9)
+
+
+def only_converts(hops: Sequence[Hop]) -> bool:
+    return not any(hop.transformation or hop.node.flag("suppressUnitConversion") for hop in hops)
+
+
+def usual_name(unit: Variable | None) -> str | None:
+    """What a scenario calls the unit, if anything."""
+    for name, base in measures.COMMON.items():
+        with suppress(Refused):
+            if unit and measures.conversion(unit, Variable("", unit=name, base_unit=base)) is None:
+                return name
+    return None
+
+
 def delivered(bound: Bound, hops: Sequence[Hop]) -> list[Value]:
     """The values at the end of the hops."""
     values = bound.values
@@ -140,7 +162,7 @@ def mapped(hops: Sequence[Hop]) -> dict[Value, Value]:
 
 def unconverted_unit(bound: Bound, hops: Sequence[Hop]) -> str | None:
     """The value's own unit, if nothing on its way names another, changes the value or forbids converting."""
-    if any(hop.unit or hop.transformation or hop.node.flag("suppressUnitConversion") for hop in hops):
+    if any(hop.unit for hop in hops) or not only_converts(hops):
         return None
     return bound.unit.unit if bound.unit else None
 
