@@ -21,7 +21,7 @@ DIVIDES = {
 def test_a_model_that_needs_a_stop_time_is_told_one_that_it_can_reach(lab, version, hook):
     lab.model("m", [Y], version, step="V[2] = m->stop", **{hook: "if (!m->has_stop) return ERROR"})
     lab.model("other", [Y], version, step="V[2] = m->has_stop")
-    columns = lab.run({"a": "other", "b": "m"}, stop=0.6, checked=False)
+    columns = lab.run({"a": "other", "b": "m"}, stop=0.6)
     assert (columns["a.y"][-1], columns["b.y"][-1]) == (0, pytest.approx(0.6, rel=1e-15))
 
 
@@ -41,7 +41,7 @@ def test_a_loop_with_such_a_model_starts(lab, habit, order):
     lab.model("inverter", [U, Y], get=DIVIDES[habit])
     lab.model("pack", [U, Y], get="V[2] = 400 + 0 * V[1]")
     units = dict([("a", "pack"), ("b", "inverter")][::order])
-    columns = lab.run(units, [("a.y", "b.u"), ("b.y", "a.u")], checked=False)
+    columns = lab.run(units, [("a.y", "b.u"), ("b.y", "a.u")])
     assert (columns["a.y"][0], columns["b.y"][0]) == (400, 2.5)
 
 
@@ -50,7 +50,7 @@ def test_late_units_of_one_loop_find_the_order_that_works(lab, order):
     lab.model("inverter", [U, Y], get=DIVIDES["error"])
     lab.model("pack", [U, Y], set="V[9] = 1", get="if (!V[9]) return ERROR; V[2] = 400")
     units = dict([("a", "pack"), ("b", "inverter")][::order])
-    assert lab.run(units, [("a.y", "b.u"), ("b.y", "a.u")], checked=False)["b.y"][0] == 2.5
+    assert lab.run(units, [("a.y", "b.u"), ("b.y", "a.u")])["b.y"][0] == 2.5
 
 
 def test_a_loop_in_which_all_divide_starts_from_a_declared_or_a_given_value(lab):
@@ -60,7 +60,29 @@ def test_a_loop_in_which_all_divide_starts_from_a_declared_or_a_given_value(lab)
     with pytest.raises(ModelError, match="at step 0"):
         lab.run({"a": "m", "b": "m"}, wires, checked=False)
     for unit in ("guessing", "m\nparameters = { u = 2.5 }"):
-        assert lab.run({"a": unit, "b": "m"}, wires, checked=False)["b.y"][0] == 2.5
+        assert lab.run({"a": unit, "b": "m"}, wires)["b.y"][0] == 2.5
+
+
+@pytest.mark.parametrize("habit", DIVIDES)
+def test_the_checker_starts_such_a_chain_too(lab, habit):
+    lab.model("divides", [U, Y], get=DIVIDES[habit])
+    lab.model("source", [Y], get="V[2] = 400")
+    columns = lab.run({"c": "divides", "b": "divides", "a": "source"}, [("a.y", "b.u"), ("b.y", "c.u")])
+    assert (set(columns["b.y"]), set(columns["c.y"])) == ({2.5}, {400})
+
+
+def test_the_checker_maps_numbers_and_items(lab):
+    items = '<Item name="limp" value="1"/><Item name="eco" value="2"/><Item name="sport" value="3"/>'
+    mode = f'<SimpleType name="Mode"><Enumeration>{items}</Enumeration></SimpleType>'
+    types = f"<TypeDefinitions>{mode}</TypeDefinitions>"
+    ports = [
+        var("u", 1, "input", "Enumeration", typed='declaredType="Mode"', start=1),
+        var("y", 2, "output", "Enumeration", typed='declaredType="Mode"'),
+    ]
+    lab.model("cycles", ports, 2, definitions=types, new="V[2] = 1", step="V[2] = fmod(V[2], 3) + 1")
+    lab.model("passes", ports, 2, definitions=types, new="V[2] = 1", step="V[2] = V[1]")
+    wire = '[[connections]]\nfrom = "a.y"\nto = "b.u"\nmap = [["limp", "sport"], [3, "eco"]]'
+    assert lab.run({"a": "cycles", "b": "passes"}, stop=0.4, more=wire)["b.y"] == [1, 3, 2, 2, 3]
 
 
 def test_the_reference_outlives_a_model_that_crashes_without_its_inputs(lab):

@@ -50,9 +50,25 @@ class Instance:
             kind = "Integer" if self._version_2 else "Int64"
         return getattr(self._slave, verb + kind), [variable.valueReference]
 
-    def initialise(self, parameters: dict[str, Any], start_s: float, tolerance: float | None) -> None:
-        self._start = self._own_time(start_s)
-        experiment = {"startTime": self._start, "tolerance": tolerance}
+    def number(self, name: str, value: Any) -> Any:
+        """Of a value that may name an item of the variable's enumeration."""
+        if not isinstance(value, str):
+            return value
+        return next(int(item.value) for item in self.variables[name].declaredType.items if item.name == value)
+
+    def declared_start(self, name: str) -> Any:
+        variable = self.variables[name]
+        if variable.start is None or variable.type.startswith(("Real", "Float")):
+            return variable.start and float(variable.start)
+        return int({"true": 1, "false": 0}.get(variable.start, variable.start))
+
+    def initialise(
+        self, parameters: dict[str, Any], start_s: float, tolerance: float | None, steps: int
+    ) -> None:
+        """With `steps`, it is told when they end."""
+        self._start = start = self._own_time(start_s)
+        stop = max(start + steps * self._step, start + (steps - 1) * self._step + self._step)
+        experiment = {"startTime": start, "stopTime": stop if steps else None, "tolerance": tolerance}
         if self._version_2:
             self._slave.setupExperiment(**experiment)  # first, since it resets some FMUs' parameters
         inputs = {

@@ -1,13 +1,10 @@
 """What a scenario means, as a plain loop over FMPy calls, written from docs/scenarios.md.
 
 It knows numeric and Boolean scalars, parameters without units, `delay_steps`, `sample_steps`, `factor`,
-`offset`, resolutions, and stops on plain numbers. It knows only the plain initialisation.
-`read` turns anything else away.
+`offset`, `map`, resolutions, and stops on plain numbers. `read` turns anything else away.
 """
 
-import fnmatch
 import math
-import re
 import tempfile
 import tomllib
 from pathlib import Path
@@ -15,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from convoy.checker.instance import Instance
+from convoy.checker.starting import started
 
 Columns = dict[str, np.typing.NDArray[Any]]
 
@@ -23,7 +20,7 @@ _KEYS = {
     "scenario": {"step", "stop", "units", "connections", "resolutions", "stops"},
     "unit": {"model", "parameters", "start", "tolerance", "may_end"},
     "stop": {"signal", "min", "max", "from", "to", "longer_than"},
-    "connection": {"from", "to", "delay_steps", "sample_steps", "factor", "offset", "resolution"},
+    "connection": {"from", "to", "delay_steps", "sample_steps", "factor", "offset", "resolution", "map"},
 }
 _DTYPES = {"Real": "float64", "Integer": "int32", "Boolean": "bool", "Enumeration": "int64"}
 
@@ -65,61 +62,18 @@ def run(path: Path, models: Path, count: int) -> Columns:
     scenario = read(path)
     step_s = float(scenario["step"])
     with tempfile.TemporaryDirectory() as scratch:
-        units = {}
-        plain = [re.sub("[^A-Za-z0-9]", "_", name[:64]) for name in scenario["units"]]
-        for index, (name, table) in enumerate(scenario["units"].items()):
-            number = plain[: index + 1].count(plain[index])
-            told = plain[index] + f"-{number}" * (number > 1)
-            units[name] = Instance(told, models / f"{table['model']}.fmu", Path(scratch) / str(index), step_s)
-            units[name].initialise(
-                table.get("parameters", {}), table.get("start", 0.0), table.get("tolerance")
-            )
-        outputs = {f"{name}.{v.name}": (unit, v) for name, unit in units.items() for v in unit.outputs}
-        getters = [unit.access("get", variable) for unit, variable in outputs.values()]
-        wires = []
-        for wire in scenario.get("connections", []):
-            name, _, variable = wire["to"].partition(".")
-            if units[name].variables[variable].type in ("Real", "Float64", "Float32"):
-                for pattern, resolution in reversed(scenario.get("resolutions", {}).items()):
-                    if fnmatch.fnmatchcase(wire["to"], pattern.replace("[", "[[]")):
-                        wire.setdefault("resolution", resolution)
-            wires.append((wire, list(outputs).index(wire["from"]), name, variable))
-
-        def read_row() -> list[Any]:
-            return [getter(reference)[0] for getter, reference in getters]
-
-        def set_inputs(rows: list[list[Any]], k: int) -> None:
-            inputs: dict[str, dict[str, Any]] = {name: {} for name in units}
-            for wire, column, name, variable in wires:
-                period = wire.get("sample_steps", 1)
-                value = rows[max(k - wire.get("delay_steps", 1), 0) // period * period][column]
-                if "factor" in wire or "offset" in wire:
-                    value = wire.get("factor", 1.0) * value + wire.get("offset", 0.0)
-                if "resolution" in wire:
-                    value = float(np.rint(value / wire["resolution"])) * wire["resolution"] + 0.0
-                inputs[name][variable] = value
-            for name, unit in units.items():
-                unit.set_inputs(inputs[name])
-
-        reading = read_row()
-        for _ in units:
-            set_inputs([reading], 0)
-            before, reading = reading, read_row()
-            if repr(before) == repr(reading):  # unlike ==, it tells 0.0 from -0.0
-                break
-        for unit in units.values():
-            unit.start()
-        rows = [read_row()]
+        system, row = started(scenario, models, Path(scratch))
+        units, outputs, rows = system.units, system.outputs, [row]
         stops = [(stop, list(outputs).index(stop["signal"])) for stop in scenario.get("stops", {}).values()]
         for k in range(1, min(count, round(scenario["stop"] / step_s) + 1)):
             if any(unit.has_ended for unit in units.values()) or any(
                 _is_met(*each, rows, step_s) for each in stops
             ):
                 break
-            set_inputs(rows, k)
+            system.set_inputs(rows, k)
             for unit in units.values():
                 unit.step(k)
-            rows.append(read_row())
+            rows.append(system.read_row())
 
     columns: Columns = {"time": np.array([k * step_s for k in range(len(rows))])}
     for (name, (_, variable)), values in zip(outputs.items(), zip(*rows, strict=True), strict=True):
