@@ -33,3 +33,10 @@ To two brokers that hear no third, being written off looks just like the third b
 
 The names first went in the handshake's challenge. That is limited to 4,096 bytes and is shown to strangers, so they now
 follow the caller's proof. `docs/guarantees.md` says what remains.
+
+## Which unended runs may be deleted
+
+Any run whose status waited for a broker with a full disk could be deleted. A broker that could not hear the master also lists that
+one as awaited, so it deleted a run that was saving on the other two. The simulator missed it, as it took every granted deletion
+for right. Now most of the run's replicas must be full or say themselves that they wait for a full one, and the simulator
+requires that a deleted run's log had stood still.

@@ -167,6 +167,38 @@ def test_a_run_that_full_disks_have_stalled_can_be_deleted_and_frees_its_hosts()
     assert not any(machine.runs() for machine in cluster.machines.values())
 
 
+def test_a_run_that_goes_on_beside_one_full_disk_is_not_deleted_by_a_broker_that_cannot_hear_its_master():
+    cluster = Cluster()
+    [run] = cluster.submit([ring(1000)])
+    cluster.run(2)
+    master = cluster.status([run])[0].master
+    follower, full = sorted(set(cluster.live()) - {master})
+    cluster[full].disk.nearly_full = True
+    cluster.run(2)
+    add(cluster, "b4")
+    cluster.run(2)
+    cluster.network.cut(["b4"], [master])
+    cluster.run(3)
+    [before], [doubt] = cluster.status([run], follower), cluster.status([run], "b4")
+    assert (before.state, doubt.saved_step, full in doubt.waiting_for) == ("running", None, True)
+    failure = cluster.ask(rq.Delete(run), "b4")
+    assert "nothing was deleted" in failure.text and not failure.refused
+    cluster.network.cuts.clear()
+    cluster.finish([run])
+    assert cluster.rows(run) == toys.lockstep(ring(1000))
+
+
+def test_a_run_that_a_full_disk_and_a_dead_broker_have_stalled_can_be_deleted():
+    cluster = Cluster()
+    [run] = cluster.submit([ring(10_000)])
+    cluster.run(2)
+    cluster["b1"].kill()
+    cluster["b2"].disk.nearly_full = True
+    cluster.run(5)
+    cluster.demand(rq.Delete(run), "b3")
+    cluster.until(lambda: not cluster["b2"].runs(), 10)
+
+
 def test_an_override_says_what_may_be_lost_and_then_ends_the_stall():
     cluster = Cluster()
     runs = cluster.submit([ring(100)])

@@ -52,9 +52,18 @@ def test_a_master_that_is_cut_off_shows_no_saved_step():
     assert cluster.demand(rq.GetStatus(), master).stale
     assert not cluster.ask(rq.GetRows(runs[0], 900), master).refused
     assert not cluster.ask(rq.GetStatus(["b0123456789"]), master).refused  # it cannot know
-    assert not cluster.ask(rq.Cancel(runs[0]), master).refused
+    undecided = cluster.ask(rq.Cancel(runs[0]), master)
+    assert isinstance(undecided, rq.Failure) and not undecided.refused and "majority" in undecided.text
     assert not cluster.ask(rq.GetStatus(["last"]), master).refused  # a newer batch may exist
-    assert cluster.status(runs, others[0])[0].state == "running"
+    [elsewhere] = cluster.status(runs, others[0])
+    assert elsewhere.state == "running"
+
+    cluster.network.cuts.clear()  # nothing was promised, so the cancellation may count now or be repeated
+    cluster.run(3)
+    [cancelled] = cluster.demand(rq.Cancel(runs[0]), master).runs
+    assert cancelled.state == "cancelled" and cancelled.saved_step >= elsewhere.saved_step
+    assert all(cluster.status(runs, name) == [cancelled] for name in cluster.live())
+    assert cluster.rows(runs[0], master) == toys.lockstep(ring(1000))[: cancelled.saved_step + 1]
 
 
 def test_a_finished_run_is_served_by_its_last_replica():

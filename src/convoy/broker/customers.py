@@ -248,8 +248,9 @@ class CustomerRequests:
                 f"nothing was deleted, as some runs have not ended: {listed(going)}; cancel them first"
             )
         # A run that waits for room cannot be cancelled, and deleting it may be the only way to make some.
-        full = {name for name, beat in self._cluster.peers.beats.items() if beat.state == "disk failed"}
-        if unknown := [s for s in statuses if s.state not in ENDED and full.isdisjoint(s.waiting_for)]:
+        unended = [s for s in statuses if s.state not in ENDED]
+        stalled = await self._surveyor.stalled_by_full_disks([s.id for s in unended]) if unended else set()
+        if unknown := [s for s in unended if s.id not in stalled]:
             raise Unavailable(
                 f"nothing was deleted; {unknown[0].id} waits for {listed(unknown[0].waiting_for)}"
             )

@@ -47,6 +47,7 @@ class _Round:
         self.answered: set[str] = set()
         self.members: dict[str, tuple[str, ...]] = {}
         self.waiting_for: dict[str, set[str]] = {}
+        self.lacked: dict[tuple[str, str], list[str]] = {}  # by run and replica: whom that one waits for
 
 
 class Surveyor:
@@ -99,6 +100,21 @@ class Surveyor:
         await self._tasks.sliced(runs, _DECODES_A_SLICE, add)
         return statuses
 
+    async def stalled_by_full_disks(self, runs: list[str]) -> set[str]:
+        """Those that can have no working master: most replicas are full, or wait for one that is."""
+        found: dict[str, bytes] = {}
+        latest = await self._survey(Survey(self._directory.version, runs, False, True), found)
+        full = {name for name, beat in self._peers.beats.items() if beat.state == "disk failed"}
+
+        def is_stalled(run: str) -> bool:
+            members = self._members(run, latest)
+            able = [n for n in members if full.isdisjoint([n, *latest.lacked.get((run, n), ())])]
+            return len(able) < majority(members)
+
+        return {
+            r for r in runs if r not in found and self._directory.fate(r) == "committed" and is_stalled(r)
+        }
+
     async def _survey(self, question: Survey, found: dict[str, bytes]) -> _Round:
         """Ask every live broker, but wait only until each run is accounted for."""
         this, progress = _Round(question.runs, len(self._peers.beats)), Signal(self._tasks)
@@ -113,6 +129,7 @@ class Surveyor:
                 for run, (members, waiting_for) in findings.unsure.items():
                     this.members[run] = members
                     this.waiting_for.setdefault(run, set()).update(waiting_for)
+                    this.lacked[run, peer] = waiting_for
             progress.fire()
 
         for peer in self._peers.beats:

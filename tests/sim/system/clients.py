@@ -165,8 +165,25 @@ class Clients:
             if isinstance(reply, rq.Failure):
                 require(not ended, reply)
                 self.deleted.remove(batch)
+            elif asked:
+                going = [run for run in lengths if run not in stood_still and not self._checker.runs[run].end]
+                require(not going, f"{going} were deleted as they ran")
+            asked.clear()
+
+        def watch(looks=0):
+            """No run is deleted before its end unless its log has stood still for most of a second."""
+            for run, (length, since) in lengths.items():
+                if (now := len(self._checker.truth[run].records)) != length:
+                    lengths[run] = now, looks
+                elif looks - since >= 7:
+                    stood_still.add(run)
+            if asked:
+                self._cluster.after(0.1, watch, looks + 1)
 
         if ended or self._random.random() < 0.5:
+            asked, stood_still = [batch], set()
+            lengths = {run: (-1, 0) for run in self.runs if run.startswith(batch)}
+            watch()
             self.deleted.add(batch)
             self._insist(rq.Delete(batch), answered)
 
