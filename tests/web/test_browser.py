@@ -4,6 +4,7 @@ import re
 
 import pytest
 from playwright.sync_api import expect
+from support.fleets import convoy
 from support.web import chromium, opened
 
 pytestmark = pytest.mark.xdist_group("web-browser")
@@ -54,6 +55,22 @@ def test_a_company_with_no_runs_is_told_what_to_do(browser, morning, rival):
         expect(page.locator("#view")).to_contain_text("No runs yet")
         page.goto(f"{page.origin}#/run/{morning.steady.id}")
         expect(page.locator("#view")).to_contain_text("No such run")
+
+
+def test_a_viewer_sees_its_companys_runs_until_it_is_revoked(browser, morning, tmp_path):
+    operator, profile = morning.night.fleet.operator_profile, tmp_path / "viewer.toml"
+    invitation = convoy("invite", "viewer", "korvath", profile=operator).stdout.strip()
+    convoy("join", invitation, "--name", "onlooker", "--output", profile)
+    with opened(browser, profile) as page:
+        expect(page.locator("#who")).to_contain_text("onlooker · korvath")
+        page.goto(f"{page.origin}#/batch/{morning.batch}")
+        expect(page.locator("a.run-row")).to_have_count(3)
+        page.goto(f"{page.origin}#/run/{morning.steady.id}?s=echo.Float64_out")
+        expect(page.locator(".toolbar > .cut")).to_contain_text("20,001 rows")
+        convoy("revoke", "korvath", "onlooker", profile=operator)
+        page.wait_for_function("async () => (await fetch('/api/session')).status === 401")
+        page.reload()
+        expect(page.get_by_text("To sign in")).to_be_visible()
 
 
 def test_the_batch_by_keyboard_with_names_as_text(page, morning):
