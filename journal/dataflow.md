@@ -56,3 +56,17 @@ the step before.
 `journal/beside-helics.md` has the figures. The master, the agent and the stepper passed 120 seeded runs on a fake
 clock, with random graphs and faults, before the broker service existed, and the first run on real sockets finished
 without a change to them. Keeping I/O out of them paid for itself at once.
+
+## A wide replay
+
+A unit with 500 outputs and 2 µs a step took 17.5 s to replay 166,000 steps. We expected a slow copy or comparison, but no process
+used over 4 s of CPU. The replay sent 660 MB of rows that the master already had, 1 MiB a round trip.
+
+| Option | Verdict |
+| --- | --- |
+| More in flight | Not built. At 200 Mbit/s those rows still take 26 s. |
+| A hash for each row | Not built. It finds the step but not the unit, and saves nothing for a group with one output. |
+| **A 128-bit hash for each block, and the rows if it is wrong** | Chosen: 3.7 s, of which 2.4 s is the broker reading its log. |
+
+The worker still has the rows of a block that is not yet accepted, so a new turn brings them. The hashes at first went in the bulk
+lane, as the rows had. A test then showed that news of a crash overtook them, so a model that differed and then crashed was retried for ever as its host's trouble.

@@ -12,6 +12,7 @@ import pytest
 from convoy.fmi import progress
 from convoy.host import processes
 from convoy.host.processes import Nursery
+from convoy.host.shell import DISK_FULL
 
 SECOND_FORK_FAILS = """
 import errno, itertools, os
@@ -22,6 +23,14 @@ def fork(real=os.fork, calls=itertools.count(1)):
     return real()
 
 os.fork = fork
+"""
+NO_ROOM = """
+import errno, os
+
+def mkdir(*arguments):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+os.mkdir = mkdir
 """
 
 
@@ -51,6 +60,21 @@ def test_a_fork_that_fails_costs_only_its_own_worker(tmp_path, monkeypatch):
             nursery.close()
 
     assert asyncio.run(exit_codes()) == [-9, None, -9]
+
+
+def test_a_worker_that_finds_the_disk_full_says_so(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(NO_ROOM)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+
+    async def exit_code():
+        nursery, events = Nursery(tmp_path / "work", lambda: asyncio.sleep(0, True)), Events()
+        try:
+            nursery.start(events)
+            return await events.exit_code
+        finally:
+            nursery.close()
+
+    assert asyncio.run(exit_code()) == DISK_FULL
 
 
 def test_a_worker_that_is_not_cleared_counts_as_one_that_could_not_start(tmp_path):

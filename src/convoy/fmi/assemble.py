@@ -11,6 +11,7 @@ from convoy.fmi._native import Loop
 from convoy.fmi.isolate import quarters
 from convoy.fmi.layout import Placed
 from convoy.fmi.model import Model, Pace
+from convoy.fmi.progress import noting_full_disk
 from convoy.fmi.waking import Member
 from convoy.scenario import fitting
 from convoy.scenario.initialisation import Care
@@ -37,7 +38,9 @@ def assemble(
         _add_feeds(loop, member.unit, member.model, member.inputs)
     for index, member in enumerate(members):
         unit, model = member.unit, member.model
-        _instantiate(loop, unit, model, work_dir, _pace(member, spec.step_s, care, index in care.told_stop))
+        pace = _pace(member, spec.step_s, care, index in care.told_stop)
+        with noting_full_disk(progress_fd):
+            _instantiate(loop, unit, model, work_dir, pace)
         _set_parameters(loop, index, unit, model)
         _add_inputs(loop, index, model, member.inputs)
         for batch in _output_batches(model, member.kept, member.others):

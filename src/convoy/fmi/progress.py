@@ -1,15 +1,18 @@
 """Where a worker is, in shared memory, so that its agent can name a crash and see a hang."""
 
 import ctypes
+import errno
 import os
 import struct
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 _LAYOUT = struct.Struct("<qqq")
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _MFD_CLOEXEC = 1
+_DISK_FULL_AT = _LAYOUT.size + 8  # after the signature
 
 
 class Progress(NamedTuple):
@@ -40,6 +43,20 @@ def read(fd: int) -> Progress:
 def sign(fd: int) -> None:
     """Notes the calling process as the worker."""
     os.pwrite(fd, os.getpid().to_bytes(8), _LAYOUT.size)
+
+
+@contextmanager
+def noting_full_disk(fd: int) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if fd >= 0 and error.errno in (errno.ENOSPC, errno.EDQUOT):
+            os.pwrite(fd, b"\1", _DISK_FULL_AT)
+        raise
+
+
+def met_full_disk(fd: int) -> bool:
+    return os.pread(fd, 1, _DISK_FULL_AT) == b"\1"
 
 
 def runnable_cpu_s(fd: int) -> float | None:

@@ -53,7 +53,7 @@ class Agent:
         self.places = Places(config.cores, config.memory_bytes, self._refusal)
         self._seats = Seats(config, shell)
         self._shedding = Shedding(config.cores)
-        self.draining = False
+        self.draining = self.disk_failed = False
         self.receipts = KeptReceipts()
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
         self.on_unfaithful: Callable[[], None] = self.offer
@@ -339,6 +339,6 @@ class Agent:
         )
         load.busy_cores, load.slowdown, load.lag_s = meter.busy_cores, meter.slowdown, meter.lag_s
         load.wanted_cores, load.steady_cores = meter.wanted_cores, self._shedding.steady_cores
-        load.units, load.draining = self.units, self.draining
+        load.units, load.draining, load.disk_failed = self.units, self.draining, self.disk_failed
         load.step_cpu_s, load.scout_cpu_s = meter.step_cpu_s, meter.scout_cpu_s
         self.shell.send(broker, load)

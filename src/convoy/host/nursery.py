@@ -36,9 +36,10 @@ def _become_worker(folder: Path, socket_fd: int, progress_fd: int, parent: int) 
         if os.getppid() == parent:
             progress.sign(progress_fd)
             os.nice(_NICENESS)
-            folder.mkdir(parents=True)
-            os.chdir(folder)
-            output = os.open(OUTPUT, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+            with progress.noting_full_disk(progress_fd):
+                folder.mkdir(parents=True)
+                os.chdir(folder)
+                output = os.open(OUTPUT, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
             for target, source in enumerate((os.open(os.devnull, os.O_RDONLY), output, output)):
                 os.dup2(source, target)
             worker.run(socket.socket(fileno=socket_fd), progress_fd, folder)

@@ -17,7 +17,7 @@ import msgspec
 
 from convoy.fmi import progress
 from convoy.host.pipe import OUTPUT, FromWorker, Reader, ToWorker, frame
-from convoy.host.shell import WorkerEvents
+from convoy.host.shell import DISK_FULL, WorkerEvents
 from convoy.vault.access import discard, remove
 from convoy.wire.background import Background
 
@@ -101,6 +101,8 @@ class Process(asyncio.Protocol):
 
     def ended(self, exit_code: int | None) -> None:
         self._has_folder |= exit_code is not None
+        if self.progress_fd is not None and progress.met_full_disk(self.progress_fd):
+            exit_code = DISK_FULL
         if self._events:
             self._events.ended(exit_code)
         self._events = None

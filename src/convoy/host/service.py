@@ -36,7 +36,7 @@ from convoy.wire.background import Background
 from convoy.wire.hosting import Brokers, Elsewhere, Message
 from convoy.wire.identity import Credentials
 from convoy.wire.link import Dialer, Link, Route
-from convoy.wire.stepping import Guess, Inputs, Outputs, ToHost
+from convoy.wire.stepping import Guess, Inputs, ToHost
 
 logger = logging.getLogger(__name__)
 
@@ -79,10 +79,7 @@ class Service:
 
     def send(self, broker: str, message: Message) -> None:
         if link := self._links.get(broker):
-            if type(message) is Outputs and message.bulk:
-                link.send_bulk(message)
-            else:
-                link.send(message)
+            link.send(message)
 
     def start_worker(self, events: WorkerEvents) -> Process:
         return self._nursery.start(events)
@@ -193,6 +190,7 @@ class Service:
         problem = self._audit.problem
         if problem and not self._agent.draining:
             logger.error("%s; this host takes no work until they are written", problem)
+        self._agent.disk_failed = bool(problem)
         self._agent.draining = bool(problem) or self._told_to_drain
 
     async def _beat(self) -> None:

@@ -11,6 +11,8 @@ from convoy.wire.hosting import Message
 Transferred = Callable[[int | None], None]
 """Takes how much of a snapshot a copy with the same origin must fetch, or None if the vault lacks it."""
 
+DISK_FULL = 256  # in place of an exit code: the worker found no room for its files
+
 
 class WorkerEvents(Protocol):
     """What the agent is told about a worker."""

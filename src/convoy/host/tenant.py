@@ -16,7 +16,7 @@ from convoy.host.meter import ANSWER_CPU_S, Meter
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Saved, ToWorker
 from convoy.host.second_chance import SecondChance
 from convoy.host.shedding import Burden
-from convoy.host.shell import Shell
+from convoy.host.shell import DISK_FULL, Shell
 from convoy.host.snapshotting import Snapshotting
 from convoy.scenario.plan import GroupSpec
 from convoy.wire.hosting import Message
@@ -32,6 +32,7 @@ from convoy.wire.stepping import (
     Reserve,
     Scouted,
     Start,
+    fingerprint,
 )
 
 _LEAST_WINDOW_STEPS = 4
@@ -144,6 +145,8 @@ class Tenant:
                 self._step_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
                 self.burden.gauge.note_block(replay=message.first_step <= self._start.held_step)
+                if message.brief:
+                    message.rows = fingerprint(message.rows)
                 if message.cpu_s:
                     self.snapshotting.cost.note_steps(message.first_step, message.count, message.cpu_s)
             elif type(message) is Scouted:
@@ -175,13 +178,15 @@ class Tenant:
     def ended(self, exit_code: int | None) -> None:
         if exit_code is None:
             self._lose("unknown", "the workers' parent process died, or could not start another")
+        elif exit_code == DISK_FULL:
+            self._lose("disk_full", "the disk had no room for the worker's files")
         elif exit_code < 0:
             cause: Literal["killed", "crashed"] = "killed" if exit_code in _FROM_OUTSIDE else "crashed"
             self._lose(cause, f"the worker ended on signal {-exit_code} ({signal.strsignal(-exit_code)})")
         else:
             self._lose("crashed", f"the worker exited with status {exit_code}")
 
-    def _lose(self, cause: Literal["unknown", "killed", "crashed", "hung"], detail: str) -> None:
+    def _lose(self, cause: Literal["unknown", "killed", "crashed", "hung", "disk_full"], detail: str) -> None:
         unit, step, _ = self._worker.progress()
         lost = Lost(self.place.copy, cause, unit, step, self._record_failure(step, detail))
         if self.snapshotting.writing and cause in ("crashed", "hung"):

@@ -183,11 +183,9 @@ class Opening:
                 if not self._pending:
                     self._next_round()
             case Failed(kind="load") if self._may_load_again():
-                slot.history.trouble = failure.trouble(
-                    slot.marks, copy.host.name, mishaps.of_message(copy, message)
-                )
-                self._lost_on[slot][copy.host] += 1
-                self._start_over(_LOAD_RETRY_S)
+                self._note_trouble(copy, message)
+            case Lost(cause="disk_full"):
+                self._note_trouble(copy, message)
             case Failed():
                 self._fail(copy, message)
             case Lost(cause="crashed" | "hung") if message.unit >= 0 and self._crashes[slot, message.unit]:
@@ -197,6 +195,12 @@ class Opening:
                 if isinstance(message, Lost) and message.cause in ("crashed", "hung"):
                     self._crashes[slot, message.unit] += 1
                 self._start_over()
+
+    def _note_trouble(self, copy: Copy, message: Failed | Lost) -> None:
+        slot = copy.slot
+        slot.history.trouble = failure.trouble(slot.marks, copy.host.name, mishaps.of_message(copy, message))
+        self._lost_on[slot][copy.host] += 1
+        self._start_over(_LOAD_RETRY_S)
 
     def _may_load_again(self) -> bool:
         """Loading takes nothing from the scenario, and has worked on that host before."""

@@ -126,6 +126,9 @@ class Report:
                     f"No host of {supplier} will take {_names(slot)}: each is draining,"
                     " has no seat free, or lacks the model version or platform that this run pinned."
                 )
+            for host in self._around.hosts.by_supplier[supplier]:
+                if host.reachable and host.load.disk_failed:
+                    yield f"{host.name} cannot take {_names(slot)}, as its disk is full or failing."
         if opening:
             yield from opening.waits(stalled=bool(lacking))
         elif not lacking and (still_s := self._around.clock.now_s - self._saver.saved_s) >= _STANDSTILL_S:

@@ -7,7 +7,7 @@ from convoy.master.copies.blame import Blame, Deadlocked
 from convoy.master.copies.copy import Copy
 from convoy.master.copies.crew import Crew
 from convoy.master.copies.failure import unit_of_cell
-from convoy.master.copies.feeder import Feeder
+from convoy.master.copies.feeder import Feeder, RowsWanted
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Role
 from convoy.master.dataflow import Dataflow
@@ -152,7 +152,7 @@ class Run:
         except Deadlocked:
             self.roster.release_all()
             self.opening = Opening(self.exact, self.roster, self._around, under_way=True)
-        except Unreadable:  # it then sends these rows again
+        except (Unreadable, RowsWanted):  # it then sends these rows again
             self.roster.attach(copy)
 
     def _take_outputs(self, copy: Copy, outputs: Outputs) -> None:

@@ -63,6 +63,7 @@ class Load(Message):
     step_cpu_s: Amount = 0.0
     scout_cpu_s: Amount = 0.0
     steady_cores: Amount = 0.0  # what its groups want at their runs' pace, without replays
+    disk_failed: bool = False  # it is draining because its audit log cannot be written
 
 
 class Taker(Struct, array_like=True, frozen=True):

@@ -8,7 +8,7 @@ is lost or reordered, and blocks of any other turn are ignored.
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from convoy.scenario.initialisation import Care, Gaps
 from convoy.scenario.plan import GroupSpec
@@ -27,6 +27,11 @@ Gain = tuple[int, int, int]  # an input cell, an output cell, and the power of 2
 def digest(first_step: int, inputs: bytes) -> int:
     """Names the input rows that a block of steps consumed."""
     return xxh3_64_intdigest(inputs, first_step)
+
+
+def fingerprint(rows: bytes) -> bytes:
+    """Stands for output rows that the master has already."""
+    return xxh3_128_digest(rows)
 
 
 class Beginning(Struct, array_like=True):
@@ -169,7 +174,7 @@ class Outputs(ForCopy):
     rows: bytes
     digest: int
     cpu_s: Amount
-    bulk: bool
+    brief: bool  # its Inputs were bulk, so the agent sends the rows' fingerprint in their place
 
 
 class Scouted(ForCopy):
@@ -201,7 +206,7 @@ class Failed(ForCopy):
 class Lost(ForCopy):
     """The copy is gone. If it ended inside a model's code, `unit` and `step` say where."""
 
-    cause: Literal["unknown", "killed", "crashed", "hung", "saving"] = "unknown"
+    cause: Literal["unknown", "killed", "crashed", "hung", "saving", "disk_full"] = "unknown"
     unit: int = -1
     step: int = -1
     reference: str = ""

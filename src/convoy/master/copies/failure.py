@@ -45,9 +45,11 @@ def describe(marks: Marks, mishap: Mishap) -> Failure:
 
 def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
     """For a unit that could not do on this host what it has done before."""
-    sentence = _sentence(
-        marks, mishap, f"could not be started on {host}: it {_TROUBLES.get(mishap.kind, 'failed')}"
-    )
+    if mishap.kind == "disk_full":
+        sentence = f"{', '.join(marks.units)} could not be started on {host}, as its disk is full."
+    else:
+        deed = f"could not be started on {host}: it {_TROUBLES.get(mishap.kind, 'failed')}"
+        sentence = _sentence(marks, mishap, deed)
     return f"{sentence} Convoy keeps trying its supplier's hosts."
 
 

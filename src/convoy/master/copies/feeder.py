@@ -8,14 +8,18 @@ from convoy.master.exact.sheet import history_steps
 from convoy.master.runlog import Unreadable
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.hosting import Message
-from convoy.wire.stepping import Attached, Inputs, Outputs
+from convoy.wire.stepping import Attached, Inputs, Outputs, fingerprint
 
 _CREDIT_STEPS = 65_536  # how far a group may run ahead of the saved step...
 _CREDIT_BYTES = 32 << 20  # ...unless whole rows would take more memory than this
 _BLOCK_BYTES = 256 << 10
 _FLIGHT_BYTES = 8 << 20  # sent to one copy and not yet answered
-_BULK_FLIGHT_BYTES = 1 << 20
+_BULK_FLIGHT_BYTES = 1 << 20  # of inputs alone, as only fingerprints come back
 _BULK_STEPS = 4096  # a copy that is further behind than this waits behind other traffic
+
+
+class RowsWanted(Exception):
+    """A fingerprint is wrong. Only the rows themselves show in which step and unit."""
 
 
 class Feeder:
@@ -24,6 +28,7 @@ class Feeder:
     def __init__(self, exact: ExactRun, send: Callable[[str, Message], None]) -> None:
         self._exact = exact
         self.send = send
+        self._doubted: set[int] = set()  # groups that gave a wrong fingerprint, and so get no bulk blocks
         affordable = _CREDIT_BYTES // max(exact.plan.row_cells * CELL_BYTES, 1)
         self._credit_steps = 2 * history_steps(exact.plan) + max(min(_CREDIT_STEPS, affordable), 16)
 
@@ -41,6 +46,7 @@ class Feeder:
         copy.restored_step = attached.restored_step
         stream.attached, stream.done, stream.sent = True, attached.kept_step, attached.step
         stream.bulk = stream.sent == stream.done < marks.real - _BULK_STEPS
+        stream.bulk &= marks.index not in self._doubted
         if not copy.from_snapshot:
             exact.confirm(marks, stream.done)  # it forgets a row only after a master has compared it
         return True
@@ -53,14 +59,20 @@ class Feeder:
         due = stream.done + 1 == first <= last <= stream.sent
         if not due or (last > marks.real and (first != marks.real + 1 or copy is not slot.working)):
             raise ValueError(f"{copy.name} sent steps {first} to {last}, which were not due")
-        if len(outputs.rows) != count * marks.group.spec.output_cells * CELL_BYTES:
+        if outputs.brief and last > marks.real:
+            raise ValueError(f"{copy.name} sent a fingerprint for new rows")
+        if not outputs.brief and len(outputs.rows) != count * marks.group.spec.output_cells * CELL_BYTES:
             raise ValueError(f"{copy.name} sent rows of the wrong size")
         slot.cpu_s += outputs.cpu_s
         slot.timed_steps += count if outputs.cpu_s else 0
         if first > marks.real:
             exact.take(marks, count, outputs.rows, outputs.digest, copy.from_snapshot)
         else:
-            exact.compare(marks, first, last, outputs.rows, stream.past)
+            if not outputs.brief:
+                exact.compare(marks, first, last, outputs.rows, stream.past)
+            elif outputs.rows != fingerprint(exact.given(marks, first, last, stream.past)):
+                self._doubted.add(marks.index)
+                raise RowsWanted
             if not copy.from_snapshot:
                 exact.confirm(marks, last)
         stream.done = last
@@ -74,7 +86,10 @@ class Feeder:
             if stream.done < stream.sent:
                 return  # an ordinary block would overtake the bulk ones
             stream.bulk = False
-        flight_steps = (_BULK_FLIGHT_BYTES if stream.bulk else _FLIGHT_BYTES) // step_bytes + 1
+        flight_steps = _FLIGHT_BYTES // step_bytes + 1
+        if stream.bulk:
+            input_bytes = max(marks.group.spec.input_cells, 1) * CELL_BYTES
+            flight_steps = min(flight_steps, _BULK_FLIGHT_BYTES // input_bytes + 1, self._credit_steps)
         limit = min(limit, stream.done + flight_steps, marks.real if stream.bulk else limit)
         while stream.sent < limit:
             first = stream.sent + 1

@@ -39,6 +39,8 @@ def of_difference(copy: Copy, unit: int, step: int) -> Mishap:
 def _of_loss(copy: Copy, lost: Lost) -> Event:
     if lost.cause == "saving":
         return Event.SUSPECT
+    if lost.cause == "disk_full":
+        return Event.TROUBLE
     if lost.cause == "killed" and lost.unit >= 0 and lost.step > copy.slot.marks.real:
         return Event.CRASHED  # perhaps for want of memory
     if lost.cause not in ("crashed", "hung"):

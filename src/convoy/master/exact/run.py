@@ -86,8 +86,8 @@ class ExactRun:
         marks.proven = max(marks.proven, marks.real)
         marks.unchecked.append((first, count, consumed))
 
-    def compare(self, marks: Marks, first: int, last: int, block: bytes, past: Past) -> None:
-        """Rows that the group has given before. Raises Diverged if they are not the same."""
+    def given(self, marks: Marks, first: int, last: int, past: Past) -> bytes:
+        """Rows that the group has given before."""
         index, floor = marks.index, self.sheet.floor_step
         known = b""
         if first <= floor:
@@ -97,9 +97,13 @@ class ExactRun:
         if last > floor:
             past.forget()
             known += self.sheet.rows[index].get(max(first, floor + 1), last - max(first - 1, floor))
-        if known != block:
+        return known
+
+    def compare(self, marks: Marks, first: int, last: int, block: bytes, past: Past) -> None:
+        """Raises Diverged unless these are the rows that the group has given before."""
+        if (known := self.given(marks, first, last, past)) != block:
             byte = next(at for at, (a, b) in enumerate(zip(known, block, strict=True)) if a != b)
-            row, cell = divmod(byte // CELL_BYTES, self.sheet.rows[index].cells)
+            row, cell = divmod(byte // CELL_BYTES, self.sheet.rows[marks.index].cells)
             raise Diverged(first + row, cell)
 
     def confirm(self, marks: Marks, step: int) -> None:
