@@ -224,7 +224,7 @@ def test_progress_is_shared_and_scouts_leave_it_alone(bench):
     group = started(bench.group(unit(bench.model("plain")), progress_fd=fd))
     take(group, INPUTS[:3])
     before = progress.read(fd)
-    assert group.scout(pack(INPUTS), 40, 30)[0] == 40
+    assert group.scout(pack(INPUTS), 40, 30).count == 40
     assert progress.read(fd) == before == (-1, 3, before.calls)
     take(group, INPUTS[:2])
     assert progress.read(fd) == (-1, 5, before.calls + 2)

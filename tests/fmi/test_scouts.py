@@ -3,7 +3,9 @@
 import math
 import os
 import random
+import select
 import signal
+import struct
 import subprocess
 import sys
 import time
@@ -18,31 +20,25 @@ from support.fmi import floats, lag, pack, started, take, unit
 
 from convoy.fmi import scouts
 from convoy.fmi.describe import unpack
-from convoy.fmi.scout_process import ScoutProcess
+from convoy.fmi.scout_process import ScoutProcess, Window
 from convoy.scenario.plan import Feed
 
 INPUTS = [math.cos(step) for step in range(40)]
 
 
 def scouted(group, inputs, timeout_s=60):
-    done, rows, _ = group.scout(pack(inputs), len(inputs), timeout_s)
-    assert len(rows) == 0 or len(rows) % done == 0
-    return floats(rows)
+    answer = group.scout(pack(inputs), len(inputs), timeout_s)
+    assert len(answer.signals) == 0 or len(answer.signals) % answer.count == 0
+    return floats(answer.signals)
 
 
 def scout_pid(group):
     return group._scouts.process.pid
 
 
-@pytest.fixture
-def always_rewind(monkeypatch):
-    """Whether to rewind or to fork goes by measured time, which a test cannot rely on."""
-    monkeypatch.setattr(scouts, "FORK_COST_S", 1e6)
-
-
-@pytest.fixture(params=[1e6, -1.0], ids=["rewinding", "forking"])
+@pytest.fixture(params=[3, 0], ids=["rewinding", "forking"])
 def either_way(request, monkeypatch):
-    monkeypatch.setattr(scouts, "FORK_COST_S", request.param)
+    monkeypatch.setattr(scouts, "REWINDERS", request.param)
 
 
 @pytest.mark.usefixtures("either_way")
@@ -94,13 +90,12 @@ def test_a_worker_whose_fork_had_to_queue_keeps_that_scout_but_forks_no_other_fo
     assert scouted(group, INPUTS) == scouted(group, INPUTS) == lag(INPUTS)
     group.end_scout()
     clock.late_s += 500
-    assert (group.scout(pack(INPUTS), len(INPUTS), 60)[0], group.scouts_off) == (0, None)
-    clock.late_s += 1000
+    assert (group.scout(pack(INPUTS), len(INPUTS), 60).count, group.scouts_off) == (0, None)
+    clock.late_s += 2000
     assert scouted(group, INPUTS) == lag(INPUTS)
     group.close()
 
 
-@pytest.mark.usefixtures("always_rewind")
 def test_one_process_serves_round_after_round(bench):
     group, pids = bench.lag("plain"), set()
     for step, value in enumerate(INPUTS):
@@ -123,19 +118,18 @@ def test_rows_whose_inputs_did_not_change_are_not_computed_again(bench):
     group.close()
 
 
-@pytest.mark.usefixtures("always_rewind")
 def test_a_scout_goes_back_only_to_a_little_before_the_first_changed_input(bench):
     """Checkpoints are spaced by measured time, which these steps' sleeps outlast by far."""
     group, inputs = bench.lag("slow"), INPUTS[:32]
     scouted(group, inputs)
     for changed in (9, 13):
-        inputs[changed], steps = 5.0, group.scout_steps
-        assert scouted(group, inputs) == lag(inputs)
-        assert 32 - changed <= group.scout_steps - steps < 32
+        inputs[changed] = 5.0
+        answer = group.scout(pack(inputs), 32, 60)
+        assert floats(answer.signals) == lag(inputs)
+        assert 32 - changed <= answer.steps < 32
     group.close()
 
 
-@pytest.mark.usefixtures("always_rewind")
 @pytest.mark.parametrize("quirk", ["plain", "global_gain", "random", "leaks", "allocates", "large"])
 def test_long_windows_that_change_anywhere_are_what_the_real_units_give(bench, quirk):
     group, rng = bench.lag(quirk), random.Random(quirk)
@@ -188,17 +182,80 @@ def test_a_hanging_scout_is_killed_and_its_rows_are_kept(bench, quirk):
     assert not psutil.pid_exists(pid)
 
 
-@pytest.mark.usefixtures("always_rewind")
-def test_a_scout_that_found_no_core_is_not_replaced_for_a_while(bench, monkeypatch):
-    monkeypatch.setattr(scouts, "REST_AFTER_QUEUE", 10_000)
+def window_of(inputs, timeout_s=60, **fields):
+    return Window(pack(inputs), len(inputs), timeout_s, bytes(4), bytes(4), **fields)
+
+
+def answer_of(group):
+    while (answer := group.scouted()) is None:
+        select.select([group.awaited_scout[0]], [], [], 1)
+    return answer
+
+
+def test_real_steps_go_on_while_a_scout_waits_for_a_core_and_it_is_not_replaced(bench, monkeypatch):
+    monkeypatch.setattr(ScoutProcess, "is_kept_waiting", lambda process: True)
     group = bench.lag("plain")
     scouted(group, INPUTS[:3])
-    os.kill(scout_pid(group), signal.SIGSTOP)
-    assert scouted(group, INPUTS, timeout_s=2) == lag(INPUTS[:3])
-    assert (group.scout(pack(INPUTS), len(INPUTS), 60)[0], group.scouts_off) == (0, None)
-    later = SimpleNamespace(thread_time=time.thread_time, monotonic=lambda: time.monotonic() + 20_001)
-    monkeypatch.setattr(scouts, "time", later)
-    assert scouted(group, INPUTS) == take(group, INPUTS)
+    os.kill(pid := scout_pid(group), signal.SIGSTOP)
+    group.begin_scouting(window_of(INPUTS, timeout_s=0.05)._replace(pins=b""))
+    assert take(group, [7.0]) == lag([7.0])
+    time.sleep(0.1)
+    assert group.scouted() is None
+    os.kill(pid, signal.SIGCONT)
+    answer = answer_of(group)
+    assert floats(answer.signals) == lag(INPUTS)[: answer.count] and not answer.failed
+    assert (scouted(group, INPUTS), scout_pid(group)) == (lag([7.0, *INPUTS])[1:], pid)
+    group.close()
+
+
+@pytest.mark.parametrize("quirk", ["plain", "random", "large"])
+def test_one_process_goes_round_its_ring_and_neither_probes_nor_echoes_change_what_it_gives(bench, quirk):
+    """The real units take whatever it says that it consumed, some rounds later."""
+    group, rng, pids = bench.lag(quirk), random.Random(quirk), set()
+    echo = struct.pack("<iif24f", 0, 0, 1e9, 0.0, *[1e-4] * 23)
+    guesses, exact, probed, echoed = [], 0, 0, 0
+    for _ in range(200):
+        guesses += [rng.random() for _ in range(exact + 400 - len(guesses))]
+        guesses[exact + rng.randrange(400)] += 1
+        expected = pack([0.5] * 400)
+        group.begin_scouting(
+            window_of(guesses, exact_count=exact, nudge=1e-3, echoes=echo, expected=expected)
+        )
+        if feeds := rng.random() < 0.5:
+            take(group, guesses[:exact])
+        answer, pids = answer_of(group), pids | {scout_pid(group)}
+        consumed = floats(answer.inputs)
+        assert answer.count == len(guesses) and consumed[: exact + 1] == guesses[: exact + 1]
+        probed, echoed = probed + bool(answer.models), echoed + (consumed != guesses)
+        if feeds:
+            proven = rng.randrange(200)
+            assert take(group, consumed[exact : exact + proven]) == floats(answer.signals)[:proven]
+            guesses, exact = consumed[exact + proven :], 0
+        else:
+            guesses, exact = consumed, exact + rng.randrange(100)
+    assert group.step > scouts.RING_STEPS and len(pids) == 1 and probed > 50 and echoed > 150
+    group.close()
+
+
+@pytest.mark.parametrize(
+    ("step", "order", "numbers"),
+    [
+        ("y = 3 * u;", 0, (0, 0, 3, 0, 0)),
+        ("y += 0.25 * (2 * u - y);", 1, (0.25, 0, 0.5, 0.5, 0)),
+        ("y += 0.01 * u;", 1, (0, 0, 0.01, 0.01, 0)),
+        ("y += v; v += 0.02 * (u - y) - 0.1 * v;", 2, (0.12, 0.02, 0, 0.02, 0.02)),
+    ],
+)
+def test_a_probe_finds_a_linear_models_coefficients(bench, tmp_path, step, order, numbers):
+    fmu = snippets.build(tmp_path / "m.fmu", "double v;", step=step)
+    group = started(bench.group(unit(unpack(fmu, tmp_path / "m"))))
+    for shift in 0.0, 0.01:  # a block is probed on its second pass
+        group.begin_scouting(window_of([shift + math.sin(k / 20) for k in range(64)], nudge=1e-3))
+        models = answer_of(group).models
+        assert bool(models) == bool(shift)
+    block, cell, found_order, terms, *decay, pin, w0, w1, w2 = struct.unpack("<iihh2fi3f", models)
+    assert (block, cell, found_order, terms, pin) == (0, 0, order, 1, 0)
+    assert (*decay, w0, w1, w2) == pytest.approx(numbers, abs=1e-5)
     group.close()
 
 

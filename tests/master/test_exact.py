@@ -9,6 +9,7 @@ import pytest
 from support import toys
 
 import convoy.master
+from convoy.fmi.scout_process import Window
 from convoy.master.copies.table import ACTIONS, Action, Event, Role
 from convoy.master.exact.proof import Proof, Trial
 from convoy.master.exact.run import Diverged, ExactRun, Failure, Inconsistent
@@ -70,7 +71,8 @@ def test_released_rows_are_locksteps_whatever_the_blocks_and_the_guesses(seed):
         elif marks.inner and (room := min(marks.outer_limit, 60) - marks.real) > 0:
             first, count = marks.real + 1, random.randint(1, room)
             guess = exact.sheet.inputs(marks.index, first, count)
-            proof.take(marks, Trial(first, count, guess), bench.toys[marks.index].scout(guess, count, 1.0)[1])
+            (toy := bench.toys[marks.index]).begin_scouting(Window(guess, count, 1.0, marks.signal_cells))
+            proof.take(marks, Trial(first, count, memoryview(guess)), toy.scouted().signals)
         proof.extend()
         exact.check(marks)
         exact.validate()
@@ -96,7 +98,7 @@ def test_a_row_from_other_inputs_is_never_released():
 def test_a_real_row_must_equal_the_proven_one():
     bench, exact, first = ring()
     proof, inputs = Proof(exact.groups, exact.sheet), exact.sheet.inputs(0, 1, 1)
-    proof.take(first, Trial(1, 1, inputs), bytes(8 * first.group.spec.output_cells))
+    proof.take(first, Trial(1, 1, memoryview(inputs)), bytes(8 * first.group.spec.output_cells))
     proof.extend()
     with pytest.raises(Inconsistent):
         bench.step(first, 1)

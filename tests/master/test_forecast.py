@@ -107,17 +107,13 @@ def test_a_run_that_waits_for_cpu_says_what_it_could_make_without():
     assert log.status().uncrowded_steps_per_s == pytest.approx(1 / TRIP_S, rel=0.05)
 
 
-@pytest.mark.parametrize(("most_steps", "faster"), [(16, False), (4000, True)])
-def test_a_young_run_is_expected_to_speed_up_only_if_its_window_has_room(monkeypatch, most_steps, faster):
-    monkeypatch.setattr(scouting, "_WINDOW_BYTES", most_steps * 24)
-    monkeypatch.setattr("convoy.master.scouts.window._FIRST_STEPS", 16)
-    monkeypatch.setattr("convoy.master.scouts.window._GROWTH", 0.0)  # so that the pace so far is level
+def test_a_young_run_is_expected_to_speed_up(monkeypatch):
+    monkeypatch.setattr(scouting, "_WINDOW_BYTES", 16 * 48)  # so that the pace so far is level
     world = World()
     log = world.submit(toys.ring(SUPPLIERS, 10**7))
-    world.run(3)
-    pace = world.pace(log, 5)
-    rise = log.status().expected_steps_per_s / pace
-    assert rise > 1.5 if faster else rise == pytest.approx(1, rel=0.15)
+    world.run(1)
+    pace = world.pace(log, 3)
+    assert log.status().expected_steps_per_s > 1.5 * pace
     world.run(25)
     pace = world.pace(log, 10)
     assert log.status().expected_steps_per_s == pytest.approx(pace, rel=0.15)
@@ -133,8 +129,8 @@ def test_lagging_hosts_are_a_crowd_only_if_they_hold_another_run(monkeypatch, ru
 
 
 def test_a_crowd_that_forms_takes_the_expected_rise_away_by_degrees(monkeypatch):
-    monkeypatch.setattr("convoy.master.scouts.window._FIRST_STEPS", 16)
-    monkeypatch.setattr("convoy.master.scouts.window._GROWTH", 0.0)
+    monkeypatch.setattr(scouting, "_WINDOW_BYTES", 16 * 48)
+    monkeypatch.setattr("convoy.master.forecast._GROWING_TRIPS", 500)
     rises = []
     for lag_s in (0.0, 0.004, 0.0055, 0.0065, 0.03):
         world = World()

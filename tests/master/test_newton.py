@@ -1,112 +1,27 @@
-"""Guesses in control loops of Float64 signals: Newton's method, and rows that have run wild."""
+"""Guesses in control loops of Float64 signals: Newton's method, wrong and hostile models, and wild rows."""
 
 import math
+import struct
 from array import array
-from types import SimpleNamespace
+from contextlib import suppress
+from random import Random
 
 import pytest
 from msgspec.structs import replace
 from support import toys
 from support.stepping import World
 
-from convoy.host.survey import step_response
-from convoy.master.exact import marks as graph
-from convoy.master.exact.proof import Proof, Trial
-from convoy.master.exact.sheet import Sheet
-from convoy.master.scouts import scouting
-from convoy.master.scouts.newton import Newton
-from convoy.master.scouts.rings import Hop
+from convoy.master.exact.run import ExactRun
+from convoy.master.scouts import layout, scouting
 from convoy.scenario.definition import Wire
 from convoy.scenario.resolve import resolve
 
 SUPPLIERS = ["ash", "birch", "cedar"]
-STEPS = 600
 SIDE_WIRES = [("x", "b"), ("switch", "c")]
-SPEC = SimpleNamespace(input_cells=1, output_cells=1)
 
 
-class Loop:
-    """Each group's output at a step follows its input, which is the row before of the group before."""
-
-    def __init__(self):
-        self.plan = resolve(toys.ring(SUPPLIERS, STEPS), [toys.interface(name) for name in SUPPLIERS])
-        self.nodes = sorted(graph.build(self.plan, 0)[0], key=lambda node: node.group.supplier)
-        self.newton, self.eagerness = Newton(), 0.25
-        self.newton.follow([Hop(node, 0, 0) for node in self.nodes])
-
-    def scout(self, node, inputs, count=STEPS):
-        place, rows = self.nodes.index(node), array("d")
-        x = (0.0, 0.0, 17.0)[place]
-        for step, u in enumerate(array("d", inputs)):
-            pedal = self.eagerness * (18 + math.sin(step / 300) - u)
-            rows.append(x := (pedal, x + (300 * u - x) / 5, x + (28 * u - 0.4 * x * x) / 190_000)[place])
-        return rows.tobytes()
-
-    def lap(self, speeds, spoil):
-        """Gives the controller's next inputs."""
-        inputs = speeds
-        for node, start in zip(self.nodes, (0.0, 0.0, 17.0), strict=True):
-            inputs = self.newton.improve(node, 1, inputs)
-            if cells := self.newton.wanted(node, STEPS):
-                response = step_response(SPEC, inputs, STEPS, cells, lambda u, _, at=node: self.scout(at, u))
-                self.newton.note_response(node, inputs, spoil(response))
-            inputs = array("d", [start]).tobytes() + self.scout(node, inputs)[:-8]
-        return inputs
-
-    def settle(self, spoil=lambda response: response):
-        """The laps until one gives the same bits as the one before, and those bits."""
-        speeds, before, laps = array("d", [17.0] * STEPS).tobytes(), None, 0
-        while speeds != before:
-            speeds, before, laps = self.lap(speeds, spoil), speeds, laps + 1
-            assert laps < STEPS
-        return laps, speeds
-
-
-@pytest.fixture(scope="module")
-def plain():
-    return Loop().settle(spoil=lambda response: b"")
-
-
-def test_a_control_loop_settles_on_the_same_bits_in_far_fewer_laps(plain):
-    laps, speeds = Loop().settle()
-    assert speeds == plain[1] and laps < plain[0] / 2
-
-
-@pytest.mark.parametrize("factor", [-1, -0.5, 3, 1e200, 0, math.nan, math.inf])
-def test_a_wrong_response_costs_few_laps_and_no_bit(plain, factor):
-    laps, speeds = Loop().settle(lambda given: array("d", [y * factor for y in array("d", given)]).tobytes())
-    assert speeds == plain[1] and laps <= plain[0] * 1.25
-
-
-def test_a_model_that_stops_being_true_is_set_aside():
-    loop, other = Loop(), Loop()
-    loop.settle()
-    loop.eagerness = other.eagerness = 0.01
-    (laps, speeds), plain = loop.settle(), other.settle(spoil=lambda response: b"")
-    assert speeds == plain[1] and laps <= plain[0] + 6
-
-
-@pytest.mark.parametrize("response", [bytes(801), bytes(1 << 20)], ids=["ragged", "long"])
-def test_a_response_of_the_wrong_size_is_refused(response):
-    with pytest.raises(ValueError, match="wrong size"):
-        Loop().settle(lambda _: response)
-
-
-@pytest.mark.parametrize("cells", [(1, 0), (0, 1), (-1, 0)])
-def test_a_host_traces_only_cells_that_the_group_has(cells):
-    with pytest.raises(ValueError, match="lacks"):
-        step_response(SPEC, bytes(800), 100, cells, lambda inputs, count: inputs)
-
-
-def test_the_wild_end_of_a_long_window_is_not_guessed_again_after_a_shorter_one():
-    loop = Loop()
-    sheet, (producer, reader, _) = Sheet(loop.plan, 0), loop.nodes
-    proof, cells = Proof(loop.nodes, sheet), producer.group.spec.output_cells
-    sheet.rows[producer.index].put(0, 1, bytes(8 * cells))
-    for values in ([1.0] * 5 + [1e300] * 95, [1.0] * 5):
-        rows = array("d", [value for value in values for _ in range(cells)]).tobytes()
-        proof.take(producer, Trial(1, len(values), bytes(8 * len(values))), rows)
-    assert set(array("d", sheet.inputs(reader.index, 2, 99, guessed=True))) == {1.0}
+def model(block, order, decay, weights, cell=0, pin=0):
+    return struct.pack("<iihh2fi3f", block, cell, order, 1, decay, 0.0, pin, *weights, 0.0)
 
 
 class FloatToy(toys.Toy):
@@ -135,16 +50,87 @@ def world_of(toy, seed, monkeypatch):
     return world
 
 
+def fit_by_formula(monkeypatch, spoil):
+    """Toy scouts send their true models, as `spoil` leaves them."""
+
+    def scouted(group):
+        gain, block = 1 / group.toys[0].parameters["memory"], group.step // 64
+        models = b"".join(model(block + n, 1, max(gain, 0), (gain, gain)) for n in range(5))
+        group._answer.models = spoil(models)
+        return group._answer
+
+    monkeypatch.setattr(toys.ToyGroup, "scouted", scouted)
+
+
+def seconds_for_a_servo(monkeypatch, spoil):
+    world, scenario = world_of(FloatToy, 0, monkeypatch), toys.ring(SUPPLIERS, 1500, memory=3)
+    scenario.units["u0"].parameters["memory"] = -20
+    fit_by_formula(monkeypatch, spoil)
+    log = world.submit(scenario)
+    seconds = world.finish()
+    assert log.rows() == toys.lockstep(scenario)
+    return seconds
+
+
+def test_models_settle_a_control_loop_on_the_same_bits_in_far_fewer_rounds(monkeypatch):
+    assert seconds_for_a_servo(monkeypatch, bytes) < seconds_for_a_servo(monkeypatch, lambda models: b"") / 2
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_wrong_or_hostile_model_costs_no_bit_and_leaves_the_pace_of_lockstep(seed, monkeypatch):
+    random, numbers = Random(seed), [0.0, 1.0, -3.0, 1e30, -1e-30, math.nan, math.inf]
+
+    def hostile(models):
+        cell, pin = random.choices([0, 0, 0, -1, 2**30], k=2)
+        decay, *weights = random.choices(numbers, k=3)
+        return model(random.randrange(-2, 30), random.randrange(-1, 4), decay, weights, cell, pin)
+
+    assert seconds_for_a_servo(monkeypatch, hostile) < 1.1 * 1500 * 0.08
+
+
+def solver_after(values, code):
+    """Of a ring in which every group's signal has had these values."""
+    plan = resolve(toys.ring(SUPPLIERS, 1000), [toys.interface(name) for name in SUPPLIERS])
+    exact = ExactRun(plan, None, -1, {})
+    for marks, rows in zip(exact.groups, exact.sheet.rows, strict=True):
+        rows.scatter(0, len(values), marks.signal_cells, array(code, values).tobytes())
+    return layout.new_solver(exact.stages[0], exact.sheet), [len(values) - 1] * 3
+
+
+def guesses_after(values, code):
+    solver, proven = solver_after(values, code)
+    assert solver.solve(proven, len(values) + 19, 1000, 200, True) == len(values) + 19
+    return list(array(code, solver.expected(0, len(values), 20)))
+
+
+def test_a_smooth_signal_is_extrapolated_and_others_are_held():
+    smooth = [5 + math.sin(step / 300) for step in range(220)]
+    assert guesses_after(smooth[:200], "d") == pytest.approx(smooth[200:], abs=1e-3)
+    assert guesses_after(range(200), "q") == [199] * 20
+    assert guesses_after([0.0] * 195 + [1.0] * 5, "d") == [1.0] * 20
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_solver_refuses_or_survives_any_bytes(seed):
+    random, (solver, proven) = Random(seed), solver_after([1.0] * 10, "d")
+    for _ in range(200):
+        member, first, count = random.randrange(-1, 4), random.randrange(-5, 900), random.randrange(-2, 700)
+        data = random.randbytes(8 * max(count, 0))
+        call, *arguments = random.choice([
+            (solver.solve, proven, first, 1000, 200, True), (solver.take, member, first, count, data, data),
+            (solver.learn, member, model(first // 64, 1, 0.1, (1, 1)) + data[: random.choice([0, 40])]),
+            (solver.inputs, member, first, data), (solver.expected, member, first, count),
+            (solver.echoes, member),
+        ])  # fmt: skip
+        with suppress(ValueError):
+            call(*arguments)
+    assert solver.solve(proven, 20, 20, 200, True) == 20
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_random_control_loops_give_the_rows_of_lockstep(seed, monkeypatch):
     """With delays, sampling, a limit, a switch, and weak paths across the cycle."""
-    corrected, improve = [], Newton.improve
-
-    def noting(newton, node, first_step, inputs):
-        corrected.append((improved := improve(newton, node, first_step, inputs)) != inputs)
-        return improved
-
-    monkeypatch.setattr(Newton, "improve", noting)
+    fit_by_formula(monkeypatch, bytes)
     world = world_of(FloatToy, seed, monkeypatch)
     random = world.random
     scenario = toys.ring(SUPPLIERS, 1500, memory=random.choice([1, 3]))
@@ -156,7 +142,7 @@ def test_random_control_loops_give_the_rows_of_lockstep(seed, monkeypatch):
     log = world.submit(scenario)
     world.finish()
     assert log.rows() == toys.lockstep(scenario)
-    assert log.status().loops[0].scouts_off is None and any(corrected)
+    assert log.status().loops[0].scouts_off is None
 
 
 def seconds_for_a_ring_of(toy, monkeypatch):

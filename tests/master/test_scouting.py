@@ -1,77 +1,18 @@
-"""How scouts are scheduled: turns in strong cycles, and loops in series."""
+"""How scouts are scheduled: after an outage, beside a slow or a silent one, and in loops in series."""
 
-from array import array
-from types import SimpleNamespace
+
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 from support import toys
-from support.stepping import World
+from support.stepping import Host, World
 
-from convoy.host.survey import survey
-from convoy.master.exact import marks as graph
 from convoy.master.scouts import scouting
-from convoy.master.scouts.rings import strong_cycles
-from convoy.master.scouts.turns import Turns
 from convoy.scenario.definition import Wire
-from convoy.scenario.resolve import resolve
+from convoy.wire.stepping import Guess
 
 SUPPLIERS = ["ash", "birch", "cedar", "douglas"]
-TRIP_S = 0.05
-
-
-def test_a_survey_finds_which_outputs_follow_which_inputs():
-    def scout(inputs):
-        rows = array("d", inputs)
-        return array("d", [y for a, b in zip(rows[::2], rows[1::2], strict=True) for y in (8 * a, a - b / 4)])
-
-    spec = SimpleNamespace(input_cells=2, output_cells=2)
-    inputs = array("d", [300.0, 0.01] * 40).tobytes()
-    assert survey(spec, inputs, [0, 1], lambda u: scout(u).tobytes()) == [(0, 0, 3), (0, 1, 0), (1, 1, -2)]
-    assert survey(spec, inputs, [0, 1], lambda u: scout(u).tobytes()[:80]) is None
-    assert survey(spec, array("q", range(80)).tobytes(), [0], lambda u: scout(u).tobytes()) is None
-
-
-def ring_with_a_chord():
-    """u0 -> u1 -> u2 -> u3 -> u0 on input a, and u2 -> u0 on input b."""
-    scenario = toys.ring(SUPPLIERS, 10)
-    scenario = replace(scenario, connections=(*scenario.connections, Wire("u2.x", "u0.b")))
-    nodes, _ = graph.build(resolve(scenario, [toys.interface(name) for name in SUPPLIERS]), 0)
-    return sorted(nodes, key=lambda node: node.group.supplier)
-
-
-def test_strong_cycles_do_not_depend_on_the_signals_units():
-    nodes = u0, u1, u2, u3 = ring_with_a_chord()
-    gains = {u0: [(0, 0, -20), (1, 0, 30)], u1: [(0, 0, -12)], u2: [(0, 0, -19)], u3: [(0, 0, -25)]}
-    (hops,) = strong_cycles(gains)
-    assert set(hops) == {(u0, 1, 0), (u1, 0, 0), (u2, 0, 0)}
-    cycle = [hop.marks for hop in hops]
-    assert (cycle * 2)[cycle.index(u0) :][:3] == [u0, u1, u2] and len(cycle) == 3
-    assert strong_cycles({node: [(0, 0, -6)] for node in nodes}) == []
-
-
-def test_no_turns_are_taken_where_two_strong_cycles_cross():
-    u0, u1, u2, u3 = ring_with_a_chord()
-    gains = {u0: [(0, 0, -1), (1, 0, 0)], u1: [(0, 0, 0)], u2: [(0, 0, 0)], u3: [(0, 0, 0)]}
-    assert strong_cycles(gains) == []
-
-
-def test_the_groups_of_a_strong_cycle_go_one_at_a_time():
-    nodes = u0, u1, u2, u3 = ring_with_a_chord()
-    turns, went = Turns(nodes), []
-    turns.tick(0.0, paying=True)
-    for node, gains in {u0: [(1, 0, 0)], u1: [(0, 0, 0)], u2: [(0, 0, 0)], u3: []}.items():
-        turns.note_gains(node, gains)
-    for hop in range(1, 31):
-        now_s, before = hop * TRIP_S, len(went)
-        turns.tick(now_s, paying=True)
-        turns.offer(now_s, 0.0, lambda node: not went.append(node))
-        for node in went[before:]:
-            turns.note_asked(node, 100, TRIP_S, now_s)
-            turns.note_answer(node, now_s + TRIP_S)
-    in_ring = [node for node in went if node is not u3]
-    assert len(in_ring) == 30 and in_ring[in_ring.index(u0) :][:27] == [u0, u1, u2] * 9
-    assert went.count(u3) < 13
 
 
 def world_of(round_trips_s):
@@ -121,3 +62,64 @@ def test_a_loop_behind_one_in_lockstep_keeps_its_scouts_and_takes_few_rounds():
     assert log.rows() == toys.lockstep(scenario)
     assert status.loops[1].scouts_off is None and world.traffic["Guess"] < 1000
     assert status.ended_at - status.started_at < 1000 * 0.06 * 1.05
+
+
+def delay_scouts(monkeypatch, world, host, seconds):
+    """Its scouts take so long, while its real units go on."""
+
+    def scouted(group):
+        return group._answer if world.now_s >= getattr(group, "ready_s", 0) else None
+
+    def begin(group, window, begin=toys.ToyGroup.begin_scouting):
+        begin(group, window)
+        for worker in host.workers:
+            if worker.stepper.group is group:
+                group.ready_s = world.now_s + seconds
+                world.after(seconds + 1e-6, worker._attempt, worker._work)
+
+    monkeypatch.setattr(toys.ToyGroup, "begin_scouting", begin)
+    monkeypatch.setattr(toys.ToyGroup, "scouted", scouted)
+
+
+def test_a_scout_that_gets_no_core_holds_up_no_real_step(short_windows, monkeypatch):
+    world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 3000)
+    log = world.submit(scenario)
+    world.until(lambda: log.status().saved_step > 500)
+    delay_scouts(monkeypatch, world, world.hosts["birch-1"], 25)
+    world.run(2)
+    for _ in range(10):
+        before = log.status().saved_step
+        world.run(2)
+        assert log.status().saved_step >= before + 16  # lockstep makes 32
+    monkeypatch.undo()
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)
+
+
+def test_rounds_do_not_wait_for_a_costly_group(short_windows, monkeypatch):
+    world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 2000)
+    delay_scouts(monkeypatch, world, world.hosts["birch-1"], 0.2)
+    asked, carry = Counter(), Host.carry
+
+    def counting(host, message, deliver):
+        asked[host.name] += type(message) is Guess
+        carry(host, message, deliver)
+
+    monkeypatch.setattr(Host, "carry", counting)
+    log = world.submit(scenario)
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)
+    assert asked["birch-1"] < 0.7 * max(asked.values())
+
+
+def test_a_longer_route_shows_within_seconds_and_leaves_the_window_as_it_was(short_windows):
+    world = world_of([0.008] * 4)
+    log = world.submit(toys.ring(SUPPLIERS, 10**6))
+    world.run(4)
+    window_steps = log.status().loops[0].window_steps
+    for host in world.hosts.values():
+        host.round_trip_s = 0.07
+    world.run(9)
+    (loop,) = log.status().loops
+    assert min(loop.round_trips_s.values()) == pytest.approx(0.07, abs=0.002)
+    assert loop.window_steps > 0.8 * window_steps > 20

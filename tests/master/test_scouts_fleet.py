@@ -80,7 +80,7 @@ def test_models_that_fail_only_on_guesses_give_the_right_result(night):
     runs = finish(night, files)
     night.assert_matches_reference(runs, files)
     assert all(run.loops[0].scout_steps_per_step > 0 and not run.recoveries for run in runs)
-    assert runs[1].loops[0].scout_cpu_s > 3 * runs[2].loops[0].scout_cpu_s  # the guesses did reach the limit
+    assert all(run.loops[0].failed_windows for run in runs)  # the guesses did reach the limit
 
 
 def test_models_that_cannot_be_copied_step_in_lockstep_and_status_says_why(night):

@@ -15,6 +15,7 @@ from convoy.log.outbox import Outbox
 from convoy.log.replica import Replica
 from convoy.master.copies.feeder import Feeder
 from convoy.master.exact.proof import Proof
+from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Sheet
 from convoy.wire.requests import Ticket
 from sim.disk import FakeDisk
@@ -99,3 +100,4 @@ def a_proof_of_one_step_too_many(patch):
             marks.proven += trial.first_step <= marks.proven + 1 < trial.first_step + trial.steps
 
     patch.setattr(Proof, "extend", overreach)
+    patch.setattr(ExactRun, "validate", lambda run: None)  # which would see it before the checker does

@@ -11,6 +11,7 @@ from bisect import bisect_right
 from dataclasses import dataclass, field
 
 from convoy.fmi.group import ModelError
+from convoy.fmi.scouts import Answer
 from convoy.scenario.definition import Scenario, Unit, Wire
 from convoy.scenario.interface import Interface, Variable
 
@@ -126,7 +127,7 @@ class ToyGroup:
     """Stands in for fmi.group.Group. `flaw(what, step)` says whether a scout, restore or step goes wrong."""
 
     scouts_off = None
-    scout_steps = 0
+    awaited_scout = None
     has_ended = False
 
     def __init__(self, spec, files, flaw=lambda what, step: False):
@@ -184,13 +185,23 @@ class ToyGroup:
     def end_scout(self):
         pass
 
-    def scout(self, inputs, count, timeout_s):
-        self.scout_steps += count
+    def begin_scouting(self, window):
         scout = copy.copy(self)
         scout.toys, scout.rows = [copy.copy(toy) for toy in self.toys], dict(self.rows)
         for toy in scout.toys:
             toy.inputs = dict(toy.inputs)
-        return *scout.advance(inputs, count, 1e3, "scout"), 1e-6 * count
+        count, rows = scout.advance(window.inputs, window.count, 1e3, "scout")
+        cells, width = array("q", rows), self.spec.output_cells
+        wanted = [
+            step * width + cell
+            for step in range(window.exact_count, count)
+            for cell in array("i", window.signals)
+        ]
+        signals, steps = array("q", [cells[at] for at in wanted]).tobytes(), window.count - window.exact_count
+        self._answer = Answer(count, signals, window.inputs, b"", 1e-6 * steps, steps, count < window.count)
+
+    def scouted(self):
+        return self._answer
 
     def save(self, path):
         self.files[path] = pickle.dumps((self.toys, self.rows, self.step))

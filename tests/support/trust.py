@@ -16,7 +16,6 @@ from convoy.fleet.layout import AUTHORITY_FOLDER
 from convoy.scenario.definition import Scenario, Unit, Wire
 from convoy.scenario.interface import CELL_BYTES, Interface, Variable
 from convoy.wire import stepping as st
-from convoy.wire.changes import Changes
 from convoy.wire.hosting import Load, Offer, Offered, Pulse
 from convoy.wire.identity import Authority, Identity
 from convoy.wire.link import Route, dial
@@ -114,8 +113,7 @@ class Player(Recorder):
                 self.say(st.Outputs(copy, message.turn, first, count, rows, digest, 1e-6, message.bulk))
                 self.say(st.Outlook(copy, 0.1, 0.1))
             case st.Guess() if message.count:
-                nothing = Changes(self.specs[message.copy].output_cells).pack(message.first_step, b"")
-                self.say(st.Scouted(message.copy, message.turn, 0, nothing, 1e-6))
+                self.say(st.Scouted(message.copy, message.turn, 0, b"", 1e-6))
 
     def _zeros(self, copy, count):
         return bytes(count * self.specs[copy].output_cells * CELL_BYTES)

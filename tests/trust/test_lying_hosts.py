@@ -91,7 +91,7 @@ LIES = {
     "nan-outlook": setting(st.Outlook, recovery_s=math.nan, cores=math.nan),
     "nan-scout": setting(st.Scouted, cpu_s=math.nan),
     "scouted-noise": setting(st.Scouted, count=1, changes=b"\xff" * 99),
-    "absurd-gains": setting(st.Scouted, gains=[(HUGE, -HUGE, HUGE), (0, 0, HUGE), (0, 0, -HUGE)]),
+    "absurd-models": setting(st.Scouted, models=b"\x7f" * 99),
     "long-excuse": setting(st.Scouted, off="x" * 100_000),
     "fails-past-the-end": failing_past_the_end(),
     "fails-before-the-start": in_place_of(st.Outputs, lambda copy: st.Failed(copy, HUGE, -9, "?", "\x1b", 0)),

@@ -79,7 +79,15 @@ class Loop:
         """All that the loop holds outside its FMUs: the step, the history and each unit's surroundings."""
     def set_state(self, state: bytes, /) -> None: ...
     def fork_scout(
-        self, shared: mmap, capacity_rows: int, request_fd: int, reply_fd: int, rewinds: bool, /
+        self,
+        shared: mmap,
+        capacity_rows: int,
+        signals: int,
+        pins: int,
+        request_fd: int,
+        reply_fd: int,
+        rewinds: bool,
+        /,
     ) -> int:
         """Starts a scout, and gives its process id."""
     def close(self) -> None: ...

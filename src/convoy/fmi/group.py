@@ -1,6 +1,6 @@
 """Steps one group's units, exactly as the contract's loop would with each in a process of its own."""
 
-import time
+from array import array
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -9,7 +9,8 @@ from convoy.errors import ConvoyError, Refused
 from convoy.fmi import _native, state
 from convoy.fmi.assemble import assemble
 from convoy.fmi.model import Model
-from convoy.fmi.scouts import Scouts, thread_ids
+from convoy.fmi.scout_process import Window
+from convoy.fmi.scouts import Answer, Scouts, thread_ids
 from convoy.fmi.waking import Waking
 from convoy.scenario.initialisation import Care, Gaps
 from convoy.scenario.interface import CELL_BYTES
@@ -64,7 +65,7 @@ class Group:
         except (ValueError, OverflowError) as error:
             names = ", ".join(unit.name for unit in spec.units)
             raise Refused(f"the group of {names} cannot run: {error}") from error
-        self._scouts = Scouts(self._loop, self._input_bytes, spec.output_cells * CELL_BYTES, other_threads)
+        self._scouts = Scouts(self._loop, spec.input_cells, other_threads)
         if any(model.needs_tool for model in models):
             self._scouts.off = "a model needs an external tool, which its copies would share"
 
@@ -74,9 +75,9 @@ class Group:
         return self._scouts.off
 
     @property
-    def scout_steps(self) -> int:
-        """All that its scouts have taken. Rows that they kept from the round before cost none."""
-        return self._scouts.steps
+    def awaited_scout(self) -> tuple[int, float] | None:
+        """While one is at work: call `scouted` once this descriptor is readable, or at this time."""
+        return self._scouts.awaited
 
     @property
     def step(self) -> int:
@@ -116,25 +117,29 @@ class Group:
         It stops early, after at least one step, once the budget is spent. If a step fails, it gives the
         steps before it and sets `failure`.
         """
+        done, rows = self._loop.advance(inputs, count, budget_s)
         if self._scouts.process:
-            before_s = time.thread_time()
-            done, rows = self._loop.advance(inputs, count, budget_s)
-            self._scouts.follow(self._first_rows(inputs, done), done, time.thread_time() - before_s)
-        else:
-            done, rows = self._loop.advance(inputs, count, budget_s)
+            self._scouts.follow(self._first_rows(inputs, done))
         if done < count and (failure := self._loop.failure()):
             self._fail(*failure)
             self._scouts.drop()
         return done, rows
 
-    def scout(self, inputs: Rows, count: int, timeout_s: float) -> tuple[int, bytes, float]:
-        """What `advance` would give for these input rows, from a sealed copy, and the CPU seconds it took.
+    def begin_scouting(self, window: Window) -> None:
+        """Sets a sealed copy to work. The real units may take steps meanwhile."""
+        self._scouts.begin(window)
 
-        The group is left as it is. A copy that fails, hangs or runs out of time gives fewer steps.
-        """
-        if count < 1 or self.failure or self._scouts.off:
-            return 0, b"", 0.0
-        return self._scouts.window(self._first_rows(inputs, count), count, timeout_s)
+    def scouted(self) -> Answer | None:
+        """None while that copy is at work. One that fails, hangs or runs out of time gives fewer steps."""
+        return self._scouts.answer(wait=False)
+
+    def scout(self, inputs: Rows, count: int, timeout_s: float) -> Answer:
+        """Waits for what `advance` would give for these input rows, from a sealed copy."""
+        if count < 1 or self.failure:
+            return Answer()
+        signals = array("i", range(self._spec.output_cells)).tobytes()
+        self._scouts.begin(Window(self._first_rows(inputs, count), count, timeout_s, signals))
+        return self._scouts.answer(wait=True) or Answer()
 
     def end_scout(self) -> None:
         """Frees the process that `scout` keeps between calls. A later call starts another."""

@@ -9,12 +9,17 @@ import struct
 import time
 from contextlib import suppress
 from io import FileIO
+from pathlib import Path
+from typing import NamedTuple
 
 from convoy.fmi._native import Loop
+from convoy.scenario.interface import CELL_BYTES
 
-_BOARD = struct.Struct("<qqqq32x")  # done, ending, detail, steps
-_REQUEST = struct.Struct("<qqqd")  # front, valid, rows, deadline_s
-_SHARE_BEFORE_KILL = 0.9  # of the time allowed: a scout that is only slow stops itself, and lives on
+_BOARD = struct.Struct("<qqqqqqq8x")
+_REQUEST = struct.Struct("<qqqddqq")  # front, valid, last, deadline_s, nudge, probe_blocks, echo_count
+_ECHO_BYTES, _ECHOES_BYTES, _MODELS_BYTES = 108, 1024, 64 << 10
+_MODELS_AT = _BOARD.size + _ECHOES_BYTES
+_CELL_NUMBER_BYTES = 4
 
 
 class Ending(enum.IntEnum):
@@ -29,58 +34,128 @@ class Ending(enum.IntEnum):
     HUNG = 6
 
 
+class Board(NamedTuple):
+    """What a scout says of itself."""
+
+    done: int
+    ending: int = 0
+    detail: int = 0
+    steps: int = 0
+    base: int = 0
+    model_bytes: int = 0
+    failed: int = 0
+
+
+class Window(NamedTuple):
+    """What a scout is asked to compute, from the step after its real units' last."""
+
+    inputs: bytes
+    count: int  # type: ignore[assignment]
+    timeout_s: float
+    signals: bytes  # the output cells that are wanted, as Int32s
+    pins: bytes = b""  # the input cells that are guessed
+    exact_count: int = 0  # so many of the first steps are proven, and their signals are not wanted
+    nudge: float = 0.0
+    probe_blocks: int = 1
+    echoes: bytes = b""
+    expected: bytes = b""  # with echoes: the signals that the master expects, after the proven steps
+
+
+class Ring:
+    """Rows by step, in a part of the shared memory."""
+
+    def __init__(self, memory: mmap.mmap, at: int, capacity: int, cells: int) -> None:
+        self._memory, self._at, self._row_bytes = memory, at, cells * CELL_BYTES
+        self._end = at + capacity * self._row_bytes
+        self._capacity = capacity
+
+    def _spans(self, first_step: int, size: int) -> tuple[slice, slice]:
+        start = self._at + first_step % self._capacity * self._row_bytes
+        stop = min(start + size, self._end)
+        return slice(start, stop), slice(self._at, self._at + size - (stop - start))
+
+    def get(self, first_step: int, count: int) -> bytes:
+        near, wrapped = self._spans(first_step, max(count, 0) * self._row_bytes)
+        return self._memory[near] + self._memory[wrapped]
+
+    def put(self, first_step: int, rows: bytes | memoryview) -> None:
+        near, wrapped = self._spans(first_step, len(rows))
+        self._memory[near], self._memory[wrapped] = (
+            rows[: near.stop - near.start],
+            rows[near.stop - near.start :],
+        )
+
+
 class ScoutProcess:
-    """A sealed fork of this process, and the timeline of input and output rows that the two share.
+    """A sealed fork of this process, and the rows that the two share."""
 
-    The timeline starts at the group's step at the time of the fork.
-    """
-
-    def __init__(self, loop: Loop, input_bytes: int, output_bytes: int, capacity: int, rewinds: bool) -> None:
+    def __init__(self, loop: Loop, input_cells: int, window: Window, capacity: int, rewinds: bool) -> None:
         self.capacity = capacity
         self.rewinds = rewinds
+        self.cells = window.signals, window.pins
         self.ending = Ending.NONE
-        self.detail = 0  # the forbidden call's number, or errno
-        self.steps = 0  # that it has taken, with those that it took again
-        self._input_bytes = input_bytes
-        self._output_bytes = output_bytes
-        self._outputs_at = _BOARD.size + capacity * input_bytes
+        self.board = Board(loop.step, base=loop.step)  # as of its last reply
         self._counted_cpu_s = 0.0
-        self._shared = mmap.mmap(-1, self._outputs_at + capacity * output_bytes)
+        numbers, signals = window.signals + window.pins, len(window.signals) // _CELL_NUMBER_BYTES
+        numbers_at = _MODELS_AT + _MODELS_BYTES
+        inputs_at = numbers_at + len(numbers) + -len(numbers) % CELL_BYTES
+        signals_at, ring_bytes = (
+            inputs_at + capacity * input_cells * CELL_BYTES,
+            capacity * signals * CELL_BYTES,
+        )
+        self._shared = shared = mmap.mmap(-1, signals_at + 2 * ring_bytes)
+        shared[numbers_at : numbers_at + len(numbers)] = numbers
+        self.inputs = Ring(shared, inputs_at, capacity, input_cells)
+        self.signals = Ring(shared, signals_at, capacity, signals)
+        self.expected = Ring(shared, signals_at + ring_bytes, capacity, signals)
         requests, self._requests = _pipe()
         self._replies, replies = _pipe()
         self._held = requests  # so that a write to a dead scout raises no SIGPIPE
+        pins = len(window.pins) // _CELL_NUMBER_BYTES
         with replies:
-            self.pid = loop.fork_scout(self._shared, capacity, requests.fileno(), replies.fileno(), rewinds)
+            _BOARD.pack_into(shared, 0, *self.board)
+            self.pid = loop.fork_scout(
+                shared, capacity, signals, pins, requests.fileno(), replies.fileno(), rewinds
+            )
+        self.fd = self._replies.fileno()  # readable once it has replied or ended
         self._poll = select.poll()
-        self._poll.register(self._replies, select.POLLIN)
+        self._poll.register(self.fd, select.POLLIN)
 
-    def inputs(self, first: int, end: int) -> bytes:
-        return self._shared[_BOARD.size + first * self._input_bytes : _BOARD.size + end * self._input_bytes]
+    def ask(self, window: Window, start_step: int, valid_step: int, deadline_s: float) -> None:
+        """Has it compute the window, which follows `start_step`. Its rows up to `valid_step` still stand."""
+        _BOARD.pack_into(self._shared, 0, valid_step, 0, 0, 0, self.board.base, 0, 0)
+        echoes = window.echoes[: _ECHOES_BYTES // _ECHO_BYTES * _ECHO_BYTES] if window.expected else b""
+        self._shared[_BOARD.size : _BOARD.size + len(echoes)] = echoes
+        front, last = start_step + window.exact_count, start_step + window.count
+        self.expected.put(front + 1, window.expected)
+        fitting = window.nudge, window.probe_blocks
+        self._requests.write(
+            _REQUEST.pack(front, valid_step, last, deadline_s, *fitting, len(echoes) // _ECHO_BYTES)
+        )
 
-    def outputs(self, first: int, end: int) -> bytes:
-        at, size = self._outputs_at, self._output_bytes
-        return self._shared[at + first * size : at + end * size]
+    def has_replied(self, wait_s: float) -> bool:
+        """Or has ended. `board` is then up to date."""
+        if not self._poll.poll(wait_s * 1000):
+            return False
+        alive = self._replies.read(1)
+        self.read_board()
+        if not alive:
+            self.ending = (
+                Ending(self.board.ending) if 0 < self.board.ending < Ending.VANISHED else Ending.VANISHED
+            )
+        return True
 
-    def put_inputs(self, first: int, rows: bytes) -> None:
-        at = _BOARD.size + first * self._input_bytes
-        self._shared[at : at + len(rows)] = rows
+    def read_board(self) -> None:
+        self.board = Board(*_BOARD.unpack_from(self._shared))
 
-    def run(self, front: int, valid: int, rows: int, deadline_s: float) -> int:
-        """Has it compute the timeline up to `rows`, and gives how many rows of it are done.
+    def models(self) -> bytes:
+        return self._shared[_MODELS_AT : _MODELS_AT + min(max(self.board.model_bytes, 0), _MODELS_BYTES)]
 
-        The first `valid` rows still stand, and the first `front` will never be asked for again.
-        """
-        self._shared[:8] = struct.pack("<q", valid)
-        now_s = time.monotonic()
-        left_s = min(max(deadline_s - now_s, 0.0), 86_400.0)
-        self._requests.write(_REQUEST.pack(front, valid, rows, now_s + left_s * _SHARE_BEFORE_KILL))
-        reply = self._replies.read(1) if self._poll.poll(left_s * 1000) else None
-        done, ending, self.detail, self.steps = _BOARD.unpack_from(self._shared)
-        if reply is None:
-            self.ending = Ending.HUNG
-        elif not reply:
-            self.ending = Ending(ending) if 0 < ending < Ending.VANISHED else Ending.VANISHED
-        return min(max(int(done), 0), rows)
+    def is_kept_waiting(self) -> bool:
+        """Whether it has a core or waits for one, or for one of the kernel's locks."""
+        with suppress(OSError):
+            return Path(f"/proc/{self.pid}/stat").read_bytes().rpartition(b")")[2].split()[0] in (b"R", b"D")
+        return False
 
     def take_cpu_s(self) -> float:
         """The CPU time that it has used since the last call."""

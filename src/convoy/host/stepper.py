@@ -1,6 +1,5 @@
 """A worker's logic: initialise one group, step it through the blocks that arrive, and keep unsaved rows."""
 
-import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -10,12 +9,10 @@ from pathlib import Path
 from convoy.errors import Refused
 from convoy.fmi.group import Group, ModelError
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Save, Saved, ToWorker
-from convoy.host.survey import step_response, survey
+from convoy.host.rounds import Rounds
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire._native import Rows
-from convoy.wire.changes import Changes
 from convoy.wire.stepping import (
-    SURVEY_STEPS,
     Attach,
     Attached,
     Exchange,
@@ -24,15 +21,12 @@ from convoy.wire.stepping import (
     Inputs,
     Outputs,
     Reading,
-    Scouted,
     digest,
 )
 
 _SLICE_S = 0.02  # rows are sent, and new messages read, at least this often between steps
 _RESEND_BYTES = 256 << 10
 _RESEND_GROWTH = 3
-_SCOUT_GRACE_S = 0.5
-_SCOUT_PATIENCE = 10  # times what the real steps have cost
 
 
 class Stepper:
@@ -51,8 +45,8 @@ class Stepper:
         self._send = send
         self._cpu_s = cpu_s
         self._queue: deque[Inputs | Guess] = deque()
-        self._guessed, self._scouted = Changes(create.spec.input_cells), Changes(create.spec.output_cells)
-        self._restored_step = self._window_steps = 0
+        self._rounds: Rounds | None = None  # once it has had a guess
+        self._restored_step = 0
         self._snapshot_step, self._created_s = create.start.snapshot_step, cpu_s()
         self._broke: Broke | None = None
         self._step_cost_s = 0.0
@@ -154,7 +148,8 @@ class Stepper:
         self._turn = turn
         self._queue.clear()
         first, end = self._outputs.first, self._outputs.end
-        self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step, self._window_steps))
+        window_steps = self._rounds.window_steps if self._rounds else 0
+        self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step, window_steps))
         most = _RESEND_BYTES // max(self._spec.output_cells * CELL_BYTES, 1) + 1
         while first < end:
             # A block is checked only whole, so small ones first let saving go on while other groups catch up.
@@ -180,14 +175,31 @@ class Stepper:
     def idle(self) -> bool:
         return not self._queue
 
+    @property
+    def awaited_scout(self) -> tuple[int, float] | None:
+        """Even while idle, call `work` once this descriptor is readable, or at this time."""
+        return self.group.awaited_scout if self._rounds and self._rounds.guess else None
+
     def work(self) -> None:
-        """Take one slice of real steps, and then the scout's window if it is next."""
+        """Set the scout to work if that is next, take a slice of real steps, and send its answer."""
+        self._scout_if_next()
         if self._queue and isinstance(self._queue[0], Inputs):
             self._advance(self._queue[0])
             self._note_progress()
+            self._scout_if_next()
+        if self._rounds:
+            self._rounds.poll(self._turn)
+
+    def _scout_if_next(self) -> None:
         if self._queue and isinstance(guess := self._queue[0], Guess):
             self._queue.popleft()
-            self._scout(guess)
+            if guess.count and guess.first_step != self._outputs.end:
+                raise ValueError(
+                    f"guesses from step {guess.first_step} came when {self._outputs.end} was due"
+                )
+            self._rounds = self._rounds or Rounds(self.group, self._spec, self._send)
+            self._rounds.poll(self._turn)
+            self._rounds.begin(guess, self._step_cost_s)
 
     def _advance(self, block: Inputs) -> None:
         first, row_bytes = self._outputs.end, self._spec.input_cells * CELL_BYTES
@@ -214,32 +226,3 @@ class Stepper:
             self._fail(self.group.failure, bytes(inputs[count * row_bytes : (count + 1) * row_bytes]))
         elif taken + count == block.count:
             self._queue.popleft()
-
-    def _scout(self, guess: Guess) -> None:
-        self._window_steps = guess.count
-        if not guess.count:
-            self.group.end_scout()
-            return
-        if guess.first_step != self._outputs.end:
-            raise ValueError(f"guesses from step {guess.first_step} came when {self._outputs.end} was due")
-        if not guess.follows:
-            self._guessed.forget()
-            self._scouted.forget()
-        inputs = self._guessed.unpack(guess.first_step, guess.count, guess.changes)
-        count = math.ceil(guess.count * guess.share)
-        answer, steps = Scouted(self._copy, self._turn, 0, b"", 0.0), self.group.scout_steps
-
-        def scout(inputs: bytes, count: int = SURVEY_STEPS) -> bytes:
-            timeout_s = _SCOUT_GRACE_S + _SCOUT_PATIENCE * count * self._step_cost_s
-            timeout_s = min(timeout_s, guess.patience_s or timeout_s)
-            answer.count, rows, cpu_s = self.group.scout(inputs, count, timeout_s)
-            answer.cpu_s += cpu_s
-            return rows
-
-        if guess.survey is not None and count >= SURVEY_STEPS:
-            answer.gains = survey(self._spec, inputs, guess.survey, scout)
-        if guess.trace:
-            answer.response = step_response(self._spec, inputs, count, guess.trace, scout)
-        answer.changes = self._scouted.pack(guess.first_step, scout(inputs, count))
-        answer.off, answer.steps = self.group.scouts_off, self.group.scout_steps - steps
-        self._send(answer)

@@ -125,7 +125,8 @@ class Tenant:
             self._guessed_s = self._shell.now_s()
             message.share = share = self._agent.meter.scout_share
             allowed = all(self._agent.config.may_scout(unit.model) for unit in self.place.spec.units)
-            if not allowed or share * message.count < min(message.count / 2, _LEAST_WINDOW_STEPS):
+            count = message.count - message.exact_count
+            if not allowed or share * count < min(count / 2, _LEAST_WINDOW_STEPS):
                 off = "the CPU that it allows scouts is used up" if allowed else "not switched on"
                 self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off))
                 return

@@ -1,6 +1,7 @@
 """A worker process: one Stepper, and a socket to its agent. It ends when the agent closes that."""
 
 import os
+import select
 import signal
 import socket
 import sys
@@ -60,8 +61,12 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
 
     with suppress(ConnectionError):
         while True:
+            waits = stepper is None or stepper.idle
+            if stepper and waits and (scout := stepper.awaited_scout):
+                select.select([agent.fileno(), scout[0]], [], [], max(scout[1] - time.monotonic(), 0.0))
+                waits = False
             with suppress(BlockingIOError):
-                data = agent.recv(_READ_BYTES, 0 if stepper is None or stepper.idle else socket.MSG_DONTWAIT)
+                data = agent.recv(_READ_BYTES, 0 if waits else socket.MSG_DONTWAIT)
                 if not data:
                     break
                 for message in reader.feed(data):

@@ -40,7 +40,7 @@ class Dataflow:
     def advance(self, stage: Stage) -> None:
         if loop := self.scouting(stage):
             loop.advance()
-        else:
+        if not self.scouting(stage):
             for marks in stage.groups:
                 self._feed(marks)
 

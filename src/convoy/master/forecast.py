@@ -18,8 +18,7 @@ _LOOK_S, _LOOK_SHARE = 0.25, 0.02  # between looks: at least so long, and that s
 _LATE_S = 2.0  # a look that is later than this follows a break
 _SPAN_SHARE, _LONGEST_SPAN_S = 0.65, 120.0  # of a run's age: the latter part, over which its pace is taken
 _INHERITED_S = 20.0  # what the mean pace under earlier masters counts for
-_GROWING_TRIPS = 500  # a window has found its size by about this many round trips
-_GROWTH = 1 / 3  # a young loop's pace rises by this power of the room that its window has left
+_GROWING_TRIPS = 150  # a window has found its size by about this many round trips
 _MOST_GROWTH = 2.0
 
 _LAG_MEMORY_S = 5.0
@@ -106,13 +105,12 @@ class Forecast:
         loops = self._loops.items()
         if not loops or not all(scouting.active for _, scouting in loops):
             return 1.0
-        stage, scouting = min(loops, key=lambda loop: loop[1].held_share)
-        youth = _GROWING_TRIPS * self._trip_s(stage) / self._trend.age_s
-        return max(min(youth, math.pow(scouting.window.headroom, _GROWTH), _MOST_GROWTH), 1.0)
+        stage, _ = min(loops, key=lambda loop: loop[1].held_share)
+        return max(min(_GROWING_TRIPS * self._trip_s(stage) / self._trend.age_s, _MOST_GROWTH), 1.0)
 
     def _trip_s(self, stage: Stage) -> float:
         copies = (self._slots[marks.index].working for marks in stage.groups)
-        return max([copy.host.least_trip_s for copy in copies if copy], default=0.0)
+        return max([copy.host.round_trip_s for copy in copies if copy], default=0.0)
 
     def _uncrowded_step_s(self, stage: Stage) -> float:
         cost_s, loop = (

@@ -18,6 +18,12 @@ class Rows:
         A wider block has `stride` cells a row, of which ours begin at `offset`.
         """
 
+    def scatter(self, first: int, count: int, cells: bytes, block: bytes, /) -> bool:
+        """Overwrite or extend, but only these cells (Int32s) of each row. The block has no others."""
+
+    def agrees(self, first: int, count: int, cells: bytes, block: bytes, /) -> bool:
+        """Whether these cells of a block of whole rows are the same as ours."""
+
     def get(self, first: int, count: int, /) -> bytes: ...
     def keep(self, first: int, end: int = ..., /) -> None:
         """Forget the rows before `first`, and those from `end` on."""
@@ -37,14 +43,14 @@ class Wiring:
     def gather(self, first: int, count: int, /) -> bytes:
         """The rows that these steps read. Past a producer's end, its last row is held."""
 
-    def guess(self, first: int, count: int, /) -> bytes:
-        """As `gather`, but past a producer's end, signals that look like smooth Float64s are extrapolated."""
-
-    def matching(self, first: int, count: int, block: bytes, /) -> int:
+    def matching(self, first: int, count: int, block: bytes | memoryview, /) -> int:
         """How many of the block's leading rows equal what `gather` would give."""
 
 def shuffle(count: int, cells: int, rows: bytes, /) -> bytes: ...
 def unshuffle(count: int, cells: int, planes: bytes, /) -> bytes: ...
+def common_rows(cells: int, one: bytes, other: bytes, /) -> int:
+    """How many leading rows two blocks share."""
+
 def pack_changes(cells: int, rows: bytes, base: bytes, skip: int, /) -> bytes:
     """The rows in few bytes, if they are close to the base's rows after its first `skip`."""
 

@@ -40,6 +40,8 @@ class LoopStatus(Struct):
     scouts_off: str | None  # why
     held_share: float = 0.0  # of its time with scouts, that in which the rest of the run held it back
     mean_window_steps: int = 0  # over that time
+    failed_windows: int = 0  # in which a scout failed, hung or ran wild on its guesses
+    method: Literal["newton", "plain"] = "plain"  # by which its guesses are corrected
 
 
 class RunStatus(Struct):

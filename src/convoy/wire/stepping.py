@@ -19,9 +19,6 @@ from convoy.wire.seating import Ledger, Tally
 SNAPSHOT_MARGIN_STEPS = 64
 """So many saved steps are replayed after a snapshot at least, so that a wrongly restored state shows."""
 
-SURVEY_STEPS = 32
-TRACE_STEPS = 1024  # the most in a step response
-Gain = tuple[int, int, int]  # an input cell, an output cell, and the power of 2 by which it follows that
 
 
 def digest(first_step: int, inputs: bytes) -> int:
@@ -113,11 +110,13 @@ class Guess(ForCopy):
     first_step: int
     count: int
     changes: bytes  # see changes.py
-    follows: bool = False  # these changes, and the answer's, are from the round before
-    survey: list[int] | None = None  # input cells whose gains are wanted, over the first SURVEY_STEPS
+    exact_count: int = 0  # so many of the first steps are proven, and the answer leaves them out
+    layout: tuple[bytes, bytes] | None = None  # its signals' and pins' cells; changes then start afresh
+    nudge: Annotated[float, Meta(ge=0, le=1)] = 0.0  # a share of a pin's range; with 0, no model is fitted
+    probe_blocks: Annotated[int, Meta(ge=1, le=64)] = 1  # one block in so many is probed
+    echoes: bytes | None = None  # see native/linear.h; None: as before
+    expected: bytes = b""  # with echoes: its own signals as the master expects them, as changes
     share: float = 1.0  # of the steps, which the host can afford; its agent sets this
-    patience_s: float | None = None  # the longest that the scout may take, if less than its host allows
-    trace: tuple[int, int] | None = None  # an input cell, and the output cell whose step response is wanted
 
 
 class Detach(ForCopy):
@@ -178,17 +177,18 @@ class Outputs(ForCopy):
 
 
 class Scouted(ForCopy):
-    """A scout's rows for a Guess. There are fewer if it failed on the way."""
+    """A scout's signals for the unproven steps of a Guess. There are fewer if it stopped on the way."""
 
     turn: int
     count: int
     changes: bytes
     cpu_s: Amount
     off: Remark | None = None  # why this copy has no scouts
-    gains: list[Gain] | None = None
+    models: Annotated[bytes, Meta(max_length=64 << 10)] = b""  # see native/linear.h
+    consumed: bytes = b""  # with echoes: its input rows as it made them, as changes
     held_s: Amount = 0.0  # from the Guess's arrival to this answer; its agent sets this
-    response: bytes = b""  # to a trace: a Float64 for each step, or none if it could not be told
-    steps: Count = 0  # that it took: none for rows that it kept, but some for a survey or a trace
+    steps: Count = 0  # that it took: none for rows that it kept, and two where it probed
+    failed: bool = False  # a model failed, crashed or hung in the next step
 
 
 class Failed(ForCopy):

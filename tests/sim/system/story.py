@@ -406,9 +406,9 @@ class Story(Faults):
         self.wait(lambda: all(n in self.brokers[n].logs.alive() for n in self.staying()), self.staying, 1.5)
         for run in self.clients.kept():
             known, rows = self.checker.runs[run], self.cluster.rows(run, self.random.choice(self.staying()))
-            require(
-                rows == known.oracle.rows[: known.saved_step + 1], f"the result of {run} is not lockstep's"
-            )
+            withheld = known.end and known.end.confirmed_step is not None  # cancelled during an audit
+            last_step = known.end.confirmed_step if withheld else known.saved_step
+            require(rows == known.oracle.rows[: last_step + 1], f"the result of {run} is not lockstep's")
 
     def check_tidy(self):
         def left():

@@ -37,6 +37,11 @@ static void stage(Loop *loop, const char *input_row, int64_t step) {
         if (feed->map_cells)
             for (size_t i = 0; i < feed->cells; i++) to[i] = mapped(feed, to[i]);
     }
+    for (const Nudge *nudge = loop->nudges; nudge < loop->nudges + loop->nudge_count; nudge++) {
+        double value;
+        memcpy(&value, loop->staged + nudge->cell, sizeof value), value += nudge->size;
+        if (nudge->size) memcpy(loop->staged + nudge->cell, &value, sizeof value);
+    }
 }
 
 static void remember(Loop *loop) {
@@ -117,6 +122,6 @@ bool loop_step(Loop *loop, const char *input_row, char *output_row) {
     }
     loop->step++;
     remember(loop);
-    memcpy(output_row, loop->reading, loop->output_cells * sizeof(Cell));
+    if (output_row) memcpy(output_row, loop->reading, loop->output_cells * sizeof(Cell));
     return true;
 }

@@ -102,6 +102,12 @@ typedef struct {
     char detail[2 * DETAIL_BYTES];
 } Failure;
 
+/* What a scout adds to a Float64 of the staged row. */
+typedef struct {
+    size_t cell;
+    double size;
+} Nudge;
+
 typedef struct {
     Phase phase;
     int64_t step; /* the last finished one */
@@ -113,6 +119,8 @@ typedef struct {
     Unit **units;
     Feed *feeds;
     size_t unit_count, feed_count;
+    const Nudge *nudges;
+    size_t nudge_count;
     volatile Progress *progress;
     Progress unshared_progress;
     Failure failure;
@@ -150,6 +158,6 @@ bool loop_initialise(Loop *);
 bool loop_read(Loop *);
 bool loop_set(Loop *, const char *input_row);
 bool loop_start(Loop *);
-bool loop_step(Loop *, const char *input_row, char *output_row);
+bool loop_step(Loop *, const char *input_row, char *output_row); /* that may be NULL */
 
 #endif

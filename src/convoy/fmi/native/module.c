@@ -189,19 +189,21 @@ static PyObject *set_state(LoopObject *self, PyObject *args) {
 }
 
 static PyObject *fork_scout(LoopObject *self, PyObject *args) {
-    Loop *loop = &self->loop;
     Py_buffer shared;
-    Py_ssize_t capacity;
+    Py_ssize_t capacity, signals, pins;
     int request_fd, reply_fd, rewinds;
     if (!ready(self, STEPPING) ||
-        !PyArg_ParseTuple(args, "w*niip", &shared, &capacity, &request_fd, &reply_fd, &rewinds))
+        !PyArg_ParseTuple(args, "w*nnniip", &shared, &capacity, &signals, &pins, &request_fd, &reply_fd, &rewinds))
         return NULL;
-    size_t row_bytes = (loop->input_cells + loop->output_cells) * sizeof(Cell);
+    Scout scout = {&self->loop, shared.buf, capacity, signals, pins, request_fd, reply_fd, rewinds};
+    bool fits = capacity > 0 && capacity <= MOST_BLOCK_BYTES && (size_t)signals <= MOST_ROW_CELLS &&
+                (size_t)pins <= MOST_ROW_CELLS && scout_lay_out(&scout) == (size_t)shared.len;
+    for (Py_ssize_t i = 0; fits && i < signals; i++) fits = (size_t)scout.signals[i] < self->loop.output_cells;
     PyObject *result;
-    if (capacity < 0 || capacity > MOST_BLOCK_BYTES || (size_t)shared.len < sizeof(Board) + capacity * row_bytes) {
-        result = invalid("the shared memory is too small for the timeline");
+    if (!fits) {
+        result = invalid("the shared memory does not fit the group");
     } else {
-        pid_t child = scout_fork((Scout){loop, shared.buf, capacity, request_fd, reply_fd, rewinds});
+        pid_t child = scout_fork(scout);
         result = child < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(child);
     }
     PyBuffer_Release(&shared);

@@ -4,7 +4,7 @@
  * keeps a copy of the page and leaves it writable. A step dirties the same few pages again and again, so
  * after the first round a checkpoint or a rewind is a few memcpy calls, and no system call.
  *
- * Slot 0 has room for any model. The other slots serve only while few pages are dirty.
+ * Slot 0 and a probe's two have room for any model. The other slots serve only while few pages are dirty.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -42,12 +42,15 @@ static struct Tracker {
     Mapping mappings[MOST_MAPPINGS];
     Page pages[MOST_DIRTY_BYTES / 4096];
     char signal_stack[1 << 16];
-    char copies[MOST_DIRTY_BYTES] __attribute__((aligned(4096)));
-    char other_copies[CHECKPOINTS - 1][FEW_BYTES];
+    char large_copies[1 + SLOTS - CHECKPOINTS][MOST_DIRTY_BYTES] __attribute__((aligned(4096)));
+    char small_copies[CHECKPOINTS - 1][FEW_BYTES];
 } *tracker;
 
 static char *copy_of(int slot, size_t index) {
-    return (slot ? tracker->other_copies[slot - 1] : tracker->copies) + index * tracker->page_bytes;
+    char *copies = slot >= CHECKPOINTS ? tracker->large_copies[1 + slot - CHECKPOINTS]
+                   : slot              ? tracker->small_copies[slot - 1]
+                                       : tracker->large_copies[0];
+    return copies + index * tracker->page_bytes;
 }
 
 static bool are_few(size_t pages) { return pages * tracker->page_bytes <= FEW_BYTES; }
@@ -56,8 +59,8 @@ static uintptr_t page_of(uintptr_t address) { return address & ~(tracker->page_b
 static void keep(Page page) {
     if ((tracker->page_count + 1) * tracker->page_bytes > MOST_DIRTY_BYTES) scout_end(MAP_CHANGED, 0);
     if (!are_few(tracker->page_count + 1)) tracker->crowded = true;
-    for (int slot = 0; slot < rewind_room(); slot++) /* it has not changed since any of them */
-        if (!slot || tracker->used >> slot & 1)
+    for (int slot = 0; slot < SLOTS; slot++) /* it has not changed since any of them */
+        if (!slot || (tracker->used >> slot & 1 && (slot < rewind_room() || slot >= CHECKPOINTS)))
             memcpy(copy_of(slot, tracker->page_count), (void *)page.start, tracker->page_bytes);
     tracker->pages[tracker->page_count++] = page;
 }
@@ -132,6 +135,8 @@ bool rewind_begin(const Scout *scout, void *live_stack) {
 
 int rewind_room(void) { return tracker->crowded ? 1 : CHECKPOINTS; }
 
+void rewind_forget(int slot) { tracker->used &= ~(1u << slot); }
+
 void rewind_checkpoint(int slot) {
     tracker->used |= 1u << slot;
     for (size_t i = 0; i < tracker->page_count; i++)
@@ -154,7 +159,7 @@ static void sweep(void) {
 }
 
 void rewind_back(int slot) {
-    if (++tracker->rounds % ROUNDS_BETWEEN_SWEEPS == 0 && !are_few(tracker->page_count)) sweep();
+    if (!slot && ++tracker->rounds % ROUNDS_BETWEEN_SWEEPS == 0 && !are_few(tracker->page_count)) sweep();
     for (size_t i = 0; i < tracker->page_count; i++)
         memcpy((void *)tracker->pages[i].start, copy_of(slot, i), tracker->page_bytes);
 }

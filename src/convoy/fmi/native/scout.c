@@ -17,7 +17,7 @@ enum {
     THRIFT = 20, /* ...and the steps between two take this many times as long as one checkpoint does */
 };
 
-/* The row of the timeline at which each slot's checkpoint was taken, or NONE. Slot 0 outlasts the others, so
+/* The step after which each slot's checkpoint was taken, or NONE. Slot 0 outlasts the others, so
  * it is never past the front. */
 enum { NONE = -1 };
 typedef struct {
@@ -51,6 +51,7 @@ static void mark(Marks *marks, int slot, int64_t row) {
     rewind_checkpoint(slot);
     double now_s = monotonic_s();
     marks->rows[slot] = row;
+    if (!slot) board->base = row;
     marks->cost_s = fmin(now_s - before_s, 2 * marks->cost_s); /* one that was interrupted counts for little */
     marks->due_s = now_s + THRIFT * marks->cost_s;
 }
@@ -91,37 +92,52 @@ static int spare_slot(const Marks *marks, const Request *request) {
 static void mark_if_due(Marks *marks, const Request *request, int64_t row, double now_s) {
     if (row == request->front && row > marks->rows[0]) mark(marks, 0, row);
     if (row <= request->front || now_s < marks->due_s) return;
-    if ((row - marks->rows[latest_slot(marks, row)]) * SPANS < request->rows - request->front) return;
+    if ((row - marks->rows[latest_slot(marks, row)]) * SPANS < request->last - request->front) return;
     int slot = spare_slot(marks, request);
     if (slot == NONE) marks->due_s = now_s + THRIFT * marks->cost_s;
     else mark(marks, slot, row);
 }
 
+/* False if a model failed in it. */
+static bool take_step(const Scout *scout, Listener *listener, int64_t step) {
+    Cell *inputs = scout_inputs(scout, step);
+    size_t at = step % scout->capacity_rows * scout->signal_count;
+    if (listener->count) echo_adjust(listener, step, inputs);
+    board->steps++;
+    if (!loop_step(scout->loop, (const char *)inputs, NULL)) return false;
+    for (size_t i = 0; i < scout->signal_count; i++) scout->outputs[at + i] = scout->loop->reading[scout->signals[i]];
+    if (listener->count) echo_listen(listener, step, scout->expected + at, scout->outputs + at);
+    __atomic_store_n(&board->done, step, __ATOMIC_RELEASE); /* the row is whole, even if we hang next */
+    return true;
+}
+
 /* Its variables live on the part of the stack that is never rewound. */
-static __attribute__((noinline)) void serve(Scout scout) {
-    Loop *loop = scout.loop;
-    size_t input_bytes = loop->input_cells * sizeof(Cell), output_bytes = loop->output_cells * sizeof(Cell);
-    char *inputs = (char *)(board + 1), *outputs = inputs + scout.capacity_rows * input_bytes;
+static __attribute__((noinline)) void serve(Scout scout, Probe *probe) {
+    int64_t done = scout.loop->step;
     Marks marks = {.cost_s = 1e-5};
     for (int slot = 1; slot < CHECKPOINTS; slot++) marks.rows[slot] = NONE;
-    if (scout.rewinds) mark(&marks, 0, 0);
-    int64_t done = 0;
+    if (scout.rewinds) mark(&marks, 0, done);
     Request request;
+    Listener listener;
     while (read(scout.request_fd, &request, sizeof request) == sizeof request) {
-        if ((uint64_t)request.rows > scout.capacity_rows) return;
-        if (request.valid < done || loop->failure.kind) {
+        if (request.valid < done || scout.loop->failure.kind) {
             if (!scout.rewinds) return;
             done = go_back(&marks, &request);
             __atomic_store_n(&board->done, done, __ATOMIC_RELEASE);
         }
-        double now_s = monotonic_s();
-        while (done < request.rows) {
+        echo_begin(&listener, &scout, &request);
+        bool probes = probe && request.nudge > 0 && request.probe_blocks > 0;
+        for (double now_s = monotonic_s(); done < request.last;) {
             if (scout.rewinds) mark_if_due(&marks, &request, done, now_s);
-            board->steps++;
-            if (!loop_step(loop, inputs + done * input_bytes, outputs + done * output_bytes)) break;
-            __atomic_store_n(&board->done, ++done, __ATOMIC_RELEASE); /* the row is whole, even if we hang next */
+            if (probes && done % BLOCK_STEPS == 0 && done + BLOCK_STEPS > MAX(request.valid, request.front) &&
+                done + BLOCK_STEPS <= request.last)
+                probe_consider(probe, &scout, &request);
+            if ((board->failed = !take_step(&scout, &listener, done + 1))) break;
+            done++;
+            if (probes) probe_note_step(probe, &scout, &request);
             if ((now_s = monotonic_s()) >= request.deadline_s) break;
         }
+        if (probes) probe_abandon(probe);
         if (write(scout.reply_fd, "", 1) != 1) return;
     }
 }
@@ -133,11 +149,24 @@ static __attribute__((noinline, noreturn)) void live(Scout scout, pid_t worker) 
     setpriority(PRIO_PROCESS, 0, NICENESS);
     replace_signal_handlers();
     scout.loop->progress = &scout.loop->unshared_progress;
-    if (!seal_memory_and_files(&scout) || (scout.rewinds && !rewind_begin(&scout, __builtin_frame_address(0))) ||
-        !seal_calls(&scout))
+    if (!seal_memory_and_files(&scout)) scout_end(NOT_SEALED, errno);
+    Probe *probe = scout.rewinds ? probe_new(&scout) : NULL;
+    if ((scout.rewinds && !rewind_begin(&scout, __builtin_frame_address(0))) || !seal_calls(&scout))
         scout_end(NOT_SEALED, errno);
-    serve(scout);
+    serve(scout, probe);
     _exit(0);
+}
+
+size_t scout_lay_out(Scout *scout) {
+    char *start = (char *)scout->board;
+    scout->echoes = (const Echo *)(start + sizeof(Board));
+    scout->models = start + sizeof(Board) + ECHOES_BYTES;
+    scout->signals = (const int32_t *)(scout->models + MODELS_BYTES);
+    scout->pins = scout->signals + scout->signal_count;
+    scout->inputs = (Cell *)scout->signals + (scout->signal_count + scout->pin_count + 1) / 2;
+    scout->outputs = scout->inputs + scout->capacity_rows * scout->loop->input_cells;
+    scout->expected = scout->outputs + scout->capacity_rows * scout->signal_count;
+    return (char *)(scout->expected + scout->capacity_rows * scout->signal_count) - start;
 }
 
 pid_t scout_fork(Scout scout) {

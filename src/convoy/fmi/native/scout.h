@@ -4,39 +4,79 @@
 
 #include <sys/types.h>
 
+#include "../../wire/native/linear.h"
 #include "loop.h"
 
 /* Why a scout ended itself. In the order of scout_process.Ending. */
 typedef enum { ALIVE, CRASHED, FORBIDDEN_CALL, MAP_CHANGED, NOT_SEALED } Ending;
 
-/* The start of the memory that a scout shares with its worker. The rows of a timeline follow it: the
- * input rows, then the output rows. */
+/* The start of the memory that a scout shares with its worker. After it come the echoes, the models, the cells of
+ * its signals and its pins, and three rings with a row for each step: inputs, signals, and expected signals. */
 typedef struct {
-    int64_t done;   /* the rows of the timeline that the scout has computed */
-    int64_t ending;
-    int64_t detail; /* the forbidden call's number, or errno */
-    int64_t steps;  /* all that it has taken, with those that it took again */
-    int64_t unused[4];
+    int64_t done;        /* the last step that the scout has computed */
+    int64_t ending;      /* an Ending */
+    int64_t detail;      /* the forbidden call's number, or errno */
+    int64_t steps;       /* all that it has taken, with those that it took again */
+    int64_t base;        /* the earliest step that it can go back to, and the last whose inputs it may forget */
+    int64_t model_bytes; /* fitted for this request */
+    int64_t failed;      /* a model failed in the step after `done` */
+    int64_t unused;
 } Board;
 
+enum { ECHOES_BYTES = 1024, MODELS_BYTES = 64 << 10 };
+_Static_assert(MOST_ECHOES * sizeof(Echo) <= ECHOES_BYTES, "the echoes must fit");
+
 typedef struct {
-    int64_t front; /* the real units stand here, so no later request goes back further */
-    int64_t valid; /* so many of the rows that are done still stand; the scout goes back if that is not all */
-    int64_t rows;  /* go on until this many are done */
+    int64_t front; /* the inputs up to this step are exact, so no later request should go back further */
+    int64_t valid; /* the steps up to here still stand; the scout goes back if it has done more */
+    int64_t last;  /* go on up to this step */
     double deadline_s;
+    double nudge;         /* as a share of a pin's range; with 0, no models are fitted */
+    int64_t probe_blocks; /* one block in so many is probed */
+    int64_t echo_count;
 } Request;
 
 typedef struct {
     Loop *loop;
     volatile Board *board;
-    size_t capacity_rows;
+    size_t capacity_rows, signal_count, pin_count;
     int request_fd, reply_fd;
     bool rewinds;
+    const Echo *echoes;
+    char *models;
+    const int32_t *signals; /* the output cells that other groups of the loop read */
+    const int32_t *pins;    /* the input cells that they give */
+    Cell *inputs, *outputs, *expected;
 } Scout;
 
+static inline Cell *scout_inputs(const Scout *scout, int64_t step) {
+    return scout->inputs + step % scout->capacity_rows * scout->loop->input_cells;
+}
+
 /* scout.c */
+size_t scout_lay_out(Scout *); /* sets the pointers into the shared memory, and gives its size */
 pid_t scout_fork(Scout);
 void scout_end(Ending, int64_t detail) __attribute__((noreturn));
+
+/* probe.c */
+typedef struct Probe Probe;
+Probe *probe_new(const Scout *);
+void probe_consider(Probe *, const Scout *, const Request *); /* before a block that the request has whole */
+void probe_note_step(Probe *, const Scout *, const Request *);
+void probe_abandon(Probe *);
+
+/* echo.c */
+enum { HEARD_STEPS = 512 };
+_Static_assert(HEARD_STEPS > LONGEST_ECHO + 1, "the sums must reach back to the longest lag");
+typedef struct {
+    int count;
+    int64_t first_step, surprised_step;
+    Echo echoes[MOST_ECHOES];
+    double sums[MOST_ECHOES][HEARD_STEPS];
+} Listener;
+void echo_begin(Listener *, const Scout *, const Request *);
+void echo_adjust(const Listener *, int64_t step, Cell *inputs);
+void echo_listen(Listener *, int64_t step, const Cell *expected, const Cell *given);
 
 /* seal.c */
 typedef struct {
@@ -50,10 +90,11 @@ bool seal_memory_and_files(const Scout *);
 bool seal_calls(const Scout *);
 
 /* rewind.c. The stack below `live_stack` belongs to the scout itself, and is never rewound. */
-enum { CHECKPOINTS = 8 };
+enum { CHECKPOINTS = 8, BLOCK_START = CHECKPOINTS, BLOCK_END, SLOTS }; /* the last two slots serve a probe */
 bool rewind_begin(const Scout *, void *live_stack);
 int rewind_room(void); /* slots below this keep a checkpoint; it can fall whenever a model runs */
 void rewind_checkpoint(int slot);
 void rewind_back(int slot);
+void rewind_forget(int slot);
 
 #endif

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from array import array
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -40,6 +41,7 @@ class Marks:
     outer: list[tuple[Stage, int, int]] = field(default_factory=list)
     outer_limit: int = UNLIMITED  # the last step whose inputs from earlier stages are exact
     readers: list[Marks] = field(default_factory=list)  # in its own stage
+    signal_cells: bytes = b""  # as Int32s: those that they read, which are all that a scout's rows have
 
     @property
     def units(self) -> list[str]:
@@ -81,4 +83,9 @@ def build(plan: Plan, step: int) -> tuple[list[Marks], list[Stage]]:
             if marks not in readers[-1:]:
                 readers.append(marks)
         marks.update_outer_limit()
+    for marks in groups:
+        cells = {
+            s.cell for reader in marks.readers for s in reader.group.sources if s.producer == marks.index
+        }
+        marks.signal_cells = array("i", sorted(cells)).tobytes()
     return groups, list(stages.values())

@@ -1,6 +1,6 @@
 """The proof that scouted rows are exact.
 
-Past a group's proven step, the sheet holds its scout's latest rows, which are the other scouts' guesses.
+Past a group's proven step, the sheet holds its scout's latest signals: the cells that its loop reads.
 A scouted row is proven when all the inputs that led to it equal proven rows. Every step reads only
 earlier rows, so by induction over steps a proven row is the row that lockstep gives.
 """
@@ -17,7 +17,11 @@ class Trial(NamedTuple):
 
     first_step: int
     steps: int
-    inputs: bytes
+    inputs: memoryview
+
+    def after(self, step: int) -> "Trial":
+        skipped = step + 1 - self.first_step
+        return Trial(step + 1, self.steps - skipped, self.inputs[len(self.inputs) // self.steps * skipped :])
 
 
 class Proof:
@@ -27,7 +31,7 @@ class Proof:
         self._sheet = sheet
         self._trials: dict[Marks, Trial] = {}  # what each group's rows in the sheet came from
         self._doubtful: set[Marks] = set()
-        self.matched = dict.fromkeys(
+        self._matched = dict.fromkeys(
             groups, 0
         )  # the last step up to which the sheet still gives those inputs
 
@@ -35,9 +39,13 @@ class Proof:
         """Call this after any change to a group's rows in the sheet."""
         self._doubtful.update(marks.readers)
 
-    def take(self, marks: Marks, trial: Trial, rows: bytes) -> None:
-        known = max(marks.proven + 1 - trial.first_step, 0)
-        self._sheet.rows[marks.index].put(trial.first_step, trial.steps, rows, known)
+    def take(self, marks: Marks, trial: Trial, signals: bytes) -> None:
+        known = min(max(marks.proven + 1 - trial.first_step, 0), trial.steps)
+        if known < trial.steps:
+            new = signals[known * len(marks.signal_cells) * 2 :]  # a cell is twice as long as its number
+            self._sheet.rows[marks.index].scatter(
+                trial.first_step + known, trial.steps - known, marks.signal_cells, new
+            )
         self._drop_after(marks, trial.first_step + trial.steps - 1)
         self._trials[marks] = trial
 
@@ -55,7 +63,7 @@ class Proof:
         """Raise each group's proven step as far as the trials allow. False if there was nothing new."""
         if not self._doubtful:
             return False
-        sheet, matched = self._sheet, self.matched
+        sheet, matched = self._sheet, self._matched
         for marks in self._doubtful:
             trial = self._trials.get(marks)
             if trial and trial.first_step > sheet.floor_step:
@@ -77,5 +85,6 @@ class Proof:
                                 reach[marks] = step = fed
                                 falling = True
         for marks, step in reach.items():
-            marks.proven = step
+            if step > marks.proven:
+                self._trials[marks], marks.proven = self._trials[marks].after(step), step
         return True

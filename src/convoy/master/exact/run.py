@@ -78,7 +78,7 @@ class ExactRun:
         """The group's next real rows, and the digest of their inputs. Call `check` afterwards."""
         rows, first = self.sheet.rows[marks.index], marks.real + 1
         scouted = min(marks.proven - marks.real, count)
-        if scouted and not block.startswith(rows.get(first, scouted)):
+        if scouted and not rows.agrees(first, scouted, marks.signal_cells, block):
             raise Inconsistent(marks.stage)
         rows.put(first, count, block)
         marks.confirmed = min(marks.confirmed, marks.real) if restored else UNLIMITED

@@ -1,5 +1,6 @@
 """What one broker knows of one host."""
 
+from collections import deque
 from dataclasses import dataclass, field
 
 from convoy.scenario.plan import Group, UnitSpec
@@ -8,6 +9,7 @@ from convoy.wire.hosting import Load, Offer, Offered
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
 DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere
 SHORT_LAG_S = 0.004  # CPU is short wherever work waits this long for it
+_TRIP_SAMPLES = 12  # six seconds
 _STEADY_S = 2.5
 
 # A place is sized for a run that makes this many steps a second.
@@ -36,7 +38,7 @@ class Host:
     models: dict[tuple[str, str, str], Offered] = field(default_factory=dict)
     load: Load = field(default_factory=lambda: Load(0.0))
     round_trip_s: float = 0.0
-    least_trip_s: float = 0.0  # the same, but a queue that stands for many minutes hardly raises it
+    trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=_TRIP_SAMPLES))  # its heartbeats' last
     promised_cores: float = 0.0  # asked of it by this broker, and perhaps not in its load yet
     late_s: float = 0.0  # what its heartbeats take beyond the round trip
     # As `moves.review` last judged it:

@@ -51,9 +51,9 @@ class Hosts:
         host.load, host.quiet_s = load, 0.0
         host.promised_cores /= 2
         if load.echo_s and (sample_s := now_s - load.echo_s) > 0:
-            # Queues only ever add to a round trip, so follow it down at once and up slowly.
-            host.round_trip_s = min(sample_s, host.round_trip_s * 1.002 or sample_s)
-            host.least_trip_s = min(sample_s, host.least_trip_s * 1.0001 or sample_s)
+            # Queues only ever add to a round trip, so it is the least of late. A new route shows in seconds.
+            host.trips_s.append(sample_s)
+            host.round_trip_s = min(host.trips_s)
             host.late_s += (min(sample_s - host.round_trip_s, 0.25) - host.late_s) / 10
 
     @property

@@ -1,11 +1,13 @@
 /* Packs a round's rows as their changes since the round before.
  *
- * A cell's change is its difference, as an integer, from the same cell of the base; past the base's end,
- * from the base's last row. Changes are smooth in time, so what is sent is each one less the one above it,
- * with the sign in the lowest bit and without its leading zero bytes. The lengths come first, as 4 bits a
- * cell. Both go column by column.
+ * A cell's change is its difference, as an integer, from the same cell of the base; past the base's end, from
+ * the base's last row. Each column begins with the number of rows that did not change. The rest follows in runs.
+ * Changes are smooth in time, so a run holds their differences of whichever order takes fewest bits: one byte
+ * for that order and the width, and then the values, with the sign in the lowest bit.
  */
 #include "rows.h"
+
+enum { RUN = 16, ORDERS = 4, WIDEST = 56 }; /* a wider value takes all 64 bits */
 
 typedef struct { const char *rows; Size count, cells; } Base;
 
@@ -15,7 +17,7 @@ static Base base_of(const Py_buffer *view, Size cells, Size skip) {
     return (Base){(const char *)view->buf + skip * cells * sizeof(Cell), count - skip, cells};
 }
 
-static inline Cell load(const char *at) {
+static inline Cell load(const void *at) {
     Cell value;
     memcpy(&value, at, sizeof value);
     return value;
@@ -25,51 +27,94 @@ static inline Cell base_cell(Base base, Size row, Size cell) {
     return base.count ? load(base.rows + (Py_MIN(row, base.count - 1) * base.cells + cell) * sizeof(Cell)) : 0;
 }
 
-static PyObject *pack(const char *rows, Size count, Base base) {
-    Size cells = base.cells, length_bytes = (count * cells + 1) / 2, index = 0;
-    PyObject *packed = PyBytes_FromStringAndSize(NULL, length_bytes + count * cells * sizeof(Cell));
-    if (!packed) return NULL;
-    unsigned char *lengths = (unsigned char *)PyBytes_AS_STRING(packed), *to = lengths + length_bytes;
-    memset(lengths, 0, length_bytes);
-    for (Size cell = 0; cell < cells; cell++) {
-        Cell above = 0;
-        for (Size row = 0; row < count; row++, index++) {
-            Cell change = load(rows + (row * cells + cell) * sizeof(Cell)) - base_cell(base, row, cell);
-            Cell code = ((change - above) << 1) ^ -((change - above) >> 63);
-            int length = code ? 8 - __builtin_clzll(code) / 8 : 0;
-            lengths[index / 2] |= length << index % 2 * 4;
-            memcpy(to, &code, sizeof code);
-            to += length, above = change;
+/* `last` has the differences of each order at the row before the run. */
+static unsigned char *pack_run(unsigned char *to, const Cell *changes, int count, Cell *last) {
+    Cell codes[ORDERS][RUN], any[ORDERS] = {0};
+    for (int i = 0; i < count; i++) {
+        Cell value = changes[i];
+#pragma GCC unroll 4
+        for (int order = 0; order < ORDERS; order++) {
+            any[order] |= codes[order][i] = (value << 1) ^ -(value >> 63);
+            Cell next = value - last[order];
+            last[order] = value, value = next;
         }
     }
-    return _PyBytes_Resize(&packed, to - lengths) ? NULL : packed;
+    int best = 0;
+    for (int order = 1; order < ORDERS; order++)
+        if (any[order] < any[best]) best = order;
+    int width = any[best] ? 64 - __builtin_clzll(any[best]) : 0, held = 0;
+    *to++ = best << 6 | Py_MIN(width, WIDEST + 1);
+    if (width > WIDEST) return (unsigned char *)memcpy(to, codes[best], count * sizeof(Cell)) + count * sizeof(Cell);
+    Cell bits = 0;
+    for (int i = 0; i < count && width; i++) {
+        bits |= codes[best][i] << held, held += width;
+        memcpy(to, &bits, sizeof bits);
+        to += held / 8, bits >>= held / 8 * 8, held %= 8;
+    }
+    if (held) *to++ = bits;
+    return to;
 }
 
-static PyObject *unpack(const Py_buffer *packed, Size count, Base base) {
-    Size cells = base.cells, length_bytes = (count * cells + 1) / 2, index = 0;
-    if (packed->len < length_bytes) return refuse(NULL, "the changes are cut short");
-    PyObject *block = PyBytes_FromStringAndSize(NULL, count * cells * sizeof(Cell));
-    if (!block) return NULL;
-    Cell *rows = (Cell *)PyBytes_AS_STRING(block);
-    const char *lengths = packed->buf, *from = lengths + length_bytes, *end = lengths + packed->len;
+static PyObject *pack(const char *rows, Size count, Base base) {
+    Size cells = base.cells;
+    PyObject *packed = PyBytes_FromStringAndSize(NULL, cells * (count * sizeof(Cell) + count / RUN + 8) + 8);
+    if (!packed) return NULL;
+    unsigned char *start = (unsigned char *)PyBytes_AS_STRING(packed), *to = start;
     for (Size cell = 0; cell < cells; cell++) {
-        Cell change = 0;
-        for (Size row = 0; row < count; row++, index++) {
-            int length = (unsigned char)lengths[index / 2] >> index % 2 * 4 & 15;
-            if (length > 8 || length > end - from) goto damaged;
-            Cell code = 0;
-            if (end - from >= 8)
-                code = load(from) & ~(~(Cell)0 << 4 * length << 4 * length);
-            else
-                memcpy(&code, from, length);
-            from += length, change += (code >> 1) ^ -(code & 1);
-            rows[row * cells + cell] = base_cell(base, row, cell) + change;
+        Size row = 0;
+        while (row < count && load(rows + (row * cells + cell) * sizeof(Cell)) == base_cell(base, row, cell)) row++;
+        Size rest = row;
+        for (; rest > 127; rest >>= 7) *to++ = rest | 128;
+        *to++ = rest;
+        for (Cell changes[RUN], last[ORDERS] = {0}; row < count;) {
+            int run = Py_MIN(RUN, count - row);
+            for (int i = 0; i < run; i++, row++)
+                changes[i] = load(rows + (row * cells + cell) * sizeof(Cell)) - base_cell(base, row, cell);
+            to = pack_run(to, changes, run, last);
         }
     }
-    if (from == end) return block;
-damaged:
-    Py_DECREF(block);
-    return refuse(NULL, "the changes are damaged");
+    return _PyBytes_Resize(&packed, to - start) ? NULL : packed;
+}
+
+/* Gives the end of the run's bytes, or NULL if they are damaged. */
+static const unsigned char *unpack_run(const unsigned char *from, const unsigned char *end, Cell *changes, int count,
+                                       Cell *last) {
+    if (from == end) return NULL;
+    int order = *from >> 6, width = (*from & 63) > WIDEST ? 64 : *from & 63, size = (count * width + 7) / 8;
+    if (size > end - ++from) return NULL;
+    unsigned char bytes[(RUN + 1) * sizeof(Cell)] = {0};
+    memcpy(bytes, from, size);
+    Cell mask = width == 64 ? ~(Cell)0 : ((Cell)1 << width) - 1;
+    for (int i = 0; i < count; i++) {
+        Cell code = load(bytes + i * width / 8) >> i * width % 8 & mask, value = (code >> 1) ^ -(code & 1);
+#pragma GCC unroll 4
+        for (int lower = 0; lower < ORDERS - 1; lower++) value += lower < order ? last[lower] : 0;
+        changes[i] = value;
+#pragma GCC unroll 4
+        for (int each = 0; each < ORDERS - 1; each++) {
+            Cell next = value - last[each];
+            last[each] = value, value = next;
+        }
+    }
+    return from + size;
+}
+
+static int unpack(const unsigned char *from, const unsigned char *end, Cell *rows, Size count, Base base) {
+    for (Size cell = 0, cells = base.cells; cell < cells; cell++) {
+        Size same = 0, row = 0;
+        for (int shift = 0, more = 1; more; shift += 7) {
+            if (from == end || shift > 35) return 0;
+            same |= (Size)(*from & 127) << shift, more = *from++ >> 7;
+        }
+        if (same > count) return 0;
+        for (; row < same; row++) rows[row * cells + cell] = base_cell(base, row, cell);
+        for (Cell changes[RUN], last[ORDERS] = {0}; row < count;) {
+            int run = Py_MIN(RUN, count - row);
+            if (!(from = unpack_run(from, end, changes, run, last))) return 0;
+            for (int i = 0; i < run; i++, row++) rows[row * cells + cell] = base_cell(base, row, cell) + changes[i];
+        }
+    }
+    return from == end;
 }
 
 PyObject *pack_changes(PyObject *module, PyObject *args) {
@@ -87,9 +132,23 @@ PyObject *unpack_changes(PyObject *module, PyObject *args) {
     Size cells, count, skip;
     Py_buffer packed, base;
     if (!PyArg_ParseTuple(args, "nny*y*n", &cells, &count, &packed, &base, &skip)) return NULL;
-    PyObject *rows = cells > 0 && cells < MAX_CELLS && is_range(0, count)
-                         ? unpack(&packed, count, base_of(&base, cells, skip))
-                         : refuse(NULL, "no such rows");
+    int fits = cells > 0 && cells < MAX_CELLS && is_range(0, count) && count * cells <= MOST_WINDOW_CELLS;
+    PyObject *rows = fits ? PyBytes_FromStringAndSize(NULL, count * cells * sizeof(Cell)) : refuse(NULL, "no such rows");
+    const unsigned char *from = packed.buf;
+    if (rows && !unpack(from, from + packed.len, (Cell *)PyBytes_AS_STRING(rows), count, base_of(&base, cells, skip))) {
+        Py_CLEAR(rows);
+        refuse(NULL, "the changes are damaged");
+    }
     PyBuffer_Release(&packed), PyBuffer_Release(&base);
     return rows;
+}
+
+PyObject *common_rows(PyObject *module, PyObject *args) {
+    Size cells, same = 0;
+    Py_buffer one, other;
+    if (!PyArg_ParseTuple(args, "ny*y*", &cells, &one, &other)) return NULL;
+    for (Size most = Py_MIN(one.len, other.len) / (Size)sizeof(Cell); same < most; same++)
+        if (load((char *)one.buf + same * sizeof(Cell)) != load((char *)other.buf + same * sizeof(Cell))) break;
+    PyBuffer_Release(&one), PyBuffer_Release(&other);
+    return cells > 0 ? PyLong_FromSsize_t(same / cells) : refuse(NULL, "no such rows");
 }

@@ -53,6 +53,33 @@ static PyObject *rows_put(Rows *rows, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+/* Takes the arguments of `scatter` and `agrees`, and does either. */
+static PyObject *visit_cells(Rows *rows, PyObject *args, int writes) {
+    Size first, count, width, size;
+    const int32_t *cells;
+    const Cell *block;
+    if (!PyArg_ParseTuple(args, "nny#y#", &first, &count, &cells, &width, &block, &size)) return NULL;
+    width /= sizeof *cells;
+    Size stride = writes ? width : rows->cells;
+    for (Size i = 0; i < width; i++)
+        if (cells[i] < 0 || cells[i] >= rows->cells) return refuse(NULL, "no such cell");
+    if (!is_range(first, count) || size < count * stride * (Size)sizeof(Cell) || first < rows->first ||
+        (writes ? first : first + count) > rows->end)
+        return refuse(NULL, "those rows are not held");
+    if (writes && make_room(rows, first + count)) return NULL;
+    for (Size row = 0; row < count; row++, block += stride) {
+        Cell *own = row_at(rows, first + row);
+        for (Size i = 0; i < width; i++)
+            if (writes) own[cells[i]] = block[i];
+            else if (own[cells[i]] != block[cells[i]]) Py_RETURN_FALSE;
+    }
+    if (writes) rows->end = Py_MAX(rows->end, first + count);
+    Py_RETURN_TRUE;
+}
+
+static PyObject *rows_scatter(Rows *rows, PyObject *args) { return visit_cells(rows, args, 1); }
+static PyObject *rows_agrees(Rows *rows, PyObject *args) { return visit_cells(rows, args, 0); }
+
 static PyObject *rows_get(Rows *rows, PyObject *args) {
     Size first, count;
     if (!PyArg_ParseTuple(args, "nn", &first, &count)) return NULL;
@@ -71,6 +98,8 @@ static PyObject *rows_keep(Rows *rows, PyObject *args) {
 
 static PyMethodDef rows_methods[] = {
     {"put", (PyCFunction)rows_put, METH_VARARGS},
+    {"scatter", (PyCFunction)rows_scatter, METH_VARARGS},
+    {"agrees", (PyCFunction)rows_agrees, METH_VARARGS},
     {"get", (PyCFunction)rows_get, METH_VARARGS},
     {"keep", (PyCFunction)rows_keep, METH_VARARGS},
     {NULL},
@@ -127,7 +156,7 @@ static int can_tap(const Wiring *wiring, Size first, Size count) {
     return 1;
 }
 
-PyObject *wiring_gather(Wiring *wiring, PyObject *args) {
+static PyObject *wiring_gather(Wiring *wiring, PyObject *args) {
     Size first, count, cells = wiring->cells;
     if (!PyArg_ParseTuple(args, "nn", &first, &count)) return NULL;
     if (!can_tap(wiring, first, count)) return refuse(NULL, "those rows are not held");
@@ -158,7 +187,6 @@ differs:
 
 static PyMethodDef wiring_methods[] = {
     {"gather", (PyCFunction)wiring_gather, METH_VARARGS},
-    {"guess", (PyCFunction)wiring_guess, METH_VARARGS},
     {"matching", (PyCFunction)wiring_matching, METH_VARARGS},
     {NULL},
 };
@@ -213,6 +241,7 @@ static PyObject *unshuffle(PyObject *module, PyObject *args) { return reshuffle(
 static PyMethodDef functions[] = {
     {"shuffle", shuffle, METH_VARARGS},
     {"unshuffle", unshuffle, METH_VARARGS},
+    {"common_rows", common_rows, METH_VARARGS},
     {"pack_changes", pack_changes, METH_VARARGS},
     {"unpack_changes", unpack_changes, METH_VARARGS},
     {NULL},

@@ -13,6 +13,7 @@ typedef Py_ssize_t Size;
 /* Keeps every product and sum below far from overflow. */
 #define MAX_CELLS ((Size)1 << 24)
 #define MAX_COUNT ((Size)1 << 32)
+#define MOST_WINDOW_CELLS ((Size)1 << 25)
 #define MAX_STEP ((Size)1 << 48)
 
 static inline PyObject *refuse(Py_buffer *view, const char *why) {
@@ -70,7 +71,6 @@ static inline Cell tapped(const Tap *tap, Size step) {
     return delivered(tap, row_at(tap->rows, tapped_step(tap, step))[tap->cell]);
 }
 
-PyObject *wiring_gather(Wiring *wiring, PyObject *args);
-PyObject *wiring_guess(Wiring *wiring, PyObject *args);
+PyObject *common_rows(PyObject *module, PyObject *args);
 PyObject *pack_changes(PyObject *module, PyObject *args);
 PyObject *unpack_changes(PyObject *module, PyObject *args);

@@ -1,0 +1,319 @@
+/* The Python type Solver: puts one together, takes answers and models, and gives guesses. */
+#include "solver.h"
+
+static PyTypeObject *RowsType, *WiringType;
+static const double WILD = 0x1p20; /* times a signal's largest proven size, or 1 */
+enum { FIRST_CAPACITY = 512, WILD_MARGIN_STEPS = 32 }; /* the rows just before a wild one are on their way there */
+
+static void free_rings(Solver *solver) {
+    PyMem_Free(solver->guesses), PyMem_Free(solver->answers), PyMem_Free(solver->consumed);
+    PyMem_Free(solver->changes), PyMem_Free(solver->models);
+}
+
+/* Makes the rings hold the steps up to `end`, and the blocks that those lie in. */
+static bool make_room(Solver *solver, Size end) {
+    if (end - solver->front + 2 * BLOCK_STEPS <= solver->capacity) return true;
+    Solver old = *solver;
+    Size capacity = FIRST_CAPACITY, signals = solver->signal_count, pins = solver->pin_count;
+    while (capacity < end - solver->front + 2 * BLOCK_STEPS) capacity *= 2;
+    solver->capacity = capacity;
+    solver->guesses = PyMem_Calloc(capacity * signals, sizeof(Number));
+    solver->answers = PyMem_Calloc(capacity * signals, sizeof(Number));
+    solver->consumed = PyMem_Calloc(capacity * pins, sizeof(Number));
+    solver->changes = PyMem_Calloc(capacity * signals, sizeof(double));
+    solver->models = PyMem_Calloc(capacity / BLOCK_STEPS * signals, sizeof(Model));
+    if (!(solver->guesses && solver->answers && solver->consumed && solver->changes && solver->models)) {
+        free_rings(solver);
+        *solver = old;
+        return PyErr_NoMemory(), false;
+    }
+    for (Size i = 0; i < capacity / BLOCK_STEPS * signals; i++) solver->models[i].block = -1;
+    for (Size step = old.front + 1; step <= old.end; step++) {
+        Size block = (step - 1) / BLOCK_STEPS;
+        memcpy(guesses_at(solver, step), guesses_at(&old, step), signals * sizeof(Number));
+        memcpy(answers_at(solver, step), answers_at(&old, step), signals * sizeof(Number));
+        memcpy(consumed_at(solver, step), consumed_at(&old, step), pins * sizeof(Number));
+        if (step == old.end || step % BLOCK_STEPS == 0)
+            memcpy(models_at(solver, block), models_at(&old, block), signals * sizeof(Model));
+    }
+    free_rings(&old);
+    return true;
+}
+
+static void solver_free(Solver *solver) {
+    for (int m = 0; m < solver->member_count; m++) Py_XDECREF(solver->members[m].wiring), Py_XDECREF(solver->members[m].rows);
+    free_rings(solver);
+    void *arrays[] = {solver->members, solver->signals, solver->pins, solver->current, solver->states, solver->moved,
+                      solver->offsets, solver->deviations};
+    for (size_t i = 0; i < sizeof arrays / sizeof *arrays; i++) PyMem_Free(arrays[i]);
+    Py_TYPE(solver)->tp_free(solver);
+}
+
+static bool add_member(Solver *solver, PyObject *fields, PyObject *cells, PyObject *pins, int *signal, int *pin) {
+    Member *member = solver->members + solver->member_count, m = {.first_signal = *signal, .first_pin = *pin};
+    if (!PyArg_ParseTuple(fields, "O!O!iiii", WiringType, &m.wiring, RowsType, &m.rows, &m.sent_signals, &m.signals,
+                          &m.crossing_pins, &m.pins))
+        return false;
+    if (m.sent_signals < 0 || m.signals < m.sent_signals || m.signals > solver->signal_count - *signal ||
+        m.crossing_pins < 0 || m.pins < m.crossing_pins || m.pins > solver->pin_count - *pin)
+        return refuse(NULL, "no such member"), false;
+    m.proven = m.answered = solver->front;
+    *member = m, Py_INCREF(m.wiring), Py_INCREF(m.rows);
+    for (; *signal < m.first_signal + m.signals; ++*signal) {
+        Size cell = PyLong_AsSsize_t(PyList_GET_ITEM(cells, *signal));
+        if (cell < 0 || cell >= m.rows->cells) return solver->member_count++, refuse(NULL, "no such signal"), false;
+        solver->signals[*signal] = (Signal){solver->member_count, cell, .proven_low = INFINITY, .proven_high = -INFINITY};
+    }
+    solver->member_count++;
+    for (; *pin < m.first_pin + m.pins; ++*pin) {
+        Pin *p = solver->pins + *pin;
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(pins, *pin), "iinn", &p->number, &p->signal, &p->delay, &p->sample))
+            return false;
+        bool crosses = *pin < m.first_pin + m.crossing_pins;
+        if (p->number < 0 || (crosses && p->number >= m.wiring->cells) || p->signal < 0 ||
+            p->signal >= solver->signal_count || p->delay < 1 || p->sample < 1)
+            return refuse(NULL, "no such pin"), false;
+        p->tap = crosses ? m.wiring->taps + p->number : NULL;
+    }
+    return true;
+}
+
+static PyObject *solver_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    PyObject *members, *cells, *pins;
+    Size front;
+    if (!PyArg_ParseTuple(args, "O!O!O!n", &PyList_Type, &members, &PyList_Type, &cells, &PyList_Type, &pins, &front))
+        return NULL;
+    Solver *solver = (Solver *)type->tp_alloc(type, 0);
+    if (!solver) return NULL;
+    Size signals = solver->signal_count = PyList_GET_SIZE(cells);
+    solver->pin_count = PyList_GET_SIZE(pins), solver->front = solver->end = front;
+    bool ok = (solver->members = PyMem_Calloc(PyList_GET_SIZE(members), sizeof(Member))) &&
+              (solver->signals = PyMem_Calloc(signals, sizeof(Signal))) &&
+              (solver->pins = PyMem_Calloc(solver->pin_count, sizeof(Pin))) &&
+              (solver->current = PyMem_Calloc(signals, sizeof *solver->current)) &&
+              (solver->states = PyMem_Calloc(signals, sizeof *solver->states)) &&
+              (solver->moved = PyMem_Calloc(signals, sizeof(double))) &&
+              (solver->offsets = PyMem_Calloc(signals, sizeof(double))) &&
+              (solver->deviations = PyMem_Calloc(solver->pin_count, sizeof(double)));
+    if (!ok) PyErr_NoMemory();
+    int signal = 0, pin = 0;
+    for (Size m = 0; ok && m < PyList_GET_SIZE(members); m++)
+        ok = add_member(solver, PyList_GET_ITEM(members, m), cells, pins, &signal, &pin);
+    if (ok && (signal != signals || pin != solver->pin_count)) ok = refuse(NULL, "a signal or a pin has no member");
+    if (!ok || !make_room(solver, front)) Py_CLEAR(solver);
+    return (PyObject *)solver;
+}
+
+static Member *member_at(Solver *solver, int index) {
+    return index >= 0 && index < solver->member_count ? solver->members + index : (Member *)refuse(NULL, "no such member");
+}
+
+/* Integers, Booleans and Float32s read as subnormal numbers or NaNs. */
+static inline void widen(Signal *signal, Number number, double *low, double *high) {
+    if (!isnormal(number.value) && number.bits) return;
+    signal->is_float |= number.bits != 0;
+    if (number.value < *low) *low = number.value;
+    if (number.value > *high) *high = number.value;
+}
+
+/* The exact rows from `first` to `last` join the ranges, and the models of the blocks that they leave are kept. */
+static void note_proven(Solver *solver, Size first, Size last) {
+    for (int m = 0; m < solver->member_count; m++) {
+        const Member *member = solver->members + m;
+        for (int s = member->first_signal; s < member->first_signal + member->sent_signals; s++) {
+            Signal *signal = solver->signals + s;
+            for (Size step = Py_MAX(first, member->rows->first); step <= last; step++)
+                widen(signal, (Number){row_at(member->rows, step)[signal->cell]}, &signal->proven_low, &signal->proven_high);
+        }
+    }
+    for (Size block = first / BLOCK_STEPS; block <= Py_MIN(last, solver->end) / BLOCK_STEPS; block++)
+        for (int s = 0; s < solver->signal_count; s++)
+            if (models_at(solver, block)[s].block == block) solver->signals[s].oldest = models_at(solver, block)[s];
+}
+
+static PyObject *solver_solve(Solver *solver, PyObject *args) {
+    PyObject *proven;
+    Size wanted_end, most_end, reach, front = MAX_STEP;
+    if (!PyArg_ParseTuple(args, "O!nnnp", &PyList_Type, &proven, &wanted_end, &most_end, &reach, &solver->uses_models)) return NULL;
+    if (PyList_GET_SIZE(proven) != solver->member_count) return refuse(NULL, "each member needs a proven step");
+    for (int m = 0; m < solver->member_count; m++) {
+        Member *member = solver->members + m;
+        member->proven = PyLong_AsSsize_t(PyList_GET_ITEM(proven, m));
+        if (member->proven < member->rows->first || member->proven >= member->rows->end)
+            return refuse(NULL, "those rows are not held");
+        front = Py_MIN(front, member->proven);
+    }
+    for (const Pin *pin = solver->pins; pin < solver->pins + solver->pin_count; pin++)
+        if (pin->tap && row_read(pin, front + 1) < pin->tap->rows->first) return refuse(NULL, "those rows are not held");
+    if (front < solver->front || !is_range(0, reach) || wanted_end - front > MOST_WINDOW_CELLS) return refuse(NULL, "no such window");
+    note_proven(solver, solver->front, front);
+    solver->front = front, solver->end = Py_MAX(Py_MIN(solver->end, most_end), front);
+    if (!make_room(solver, wanted_end)) return NULL;
+    solve(solver, Py_MIN(wanted_end, most_end), reach);
+    return PyLong_FromSsize_t(solver->end);
+}
+
+/* How many of these rows come well before the first that has blown up. Rounds shrink an error by a digit or two
+ * each, so a row of 1e200 would hold the loop back for minutes. */
+static Size tame_rows(const Solver *solver, const Member *member, const Number *rows, Size count) {
+    Size tame = count;
+    for (int i = 0; i < member->sent_signals; i++) {
+        const Signal *signal = solver->signals + member->first_signal + i;
+        double most = WILD * fmax(1, fmax(-signal->proven_low, signal->proven_high));
+        for (Size row = 0; row < tame; row++)
+            if (fabs(rows[row * member->sent_signals + i].value) > most) tame = row;
+    }
+    return tame == count ? count : Py_MAX(tame - WILD_MARGIN_STEPS, tame / 2);
+}
+
+static PyObject *solver_take(Solver *solver, PyObject *args) {
+    int index;
+    Size first, count;
+    const char *inputs, *signals;
+    Size input_bytes, signal_bytes;
+    if (!PyArg_ParseTuple(args, "inny#y#", &index, &first, &count, &inputs, &input_bytes, &signals, &signal_bytes))
+        return NULL;
+    Member *member = member_at(solver, index);
+    if (!member) return NULL;
+    Size cells = member->wiring->cells, sent = member->sent_signals;
+    if (!is_range(first, count) || input_bytes < count * cells * 8 || signal_bytes < count * sent * 8)
+        return refuse(NULL, "the block has the wrong size");
+    const Number *given = (const Number *)signals, *taken = (const Number *)inputs;
+    count = tame_rows(solver, member, given, count);
+    Size from = Py_MAX(first, solver->front + 1), last = Py_MIN(first + count - 1, solver->end);
+    for (Size step = from; step <= last; step++) {
+        memcpy(answers_at(solver, step) + member->first_signal, given + (step - first) * sent, sent * sizeof(Number));
+        for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++)
+            consumed_at(solver, step)[p] = taken[(step - first) * cells + solver->pins[p].number];
+    }
+    for (int i = 0; i < sent; i++) {
+        Signal *signal = solver->signals + member->first_signal + i;
+        double low = signal->proven_low, high = signal->proven_high;
+        for (Size step = from; step <= last; step++) widen(signal, given[(step - first) * sent + i], &low, &high);
+        signal->low = low, signal->high = high + 1e-6 * fabs(high); /* rounding alone is no range */
+    }
+    member->answered = last;
+    return PyLong_FromSsize_t(count);
+}
+
+/* Puts the indexes of pins in place of their numbers, and leaves out terms that have none. False if it is unsound. */
+static bool adopt(const Solver *solver, const Member *member, Model *model) {
+    int kept = 0;
+    bool sound = isfinite(model->decay[0] + model->decay[1]);
+    for (Term *term = model->terms; term < model->terms + model->term_count; term++) {
+        sound &= isfinite(term->weights[0] + term->weights[1] + term->weights[2]);
+        for (int p = member->first_pin; p < member->first_pin + member->pins; p++)
+            if (solver->pins[p].number == term->pin) {
+                model->terms[kept] = *term, model->terms[kept++].pin = p;
+                break;
+            }
+    }
+    model->term_count = kept;
+    return sound;
+}
+
+static PyObject *solver_learn(Solver *solver, PyObject *args) {
+    int index;
+    const char *from;
+    Size left;
+    if (!PyArg_ParseTuple(args, "iy#", &index, &from, &left)) return NULL;
+    const Member *member = member_at(solver, index);
+    if (!member) return NULL;
+    while (left) {
+        Model model = {0};
+        memcpy(&model, from, Py_MIN((size_t)left, sizeof model));
+        if (model.term_count < 0 || model.term_count > MODEL_TERMS || (size_t)left < MODEL_BYTES(model.term_count))
+            return refuse(NULL, "the models are damaged");
+        from += MODEL_BYTES(model.term_count), left -= MODEL_BYTES(model.term_count);
+        if (!adopt(solver, member, &model) || (Size)model.block * BLOCK_STEPS >= solver->end) continue;
+        for (int s = member->first_signal; s < member->first_signal + member->signals; s++)
+            if (solver->signals[s].cell == model.cell) {
+                if (model.block < solver->front / BLOCK_STEPS) solver->signals[s].oldest = model;
+                else models_at(solver, model.block)[s] = model;
+            }
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *solver_inputs(Solver *solver, PyObject *args) {
+    int index;
+    Size first, size;
+    const char *gathered;
+    if (!PyArg_ParseTuple(args, "iny#", &index, &first, &gathered, &size)) return NULL;
+    const Member *member = member_at(solver, index);
+    if (!member) return NULL;
+    Size cells = member->wiring->cells, last = first + size / 8 / Py_MAX(cells, 1) - 1;
+    if (first < 0 || last > solver->end) return refuse(NULL, "those steps are not guessed");
+    PyObject *block = PyBytes_FromStringAndSize(NULL, size);
+    if (!block) return NULL;
+    Number *rows = memcpy(PyBytes_AS_STRING(block), gathered, size);
+    for (const Pin *pin = solver->pins + member->first_pin; pin < solver->pins + member->first_pin + member->crossing_pins; pin++)
+        for (Size step = Py_MAX(first, solver->front + 1); step <= last; step++)
+            rows[(step - first) * cells + pin->number] = guessed_input(solver, pin, step);
+    return block;
+}
+
+static PyObject *solver_expected(Solver *solver, PyObject *args) {
+    int index;
+    Size first, count;
+    if (!PyArg_ParseTuple(args, "inn", &index, &first, &count)) return NULL;
+    const Member *member = member_at(solver, index);
+    if (!member) return NULL;
+    if (!is_range(first, count) || first <= solver->front || first + count - 1 > solver->end)
+        return refuse(NULL, "those steps are not guessed");
+    Size row_bytes = member->sent_signals * sizeof(Number);
+    PyObject *block = PyBytes_FromStringAndSize(NULL, count * row_bytes);
+    for (Size row = 0; block && row < count; row++)
+        memcpy(PyBytes_AS_STRING(block) + row * row_bytes, guesses_at(solver, first + row) + member->first_signal, row_bytes);
+    return block;
+}
+
+static PyObject *solver_strength(Solver *solver, PyObject *args) {
+    int index;
+    const Member *member = PyArg_ParseTuple(args, "i", &index) ? member_at(solver, index) : NULL;
+    return member ? PyFloat_FromDouble(strength_of(solver, member)) : NULL;
+}
+
+static PyObject *solver_echoes(Solver *solver, PyObject *args) {
+    int index;
+    const Member *member = PyArg_ParseTuple(args, "i", &index) ? member_at(solver, index) : NULL;
+    if (!member) return NULL;
+    Echo echoes[MOST_ECHOES];
+    int count = find_echoes(solver, member, echoes);
+    return count < 0 ? PyErr_NoMemory() : PyBytes_FromStringAndSize((char *)echoes, count * sizeof(Echo));
+}
+
+static PyObject *solver_stops(Solver *solver, PyObject *unused) {
+    PyObject *list = PyList_New(solver->signal_count);
+    for (int s = 0; list && s < solver->signal_count; s++) {
+        PyObject *count = PyLong_FromSsize_t(solver->signals[s].stops);
+        if (count) PyList_SET_ITEM(list, s, count);
+        else Py_CLEAR(list);
+    }
+    return list;
+}
+
+#define METHOD(name, flags) {#name, (PyCFunction)solver_##name, flags}
+static PyMethodDef METHODS[] = {
+    METHOD(solve, METH_VARARGS),    METHOD(take, METH_VARARGS),     METHOD(learn, METH_VARARGS),
+    METHOD(inputs, METH_VARARGS),   METHOD(expected, METH_VARARGS), METHOD(strength, METH_VARARGS),
+    METHOD(echoes, METH_VARARGS),   METHOD(stops, METH_NOARGS),     {NULL},
+};
+
+static PyTypeObject SolverType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "convoy.master._native.Solver",
+    .tp_basicsize = sizeof(Solver), .tp_flags = Py_TPFLAGS_DEFAULT, .tp_new = solver_new,
+    .tp_dealloc = (destructor)solver_free, .tp_methods = METHODS,
+};
+
+static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, "convoy.master._native", NULL, -1};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    PyObject *wire = PyImport_ImportModule("convoy.wire._native"), *module = NULL;
+    if (wire && (RowsType = (PyTypeObject *)PyObject_GetAttrString(wire, "Rows")) &&
+        (WiringType = (PyTypeObject *)PyObject_GetAttrString(wire, "Wiring")))
+        module = PyModule_Create(&MODULE);
+    Py_XDECREF(wire);
+    if (module && PyModule_AddType(module, &SolverType)) Py_CLEAR(module);
+    return module;
+}

@@ -1,0 +1,98 @@
+/* Newton's method for the guesses of a whole loop. ../_native.pyi documents each call.
+ *
+ * Nothing here can change a result, so a wrong or hostile model costs only time. It must not cost memory safety:
+ * every number that a host sends is checked as it is taken. */
+#pragma once
+#include <stdbool.h>
+
+#include "../../wire/native/linear.h"
+#include "../../wire/native/rows.h"
+
+typedef union { Cell bits; double value; } Number;
+
+/* An output that the loop reads. One that only its own group reads has a model, but no values. */
+typedef struct {
+    int member;
+    Size cell;
+    bool is_float;                /* it has had a value that only a Float64 would have */
+    double low, high;             /* over its proven rows and its last answer */
+    double proven_low, proven_high;
+    Model oldest;                 /* serves the blocks that have none of their own, until one has */
+    Size stops;                   /* the rounds in which the proof stopped at it */
+} Signal;
+
+/* An input that the loop gives. */
+typedef struct {
+    int signal;
+    int32_t number; /* as in linear.h */
+    const Tap *tap; /* NULL if it is fed from inside its group */
+    Size delay, sample;
+} Pin;
+
+/* A group. Its signals that others read come before the rest, as do its pins that others feed. */
+typedef struct {
+    Wiring *wiring;
+    Rows *rows;
+    int first_signal, sent_signals, signals, first_pin, crossing_pins, pins;
+    Size proven;
+    Size answered; /* it has an answer, true or made up, for the steps up to here */
+} Member;
+
+typedef struct {
+    PyObject_HEAD
+    int uses_models; /* or plain relaxation */
+    int member_count, signal_count, pin_count;
+    Member *members;
+    Signal *signals;
+    Pin *pins;
+    Size front, end; /* the window is the steps after `front`, up to `end` */
+    Size capacity;   /* of the rings, in steps; a power of 2 */
+    Number *guesses, *answers, *consumed; /* a row of signals, of signals, and of pins for each step */
+    double *changes;                      /* by signal: what its model adds to its answer */
+    Model *models;                        /* a row of signals for each block; their terms have indexes of pins */
+    /* For one pass, by signal and by pin: */
+    const Model **current;
+    double (*states)[MODEL_ORDER], *moved, *offsets, *deviations;
+} Solver;
+
+static inline Size slot_of(const Solver *solver, Size step) { return step & (solver->capacity - 1); }
+static inline Number *guesses_at(const Solver *s, Size step) { return s->guesses + slot_of(s, step) * s->signal_count; }
+static inline Number *answers_at(const Solver *s, Size step) { return s->answers + slot_of(s, step) * s->signal_count; }
+static inline Number *consumed_at(const Solver *s, Size step) { return s->consumed + slot_of(s, step) * s->pin_count; }
+static inline double *changes_at(const Solver *s, Size step) { return s->changes + slot_of(s, step) * s->signal_count; }
+
+static inline Model *models_at(const Solver *solver, Size block) {
+    return solver->models + (block & (solver->capacity / BLOCK_STEPS - 1)) * solver->signal_count;
+}
+
+static inline Size row_read(const Pin *pin, Size step) {
+    return read_step(&(Tap){.delay = pin->delay, .sample = pin->sample}, step);
+}
+
+/* What a pin gets at this step, by the exact rows and then the guesses. */
+static inline Number guessed_input(const Solver *solver, const Pin *pin, Size step) {
+    Size row = row_read(pin, step);
+    if (row <= solver->front) return (Number){tapped(pin->tap, step)};
+    return (Number){delivered(pin->tap, guesses_at(solver, row)[pin->signal].bits)};
+}
+
+/* One step of a model. */
+static inline double respond(const Model *model, double *state, const double *deviations) {
+    double output = model->order > 0 ? state[0] : 0, first = model->order > 1 ? state[1] : 0, second = first;
+    double kept = output;
+    for (const Term *term = model->terms; term < model->terms + model->term_count; term++) {
+        double deviation = deviations[term->pin];
+        output += term->weights[0] * deviation;
+        first += term->weights[1] * deviation, second += term->weights[2] * deviation;
+    }
+    state[0] = kept + first - model->decay[0] * output, state[1] = second - model->decay[1] * output;
+    return output;
+}
+
+/* solve.c */
+void use_models_of(Solver *, Size block);
+void solve(Solver *, Size wanted_end, Size reach);
+
+/* echoes.c. Both use the models of a block a little way into the window. */
+double strength_of(Solver *, const Member *);
+int find_echoes(Solver *, const Member *, Echo *echoes); /* gives how many, or -1 without memory */

@@ -1,0 +1,75 @@
+"""Which cells of a loop's groups its scouts are told of, and its solver models."""
+
+from array import array
+from typing import NamedTuple
+
+from convoy.master._native import Solver
+from convoy.master.exact.marks import Marks, Stage
+from convoy.master.exact.sheet import Sheet
+from convoy.scenario.plan import Feed, last_fed_step
+
+
+class Layout(NamedTuple):
+    """A group's cells, as Int32s."""
+
+    signals: bytes  # its outputs that another group of the loop reads
+    pins: bytes  # its inputs that another group of the loop gives
+
+
+def _pins(marks: Marks, inside: set[int]) -> list[int]:
+    return [cell for cell, source in enumerate(marks.group.sources) if source.producer in inside]
+
+
+def _inside_feeds(marks: Marks) -> list[tuple[int, Feed]]:
+    """With their numbers as pins."""
+    spec = marks.group.spec
+    feeds = enumerate((feed for unit in spec.units for feed in unit.feeds), spec.input_cells)
+    return [(number, feed) for number, feed in feeds if feed.inside]
+
+
+def layout_of(marks: Marks) -> Layout:
+    pins = _pins(marks, {member.index for member in marks.stage.groups})
+    return Layout(marks.signal_cells, array("i", pins).tobytes())
+
+
+def signals_of(stage: Stage) -> list[tuple[Marks, int]]:
+    """The solver's signals: of each group, the cells that others read, and then those that only it reads."""
+    return [
+        (marks, cell)
+        for marks in stage.groups
+        for cell in dict.fromkeys(
+            [*array("i", marks.signal_cells), *(f.cell for _, f in _inside_feeds(marks))]
+        )
+    ]
+
+
+def new_solver(stage: Stage, sheet: Sheet) -> Solver:
+    signals, inside = signals_of(stage), {marks.index for marks in stage.groups}
+    index_of = {(marks.index, cell): index for index, (marks, cell) in enumerate(signals)}
+    members, pins = [], list[tuple[int, int, int, int]]()
+    for marks in stage.groups:
+        crossing = [(cell, marks.group.sources[cell]) for cell in _pins(marks, inside)]
+        pins += [(cell, index_of[s.producer, s.cell], s.delay_steps, s.sample_steps) for cell, s in crossing]
+        own = _inside_feeds(marks)
+        pins += [(number, index_of[marks.index, f.cell], f.delay_steps, f.sample_steps) for number, f in own]
+        counts = len(array("i", marks.signal_cells)), sum(owner is marks for owner, _ in signals)
+        members.append(
+            (
+                sheet.wirings[marks.index],
+                sheet.rows[marks.index],
+                *counts,
+                len(crossing),
+                len(crossing) + len(own),
+            )
+        )
+    return Solver(members, [cell for _, cell in signals], pins, min(marks.proven for marks in stage.groups))
+
+
+def plain_steps(stage: Stage, rounds: int = 64) -> float:
+    """The steps a round that the loop's delays and sampling give it without scouts."""
+    steps = dict.fromkeys(stage.groups, 0)
+    for _ in range(rounds):
+        steps = {
+            marks: min(last_fed_step(steps[p], *timing) for p, *timing in marks.inner) for marks in steps
+        }
+    return min(steps.values()) / rounds

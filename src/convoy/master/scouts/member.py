@@ -1,0 +1,117 @@
+"""One group's part in the rounds: the guesses that go to its scout, and the answers that come back."""
+
+from typing import NamedTuple
+
+from convoy.master._native import Solver
+from convoy.master.copies.copy import Copy, Slot
+from convoy.master.exact.proof import Proof, Trial
+from convoy.master.exact.sheet import Sheet
+from convoy.master.scouts.layout import layout_of
+from convoy.scenario.interface import CELL_BYTES
+from convoy.wire.changes import CELL_NUMBER_BYTES, Changes
+from convoy.wire.stepping import Guess, Scouted
+
+# What an exchange costs whatever its window: the broker's, agent's and worker's CPU, and its frames.
+_EXCHANGE_CPU_S, _EXCHANGE_BYTES = 0.0005, 400
+
+
+class Lately(NamedTuple):
+    """What a group's answers have taken."""
+
+    work_s: float = 0.0  # beyond the round trip, of which...
+    held_s: float = 0.0  # ...this was on its host...
+    link_s: float = 0.0  # ...and this on its link
+    cpu_s: float = 0.0
+    size_bytes: float = 0.0
+
+
+class Member:
+    """At most one of its guesses is out at a time."""
+
+    def __init__(self, index: int, slot: Slot) -> None:
+        self.index = index  # in the solver
+        self.slot, self.marks = slot, slot.marks
+        self.asked = 0  # the unproven steps of the window that it has not answered yet
+        self.asked_s = self.fed_s = 0.0  # the latter: when its real units were last sent steps
+        self.awaited = False  # the next round waits for that answer
+        self.lame = False  # its last answer had no rows, so its real units must take the next step
+        self.echoes = b""
+        self.lately = Lately()
+        self.cpu_s, self.steps, self.size_bytes = 0.0, 0, 0  # in all
+        self._layout = layout_of(slot.marks)
+        self._inputs = Changes(slot.marks.group.spec.input_cells)
+        self._signals = Changes(len(self._layout.signals) // CELL_NUMBER_BYTES)
+        self.first_step = self._sent_bytes = 0  # the former: the first unproven one of that window
+        self._told_echoes: bytes | None = None  # None: its worker holds nothing from earlier rounds
+
+    @property
+    def answer_s(self) -> float:
+        """How long its next answer should take."""
+        return self.lately.work_s + (self.slot.working.host.round_trip_s if self.slot.working else 0.0)
+
+    def forget(self) -> None:
+        """Its scout will not answer, or has lost the thread."""
+        self.asked, self.awaited, self._told_echoes = 0, False, None
+
+    def ask(self, copy: Copy, solver: Solver, sheet: Sheet, end_step: int, now_s: float) -> Guess | None:
+        """None if its scout has already answered just this."""
+        first, inputs = copy.stream.sent + 1, self._inputs
+        count, self.first_step = end_step + 1 - first, max(first, self.marks.proven + 1)
+        rows = solver.inputs(self.index, first, sheet.inputs(self.marks.index, first, count))
+        guess = Guess(copy.name, copy.stream.turn, first, count, b"", self.first_step - first)
+        if self._told_echoes is None:
+            guess.layout = self._layout
+            inputs.forget()
+            self._signals.forget()
+        elif self._signals.end_step > end_step and inputs.holds(first, rows):
+            return None
+        self.asked, self.asked_s = count - guess.exact_count, now_s
+        guess.changes = inputs.pack(first, rows)
+        if self.echoes != self._told_echoes:
+            guess.echoes = self._told_echoes = self.echoes
+        if self.echoes:
+            expected = solver.expected(self.index, self.first_step, self.asked)
+            guess.expected = self._signals.pack(self.first_step, expected)
+        self._sent_bytes = len(guess.changes) + len(guess.expected) + len(guess.echoes or b"")
+        return guess
+
+    def take(self, scouted: Scouted, solver: Solver, proof: Proof) -> int:
+        """Gives the last step for which it has usable rows."""
+        count, first, inputs = scouted.count, self.first_step, self._inputs
+        if not 0 <= count <= self.asked:
+            raise ValueError("a scout sent more rows than it was asked for")
+        self.asked, self.awaited, self.lame = 0, False, count == 0
+        if not count:
+            self.forget()
+            return first - 1
+        signals, skipped = self._signals.unpack(first, count, scouted.changes), first - inputs.first_step
+        if self._told_echoes:
+            inputs.unpack(inputs.first_step, skipped + count, scouted.consumed)
+        row_bytes = self.marks.group.spec.input_cells * CELL_BYTES
+        consumed = inputs.rows[skipped * row_bytes :]
+        tame = solver.take(self.index, first, count, consumed, signals)
+        solver.learn(self.index, scouted.models)
+        if tame:
+            proof.take(self.marks, Trial(first, tame, memoryview(consumed)[: tame * row_bytes]), signals)
+        if tame < count:
+            self._told_echoes, self.lame = None, tame == 0
+        return first - 1 + tame
+
+    def note_cost(self, scouted: Scouted, beyond_trip_s: float, broker_lag_s: float) -> None:
+        size_bytes = self._sent_bytes + len(scouted.changes) + len(scouted.consumed) + len(scouted.models)
+        self.cpu_s += scouted.cpu_s
+        self.steps += scouted.steps
+        self.size_bytes += size_bytes
+        held_s = min(scouted.held_s, beyond_trip_s)
+        link_s = max(beyond_trip_s - held_s - 2 * broker_lag_s, 0.0)
+        sample = beyond_trip_s, held_s, link_s, scouted.cpu_s, size_bytes
+        self.lately = Lately(*[old + (new - old) / 3 for old, new in zip(self.lately, sample, strict=True)])
+
+
+def window_s(slowest: Member, awaited: list[Member]) -> float:
+    """The part of a round that grows with the window. The rest is the round trip and the exchanges."""
+    cpu_s, lately = sum([member.lately.cpu_s for member in awaited]), slowest.lately
+    cpu_share = cpu_s / (cpu_s + _EXCHANGE_CPU_S * max(len(awaited), 1))
+    return lately.held_s * cpu_share + lately.link_s * lately.size_bytes / (
+        lately.size_bytes + _EXCHANGE_BYTES
+    )

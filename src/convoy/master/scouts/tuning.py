@@ -1,0 +1,110 @@
+"""Finds by trial which setting serves a loop best.
+
+The one objective is the batch's finish. A run's part in it is its pace, less what its scouts take from the
+runs that share its CPU and links, so a setting scores  log(steps a second) - PRICE * log(scout steps a step).
+Seconds are as measured, with every wait for a core or a link.
+"""
+
+from collections import deque
+from math import log
+from typing import NamedTuple
+
+PRICE = 0.4  # so doubling the scouts' work must make a loop a third faster
+_LEAST_DEPTH, _MOST_DEPTH = 7.5, 60.0
+_SPELL_ROUNDS = 96  # that are measured, after the window has been through once
+_STAKE = 0.03  # the share of its time that a loop may lose to settings that turn out worse
+# A loop that proves fewer steps a round is mostly held back by noise or integers, which no depth helps. So it
+# goes on from a shallower window, and tries the deeper one from there.
+_SLOW_STEPS = 16
+_CLEAR = 0.3  # a lead, summed over tries, that is not just the vehicle's doing something else
+
+
+class Setting(NamedTuple):
+    """How a loop is scouted."""
+
+    depth: float = 30.0  # the window, in rounds' worth of steps
+    newton: bool = True  # or plain relaxation
+
+
+class _Spell:
+    """A stretch of rounds at one setting."""
+
+    def __init__(self, settling_rounds: float) -> None:
+        self.rounds = -settling_rounds
+        self.steps = self.seconds = self.work = 0.0
+
+    def note(self, steps: int, seconds: float, work: float) -> None:
+        self.rounds += 1
+        if self.rounds > 0:
+            self.steps, self.seconds, self.work = self.steps + steps, self.seconds + seconds, self.work + work
+
+    @property
+    def steps_per_s(self) -> float:
+        return max(self.steps, 1.0) / max(self.seconds, 1e-6)
+
+    @property
+    def score(self) -> float:
+        return log(self.steps_per_s) - PRICE * log(1 + self.work / max(self.steps, 1.0))
+
+
+def _changed(setting: Setting, change: str) -> Setting:
+    if change == "method":
+        return setting._replace(newton=not setting.newton)
+    depth = setting.depth * (2 if change == "deeper" else 0.5)
+    return setting._replace(depth=min(max(depth, _LEAST_DEPTH), _MOST_DEPTH))
+
+
+class Tuning:
+    """Tries one change at a time, between two spells at the best setting so far."""
+
+    def __init__(self) -> None:
+        self.setting = self._best = Setting()
+        self._changes = deque(["method", "deeper", "shallower"])  # the first is tried next
+        self._leads = dict.fromkeys(self._changes, 0.0)
+        self._spell = _Spell(self.setting.depth)
+        self._before: _Spell | None = None
+        self._tried: _Spell | None = None
+        self._is_first = True
+        self._debt_s = 0.0  # what tries have lost, over the stake
+
+    def note_round(self, steps: int, seconds: float, work: float, remaining_steps: int) -> None:
+        """`work` is the steps that a group's scout took, on average."""
+        spell, before = self._spell, self._before
+        spell.note(steps, seconds, work)
+        self._debt_s = max(self._debt_s - seconds, 0.0)
+        if self.setting != self._best and before:
+            self._debt_s += (seconds - steps / before.steps_per_s) / _STAKE
+            hopeless = spell.rounds >= _SPELL_ROUNDS / 8 and spell.steps_per_s < before.steps_per_s / 4
+            if hopeless or spell.rounds >= _SPELL_ROUNDS:
+                self._tried = spell
+                self._begin(self._best)
+        elif spell.rounds >= _SPELL_ROUNDS:
+            if self._is_first and spell.steps < _SLOW_STEPS * spell.rounds:
+                self._best = _changed(self._best, "shallower")
+                self._begin(self._best)
+            elif before and self._tried:
+                self._judge(self._tried.score - (before.score + spell.score) / 2)
+            elif self._debt_s <= 0 and _STAKE * remaining_steps > spell.steps:
+                self._try_next(spell)
+            else:
+                self._spell = _Spell(0)
+            self._is_first = False
+
+    def _try_next(self, before: _Spell) -> None:
+        while _changed(self._best, self._changes[0]) == self._best:
+            self._changes.rotate(-1)
+        self._before = before
+        self._begin(_changed(self._best, self._changes[0]))
+
+    def _judge(self, lead: float) -> None:
+        change, self._before, self._tried = self._changes[0], None, None
+        self._leads[change] = max(self._leads[change] + min(lead, _CLEAR * 0.75), -2 * _CLEAR)
+        if self._leads[change] > _CLEAR:
+            self._best, self._leads = _changed(self._best, change), dict.fromkeys(self._changes, 0.0)
+            self._begin(self._best)
+        if lead <= 0 or not self._leads[change]:
+            self._changes.rotate(-1)
+
+    def _begin(self, setting: Setting) -> None:
+        self._spell = _Spell(max(setting.depth, self.setting.depth))
+        self.setting = setting

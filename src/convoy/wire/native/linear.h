@@ -1,0 +1,41 @@
+/* The small linear models that hosts fit and masters solve, and the echoes that masters send back.
+ *
+ * Both only ever change guesses. They travel as these structs, little-endian. */
+#pragma once
+#include <stdint.h>
+
+enum { BLOCK_STEPS = 64, MODEL_TERMS = 6, MODEL_ORDER = 2, ECHO_SPANS = 24, MOST_ECHOES = 8 };
+
+/* A pin is an input that can change from round to round. Its number is its cell in the group's input row or,
+ * for one that is fed from inside the group, the width of that row plus the number of its feed. */
+typedef struct {
+    int32_t pin;
+    float weights[MODEL_ORDER + 1];
+} Term;
+
+/* How one output follows small changes d of its unit's pins, over one block of steps:
+ *     y = x0 + weights[0] d;    x0 += x1 + weights[1] d - decay[0] y;    x1 += weights[2] d - decay[1] y
+ * Only the terms that it has are sent. */
+typedef struct {
+    int32_t block; /* its steps are block * BLOCK_STEPS + 1 and on */
+    int32_t cell;  /* in the group's output row */
+    int16_t order, term_count;
+    float decay[MODEL_ORDER];
+    Term terms[MODEL_TERMS];
+} Model;
+
+#define MODEL_BYTES(term_count) (sizeof(Model) - (MODEL_TERMS - (term_count)) * sizeof(Term))
+
+/* What comes back to one of a group's pins, through all the rest of the loop, when one of its signals is not
+ * what the master expected. Each weight is the mean impulse response over a span of lags. */
+typedef struct {
+    int32_t signal; /* its place among the group's signals */
+    int32_t pin;
+    float most; /* an echo beyond this is not believed */
+    float weights[ECHO_SPANS];
+} Echo;
+
+/* Span n has the lags above ECHO_LAGS[n], up to ECHO_LAGS[n + 1]. */
+static const int ECHO_LAGS[ECHO_SPANS + 1] = {0,  1,  2,  3,  4,  5,  6,  7,  8,   10,  12,  15, 18,
+                                              22, 27, 34, 43, 55, 70, 90, 115, 150, 200, 270, 384};
+enum { LONGEST_ECHO = 384 };
