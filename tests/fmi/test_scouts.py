@@ -342,6 +342,34 @@ def test_a_scout_that_would_learn_from_a_file_or_remove_one_is_ended(bench, tmp_
     group.close()
 
 
+@pytest.mark.usefixtures("either_way")
+@pytest.mark.parametrize(
+    ("deed", "goes_on"),
+    [
+        ('dprintf(kept, "guess");', True),
+        ('pwrite(kept, "guess", 5, 0);', True),
+        ("ftruncate(kept, 0);", True),
+        ("lseek(kept, 0, SEEK_SET);", True),
+        ("close(kept);", True),
+        ('close(creat("data", 0600)), close(creat("other", 0600));', True),
+        ('write(kept, "guess", 5), pread(kept, &y, 1, 0);', False),
+        ("fallocate(kept, 0, 0, 100);", False),
+        ("mmap(0, 1, PROT_WRITE, MAP_SHARED, kept, 0);", False),
+        ('rename("data", "other");', False),
+    ],
+)
+def test_what_a_scout_does_to_a_file_that_its_unit_holds_open_reaches_neither(bench, tmp_path, deed, goes_on):
+    start = 'kept = open("data", O_RDWR | O_CREAT, 0600);'
+    step = f'if (u == 9) {{ {deed} }} else dprintf(kept, "%g,", u); y += u;'
+    model = unpack(snippets.build(tmp_path / "m.fmu", "int kept;", start, step), tmp_path / "m")
+    group = started(bench.group(unit(model)))
+    assert take(group, [1.0]) == [1]
+    assert scouted(group, [9.0, 2.0]) == ([10, 12] if goes_on else [])
+    assert take(group, [2.0, 3.0]) == [3, 6]
+    group.close()
+    assert Path("data").read_text() == "1,2,3," and not Path("other").exists()
+
+
 def test_a_model_that_keeps_a_thread_gets_no_scouts(bench):
     group = bench.lag("thread_pool")  # never closed, as its thread runs the library's code
     assert scouted(group, INPUTS) == []

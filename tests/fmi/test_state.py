@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from support import fmus
+from support import fmus, snippets
 from support.fmi import lag, started, take, unit
 
 from convoy.errors import Refused
@@ -96,6 +96,12 @@ def test_the_evidence_lists_each_restore(bench):
 def test_the_evidence_says_why_a_model_gets_no_scouts(bench):
     assert "files" in qualify.evidence(bench.model("reads_file"), steps=20).scouts_off
     assert qualify.evidence(bench.model("writes_file"), steps=20).scouts_off is None
+
+
+def test_a_model_whose_outputs_show_that_its_writes_went_nowhere_gets_no_scouts(tmp_path):
+    start, step = 'file = creat("log", 0600);', 'write(file, "x", 1), y = lseek(file, 0, SEEK_CUR);'
+    model = unpack(snippets.build(tmp_path / "m.fmu", "int file;", start, step), tmp_path / "m")
+    assert "other outputs" in qualify.evidence(model, steps=20).scouts_off
 
 
 def platform_with(tunables):

@@ -1,6 +1,5 @@
 """How scouts are scheduled: after an outage, beside a slow or a silent one, and in loops in series."""
 
-
 from collections import Counter
 
 import pytest

@@ -20,7 +20,6 @@ SNAPSHOT_MARGIN_STEPS = 64
 """So many saved steps are replayed after a snapshot at least, so that a wrongly restored state shows."""
 
 
-
 def digest(first_step: int, inputs: bytes) -> int:
     """Names the input rows that a block of steps consumed."""
     return xxh3_64_intdigest(inputs, first_step)
