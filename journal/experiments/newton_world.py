@@ -2,8 +2,9 @@
 
     python journal/experiments/newton_world.py DIR [-v PATTERN] [-n STEPS] 'NAME=VALUE ...' ...
 
-Each last argument is a scheme: constants of master/scouts to override, such as `scouting._STRONG=9.0`.
+Each last argument is a scheme: constants of master/scouts to override, such as `scouting._ECHO_STRENGTH=9.0`.
 A cell gives steps a round trip (scout steps a step; kB a step; the master's ms a round; exchanges a step).
+Where a group costs over 30 µs a step, the scout steps are that group's.
 Work takes the CPU time that it really took, and CPU is never short. Real units confirm every proven row.
 """
 
@@ -145,7 +146,12 @@ def measure(file, scheme, steps, round_trip_ms):
             world.hosts[interface.supplier] = Host(world, interface.supplier, interface, trip_s, cores=8)
         world.run(2)
         log = world.submit(scenario, world.interfaces)
+        world.until(lambda: world.masters._runs[log.job.id]._dataflow.loops)
+        members = [m for loop in world.masters._runs[log.job.id]._dataflow.loops.values() for m in loop._all]
         world.until(lambda: log.last(stepping.Kind.END), limit_s=1e5)
+        costly = max(
+            ((member.steps, member.slot.step_cost_s) for member in members), key=lambda pair: pair[1]
+        )
         world.until(lambda: not any(host.agent.tenants for host in world.hosts.values()))
     status, totals = log.status(), world.traffic
     assert status.state == "finished", status.error
@@ -153,7 +159,13 @@ def measure(file, scheme, steps, round_trip_ms):
     loop = max(status.loops, key=lambda loop: len(loop.units))
     gain = steps * 0.06 / (status.ended_at - 1e9 - status.submitted_at)
     master_ms = 1000 * totals["master_s"] / max(totals["rounds"], 1)
-    return gain, loop.scout_steps_per_step, totals["bytes"] / steps / 1000, master_ms, totals["Guess"] / steps
+    return (
+        gain,
+        (costly[0] / steps if costly[1] > 3e-5 else loop.scout_steps_per_step),
+        totals["bytes"] / steps / 1000,
+        master_ms,
+        totals["Guess"] / steps,
+    )
 
 
 def main():

@@ -35,6 +35,7 @@ class Member:
         self.asked_s = self.fed_s = 0.0  # the latter: when its real units were last sent steps
         self.awaited = False  # the next round waits for that answer
         self.lame = False  # its last answer had no rows, so its real units must take the next step
+        self.strength = 0.0  # the share of a step in its signals that soon comes back to it
         self.echoes = b""
         self.lately = Lately()
         self.cpu_s, self.steps, self.size_bytes = 0.0, 0, 0  # in all
@@ -45,9 +46,17 @@ class Member:
         self._told_echoes: bytes | None = None  # None: its worker holds nothing from earlier rounds
 
     @property
+    def round_trip_s(self) -> float:
+        return self.slot.working.host.round_trip_s if self.slot.working else 0.0
+
+    @property
     def answer_s(self) -> float:
         """How long its next answer should take."""
-        return self.lately.work_s + (self.slot.working.host.round_trip_s if self.slot.working else 0.0)
+        return self.lately.work_s + self.round_trip_s
+
+    @property
+    def is_costly(self) -> bool:
+        return self.lately.cpu_s > self.round_trip_s / 2
 
     def forget(self) -> None:
         """Its scout will not answer, or has lost the thread."""

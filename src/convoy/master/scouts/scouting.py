@@ -31,12 +31,15 @@ _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for ha
 _STUCK_S = 3.0
 _PACE_S = 5.0  # the time over which the pace is averaged
 _SETTLE_S = 2.0  # until then, a new loop's pace says little of when it will end
-_PROMPT = 1.3  # a round waits for answers that take up to this many times the usual
-_OVERDUE = 3.0  # and no longer than so many times what they should take
-_STRONG = 0.1  # a group gets echoes if this share of a step in its signals comes back
+# A round is timed by the groups in cycles of some strength. It waits for an answer that takes up to so many
+# times their usual one: from one of them, and from any other group.
+_CYCLE_STRENGTH, _PROMPT, _PROMPT_WEAK = 0.01, 1.3, 1.12
+_OVERDUE = 3.0  # and it waits no longer than so many times what an answer should take
+_ECHO_STRENGTH = 0.1  # a group gets echoes from this strength, or if it is costly
+_STRENGTH_KEPT = 0.7  # from one look to the next, as a vehicle that stands has no strong cycle
 _ECHO_ROUNDS = 2  # one group's echoes are renewed in so many rounds
 _NUDGE, _NUDGE_WITH_RESOLUTIONS = 1e-3, 1e-2  # of a pin's range
-_RARE_PROBE_BLOCKS = 4  # of a group that the rounds do not wait for
+_RARE_PROBE_BLOCKS = 2  # of a costly group, one block in so many is probed
 
 
 class Scouting:
@@ -179,7 +182,10 @@ class Scouting:
         )
         self._renew_echoes(solver, newton)
         longest_trip_s = max([copy.host.round_trip_s for copy in self._copies()], default=0.0)
-        usual_s = max(median([member.answer_s for member in self._all]), longest_trip_s)
+        strong = [member for member in self._all if member.strength > _CYCLE_STRENGTH] or self._all
+        usual_s = max(
+            median([member.answer_s for member in strong]), *[member.round_trip_s for member in strong]
+        )
         asked = [member for member in self._all if self._ask(member, solver, end, usual_s)]
         if asked:
             self._note_round(front, longest_trip_s)
@@ -199,9 +205,11 @@ class Scouting:
             return False
         if not (guess := member.ask(copy, solver, self._exact.sheet, end, self._clock.now_s)):
             return False
-        member.awaited = member.answer_s <= _PROMPT * usual_s
+        member.awaited = member.answer_s <= usual_s * (
+            _PROMPT if member.strength > _CYCLE_STRENGTH else _PROMPT_WEAK
+        )
         guess.nudge = self._nudge if self.window.tuning.setting.newton and not self._failed else 0.0
-        guess.probe_blocks = 1 if member.awaited else _RARE_PROBE_BLOCKS
+        guess.probe_blocks = _RARE_PROBE_BLOCKS if member.is_costly else 1
         self._feeder.send(copy.host.name, guess)
         return True
 
@@ -209,9 +217,11 @@ class Scouting:
         if not newton:
             for member in self._all:
                 member.echoes = b""
-        elif self._may_echo and self._rounds % _ECHO_ROUNDS == 0:
+        elif self._rounds % _ECHO_ROUNDS == 0:
             member = self._all[self._rounds // _ECHO_ROUNDS % len(self._all)]
-            member.echoes = solver.echoes(member.index) if solver.strength(member.index) > _STRONG else b""
+            member.strength = max(solver.strength(member.index), member.strength * _STRENGTH_KEPT)
+            loud = member.strength > _ECHO_STRENGTH or member.is_costly
+            member.echoes = solver.echoes(member.index) if self._may_echo and loud else b""
 
     def _note_round(self, front: int, round_trip_s: float) -> None:
         now_s, scout_steps = self._clock.now_s, sum([member.steps for member in self._all]) / len(self._all)
@@ -220,7 +230,10 @@ class Scouting:
             slowest = max(awaited, key=lambda member: member.answer_s)
             since = front - self._round_front, now_s - self._round_s, scout_steps - self._round_scout_steps
             waits = round_trip_s, slowest.lately.work_s, window_s(slowest, awaited)
-            self.window.note_round(Round(*since, *waits, self._window_steps() if self._starved else None))
+            longest_s = max([member.answer_s for member in self._all])
+            self.window.note_round(
+                Round(*since, *waits, longest_s, self._window_steps() if self._starved else None)
+            )
         self._round_scout_steps = scout_steps
         self._held_s += (now_s - self._round_s) * self._starved
         self._rounds, self._round_s, self._round_front = self._rounds + 1, now_s, front

@@ -15,7 +15,7 @@ _SPELL_ROUNDS = 96  # that are measured, after the window has been through once
 _STAKE = 0.03  # the share of its time that a loop may lose to settings that turn out worse
 # A loop that proves fewer steps a round is mostly held back by noise or integers, which no depth helps. So it
 # goes on from a shallower window, and tries the deeper one from there.
-_SLOW_STEPS = 16
+_SLOW_STEPS = 12
 _CLEAR = 0.3  # a lead, summed over tries, that is not just the vehicle's doing something else
 
 

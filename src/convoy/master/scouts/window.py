@@ -12,12 +12,16 @@ from convoy.master.scouts.tuning import Tuning
 _FIRST_STEPS, _LEAST_STEPS = 1024, 8
 _MOST_SHARE = 0.75  # of a round, that may grow with the window; past that, a longer one only takes longer
 _REACH_STEPS, _REACH_ROUNDS = 128, 2
+# A group that rounds do not wait for must still go over each row this often, as a share of the depth.
+_PASSES = 0.5
+_COSTLY_TRIPS = 12  # but its pass gains nothing by taking more round trips than this...
+_MODELLED_STEPS = 128  # ...or by being too short to hold a whole block, to which a model is fitted
 _PACE_ROUNDS = 16  # over which the steps a round are averaged
 
 _WORTH = 1.4  # scouts must make the loop this much faster
 _ALLOWANCE, _MOST_CREDIT = 48, 512  # how far they may fall short of that, in plain rounds
 _SHORT_REST, _LONG_REST = 64, 1024  # plain rounds before the next try; the long rest doubles each time
-_STAKE = 0.02  # the share of a run's plain time that a first try may lose
+_STAKE = 0.04  # the share of a run's plain time that a first try may lose
 
 _SPARE = 0.7  # a run has time to spare if it needs less than this share of what its batch's last one does
 _MOST_GAP_S = 1.0
@@ -35,6 +39,7 @@ class Round(NamedTuple):
     round_trip_s: float
     work_s: float  # what its slowest answers take beyond that
     window_s: float  # the part of it that grows with the window
+    longest_s: float = 0.0  # that any group's answers take, waited for or not
     cut_to: int | None = None  # its window, if an earlier stage, the log or the run's end cut that short
 
 
@@ -51,6 +56,8 @@ class Window:
         self._affordable_steps = float(first_steps)  # by what its rounds have taken
         self._plain_steps = plain_steps
         self._plain_round_s = 1.0
+        self._round_s = self._pass_rounds = 1.0  # the latter: between the answers of its slowest group
+        self._costly_steps = 0.0
         self._pace = 0.0  # steps a round
         self._rounds = self._resumed_steps = self._remaining_steps = 0
         self._own_pace_s = inf  # since it last gave way
@@ -102,11 +109,12 @@ class Window:
         """`step_cost_s` is that of the costliest group."""
         self._plain_round_s = max(round_trip_s + self._plain_steps * step_cost_s, 1e-6)
         self._remaining_steps = remaining_steps
+        self._costly_steps = _COSTLY_TRIPS * round_trip_s / max(step_cost_s, 1e-9)
         if self.steps:
             return
         self._rest -= steps / self._plain_steps
         if self._rest <= 0 and (self.off is None or remaining_steps / self._plain_steps > _LONG_REST / 2):
-            self._begin(self._resumed_steps or min(_FIRST_STEPS, 2 * round_trip_s / max(step_cost_s, 1e-9)))
+            self._begin(self._resumed_steps or min(_FIRST_STEPS, self._costly_steps / 6))
 
     def _begin(self, steps: float) -> None:
         self._affordable_steps = max(self._affordable_steps, self._resumed_steps)
@@ -118,7 +126,11 @@ class Window:
         self._credit = max(self._stake, _ALLOWANCE)
 
     def _resize(self) -> None:
-        steps = min(self.tuning.setting.depth * self._pace, self._affordable_steps)
+        steps = self.tuning.setting.depth * self._pace
+        steps = max(steps, min(steps * _PASSES * self._pass_rounds, self._costly_steps))
+        if self.tuning.setting.newton and self._costly_steps < _FIRST_STEPS:
+            steps = max(steps, _MODELLED_STEPS)
+        steps = min(steps, self._affordable_steps)
         self.steps = round(min(max(steps, _LEAST_STEPS * self._plain_steps), self._most_steps))
 
     def note_round(self, last: Round) -> None:
@@ -131,9 +143,11 @@ class Window:
 
     def _follow(self, last: Round) -> None:
         self._rounds += 1
+        self._round_s += (last.seconds - self._round_s) / min(self._rounds, _PACE_ROUNDS)
+        self._pass_rounds = max(last.longest_s / max(self._round_s, 1e-6), 1.0)
         # A first window proves little until it has been through once, which is no reason to shorten it.
         if last.steps > self._pace or (self._rounds > self.tuning.setting.depth and last.cut_to is None):
-            self._pace += (last.steps - self._pace) / _PACE_ROUNDS
+            self._pace += (last.steps - self._pace) / (_PACE_ROUNDS * max(_PASSES * self._pass_rounds, 1))
         if not self.gap_s and last.cut_to is None:
             self.tuning.note_round(last.steps, last.seconds, last.scout_steps, self._remaining_steps)
         # The window at which its share of a round would be the most allowed, approached over a few rounds.
