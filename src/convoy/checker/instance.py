@@ -15,6 +15,8 @@ _EPSILON = sys.float_info.epsilon
 
 
 class Instance:
+    """One unit of the checker's own loop."""
+
     def __init__(self, name: str, fmu: Path, folder: Path, step_s: float) -> None:
         fmpy.extract(fmu, folder)  # a library of its own, so no globals are shared
         xml = folder / "modelDescription.xml"

@@ -33,6 +33,8 @@ class Disturbed(ConvoyError):
 
 
 class _Link(NamedTuple):
+    """A large file that an instance shares by a hard link."""
+
     model: Model
     file: File
     original: str

@@ -19,6 +19,8 @@ _HOLDER = Path(__file__).with_name("lease_holder.py")
 
 
 class Leases(Generic[_Key]):
+    """Leases on some files, and the process that holds them."""
+
     def __init__(self, paths: dict[_Key, str]) -> None:
         """Raises OSError."""
         self._keys = list(paths)

@@ -16,6 +16,8 @@ _DISK_FULL_AT = _LAYOUT.size + 8  # after the signature
 
 
 class Progress(NamedTuple):
+    """One reading of where a worker is."""
+
     unit_index: int  # of the unit whose code is running, or -1
     step: int  # the one being computed, or last computed; 0 during initialisation
     calls: int  # grows whenever a unit's code is entered

@@ -45,6 +45,8 @@ class Answer:
 
 @dataclass(slots=True)
 class _Errand:
+    """A window that a scout is to compute, and its answer so far."""
+
     window: Window
     start_step: int
     began_s: float

@@ -45,6 +45,8 @@ class Pass(Struct):
 
 
 class Task(Struct):
+    """What the child is to run."""
+
     model: Model
     step_s: float
     varies: bool  # the inputs move about their start values
@@ -55,6 +57,8 @@ class Task(Struct):
 
 
 class Outcome(Struct):
+    """What the child has found so far."""
+
     rows: dict[int, int] = {}  # each step's checksum
     problem: str | None = None
     saved: dict[int, int] = {}  # each saved state's size in bytes, by step
@@ -90,6 +94,8 @@ def main() -> None:
 
 
 class _Life:
+    """One instance of the model, from its start to its last pass."""
+
     def __init__(self, task: Task, folder: Path, outcome: Outcome, progress_fd: int) -> None:
         self._model = model = task.model
         self._folder = folder

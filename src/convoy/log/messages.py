@@ -8,7 +8,7 @@ from convoy.log.model import Members, Position, Record
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
-    pass
+    """The base of all the log's messages."""
 
 
 class AboutLog(_Message, frozen=True):

@@ -24,6 +24,8 @@ _LINK_REQUEST = f"GET {handshake.PATH}".encode()
 
 
 class Request(Struct):
+    """A parsed HTTP request."""
+
     method: str
     path: str
     query: dict[str, str]
@@ -32,6 +34,8 @@ class Request(Struct):
 
 
 class Response(Struct):
+    """An HTTP response, with its body or its file."""
+
     status: int = 200
     body: bytes = b""
     content_type: str = "text/plain; charset=utf-8"
@@ -126,7 +130,7 @@ class Gate(asyncio.Protocol):
         self._transport.close()
 
     async def _send_file(self, path: str, wanted: bool) -> None:
-        """A piece a turn, as fast as the reader takes it."""
+        """A piece in each pass of the event loop, as fast as the reader takes it."""
         file = open(path, "rb")  # noqa: SIM115
         try:
             os.unlink(path)

@@ -21,6 +21,8 @@ from convoy.scenario.wording import listed, printable, quoted
 
 
 class Imported(NamedTuple):
+    """The text of the scenario file."""
+
     toml: str
     notes: list[str]  # what the scenario leaves out; the file repeats them as comments
 
