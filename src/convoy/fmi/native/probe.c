@@ -8,7 +8,7 @@
 #include "scout.h"
 
 enum { MOST_PINS = 256, MOST_OUTPUTS = 256, NOTED_BLOCKS = 256, WATCHED_PINS = 8 };
-static const double MOVED = 0.03; /* of its range: a block whose pin has moved further is probed again */
+static const double MOVED = 0.002; /* of its range: a block whose pin has moved further is probed again */
 
 typedef struct {
     int unit;

@@ -6,7 +6,7 @@ static const double FAINT = 1e-3; /* an echo that is weaker, against the ranges 
 
 static void use_models_ahead(Solver *solver) {
     for (int s = 0; s < solver->signal_count; s++) solver->current[s] = &solver->signals[s].oldest;
-    Size last = (solver->front + (solver->end - solver->front) / 4) / BLOCK_STEPS;
+    Size last = (solver->front + (solver->end - solver->front) / 8) / BLOCK_STEPS;
     for (Size block = solver->front / BLOCK_STEPS; block <= last; block++) use_models_of(solver, block);
 }
 

@@ -37,7 +37,6 @@ _CYCLE_STRENGTH, _PROMPT, _PROMPT_WEAK = 0.01, 1.3, 1.12
 _OVERDUE = 3.0  # and it waits no longer than so many times what an answer should take
 _ECHO_STRENGTH = 0.1  # a group gets echoes from this strength, or if it is costly
 _STRENGTH_KEPT = 0.7  # from one look to the next, as a vehicle that stands has no strong cycle
-_ECHO_ROUNDS = 2  # one group's echoes are renewed in so many rounds
 _NUDGE, _NUDGE_WITH_RESOLUTIONS = 1e-3, 1e-2  # of a pin's range
 _RARE_PROBE_BLOCKS = 2  # of a costly group, one block in so many is probed
 
@@ -214,14 +213,17 @@ class Scouting:
         return True
 
     def _renew_echoes(self, solver: Solver, newton: bool) -> None:
+        """Every other round. The rounds between each look at one group's strength."""
         if not newton:
             for member in self._all:
                 member.echoes = b""
-        elif self._rounds % _ECHO_ROUNDS == 0:
-            member = self._all[self._rounds // _ECHO_ROUNDS % len(self._all)]
+        elif self._rounds % 2:
+            for member in self._all:
+                loud = self._may_echo and (member.strength > _ECHO_STRENGTH or member.is_costly)
+                member.echoes = solver.echoes(member.index) if loud else b""
+        else:
+            member = self._all[self._rounds // 2 % len(self._all)]
             member.strength = max(solver.strength(member.index), member.strength * _STRENGTH_KEPT)
-            loud = member.strength > _ECHO_STRENGTH or member.is_costly
-            member.echoes = solver.echoes(member.index) if self._may_echo and loud else b""
 
     def _note_round(self, front: int, round_trip_s: float) -> None:
         now_s, scout_steps = self._clock.now_s, sum([member.steps for member in self._all]) / len(self._all)

@@ -16,7 +16,7 @@ _REACH_STEPS, _REACH_ROUNDS = 128, 2
 _PASSES = 0.5
 _COSTLY_TRIPS = 12  # but its pass gains nothing by taking more round trips than this...
 _MODELLED_STEPS = 128  # ...or by being too short to hold a whole block, to which a model is fitted
-_PACE_ROUNDS = 16  # over which the steps a round are averaged
+_PACE_ROUNDS = 48  # over which the steps a round are averaged, and fewer at first
 
 _WORTH = 1.4  # scouts must make the loop this much faster
 _ALLOWANCE, _MOST_CREDIT = 48, 512  # how far they may fall short of that, in plain rounds
@@ -147,7 +147,7 @@ class Window:
         self._pass_rounds = max(last.longest_s / max(self._round_s, 1e-6), 1.0)
         # A first window proves little until it has been through once, which is no reason to shorten it.
         if last.steps > self._pace or (self._rounds > self.tuning.setting.depth and last.cut_to is None):
-            self._pace += (last.steps - self._pace) / (_PACE_ROUNDS * max(_PASSES * self._pass_rounds, 1))
+            self._pace += (last.steps - self._pace) / min(max(self._rounds, _PACE_ROUNDS) / 4, _PACE_ROUNDS)
         if not self.gap_s and last.cut_to is None:
             self.tuning.note_round(last.steps, last.seconds, last.scout_steps, self._remaining_steps)
         # The window at which its share of a round would be the most allowed, approached over a few rounds.
