@@ -62,7 +62,8 @@ static bool add_member(Solver *solver, PyObject *fields, PyObject *cells, PyObje
     for (; *signal < m.first_signal + m.signals; ++*signal) {
         Size cell = PyLong_AsSsize_t(PyList_GET_ITEM(cells, *signal));
         if (cell < 0 || cell >= m.rows->cells) return solver->member_count++, refuse(NULL, "no such signal"), false;
-        solver->signals[*signal] = (Signal){solver->member_count, cell, .proven_low = INFINITY, .proven_high = -INFINITY};
+        solver->signals[*signal] = (Signal){solver->member_count, cell, .proven_low = INFINITY, .proven_high = -INFINITY,
+                                             .oldest.block = INT32_MAX};
     }
     solver->member_count++;
     for (; *pin < m.first_pin + m.pins; ++*pin) {
@@ -228,8 +229,11 @@ static PyObject *solver_learn(Solver *solver, PyObject *args) {
         if (!adopt(solver, member, &model) || (Size)model.block * BLOCK_STEPS >= solver->end) continue;
         for (int s = member->first_signal; s < member->first_signal + member->signals; s++)
             if (solver->signals[s].cell == model.cell) {
-                if (model.block < solver->front / BLOCK_STEPS) solver->signals[s].oldest = model;
-                else models_at(solver, model.block)[s] = model;
+                /* A new loop's first block is never whole, so it borrows the model of the next one that has one. */
+                Model *oldest = &solver->signals[s].oldest;
+                Size front_block = solver->front / BLOCK_STEPS;
+                if (model.block < front_block || (oldest->block > front_block && model.block <= oldest->block)) *oldest = model;
+                if (model.block >= front_block) models_at(solver, model.block)[s] = model;
             }
     }
     Py_RETURN_NONE;

@@ -11,7 +11,7 @@ from convoy.master.scouts.tuning import Tuning
 
 _FIRST_STEPS, _LEAST_STEPS = 1024, 8
 _MOST_SHARE = 0.75  # of a round, that may grow with the window; past that, a longer one only takes longer
-_REACH_STEPS, _REACH_ROUNDS = 128, 2
+_REACH_STEPS, _REACH_ROUNDS = 64, 2.5
 # A group that rounds do not wait for must still go over each row this often, as a share of the depth.
 _PASSES = 0.5
 _COSTLY_TRIPS = 12  # but its pass gains nothing by taking more round trips than this...
