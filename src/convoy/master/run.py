@@ -115,6 +115,8 @@ class Run:
             self._forecast.tick()
         for stage in self.exact.stages:
             if self.exact.overshoots(stage):
+                if loop := self._dataflow.loops.get(stage):
+                    loop.recall()  # its guesses lie beyond the step that the stage goes back to
                 self._blame.rebuild(stage)
         try:
             self._dataflow.tick()

@@ -135,7 +135,12 @@ class Scouting:
     def _stop(self, reason: str | None = None) -> None:
         if reason:
             self.window.back_off(reason)
-        if self._solver and not self.window.steps:
+        if not self.window.steps:
+            self.recall()
+
+    def recall(self) -> None:
+        """End the scouts and forget the guesses. The next tick sends out new ones, if the window allows."""
+        if self._solver:
             self._solver = None
             for member in self._all:
                 member.forget()
