@@ -4,15 +4,17 @@ import random
 import pytest
 from support.client import status_of, wired_plan
 
+from convoy.client import advice
 from convoy.client.crowd import Crowded, ends_s
 from convoy.client.cycles import Edge, slowest_cycle, steps_per_lap
 from convoy.client.forecast import forecast
 from convoy.client.overview import overview, times_left_s
 from convoy.client.pace import Conditions
 from convoy.scenario.interface import Interface, Variable
+from convoy.scenario.plan import Connection
 from convoy.wire.records import Job
 from convoy.wire.requests import Models
-from convoy.wire.status import HostStatus, LoopStatus
+from convoy.wire.status import HostStatus, LoopLimit, LoopStatus, ProofStop
 
 TRIPS_S = {"a-co": 0.02, "b-co": 0.04, "c-co": 0.08}
 STAR = [("a", "b"), ("b", "a"), ("a", "c"), ("c", "a")]
@@ -206,3 +208,43 @@ def test_a_batch_is_limited_by_the_cores_that_its_runs_share():
     whole = forecast([job([("a", "b")])] * 400, None, conditions({"b-co/m": 1e-4}))
     assert whole.remaining_s == pytest.approx(40)
     assert whole.reason.startswith("b-co has")
+
+
+def limited(cause, steps_per_trip, **more):
+    loop = scouting("abc", steps_per_trip)
+    loop.limit = LoopLimit(cause, "b-co", ["b"], None, ProofStop("b.y", 0.4, cause))
+    loop.exponents = {"a.y": 9, "b.y": -3}  # c.y has only been 0
+    status = running(loop, expected_steps_per_s=steps_per_trip / 0.08)
+    return forecast([job()], [status], conditions(), now_s=51.0, **more).runs[0]
+
+
+def test_a_scouted_loop_is_explained_by_what_its_master_saw_and_not_by_its_farthest_supplier():
+    run = limited("noise", 3.0)
+    assert (run.cause, run.suppliers, run.savings) == ("noise", ["b-co"], [])
+    assert "b.y in 40% of the rounds" in run.reason and "fixed-step" in run.remedy
+    assert limited("noise", 3.0, delay_steps=10).savings
+
+
+def test_resolutions_follow_the_signals_sizes_and_coarser_ones_save_more():
+    fine, coarse = (run := limited("noise", 3.0)).resolutions
+    assert coarse.values == {"b.from_a": 0.008, "c.from_a": 0.008, "a.from_b": 2e-6}
+    assert fine.values["b.from_a"] == 1e-7
+    assert 0 < fine.saved_s < coarse.saved_s == pytest.approx(run.total_s - coarse.total_s)
+
+
+@pytest.mark.parametrize(
+    ("cause", "steps_per_trip", "offers"),
+    [("last bits", 30.0, 1), ("last bits", 400.0, 0), ("integer", 9.0, 0)],
+)
+def test_no_resolution_is_suggested_that_would_gain_little(cause, steps_per_trip, offers):
+    assert len(limited(cause, steps_per_trip).resolutions) == offers
+
+
+def test_a_suggested_resolution_is_in_the_inputs_unit_and_leaves_a_declared_one_alone():
+    loop = scouting("ab", 30.0)
+    loop.exponents = {"a.y": 0}
+    converted, declared = (
+        Connection("a.y", "b.u", 1, 1, (-1000.0, 24.0)),
+        Connection("a.y", "b.v", 1, 1, None, 0.5),
+    )
+    assert dict(advice.resolutions(loop, [converted, declared], 10)) == {"b.u": 1.0}

@@ -5,12 +5,13 @@ import time
 from collections import Counter
 from typing import Annotated
 
+import tomli_w
 import typer
 
 from convoy.cli import options
 from convoy.cli.output import print_json, say, table
 from convoy.client.api import Client
-from convoy.client.forecast import Basis, Forecast, Hop, RunForecast
+from convoy.client.forecast import Basis, Forecast, Hop, Resolutions, RunForecast
 from convoy.client.wording import count, duration
 from convoy.errors import Refused
 from convoy.scenario.wording import listed
@@ -35,7 +36,7 @@ def explain(
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:
-    """Forecast the finish, draw the loop that limits it, and say why. It never changes a scenario."""
+    """Forecast the finish, and say what limits it and what would help. It never changes a scenario."""
     with Client(profile) as client:
         if len(subjects) > 1 or subjects[0].endswith(".toml") or os.path.exists(subjects[0]):
             forecast = client.forecast(subjects, scouts=not no_scouts, delay_steps=delay_steps)
@@ -88,16 +89,35 @@ def _show_run(run: RunForecast) -> None:
     if run.lockstep_s > 1.2 * run.total_s:
         say(f"  Without scouts it would take {duration(run.lockstep_s)}.")
     say(f"  The limit is {run.reason}.")
-    if not run.cycle:
-        return
+    if run.remedy:
+        say(f"  {run.remedy}")
+    if run.resolutions:
+        _show_resolutions(run.resolutions)
+    if run.cycle and not run.limit:  # with scouts, the slowest cycle in lockstep may not matter at all
+        say()
+        say(f"The limiting loop holds {', '.join(run.units)}. Its slowest cycle:", bold=True)
+        for index, hop in enumerate(run.cycle):
+            _show_hop(hop, "┌─▶" if index == 0 else "│  ", "└──" if hop is run.cycle[-1] else "│  ")
+        if not run.savings:
+            say()
+            say("No declared delay of up to 1,000 steps is sure to halve the time.")
+    if run.savings:
+        _show_savings(run)
+
+
+def _show_resolutions(offers: list[Resolutions]) -> None:
     say()
-    say(f"The limiting loop holds {', '.join(run.units)}. Its slowest cycle:", bold=True)
-    for index, hop in enumerate(run.cycle):
-        _show_hop(hop, "┌─▶" if index == 0 else "│  ", "└──" if hop is run.cycle[-1] else "│  ")
+    say("A declared resolution changes the results, so judge the change with `convoy compare`.", bold=True)
+    for offer in offers:
+        effect = f"about {duration(offer.total_s)}, which saves {duration(offer.saved_s)}"
+        say()
+        say(f"# With {offer.bits} bits of each signal's size in this run, it takes {effect}.")
+        for line in tomli_w.dumps({"resolutions": offer.values}).splitlines():
+            say(line)
+
+
+def _show_savings(run: RunForecast) -> None:
     say()
-    if not run.savings:
-        say("No declared delay of up to 1,000 steps is sure to halve the time.")
-        return
     say("A declared delay changes the results, so declare only one that the real system has:", bold=True)
     for saving in run.savings:
         effect = f"the run takes {duration(saving.total_s)}, which saves {duration(saving.saved_s)}"

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from convoy.cli.output import say, table
+from convoy.client.advice import reason_of
 from convoy.client.overview import overview, times_left_s
 from convoy.client.wording import count, duration, moment, size
 from convoy.wire.status import ENDED, LoopStatus, RunStatus
@@ -169,3 +170,5 @@ def _show_loop(loop: LoopStatus) -> None:
         )
     if loop.scouts_off:
         say(f"    scouts are off: {loop.scouts_off}", colour="yellow")
+    elif loop.limit:
+        say(f"    limited by {reason_of(loop.limit)}")

@@ -7,15 +7,16 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
+from convoy.client import advice
 from convoy.client.overview import is_young, queue_remaining_s, times_left_s
 from convoy.client.pace import Conditions, Graph, Lockstep
 from convoy.client.wording import count, duration
 from convoy.scenario.plan import Connection
 from convoy.scenario.wording import listed
 from convoy.wire.records import Job
-from convoy.wire.status import ENDED, LoopStatus, RunStatus
+from convoy.wire.status import ENDED, LoopLimit, LoopStatus, RunStatus, StopCause, WaitCause
 
-Cause = Literal["delay", "cpu", "no scouts"]
+Cause = StopCause | WaitCause | Literal["no scouts"]
 Basis = Literal["measured", "earlier runs", "model", "guess"]
 
 # The steps a round trip that scouts gain in a loop that has never run: the least, the likely and the most.
@@ -24,7 +25,8 @@ _GUESSED_SCOUT_STEPS = 20.0
 _WARM_TRIPS = 200  # what the window's growth costs a long run
 _COLD_SHARE = 0.25  # of the likely gain: what a short run gets
 _DELAYS_STEPS = (10, 20, 50, 100, 200, 500, 1000)
-_WORTHWHILE = 0.5  # a delay is suggested if it leaves at most this share of the time
+_WORTHWHILE = 0.5  # a delay is suggested if it leaves at most this share of the time...
+_WORTH_ROUNDING = 0.8  # ...and a resolution, if at most this
 
 
 class Hop(Struct):
@@ -48,6 +50,15 @@ class Saving(Struct):
     saved_s: float
 
 
+class Resolutions(Struct):
+    """About what a whole run would take with declared resolutions. They change the results."""
+
+    bits: int  # of each signal's largest size so far
+    values: dict[str, float]  # by input, as in a scenario's `[resolutions]`
+    total_s: float
+    saved_s: float
+
+
 class RunForecast(Struct):
     """When one run will finish, and what limits it."""
 
@@ -65,6 +76,9 @@ class RunForecast(Struct):
     savings: list[Saving] = []
     hoped_s: float | None = None  # beside a guess: the whole run, if its loops suit scouts well...
     feared_s: float | None = None  # ...and if they suit them badly
+    limit: LoopLimit | None = None  # what the limiting loop's master has seen, if it has scouts
+    remedy: str | None = None
+    resolutions: list[Resolutions] = []
 
 
 class Forecast(Struct):
@@ -73,7 +87,7 @@ class Forecast(Struct):
     remaining_s: float | None  # None while a run is stalled
     finish_at: float | None  # a Unix time
     reason: str | None  # if something other than the slowest run sets the finish
-    runs: list[RunForecast]  # the last to finish comes first, and it alone has savings
+    runs: list[RunForecast]  # the last to finish comes first, and it alone has savings and resolutions
 
 
 class _Stage(NamedTuple):
@@ -112,6 +126,7 @@ def forecast(
     if not runs:
         return Forecast(0.0, now_s, None, [])
     forecasts[0].savings = runs[0].savings(delay_steps)
+    forecasts[0].resolutions = runs[0].resolutions()
     if runs[0].remaining_s is None:
         lacking = {name for status in statuses or () for name in status.waiting_for}
         return Forecast(None, None, f"stalled, waiting for {listed(sorted(lacking)) or 'a host'}", forecasts)
@@ -171,6 +186,8 @@ class _Run:
         self.stages = [self._stage(groups, conditions) for groups in self.graph.stages.values()]
         # A loop that is held back shows the pace of whatever holds it, so it must not win the tie.
         self.limit = max(self.stages, key=lambda stage: stage.step_s * (1 - self._held_share(stage) / 2))
+        live = self._live(self.limit.groups)
+        self.seen = live.limit if live and not self.limit.scouts_off else None
         if self.limit.basis == "earlier runs" and status and is_young(status):
             self.measured_s = None
         self.step_s = self.measured_s or self.limit.step_s
@@ -253,6 +270,8 @@ class _Run:
             ],
             hoped_s=self._bound_s(min),
             feared_s=self._bound_s(max),
+            limit=self.seen,
+            remedy=advice.remedy_of(self.seen) if self.seen else None,
         )
 
     def _bound_s(self, choose: Callable[[Sequence[float]], float]) -> float | None:
@@ -266,6 +285,8 @@ class _Run:
 
     def _cause(self) -> tuple[Cause, list[str], str]:
         graph, limit, groups = self.graph, self.limit, self.job.plan.groups
+        if self.seen:
+            return self.seen.cause, [self.seen.supplier], advice.reason_of(self.seen)
         if limit.cpu_step_s >= limit.step_s / 2:
             index = max(limit.groups, key=graph.step_costs_s.__getitem__)
             supplier, cost = groups[index].supplier, duration(graph.step_costs_s[index])
@@ -284,7 +305,9 @@ class _Run:
 
     def savings(self, delay_steps: int | None) -> list[Saving]:
         """For ever more connections, the delay that was asked for, or the least that is worth having."""
-        if not self.limit.lockstep.cycle:
+        # A loop that is so tightly coupled would need a delay that it is unlikely to survive.
+        tight = self.seen and self.seen.stop and self.seen.stop.cause
+        if not self.limit.lockstep.cycle or (tight and not delay_steps):
             return []
         plan, graph, far = self.job.plan, self.graph, self._farthest()
         in_loop = {c: edge for c, edge in graph.crossings.items() if edge.consumer in self.limit.groups}
@@ -305,6 +328,25 @@ class _Run:
                     savings.append(Saving(where, inputs, steps, steps * plan.step_s, total_s, saved_s))
                     break
         return savings
+
+    def resolutions(self) -> list[Resolutions]:
+        """Each covers every loop that it would help, as the next would otherwise take the limit's place."""
+        if not (self.seen and (live := self._live(self.limit.groups))):
+            return []
+        helped = [
+            (loop, [c for c, edge in self.graph.crossings.items() if edge.consumer in stage.groups])
+            for stage in self.stages
+            if (loop := self._live(stage.groups)) and advice.roundings_of(loop)
+        ]
+        trip_s = max(self.graph.round_trips_s[index] for index in self.limit.groups)
+        unscouted_s = [s.step_s if s.basis == "model" else s.lockstep.cpu_step_s for s in self.stages]
+        found, steps = [], self.job.plan.steps
+        for bits, share, trips in advice.roundings_of(live):
+            step_s = max(share * self.step_s + trips * trip_s, *unscouted_s)
+            values = dict(each for loop, own in helped for each in advice.resolutions(loop, own, bits))
+            if values and step_s <= self.step_s * _WORTH_ROUNDING:
+                found.append(Resolutions(bits, values, steps * step_s, steps * (self.step_s - step_s)))
+        return found
 
     def _delayed_step_s(self, connections: set[Connection], delay_steps: int) -> float:
         """Scouts are given no credit for what they might make of the delay."""

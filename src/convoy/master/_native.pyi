@@ -37,5 +37,13 @@ class Solver:
         """The share of a step in one of its signals that soon comes back to that signal, up to 1."""
 
     def echoes(self, member: int, /) -> bytes: ...
-    def stops(self) -> list[int]:
-        """By signal: in how many rounds the proof has stopped at it."""
+    def watch(self, round_number: int, near_steps: int, /) -> None:
+        """Just after `solve`: notes the first guess of each signal that it changed, within so many steps."""
+
+    def seen(self) -> list[tuple[int, int, int, int, float]]:
+        """By signal, since the last call: its stops, slips, jumps and noises. Then its largest proven size.
+
+        The first changed guess is a stop if the proof stands at it. Unless it has a resolution, it is also a
+        slip if the change is fine, or a jump if it is that of a stepped signal. A noise is an answer that
+        amplified fine changes in its inputs. The size is 0 for all but Float64s.
+        """

@@ -27,6 +27,28 @@ class Recovery(Struct):
     seconds: float
 
 
+StopCause = Literal["noise", "integer", "last bits"]
+WaitCause = Literal["cpu", "link", "crowd", "delay"]
+
+
+class ProofStop(Struct):
+    """The output that most often keeps scouted rows from being proven."""
+
+    signal: str
+    share: float  # of the rounds
+    cause: StopCause | None  # None if that is seldom, or the signal has a resolution
+
+
+class LoopLimit(Struct):
+    """What holds a loop back though it has scouts."""
+
+    cause: StopCause | WaitCause
+    supplier: str
+    units: list[str]  # that supplier's, to which the cause applies
+    wait_s: float | None  # in each answer of theirs, if the cause is a wait
+    stop: ProofStop | None
+
+
 class LoopStatus(Struct):
     """A feedback loop across suppliers."""
 
@@ -42,6 +64,8 @@ class LoopStatus(Struct):
     mean_window_steps: int = 0  # over that time
     failed_windows: int = 0  # in which a scout failed, hung or ran wild on its guesses
     method: Literal["newton", "plain"] = "plain"  # by which its guesses are corrected
+    limit: LoopLimit | None = None
+    exponents: dict[str, int] = {}  # by Float64 signal between suppliers: its size has stayed below 2 to this
 
 
 class RunStatus(Struct):

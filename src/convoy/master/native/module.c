@@ -182,6 +182,7 @@ static PyObject *solver_take(Solver *solver, PyObject *args) {
     const Number *given = (const Number *)signals, *taken = (const Number *)inputs;
     count = tame_rows(solver, member, given, count);
     Size from = Py_MAX(first, solver->front + 1), last = Py_MIN(first + count - 1, solver->end);
+    watch_noise(solver, member, first, last, taken, given);
     for (Size step = from; step <= last; step++) {
         memcpy(answers_at(solver, step) + member->first_signal, given + (step - first) * sent, sent * sizeof(Number));
         for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++)
@@ -287,11 +288,19 @@ static PyObject *solver_echoes(Solver *solver, PyObject *args) {
     return count < 0 ? PyErr_NoMemory() : PyBytes_FromStringAndSize((char *)echoes, count * sizeof(Echo));
 }
 
-static PyObject *solver_stops(Solver *solver, PyObject *unused) {
+static PyObject *solver_watch(Solver *solver, PyObject *args) {
+    Size round, near_steps;
+    if (!PyArg_ParseTuple(args, "nn", &round, &near_steps)) return NULL;
+    if (!is_range(0, near_steps)) return refuse(NULL, "no such window");
+    watch_stops(solver, round, near_steps);
+    Py_RETURN_NONE;
+}
+
+static PyObject *solver_seen(Solver *solver, PyObject *unused) {
     PyObject *list = PyList_New(solver->signal_count);
     for (int s = 0; list && s < solver->signal_count; s++) {
-        PyObject *count = PyLong_FromSsize_t(solver->signals[s].stops);
-        if (count) PyList_SET_ITEM(list, s, count);
+        PyObject *seen = take_seen(solver->signals + s);
+        if (seen) PyList_SET_ITEM(list, s, seen);
         else Py_CLEAR(list);
     }
     return list;
@@ -301,7 +310,8 @@ static PyObject *solver_stops(Solver *solver, PyObject *unused) {
 static PyMethodDef METHODS[] = {
     METHOD(solve, METH_VARARGS),    METHOD(take, METH_VARARGS),     METHOD(learn, METH_VARARGS),
     METHOD(inputs, METH_VARARGS),   METHOD(expected, METH_VARARGS), METHOD(strength, METH_VARARGS),
-    METHOD(echoes, METH_VARARGS),   METHOD(stops, METH_NOARGS),     {NULL},
+    METHOD(echoes, METH_VARARGS),   METHOD(watch, METH_VARARGS),    METHOD(seen, METH_NOARGS),
+    {NULL},
 };
 
 static PyTypeObject SolverType = {

@@ -112,23 +112,12 @@ static void extrapolate(Solver *solver, int s, Size last, Size end) {
     }
 }
 
-/* The guesses that the proof stopped at. */
-static void count_stops(Solver *solver) {
-    Size step = solver->front + 1;
-    for (const Member *member = solver->members; member < solver->members + solver->member_count; member++)
-        for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++)
-            if (step <= member->answered && step > member->proven &&
-                guessed_input(solver, solver->pins + p, step).bits != consumed_at(solver, step)[p].bits)
-                solver->signals[solver->pins[p].signal].stops++;
-}
-
 void solve(Solver *solver, Size wanted_end, Size reach) {
     for (int s = 0; s < solver->signal_count; s++) {
         solver->current[s] = &solver->signals[s].oldest;
         solver->states[s][0] = solver->states[s][1] = solver->moved[s] = solver->offsets[s] = 0;
     }
     use_models_of(solver, solver->front / BLOCK_STEPS);
-    count_stops(solver);
     Size calm_end = -1;
     for (Size step = solver->front + 1; step <= solver->end; step++) {
         solve_step(solver, step, false);

@@ -10,6 +10,10 @@
 
 typedef union { Cell bits; double value; } Number;
 
+/* What stops.c has seen of a signal. */
+typedef struct { Size rounds, last_round; } Count;
+typedef struct { Count stops, slips, jumps, noises; } Seen;
+
 /* An output that the loop reads. One that only its own group reads has a model, but no values. */
 typedef struct {
     int member;
@@ -18,7 +22,7 @@ typedef struct {
     double low, high;             /* over its proven rows and its last answer */
     double proven_low, proven_high;
     Model oldest;                 /* serves the blocks that have none of their own, until one has */
-    Size stops;                   /* the rounds in which the proof stopped at it */
+    Seen seen;
 } Signal;
 
 /* An input that the loop gives. */
@@ -36,6 +40,7 @@ typedef struct {
     int first_signal, sent_signals, signals, first_pin, crossing_pins, pins;
     Size proven;
     Size answered; /* it has an answer, true or made up, for the steps up to here */
+    Size truly_answered, answers;
 } Member;
 
 typedef struct {
@@ -92,6 +97,11 @@ static inline double respond(const Model *model, double *state, const double *de
 /* solve.c */
 void use_models_of(Solver *, Size block);
 void solve(Solver *, Size wanted_end, Size reach);
+
+/* stops.c */
+void watch_stops(Solver *, Size round, Size near_steps);
+void watch_noise(Solver *, Member *, Size first, Size last, const Number *inputs, const Number *signals);
+PyObject *take_seen(Signal *);
 
 /* echoes.c. Both use the models of a block a little way into the window. */
 double strength_of(Solver *, const Member *);

@@ -16,6 +16,7 @@ from convoy.master.exact.run import ExactRun
 from convoy.master.placement.host import SHORT_LAG_S
 from convoy.master.placement.moves import lot
 from convoy.master.scouts import layout
+from convoy.master.scouts.diagnosis import Diagnosis
 from convoy.master.scouts.member import Member, window_s
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.window import Round, Window
@@ -58,6 +59,7 @@ class Scouting:
         self._solver: Solver | None = None  # while the scouts are out
         self._members = {marks: Member(index, slots[marks.index]) for index, marks in enumerate(stage.groups)}
         self._all = list(self._members.values())
+        self._diagnosis = Diagnosis(stage, self._all, exact.plan)
         step_bytes = sum(member.slot.step_bytes for member in self._all)
         self.window = Window(
             _FIRST_BYTES // step_bytes, _WINDOW_BYTES // step_bytes, layout.plain_steps(stage), off
@@ -192,6 +194,7 @@ class Scouting:
         )
         asked = [member for member in self._all if self._ask(member, solver, end, usual_s)]
         if asked:
+            self._diagnosis.note_round(solver, front, newton, self.window.gap_s)
             self._note_round(front, longest_trip_s)
         if end > self._end_step:
             self._extended_s = now_s
@@ -338,4 +341,6 @@ class Scouting:
             round(self._mean_window_steps),
             self._failed_windows,
             "newton" if self.window.tuning.setting.newton else "plain",
+            self._diagnosis.limit(lately),
+            self._diagnosis.exponents(),
         )

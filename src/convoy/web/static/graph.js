@@ -3,7 +3,7 @@
 import { link } from "./data.js";
 import { card, dim, h, onChoice, onRepaint, show, svg } from "./dom.js";
 import { layOut } from "./layout.js";
-import { count, duration, listed, rough, sentence, size, whole } from "./words.js";
+import { count, duration, listed, percent, rough, sentence, size, whole } from "./words.js";
 
 const NAMED_UNITS = 4;
 const LONGEST_NAME = 26;
@@ -122,7 +122,7 @@ const facts = (pairs) =>
     pairs.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]),
   );
 
-function limitCard({ reason, cycle, savings, total_s, lockstep_s, basis }) {
+function limitCard({ reason, remedy, limit, cycle, savings, resolutions, total_s, lockstep_s, basis }) {
   const saving = ({ delay_steps, delay_s, where, total_s, connections }) => {
     return h(
       "p",
@@ -131,18 +131,25 @@ function limitCard({ reason, cycle, savings, total_s, lockstep_s, basis }) {
       h("b", duration(total_s)),
     );
   };
-  const lap = [...cycle, ...cycle.slice(0, 1)].map((hop) => listed(hop.units, 2)).join(" → ");
+  const rounded = ({ bits, total_s }) => h("p", `${bits} bits of each signal: about `, h("b", duration(total_s)));
+  const lap = !limit && [...cycle, ...cycle.slice(0, 1)].map((hop) => listed(hop.units, 2)).join(" → ");
   return card(
     "What limits it",
     h(
       ".item",
-      `${sentence(reason)}.`,
+      `${sentence(reason)}. ${remedy ?? ""}`,
       facts([
         lap && ["Slowest cycle", lap],
         ["Whole run", `${duration(total_s)}${basis === "measured" ? "" : ", by a rough estimate"}`],
         lockstep_s > 1.2 * total_s && ["Without scouts", duration(lockstep_s)],
       ]),
     ),
+    resolutions.length > 0 &&
+      h(
+        ".item",
+        dim("With declared resolutions, which change the results. convoy explain lists them:"),
+        resolutions.map(rounded),
+      ),
     savings.length > 0 &&
       h(".item", dim("With a declared delay, which changes the results:"), savings.map(saving)),
   );
@@ -150,6 +157,7 @@ function limitCard({ reason, cycle, savings, total_s, lockstep_s, basis }) {
 
 function loopCard(loop, number) {
   const scouted = loop.scout_cpu_s > 0;
+  const stop = loop.limit?.stop;
   return card(
     `Loop ${number}`,
     h(
@@ -160,6 +168,7 @@ function loopCard(loop, number) {
         loop.window_steps > 0 && ["Scouts' window", count(loop.window_steps, "step")],
         scouted && ["Scout steps a step", rough(loop.scout_steps_per_step)],
         scouted && ["Scouts' cost", `${duration(loop.scout_cpu_s)} of CPU, ${size(loop.scout_bytes)}`],
+        stop && ["The proof stops at", `${stop.signal}, in ${percent(stop.share)} of the rounds`],
         loop.scouts_off && ["Scouts are off", loop.scouts_off],
       ]),
     ),
@@ -211,8 +220,9 @@ export function couplingTab(signal, id, outline) {
   function draw() {
     if (!run) return;
     const { status, forecast } = run;
-    const lap = new Set(forecast?.cycle.map((hop) => hop.connection[1]));
-    const onLap = new Set(forecast?.cycle.flatMap((hop) => hop.units));
+    const cycle = forecast?.limit ? [] : (forecast?.cycle ?? []);
+    const lap = new Set(cycle.map((hop) => hop.connection[1]));
+    const onLap = new Set(forecast?.limit?.units ?? cycle.flatMap((hop) => hop.units));
     const trips_s = new Map(status.loops.flatMap((loop) => Object.entries(loop.round_trips_s)));
     const loopOf = (band) => status.loops.find((loop) => loop.units.includes(band.nodes[0].names[0]));
     const { left, width, height } = graph;
@@ -282,7 +292,7 @@ export function couplingTab(signal, id, outline) {
   const key = h(
     "span.line.dim.push",
     h("i.key"),
-    "slowest cycle",
+    "what limits it",
     h("i.key.delayed"),
     "declared delay / period, in steps",
   );

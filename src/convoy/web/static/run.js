@@ -115,6 +115,17 @@ function timing({ now, status, forecast }) {
   return figure("Forecast finish", moment(now + left_s), `in about ${duration(left_s)}${basis}`);
 }
 
+const CAUSES = {
+  noise: "Solver noise at",
+  integer: "An integer signal at",
+  "last bits": "Last bits at",
+  cpu: "CPU at",
+  link: "The link to",
+  crowd: "Shared CPU at",
+  delay: "Delay to",
+  "no scouts": "No scouts at",
+};
+
 function figures(run) {
   const { status, forecast } = run;
   const { saved_step, started_at, ended_at } = status;
@@ -127,7 +138,7 @@ function figures(run) {
     : status.state === "running" && status.steps_per_s;
   const gain = Math.min(...status.loops.map((loop) => loop.steps_per_round_trip));
   const steps = status.state !== "stalled" && (saved_step > 0 || !isEnded(status));
-  const cause = steps && { delay: "Delay to", cpu: "CPU at", "no scouts": "No scouts at" }[forecast?.cause];
+  const cause = steps && CAUSES[forecast?.cause];
   return [
     figure(
       "Saved",

@@ -1,0 +1,69 @@
+/* Where a loop's proof stops, and what its groups make of a last bit. It is only reported. */
+#include "solver.h"
+
+enum { WATCHED_STEPS = 128 };
+static const double LAST_BIT = 0x1p-52, FINE = 1e-10, JUMP = 1e-7; /* of a signal's size */
+static const double NOISY = 1e3; /* no fixed-step model that was tried amplified a change so much, unless briefly */
+
+static inline double size_of(const Signal *signal) { return fmax(fmax(-signal->proven_low, signal->proven_high), 0); }
+
+/* As a share of the signal's size. Any change of an integer is a whole one. */
+static inline double change_of(const Signal *signal, Number old, Number new) {
+    if (old.bits == new.bits) return 0;
+    return signal->is_float ? fabs(new.value - old.value) / size_of(signal) : 1;
+}
+
+/* Counts a signal once in a round, however many read it. */
+static inline void count(Count *count, Size round) {
+    count->rounds += count->last_round != round, count->last_round = round;
+}
+
+/* The first step from `step` on at which a pin's guess has, or has not, just changed. */
+static Size first_step(const Solver *solver, int p, Size step, Size last, bool changed) {
+    while (step <= last && (consumed_at(solver, step)[p].bits != guessed_input(solver, solver->pins + p, step).bits) != changed)
+        step++;
+    return step;
+}
+
+void watch_stops(Solver *solver, Size round, Size near_steps) {
+    Size last = Py_MIN(solver->end, solver->front + near_steps), step;
+    for (int p = 0; p < solver->pin_count; p++) {
+        const Pin *pin = solver->pins + p;
+        if (!pin->tap || (step = first_step(solver, p, solver->front + 1, last, true)) > last) continue;
+        Signal *signal = solver->signals + pin->signal;
+        if (step == solver->front + 1) count(&signal->seen.stops, round);
+        if (pin->tap->conversion.resolution) continue;
+        if (change_of(signal, consumed_at(solver, step)[p], guessed_input(solver, pin, step)) < JUMP)
+            count(&signal->seen.slips, round);
+        /* What follows from a jump stays changed. A stepped signal soon has an old value again. */
+        else if (!signal->is_float || first_step(solver, p, step, last, false) <= last)
+            count(&signal->seen.jumps, round);
+    }
+}
+
+/* Compares a member's new answer with its last, for as long as their inputs differ only finely. */
+void watch_noise(Solver *solver, Member *member, Size first, Size last, const Number *inputs, const Number *signals) {
+    Size from = Py_MAX(first, solver->front + 1), end = Py_MIN(Py_MIN(last, member->truly_answered), from + WATCHED_STEPS);
+    member->truly_answered = last, member->answers++;
+    double given = 0;
+    for (Size step = from; step <= end; step++) {
+        for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++) {
+            Number input = inputs[(step - first) * member->wiring->cells + solver->pins[p].number];
+            double change = change_of(solver->signals + solver->pins[p].signal, consumed_at(solver, step)[p], input);
+            if (change > given) given = change;
+        }
+        if (given > FINE) break;
+        for (int i = 0, s = member->first_signal; given && i < member->sent_signals; i++, s++) {
+            Signal *signal = solver->signals + s;
+            double change = change_of(signal, answers_at(solver, step)[s], signals[(step - first) * member->sent_signals + i]);
+            if (signal->is_float && change > NOISY * fmax(given, LAST_BIT)) count(&signal->seen.noises, member->answers);
+        }
+    }
+}
+
+PyObject *take_seen(Signal *signal) {
+    Seen seen = signal->seen;
+    signal->seen = (Seen){0};
+    return Py_BuildValue("(nnnnd)", seen.stops.rounds, seen.slips.rounds, seen.jumps.rounds, seen.noises.rounds,
+                         signal->is_float ? size_of(signal) : 0.0);
+}

@@ -1,0 +1,140 @@
+"""What holds a scouted loop back. It is only reported: nothing is decided by it.
+
+The thresholds are from measured vehicles; see journal/why-it-is-slow.md.
+"""
+
+from bisect import bisect_right
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cached_property
+from math import frexp
+
+from convoy.master._native import Solver
+from convoy.master.exact.marks import Marks, Stage
+from convoy.master.scouts.layout import signals_of
+from convoy.master.scouts.member import Member
+from convoy.scenario.plan import Plan
+from convoy.wire.status import LoopLimit, ProofStop, StopCause, WaitCause
+
+_LOOK_ROUNDS, _PACE_ROUNDS = 16, 64
+_RECENT = 0.75  # what is kept of the recent waits at each look
+_NEAR_ROUNDS = 6  # a jump within so many rounds' worth of steps has the proof waiting behind it
+_OFTEN, _LEAST_ROUNDS = 0.1, 24  # of the rounds, and at least
+_LONG_WAIT_TRIPS = 3.0  # a wait that outweighs even noise and jumps
+
+_Waits = defaultdict[tuple[WaitCause, Member], float]  # in seconds, summed over looks
+
+
+@dataclass(slots=True)
+class _Signal:
+    """The counts are as `Solver.seen` gives them."""
+
+    marks: Marks
+    cell: int
+    stops: int = 0
+    slips: int = 0
+    jumps: int = 0
+    noises: int = 0  # in rounds of Newton's method...
+    newton_stops: int = 0  # ...as are these
+    size: float = 0.0
+
+
+class Diagnosis:
+    """One loop's, over all its spells with scouts."""
+
+    def __init__(self, stage: Stage, members: list[Member], plan: Plan) -> None:
+        self._stage, self._members, self._plan = stage, members, plan
+        self._signals = [_Signal(*signal) for signal in signals_of(stage)]
+        self._rounds = self._looked_rounds = self._newton_rounds = self._front = 0
+        self._pace = 0.0  # steps a round
+        self._waits, self._recent_waits, self._recent_looks = _Waits(float), _Waits(float), 0.0
+
+    def note_round(self, solver: Solver, front: int, newton: bool, gap_s: float) -> None:
+        """Call this just after solving. `gap_s` is the least time between rounds, if the run gives way."""
+        if self._rounds:
+            self._pace += (front - self._front - self._pace) / min(self._rounds, _PACE_ROUNDS)
+        self._rounds, self._front = self._rounds + 1, front
+        solver.watch(self._rounds, 1 + round(_NEAR_ROUNDS * self._pace))
+        if self._rounds % _LOOK_ROUNDS:
+            return
+        self._looked_rounds = self._rounds
+        self._newton_rounds += _LOOK_ROUNDS * newton
+        for signal, (stops, slips, jumps, noises, size) in zip(self._signals, solver.seen(), strict=True):
+            signal.stops += stops
+            signal.slips += slips
+            signal.jumps += jumps
+            if newton:  # plain guesses are too coarse to show noise
+                signal.noises += noises
+                signal.newton_stops += stops
+            signal.size = max(signal.size, size)
+        self._recent_looks = _RECENT * self._recent_looks + 1
+        for member in self._members:
+            work_s, _, link_s, cpu_s, _ = member.lately
+            crowd_s = max(work_s - link_s - cpu_s, gap_s - member.answer_s)
+            self._note_wait(("cpu", member), cpu_s)
+            self._note_wait(("link", member), link_s)
+            self._note_wait(("crowd", member), crowd_s)
+            self._note_wait(("delay", member), member.round_trip_s)
+
+    def _note_wait(self, key: tuple[WaitCause, Member], seconds: float) -> None:
+        self._waits[key] += seconds
+        self._recent_waits[key] = _RECENT * self._recent_waits[key] + seconds
+
+    def limit(self, lately: bool) -> LoopLimit | None:
+        """None until there have been enough rounds to tell."""
+        rounds = self._looked_rounds
+        if rounds < _LEAST_ROUNDS:
+            return None
+        waits, looks = (
+            (self._recent_waits, self._recent_looks) if lately else (self._waits, rounds / _LOOK_ROUNDS)
+        )
+        trip_s = max(waits["delay", member] for member in self._members) / looks
+        wait, member = max(waits, key=waits.__getitem__)
+        wait_s = waits[wait, member] / looks
+        why, signal, share = self._stop()
+        name = self._names.get((signal.marks.index, signal.cell)) if share else None
+        stop = ProofStop(name, round(min(share, 1.0), 2), why) if name else None
+        if name and why and wait_s <= trip_s * (1.0 if why == "last bits" else _LONG_WAIT_TRIPS):
+            return LoopLimit(why, signal.marks.group.supplier, [name.partition(".")[0]], None, stop)
+        return LoopLimit(wait, member.marks.group.supplier, member.marks.units, round(wait_s, 4), stop)
+
+    def _stop(self) -> tuple[StopCause | None, _Signal, float]:
+        """The signal to name, with the share of rounds that it held up. No cause: none is to blame."""
+        signals, rounds = self._signals, self._looked_rounds
+        often, newton_often = (max(_OFTEN * n, _LEAST_ROUNDS) for n in (rounds, self._newton_rounds))
+        # Its last bits are wrong elsewhere too, but only here do they grow.
+        if noisy := [each for each in signals if min(each.noises, 2 * each.newton_stops) >= newton_often]:
+            signal = max(noisy, key=lambda each: each.noises)
+            return "noise", signal, signal.newton_stops / self._newton_rounds
+        if stepped := [each for each in signals if each.jumps >= often and each.slips < _OFTEN * each.jumps]:
+            signal = max(stepped, key=lambda each: (not each.size, each.jumps))  # a true integer first
+            return "integer", signal, signal.jumps / rounds
+        signal = max(signals, key=lambda each: each.stops)
+        blamed = min(signal.stops, signal.slips) >= often
+        return "last bits" if blamed else None, signal, signal.stops / rounds
+
+    def exponents(self) -> dict[str, int]:
+        """By floating-point signal between suppliers: the power of 2 that it has stayed below."""
+        sizes: dict[str, float] = {}
+        for signal in self._signals:
+            if signal.size and (name := self._names.get((signal.marks.index, signal.cell))):
+                sizes[name] = max(sizes.get(name, 0.0), signal.size)
+        return {name: frexp(size)[1] for name, size in sizes.items()}
+
+    @cached_property
+    def _names(self) -> dict[tuple[int, int], str]:
+        """By group and cell. An array's cells all have its name."""
+        outputs = {connection.target: connection.source for connection in self._plan.connections}
+        names = {}
+        for marks in self._stage.groups:
+            inputs = {
+                feed.cell: f"{unit.name}.{feed.variable}"
+                for unit in marks.group.spec.units
+                for feed in unit.feeds
+                if not feed.inside
+            }
+            starts = sorted(inputs)
+            for cell, source in enumerate(marks.group.sources):
+                if name := outputs.get(inputs[starts[bisect_right(starts, cell) - 1]]):
+                    names[source.producer, source.cell] = name
+        return names

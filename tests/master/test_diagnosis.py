@@ -1,0 +1,89 @@
+"""What a loop's status says of why it is no faster."""
+
+import math
+import zlib
+from array import array
+
+import pytest
+from msgspec.structs import replace
+from support import toys
+from support.stepping import World
+
+from convoy.master.scouts import scouting
+
+SUPPLIERS = ["ash", "birch", "cedar"]
+
+
+class Lag(toys.Toy):
+    """Follows its Float64 input. One with the `x0` 1000, which is u1, does so by `twist`."""
+
+    twist = staticmethod(lambda value: value)
+
+    def __post_init__(self):
+        self.value = 10.0
+
+    def read(self):
+        value = self.twist(self.value) if self.parameters["x0"] == 1000 else self.value
+        return {"x": array("q", array("d", [value]).tobytes())[0], "switch": int(value * 1000)}
+
+    def step(self, k):
+        (a,) = array("d", array("q", [self.inputs["a"]]).tobytes())
+        self.value += (1 + math.sin(k / 30) + 0.9 * (a or self.inputs["b"] / 1000) - self.value) / 50
+
+
+def noisy(value):
+    return value + 1e-9 * zlib.crc32(array("d", [value])) / 2**32
+
+
+def ring():
+    return toys.ring(SUPPLIERS, 10**6)
+
+
+def loop_after(monkeypatch, scenario, twist=None, seconds=20):
+    monkeypatch.setattr(toys, "Toy", Lag)
+    monkeypatch.setattr(scouting, "_WINDOW_BYTES", 256 * 40)  # toys are slow
+    if twist:
+        monkeypatch.setattr(Lag, "twist", staticmethod(twist))
+    world = World()
+    for name, trip_s in zip(SUPPLIERS, [0.04, 0.04, 0.08], strict=True):
+        world.supplier(name, hosts=1, round_trip_s=trip_s, exact_state=False)
+    world.run(2)
+    log = world.submit(scenario)
+    world.run(seconds)
+    return log.status().loops[0]
+
+
+def test_a_smooth_loop_stops_at_last_bits_and_tells_its_signals_sizes(monkeypatch):
+    loop = loop_after(monkeypatch, ring())
+    assert (loop.limit.cause, loop.limit.stop.signal) == ("last bits", f"{loop.limit.units[0]}.x")
+    assert loop.exponents == {"u0.x": 4, "u1.x": 4, "u2.x": 4}
+
+
+def test_a_young_loop_names_nothing(monkeypatch):
+    assert loop_after(monkeypatch, ring(), seconds=1.5).limit is None
+
+
+def test_noise_is_blamed_on_the_unit_that_makes_it_and_not_on_the_farthest(monkeypatch):
+    limit = loop_after(monkeypatch, ring(), noisy).limit
+    assert (limit.cause, limit.supplier, limit.units, limit.stop.signal) == ("noise", "birch", ["u1"], "u1.x")
+
+
+@pytest.mark.parametrize("output", ["switch", "x"], ids=["an integer", "a stepped Float64"])
+def test_a_signal_that_jumps_is_named_though_the_proof_stands_at_last_bits_behind_it(monkeypatch, output):
+    scenario = ring()
+    first, second, third = scenario.connections
+    second = replace(second, source=f"u1.{output}", target="u2.b" if output == "switch" else "u2.a")
+    scenario = replace(scenario, connections=(first, second, third))
+    limit = loop_after(monkeypatch, scenario, lambda value: round(value, 3)).limit
+    assert (limit.cause, limit.stop.signal) == ("integer", f"u1.{output}")
+
+
+def test_a_costly_scout_is_blamed_before_last_bits(monkeypatch):
+    def scouted(group):
+        group._answer.cpu_s = 0.1 if group.spec.units[0].name == "u0" else 0.0
+        return group._answer
+
+    monkeypatch.setattr(toys.ToyGroup, "scouted", scouted)
+    limit = loop_after(monkeypatch, ring()).limit
+    assert (limit.cause, limit.supplier, limit.wait_s) == ("cpu", "ash", pytest.approx(0.1, rel=0.1))
+    assert limit.stop.cause == "last bits"
