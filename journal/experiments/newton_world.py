@@ -1,3 +1,4 @@
+# Runs at commit 6f447d1, where it is journal/experiments/newton_world.py.
 """Real FMUs and real scouts under the real master, agents and steppers, on the tests' fake clock.
 
     python journal/experiments/newton_world.py DIR [-v PATTERN] [-n STEPS] 'NAME=VALUE ...' ...

@@ -1,0 +1,38 @@
+# What each loop is worth
+
+## The problem
+
+The old window had 28 constants, with separate rules for short CPU, a short link and costly models. With Newton's method, no one setting suits all loops.
+Steps a round trip (scout steps a step), on the fake clock, for 6,000 steps:
+
+| OpenModelica vehicle | Newton, 30 rounds deep | Newton, 15 | Plain, 15 | Plain, 10 |
+| --- | --- | --- | --- | --- |
+| Euler | **72 (9)** | 54 (9) | 7.2 (16) | 4.7 (11) |
+| With an integer ECU | 14.3 (31) | **14.4 (16)** | 7.6 (14) | 4.4 (10) |
+| CVODE | 3.4 (36) | 3.0 (20) | **5.0 (20)** | 4.1 (13) |
+| CVODE with a shaft | 2.8 (60) | **3.2 (25)** | 1.9 (26) | 1.9 (16) |
+
+In the simulator, `hard` made 27, 43 and 52 steps a round at depths of 15, 30 and 60, for 14, 21 and 29 scout steps.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Read the depth from the digits that are right along the window | Not built. The CVODE loop is right to 13 digits near its front too, like a loop that a deep window helps. |
+| Switch a signal's model off when it foretells worse than none | Not built. The same model helps in the tail and harms at the front. |
+| Larger nudges, so that noise does not spoil the fit | Built: 1e-5, 1e-3 and 1e-2 gave 3.0, 3.3 and 3.0 on CVODE. |
+| Price CPU in seconds | On idle hosts nothing then stops a window from doubling for a tenth more pace. |
+| **Try one change at a time, and score log(pace) - 0.4 log(scout steps)** | Chosen. Slow loops have many rounds to try things in, and are the ones that need it. |
+
+A vehicle's pace changes tenfold as it stops and goes, so a try lies between two spells of the best setting, and leads add up over tries.
+That is slow. Alone, it left CVODE at 4.8 (38) over 15,000 steps. So a loop that proves under 12 steps a round goes on from half the depth: 4.2 (21) over 30,000.
+That threshold is tuned, not measured. At 16, it once caught a `hard` vehicle, and cost it 40%.
+
+Short CPU and short links no longer have rules of their own. A round's time is split into what grows with the window and what does not, and the
+first part is held to three quarters. So a long route need not be told from a queue, and a round trip is just the least of six seconds' heartbeats.
+The old rule had taken a new route for a short link for up to an hour.
+
+## What remains
+
+There are still about 25 constants in `window.py` and `tuning.py`, though the objective is stated. A group's cadence follows from its measured time, and is not searched.
+Loops do not count what they cost each other on a shared link. A run too short for a try keeps Newton's method, even where plain relaxation is faster.
