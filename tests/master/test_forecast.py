@@ -24,7 +24,7 @@ def test_a_slow_start_is_left_out():
 
 
 def test_a_dip_counts_for_no_more_than_its_length():
-    assert trend_of([100] * 95 + [0] * 5).steps_per_s == pytest.approx(92, abs=1)
+    assert trend_of([100] * 95 + [0] * 5).steps_per_s == pytest.approx(88, abs=1)
 
 
 def test_a_long_run_forgets_an_old_pace_in_two_minutes():
@@ -107,16 +107,12 @@ def test_a_run_that_waits_for_cpu_says_what_it_could_make_without():
     assert log.status().uncrowded_steps_per_s == pytest.approx(1 / TRIP_S, rel=0.05)
 
 
-def test_a_young_run_is_expected_to_speed_up(monkeypatch):
-    monkeypatch.setattr(scouting, "_WINDOW_BYTES", 16 * 48)  # so that the pace so far is level
+def test_a_scouted_run_is_expected_to_go_on_at_the_pace_that_it_has_reached(monkeypatch):
+    monkeypatch.setattr(scouting, "_WINDOW_BYTES", 16 * 48)  # toys are slow
     world = World()
     log = world.submit(toys.ring(SUPPLIERS, 10**7))
-    world.run(1)
-    pace = world.pace(log, 3)
-    assert log.status().expected_steps_per_s > 1.5 * pace
-    world.run(25)
-    pace = world.pace(log, 10)
-    assert log.status().expected_steps_per_s == pytest.approx(pace, rel=0.15)
+    world.run(10)
+    assert log.status().expected_steps_per_s == pytest.approx(world.pace(log, 10), rel=0.15)
 
 
 @pytest.mark.parametrize("runs", [1, 2])
@@ -128,20 +124,12 @@ def test_lagging_hosts_are_a_crowd_only_if_they_hold_another_run(monkeypatch, ru
     assert (logs[0].status().uncrowded_steps_per_s is not None) == (runs > 1)
 
 
-def test_a_crowd_that_forms_takes_the_expected_rise_away_by_degrees(monkeypatch):
+def test_a_scouted_loop_in_a_crowd_could_make_its_own_steps_a_round_in_each_round_trip(monkeypatch):
     monkeypatch.setattr(scouting, "_WINDOW_BYTES", 16 * 48)
-    monkeypatch.setattr("convoy.master.forecast._GROWING_TRIPS", 500)
-    rises = []
-    for lag_s in (0.0, 0.004, 0.0055, 0.0065, 0.03):
-        world = World()
-        log = world.submit(toys.ring(SUPPLIERS, 10**7))
-        world.submit(toys.ring(SUPPLIERS, 10**7), scouts=False)
-        world.run(3)
-        pace = world.pace(log, 5)
-        monkeypatch.setattr(Meter, "tick", lambda meter, _, lag_s=lag_s: setattr(meter, "lag_s", lag_s))
-        world.run(1.5)
-        rises.append(log.status().expected_steps_per_s / pace)
-        monkeypatch.setattr(Meter, "tick", lambda meter, _: None)
-    assert rises == sorted(rises, reverse=True)
-    assert (rises[0], rises[-1]) == pytest.approx((2, 1), rel=0.15)
-    assert rises[2] / rises[3] < 1.15
+    world = World()
+    log = world.submit(toys.ring(SUPPLIERS, 10**7))
+    world.run(5)
+    alone = world.pace(log, 10)
+    world.tick_s = 0.09
+    world.run(10)
+    assert log.status().uncrowded_steps_per_s == pytest.approx(alone, rel=0.2)

@@ -20,7 +20,7 @@ class Rounding(NamedTuple):
 
 # See journal/why-it-is-slow.md. No resolution helped a loop that waits for an integer.
 ROUNDINGS: dict[StopCause | None, list[Rounding]] = {
-    "last bits": [Rounding(32, 0.58, 1 / 700)],
+    "last bits": [Rounding(32, 0.5, 1 / 350)],
     "noise": [Rounding(32, 0.1, 1 / 28), Rounding(16, 0.05, 1 / 70)],
 }
 

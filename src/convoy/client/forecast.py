@@ -20,10 +20,9 @@ Cause = StopCause | WaitCause | Literal["no scouts"]
 Basis = Literal["measured", "earlier runs", "model", "guess"]
 
 # The steps a round trip that scouts gain in a loop that has never run: the least, the likely and the most.
-_THERMAL_GAINS, _OTHER_GAINS = (40.0, 200.0, 800.0), (6.0, 40.0, 200.0)
-_GUESSED_SCOUT_STEPS = 20.0
-_WARM_TRIPS = 200  # what the window's growth costs a long run
-_COLD_SHARE = 0.25  # of the likely gain: what a short run gets
+_THERMAL_GAINS, _OTHER_GAINS = (60.0, 300.0, 600.0), (3.0, 70.0, 250.0)
+_GUESSED_SCOUT_STEPS = 6.0  # of the costliest group, that a step waits for
+_WARM_TRIPS = 50  # before a loop has its pace
 _DELAYS_STEPS = (10, 20, 50, 100, 200, 500, 1000)
 _WORTHWHILE = 0.5  # a delay is suggested if it leaves at most this share of the time...
 _WORTH_ROUNDING = 0.8  # ...and a resolution, if at most this
@@ -215,11 +214,11 @@ class _Run:
             return _Stage(groups, plain, plain.step_s, plain.cpu_step_s, "model", scouts_off, 0.0)
         trip_s = max(self.graph.round_trips_s[index] for index in groups)
         basis: Basis = "guess"
-        cpu_s = plain.cpu_step_s * (1 + _GUESSED_SCOUT_STEPS)
-        least, likely, most = _THERMAL_GAINS if self.graph.is_thermal(groups) else _OTHER_GAINS
-        warming_s = trip_s * min(_WARM_TRIPS / self.job.plan.steps, 1 / (likely * _COLD_SHARE))
-        step_s = trip_s / likely + cpu_s + warming_s
-        guesses_s = [trip_s / least + 2 * (cpu_s + warming_s), trip_s / most + (cpu_s + warming_s) / 3]
+        cpu_s = plain.cpu_step_s * _GUESSED_SCOUT_STEPS
+        gains = _THERMAL_GAINS if self.graph.is_thermal(groups) else _OTHER_GAINS
+        warming_s = trip_s * _WARM_TRIPS / self.job.plan.steps
+        feared_s, step_s, hoped_s = (trip_s / gain + cpu_s + warming_s for gain in gains)
+        guesses_s = [feared_s + cpu_s, hoped_s - warming_s / 2]
         if earlier_s := conditions.scouted_step_s.get(self.graph.key(groups)):
             basis, step_s = "earlier runs", earlier_s
         if live and live.steps_per_round_trip and not (earlier_s and self.status and is_young(self.status)):

@@ -3,7 +3,6 @@
 The numbers are from recorded runs; see journal/forecast.md.
 """
 
-import math
 from collections import deque
 from collections.abc import Sequence
 
@@ -16,13 +15,11 @@ from convoy.master.surroundings import Clock
 
 _LOOK_S, _LOOK_SHARE = 0.25, 0.02  # between looks: at least so long, and that share of the span
 _LATE_S = 2.0  # a look that is later than this follows a break
-_SPAN_SHARE, _LONGEST_SPAN_S = 0.65, 120.0  # of a run's age: the latter part, over which its pace is taken
+_SPAN_SHARE, _LONGEST_SPAN_S = 0.4, 120.0  # of a run's age: the latter part, over which its pace is taken
 _INHERITED_S = 20.0  # what the mean pace under earlier masters counts for
-_GROWING_TRIPS = 150  # a window has found its size by about this many round trips
-_MOST_GROWTH = 2.0
 
 _LAG_MEMORY_S = 5.0
-_UNCROWDED_GAIN, _UNCROWDED_WORK = 50, 21  # steps a round trip, and CPU in real steps: a tight loop's
+_UNCROWDED_WORK = 6  # the scout steps of its costliest group that a step waits for
 _LEAST_STEP_S = 1e-9
 
 Paces = tuple[float | None, float | None]  # in steps a second: as things stand, and without a crowd if in one
@@ -92,21 +89,9 @@ class Forecast:
     def _paces(self, lag_s: float) -> Paces:
         if not (pace := self._trend.steps_per_s):
             return None, None
-        crowding = lag_s / SHORT_LAG_S
-        grown = pace * math.pow(self._growth(), 1 / (1 + crowding**2))  # windows do not grow in a crowd
-        costliest_s = max(slot.step_cost_s for slot in self._slots)
-        pace = max(pace, min(grown, 1 / max(costliest_s, _LEAST_STEP_S)))
-        if crowding <= 1:
+        if lag_s <= SHORT_LAG_S:
             return pace, None
         return pace, max(pace, 1 / max(*map(self._uncrowded_step_s, self._exact.stages), _LEAST_STEP_S))
-
-    def _growth(self) -> float:
-        """How many times faster the loop that holds the others back will become, as its window grows."""
-        loops = self._loops.items()
-        if not loops or not all(scouting.active for _, scouting in loops):
-            return 1.0
-        stage, _ = min(loops, key=lambda loop: loop[1].held_share)
-        return max(min(_GROWING_TRIPS * self._trip_s(stage) / self._trend.age_s, _MOST_GROWTH), 1.0)
 
     def _trip_s(self, stage: Stage) -> float:
         copies = (self._slots[marks.index].working for marks in stage.groups)
@@ -118,7 +103,7 @@ class Forecast:
             self._loops.get(stage),
         )
         if loop and loop.active:
-            return self._trip_s(stage) / _UNCROWDED_GAIN + _UNCROWDED_WORK * cost_s
+            return self._trip_s(stage) / max(loop.window.steps_a_round, 1.0) + _UNCROWDED_WORK * cost_s
         return loop.window.plain_step_s if loop else cost_s
 
 

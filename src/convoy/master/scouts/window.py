@@ -71,6 +71,10 @@ class Window:
         return self._plain_round_s / self._plain_steps
 
     @property
+    def steps_a_round(self) -> float:
+        return self._pace
+
+    @property
     def reach(self) -> int:
         """Models are of no use far beyond good guesses, so the window ends this far past the calm ones."""
         return round(_REACH_STEPS + _REACH_ROUNDS * self._pace)
