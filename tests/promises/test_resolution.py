@@ -7,12 +7,16 @@ from concurrent.futures import ProcessPoolExecutor
 import fmpy
 import pyarrow.parquet as pq
 import pytest
-from support import snippets
+from msgspec.structs import replace
+from support import snippets, toys
 from support.fleets import convoy
 from support.scenario import wire
 
 from convoy.checker import lockstep
 from convoy.client.api import Client
+from convoy.master.exact.run import ExactRun
+from convoy.master.scouts import layout
+from convoy.scenario.resolve import resolve
 from convoy.wire._native import Rows, Wiring
 
 FLEET = "[brokers]\ncount = 1\n" + "".join(
@@ -83,11 +87,14 @@ def test_the_master_gathers_and_matches_rounded_values(code):
 
 
 def test_a_guess_is_extrapolated_before_it_is_rounded():
-    rows = Rows(1, 0)
-    rows.put(0, 100, struct.pack("<100d", *(k * 0.3 for k in range(100))))
-    assert struct.unpack("<4d", Wiring([(rows, 0, 1, 1, 1.0, 1.0, 0.04, False)]).guess(101, 4)) == (
-        30,
-        30,
-        31,
-        31,
-    )
+    plan = resolve(toys.ring(["p", "q"], 1000), [toys.interface(name) for name in "pq"])
+    groups = [
+        replace(group, sources=tuple(replace(each, resolution=1.0, offset=0.04) for each in group.sources))
+        for group in plan.groups
+    ]
+    exact = ExactRun(replace(plan, groups=tuple(groups)), None, -1, {})
+    for marks, rows in zip(exact.groups, exact.sheet.rows, strict=True):
+        rows.scatter(0, 100, marks.signal_cells, struct.pack("<100d", *(k * 0.3 for k in range(100))))
+    solver = layout.new_solver(exact.stages[0], exact.sheet)
+    solver.solve([99, 99], 110, 1000, 200, True)
+    assert struct.unpack("<4d", solver.inputs(0, 101, bytes(32))) == (30, 30, 31, 31)
