@@ -103,6 +103,15 @@ def guesses_after(values, code):
     return list(array(code, solver.expected(0, len(values), 20)))
 
 
+def test_an_echo_is_given_only_where_it_is_allowed():
+    solver, proven = solver_after([5 + math.sin(step / 9) for step in range(64)], "d")
+    solver.solve(proven, 127, 1000, 200, True)
+    for member in range(3):
+        solver.take(member, 64, 64, bytes(8 * 3 * 64), solver.expected(member, 64, 64))
+        solver.learn(member, model(0, 1, 0.1, (0.1, 0.1)) + model(1, 1, 0.1, (0.1, 0.1)))
+    assert solver.echoes(0, b"\1") and not solver.echoes(0, b"\0")
+
+
 def test_a_smooth_signal_is_extrapolated_and_others_are_held():
     smooth = [5 + math.sin(step / 300) for step in range(220)]
     assert guesses_after(smooth[:200], "d") == pytest.approx(smooth[200:], abs=1e-3)
@@ -120,7 +129,7 @@ def test_the_solver_refuses_or_survives_any_bytes(seed):
             (solver.solve, proven, first, 1000, 200, True), (solver.take, member, first, count, data, data),
             (solver.learn, member, model(first // 64, 1, 0.1, (1, 1)) + data[: random.choice([0, 40])]),
             (solver.inputs, member, first, data), (solver.expected, member, first, count),
-            (solver.echoes, member),
+            (solver.echoes, member, data[:1]),
         ])  # fmt: skip
         with suppress(ValueError):
             call(*arguments)

@@ -36,7 +36,7 @@ class Solver:
     def strength(self, member: int, /) -> float:
         """The share of a step in one of its signals that soon comes back to that signal, up to 1."""
 
-    def echoes(self, member: int, /) -> bytes: ...
+    def echoes(self, member: int, allowed: bytes, /) -> bytes: ...
     def watch(self, round_number: int, near_steps: int, /) -> None:
         """Just after `solve`: notes the first guess of each signal that it changed, within so many steps."""
 

@@ -53,16 +53,19 @@ static int by_pin(const void *one, const void *other) {
     return a->pin != b->pin ? a->pin - b->pin : a->signal - b->signal;
 }
 
-int find_echoes(Solver *solver, const Member *member, Echo *echoes) {
+int find_echoes(Solver *solver, const Member *member, const char *allowed, Echo *echoes) {
     double *rows = PyMem_Malloc((LONGEST_ECHO + 1) * solver->signal_count * sizeof *rows), louds[MOST_ECHOES];
     if (!rows) return -1;
     int count = 0;
     use_models_ahead(solver);
     for (int s = member->first_signal; s < member->first_signal + member->sent_signals; s++) {
+        const char *may = allowed + (Size)(s - member->first_signal) * member->crossing_pins;
         if (!solver->signals[s].is_float || !solver->current[s]->term_count) continue;
+        if (!memchr(may, 1, member->crossing_pins)) continue;
         push(solver, s, member, rows, LONGEST_ECHO);
         for (const Pin *pin = solver->pins + member->first_pin;
              pin < solver->pins + member->first_pin + member->crossing_pins; pin++) {
+            if (!*may++) continue;
             if (pin->tap->conversion.resolution) continue; /* the scout knows only its rounded value */
             Echo echo = {s - member->first_signal, pin->number, 2 * range_of(solver, pin->signal)};
             double most = 0, before = 0;

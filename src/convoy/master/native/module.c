@@ -281,10 +281,13 @@ static PyObject *solver_strength(Solver *solver, PyObject *args) {
 
 static PyObject *solver_echoes(Solver *solver, PyObject *args) {
     int index;
-    const Member *member = PyArg_ParseTuple(args, "i", &index) ? member_at(solver, index) : NULL;
+    const char *allowed;
+    Size size;
+    const Member *member = PyArg_ParseTuple(args, "iy#", &index, &allowed, &size) ? member_at(solver, index) : NULL;
     if (!member) return NULL;
+    if (size != (Size)member->sent_signals * member->crossing_pins) return refuse(NULL, "not its signals and pins");
     Echo echoes[MOST_ECHOES];
-    int count = find_echoes(solver, member, echoes);
+    int count = find_echoes(solver, member, allowed, echoes);
     return count < 0 ? PyErr_NoMemory() : PyBytes_FromStringAndSize((char *)echoes, count * sizeof(Echo));
 }
 

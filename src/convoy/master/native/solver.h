@@ -105,4 +105,5 @@ PyObject *take_seen(Signal *);
 
 /* echoes.c. Both use the models of a block a little way into the window. */
 double strength_of(Solver *, const Member *);
-int find_echoes(Solver *, const Member *, Echo *echoes); /* gives how many, or -1 without memory */
+/* `allowed` has a byte for each sent signal and crossing pin. Gives how many, or -1 without memory. */
+int find_echoes(Solver *, const Member *, const char *allowed, Echo *echoes);

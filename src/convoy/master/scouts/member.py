@@ -1,11 +1,13 @@
 """One group's part in the rounds: the guesses that go to its scout, and the answers that come back."""
 
+from functools import cached_property
 from typing import NamedTuple
 
 from convoy.master._native import Solver
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.exact.proof import Proof, Trial
 from convoy.master.exact.sheet import Sheet
+from convoy.master.scouts import discretion
 from convoy.master.scouts.layout import layout_of
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.changes import CELL_NUMBER_BYTES, Changes
@@ -44,6 +46,10 @@ class Member:
         self._signals = Changes(len(self._layout.signals) // CELL_NUMBER_BYTES)
         self.first_step = self._sent_bytes = 0  # the former: the first unproven one of that window
         self._told_echoes: bytes | None = None  # None: its worker holds nothing from earlier rounds
+
+    @cached_property
+    def allowed_echoes(self) -> bytes:
+        return discretion.allowed_echoes(self.marks)
 
     @property
     def round_trip_s(self) -> float:

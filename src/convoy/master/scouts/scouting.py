@@ -68,8 +68,6 @@ class Scouting:
             self.window.inherit(lot(job.id))
         rounds = any(source.resolution for marks in stage.groups for source in marks.group.sources)
         self._nudge = _NUDGE_WITH_RESOLUTIONS if rounds else _NUDGE
-        # With only two groups, an echo would be just the other's model.
-        self._may_echo = len(stage.groups) > 2
         self._news = self._starved = self._failed = False  # since the last round
         self._rounds, self._end_step, self._most_end = 0, 0, exact.plan.steps
         self._round_s, self._round_front = clock.now_s, stage.released  # of the last round
@@ -227,8 +225,8 @@ class Scouting:
                 member.echoes = b""
         elif self._rounds % 2:
             for member in self._all:
-                loud = self._may_echo and (member.strength > _ECHO_STRENGTH or member.is_costly)
-                member.echoes = solver.echoes(member.index) if loud else b""
+                loud = member.strength > _ECHO_STRENGTH or member.is_costly
+                member.echoes = solver.echoes(member.index, member.allowed_echoes) if loud else b""
         else:
             member = self._all[self._rounds // 2 % len(self._all)]
             member.strength = max(solver.strength(member.index), member.strength * _STRENGTH_KEPT)
