@@ -181,6 +181,8 @@ def kill_host(night: Night) -> None:
 
     show("saving again", night.times_s(began_s, {run.id for run in hit}, saves))
     replayed = [each.to_step - each.from_step for run in night.runs() for each in run.recoveries]
+    if not replayed:
+        raise SystemExit("no unit had a step left when its host died; give more --steps")
     print(f"{len(replayed)} rebuilt, replaying {median(replayed):.0f} steps, at most {max(replayed)}")
 
 
