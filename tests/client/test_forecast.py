@@ -228,13 +228,13 @@ def test_a_scouted_loop_is_explained_by_what_its_master_saw_and_not_by_its_farth
 def test_resolutions_follow_the_signals_sizes_and_coarser_ones_save_more():
     fine, coarse = (run := limited("noise", 3.0)).resolutions
     assert coarse.values == {"b.from_a": 0.008, "c.from_a": 0.008, "a.from_b": 2e-6}
-    assert fine.values["b.from_a"] == 1e-7
+    assert (fine.values["b.from_a"], fine.unrounded) == (1e-7, ["c.y"])
     assert 0 < fine.saved_s < coarse.saved_s == pytest.approx(run.total_s - coarse.total_s)
 
 
 @pytest.mark.parametrize(
     ("cause", "steps_per_trip", "offers"),
-    [("last bits", 30.0, 1), ("last bits", 400.0, 0), ("integer", 9.0, 0)],
+    [("last bits", 30.0, 1), ("last bits", 100.0, 0), ("integer", 9.0, 0)],
 )
 def test_no_resolution_is_suggested_that_would_gain_little(cause, steps_per_trip, offers):
     assert len(limited(cause, steps_per_trip).resolutions) == offers

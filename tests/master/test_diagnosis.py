@@ -87,3 +87,18 @@ def test_a_costly_scout_is_blamed_before_last_bits(monkeypatch):
     limit = loop_after(monkeypatch, ring()).limit
     assert (limit.cause, limit.supplier, limit.wait_s) == ("cpu", "ash", pytest.approx(0.1, rel=0.1))
     assert limit.stop.cause == "last bits"
+
+
+def test_a_loop_that_has_finished_long_before_the_next_counts_as_held_back(monkeypatch):
+    quick, slow = toys.ring(SUPPLIERS, 1500, memory=2000), toys.ring(SUPPLIERS, 1500, memory=2)
+    units = quick.units | {f"s{name}": unit for name, unit in slow.units.items()}
+    wires = [replace(w, source=f"s{w.source}", target=f"s{w.target}") for w in slow.connections]
+    monkeypatch.setattr(scouting, "_WINDOW_BYTES", 256 * 40)
+    world = World()
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=1)
+    world.run(2)
+    log = world.submit(replace(quick, units=units, connections=(*quick.connections, *wires)))
+    world.finish()
+    held = {loop.units[0]: loop.held_share for loop in log.status().loops}
+    assert held["u0"] > 0.5 > held["su0"]

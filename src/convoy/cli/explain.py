@@ -108,6 +108,8 @@ def _show_run(run: RunForecast) -> None:
 def _show_resolutions(offers: list[Resolutions]) -> None:
     say()
     say("A declared resolution changes the results, so judge the change with `convoy compare`.", bold=True)
+    if others := offers[0].unrounded:
+        say(f"It saves less if the loop then waits for {listed(others)}, for which none can be suggested.")
     for offer in offers:
         effect = f"about {duration(offer.total_s)}, which saves {duration(offer.saved_s)}"
         say()

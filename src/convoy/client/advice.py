@@ -20,8 +20,8 @@ class Rounding(NamedTuple):
 
 # See journal/why-it-is-slow.md. No resolution helped a loop that waits for an integer.
 ROUNDINGS: dict[StopCause | None, list[Rounding]] = {
-    "last bits": [Rounding(32, 0.5, 1 / 350)],
-    "noise": [Rounding(32, 0.1, 1 / 28), Rounding(16, 0.05, 1 / 70)],
+    "last bits": [Rounding(32, 0.45, 1 / 230)],
+    "noise": [Rounding(32, 0.1, 1 / 22), Rounding(16, 0.03, 1 / 70)],
 }
 
 _CAUSES: dict[StopCause | WaitCause, str] = {

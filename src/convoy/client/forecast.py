@@ -56,6 +56,7 @@ class Resolutions(Struct):
     values: dict[str, float]  # by input, as in a scenario's `[resolutions]`
     total_s: float
     saved_s: float
+    unrounded: list[str]  # the limiting loop's other signals, such as integers, which may hold it back next
 
 
 class RunForecast(Struct):
@@ -339,12 +340,15 @@ class _Run:
         ]
         trip_s = max(self.graph.round_trips_s[index] for index in self.limit.groups)
         unscouted_s = [s.step_s if s.basis == "model" else s.lockstep.cpu_step_s for s in self.stages]
+        own = (c for c, edge in self.graph.crossings.items() if edge.consumer in self.limit.groups)
+        others = sorted({c.source for c in own if not c.resolution} - live.exponents.keys())
         found, steps = [], self.job.plan.steps
         for bits, share, trips in advice.roundings_of(live):
             step_s = max(share * self.step_s + trips * trip_s, *unscouted_s)
             values = dict(each for loop, own in helped for each in advice.resolutions(loop, own, bits))
             if values and step_s <= self.step_s * _WORTH_ROUNDING:
-                found.append(Resolutions(bits, values, steps * step_s, steps * (self.step_s - step_s)))
+                total_s, saved_s = steps * step_s, steps * (self.step_s - step_s)
+                found.append(Resolutions(bits, values, total_s, saved_s, others))
         return found
 
     def _delayed_step_s(self, connections: set[Connection], delay_steps: int) -> float:

@@ -84,7 +84,8 @@ class Scouting:
     @property
     def held_share(self) -> float:
         """Of its time, that in which an earlier stage, the log or the run's end has cut its window short."""
-        return min(self._held_s / max(self._clock.now_s - self._first_s, 1e-3), 1.0)
+        held_s = self._held_s + (self._clock.now_s - self._round_s) * (self._starved and self.active)
+        return min(held_s / max(self._clock.now_s - self._first_s, 1e-3), 1.0)
 
     def _front(self) -> int:
         return min([marks.proven for marks in self._stage.groups])
