@@ -37,6 +37,7 @@ def run(file, steps):
             world.after(0.25, look, world, log)
 
     def watched(world, *arguments):
+        conditions.temperatures = Conditions.of([], Models(world.interfaces, {})).temperatures
         logs.append(submit(world, *arguments))
         world.after(1, look, world, logs[0])
         return logs[0]

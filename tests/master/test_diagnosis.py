@@ -7,9 +7,10 @@ from array import array
 import pytest
 from msgspec.structs import replace
 from support import toys
-from support.stepping import World
+from support.stepping import Host, World
 
 from convoy.master.scouts import scouting
+from convoy.wire.stepping import Scouted
 
 SUPPLIERS = ["ash", "birch", "cedar"]
 
@@ -87,6 +88,27 @@ def test_a_costly_scout_is_blamed_before_last_bits(monkeypatch):
     limit = loop_after(monkeypatch, ring()).limit
     assert (limit.cause, limit.supplier, limit.wait_s) == ("cpu", "ash", pytest.approx(0.1, rel=0.1))
     assert limit.stop.cause == "last bits"
+
+
+@pytest.mark.parametrize(("cause", "held_s"), [("link", 0.0), ("crowd", 0.15)])
+def test_a_late_answer_is_blamed_on_the_link_unless_its_host_held_it(monkeypatch, cause, held_s):
+    send = Host.send
+
+    def late(host, broker, message):
+        if isinstance(message, Scouted) and host.name == "birch-1":
+            host.world.after(0.15, send, host, broker, replace(message, held_s=held_s))
+        else:
+            send(host, broker, message)
+
+    monkeypatch.setattr(Host, "send", late)
+    limit = loop_after(monkeypatch, ring()).limit
+    assert (limit.cause, limit.supplier, limit.wait_s) == (cause, "birch", pytest.approx(0.15, rel=0.2))
+
+
+def test_a_loop_whose_guesses_are_all_right_waits_only_for_its_round_trips(monkeypatch):
+    monkeypatch.setattr(Lag, "step", lambda toy, k: None)
+    limit = loop_after(monkeypatch, ring(), seconds=5).limit
+    assert (limit.cause, limit.supplier, limit.stop) == ("delay", "cedar", None)
 
 
 def test_a_loop_that_has_finished_long_before_the_next_counts_as_held_back(monkeypatch):

@@ -47,6 +47,7 @@ class Diagnosis:
         self._signals = [_Signal(*signal) for signal in signals_of(stage)]
         self._rounds = self._looked_rounds = self._newton_rounds = self._front = 0
         self._pace = 0.0  # steps a round
+        self._awaited = dict.fromkeys(members, 0)  # in so many looks
         self._waits, self._recent_waits, self._recent_looks = _Waits(float), _Waits(float), 0.0
 
     def note_round(self, solver: Solver, front: int, newton: bool, gap_s: float) -> None:
@@ -69,6 +70,7 @@ class Diagnosis:
             signal.size = max(signal.size, size)
         self._recent_looks = _RECENT * self._recent_looks + 1
         for member in self._members:
+            self._awaited[member] += member.awaited
             work_s, _, link_s, cpu_s, _ = member.lately
             crowd_s = max(work_s - link_s - cpu_s, gap_s - member.answer_s)
             self._note_wait(("cpu", member), cpu_s)
@@ -88,8 +90,11 @@ class Diagnosis:
         waits, looks = (
             (self._recent_waits, self._recent_looks) if lately else (self._waits, rounds / _LOOK_ROUNDS)
         )
-        trip_s = max(waits["delay", member] for member in self._members) / looks
-        wait, member = max(waits, key=waits.__getitem__)
+        # The round trip to a group that rounds seldom wait for is no cause.
+        most = max(self._awaited.values())
+        causes = [key for key in waits if key[0] != "delay" or 2 * self._awaited[key[1]] >= most]
+        trip_s = max(waits[key] for key in causes if key[0] == "delay") / looks
+        wait, member = max(causes, key=waits.__getitem__)
         wait_s = waits[wait, member] / looks
         why, signal, share = self._stop()
         name = self._names.get((signal.marks.index, signal.cell)) if share else None
@@ -103,7 +108,7 @@ class Diagnosis:
         signals, rounds = self._signals, self._looked_rounds
         often, newton_often = (max(_OFTEN * n, _LEAST_ROUNDS) for n in (rounds, self._newton_rounds))
         # Its last bits are wrong elsewhere too, but only here do they grow.
-        if noisy := [each for each in signals if min(each.noises, 2 * each.newton_stops) >= newton_often]:
+        if noisy := [each for each in signals if min(each.noises, each.newton_stops) >= newton_often]:
             signal = max(noisy, key=lambda each: each.noises)
             return "noise", signal, signal.newton_stops / self._newton_rounds
         if stepped := [each for each in signals if each.jumps >= often and each.slips < _OFTEN * each.jumps]:
