@@ -7,6 +7,8 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import Host, World
 
+from convoy.master.copies.feeder import Feeder
+from convoy.master.exact.proof import Trial
 from convoy.master.scouts import scouting
 from convoy.scenario.definition import Wire
 from convoy.wire.stepping import Guess
@@ -63,15 +65,15 @@ def test_a_loop_behind_one_in_lockstep_keeps_its_scouts_and_takes_few_rounds():
     assert status.ended_at - status.started_at < 1000 * 0.06 * 1.05
 
 
-def delay_scouts(monkeypatch, world, host, seconds):
-    """Its scouts take so long, while its real units go on."""
+def delay_scouts(monkeypatch, world, hosts, seconds):
+    """Their scouts take so long, while their real units go on."""
 
     def scouted(group):
         return group._answer if world.now_s >= getattr(group, "ready_s", 0) else None
 
     def begin(group, window, begin=toys.ToyGroup.begin_scouting):
         begin(group, window)
-        for worker in host.workers:
+        for worker in (worker for host in hosts for worker in host.workers):
             if worker.stepper.group is group:
                 group.ready_s = world.now_s + seconds
                 world.after(seconds + 1e-6, worker._attempt, worker._work)
@@ -84,7 +86,7 @@ def test_a_scout_that_gets_no_core_holds_up_no_real_step(short_windows, monkeypa
     world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 3000)
     log = world.submit(scenario)
     world.until(lambda: log.status().saved_step > 500)
-    delay_scouts(monkeypatch, world, world.hosts["birch-1"], 25)
+    delay_scouts(monkeypatch, world, [world.hosts["birch-1"]], 25)
     world.run(2)
     for _ in range(10):
         before = log.status().saved_step
@@ -97,7 +99,7 @@ def test_a_scout_that_gets_no_core_holds_up_no_real_step(short_windows, monkeypa
 
 def test_rounds_do_not_wait_for_a_costly_group(short_windows, monkeypatch):
     world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 2000)
-    delay_scouts(monkeypatch, world, world.hosts["birch-1"], 0.2)
+    delay_scouts(monkeypatch, world, [world.hosts["birch-1"]], 0.2)
     asked, carry = Counter(), Host.carry
 
     def counting(host, message, deliver):
@@ -122,3 +124,59 @@ def test_a_longer_route_shows_within_seconds_and_leaves_the_window_as_it_was(sho
     (loop,) = log.status().loops
     assert min(loop.round_trips_s.values()) == pytest.approx(0.07, abs=0.002)
     assert loop.window_steps > 0.8 * window_steps > 20
+
+
+def test_scouts_that_are_always_late_hold_up_no_real_step(short_windows, monkeypatch):
+    world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 1000)
+    delay_scouts(monkeypatch, world, world.hosts.values(), 3)
+    log = world.submit(scenario)
+    world.run(15)
+    for _ in range(15):
+        before = log.status().saved_step
+        world.run(1)
+        assert log.status().saved_step > before
+    assert log.rows() == toys.lockstep(scenario)[: len(log.rows())]
+
+
+def test_a_late_answer_proves_rows_though_its_first_steps_are_saved_by_then(short_windows, monkeypatch):
+    world = world_of([0.06] * 4)
+    log = world.submit(toys.ring(SUPPLIERS, 10**6))
+    world.run(3)
+    delay_scouts(monkeypatch, world, world.hosts.values(), 0.9)
+    world.run(3)
+    leads, after = [], Trial.after
+
+    def noting(trial, step):
+        leads.append(trial.first_step <= log.status().saved_step < step)
+        return after(trial, step)
+
+    monkeypatch.setattr(Trial, "after", noting)
+    world.run(5)
+    assert any(leads)
+
+
+def test_an_answer_from_before_the_scouts_were_recalled_is_not_taken_for_a_later_guess(short_windows):
+    world, scenario = world_of([0.02, 0.3, 0.02, 0.02]), toys.ring(SUPPLIERS, 400)
+    log = world.submit(scenario)
+    world.until(lambda: log.status().saved_step > 20)
+    (loop,) = world.masters._runs[log.job.id]._dataflow.loops.values()
+    for _ in range(10):
+        world.run(0.97)
+        loop.recall()
+    assert log.status().loops[0].scouts_off is None
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario) and not log.status().recoveries
+
+
+def test_a_new_master_takes_a_plain_step_before_it_sends_out_scouts(short_windows):
+    world = world_of([0.06] * 4)
+    log = world.submit(toys.ring(SUPPLIERS, 10**6))
+    world.run(3)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Feeder, "feed", lambda *_: None)
+        world.run(1)
+        world.fail_over()
+        guesses = world.traffic["Guess"]
+        world.run(2)
+        assert world.traffic["Guess"] == guesses
+    world.until(lambda: log.status().loops[0].window_steps, limit_s=0.5)

@@ -113,7 +113,7 @@ class Player(Recorder):
                 self.say(st.Outputs(copy, message.turn, first, count, rows, digest, 1e-6, message.bulk))
                 self.say(st.Outlook(copy, 0.1, 0.1))
             case st.Guess() if message.count:
-                self.say(st.Scouted(message.copy, message.turn, 0, b"", 1e-6))
+                self.say(st.Scouted(message.copy, message.turn, 0, b"", 1e-6, number=message.number))
 
     def _zeros(self, copy, count):
         return bytes(count * self.specs[copy].output_cells * CELL_BYTES)

@@ -33,7 +33,7 @@ class Rounds:
             self._group.end_scout()
             return
         if self.guess:  # of an earlier turn; the master will ask again
-            self._send(Scouted(guess.copy, guess.turn, 0, b"", 0.0))
+            self._send(Scouted(guess.copy, guess.turn, 0, b"", 0.0, number=guess.number))
             return
         if guess.layout:
             self._signal_cells, self._pin_cells = guess.layout
@@ -68,7 +68,7 @@ class Rounds:
             return
         count = max(answer.count - guess.exact_count, 0)
         scouted = Scouted(guess.copy, turn, count, b"", answer.cpu_s, self._group.scouts_off, answer.models)
-        scouted.steps, scouted.failed = answer.steps, answer.failed
+        scouted.steps, scouted.failed, scouted.number = answer.steps, answer.failed, guess.number
         if count:
             scouted.changes = self._signals.pack(guess.first_step + guess.exact_count, answer.signals)
             scouted.consumed = self._inputs.pack(guess.first_step, answer.inputs) if self._echoes else b""

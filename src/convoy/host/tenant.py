@@ -128,7 +128,7 @@ class Tenant:
             count = message.count - message.exact_count
             if not allowed or share * count < min(count / 2, _LEAST_WINDOW_STEPS):
                 off = "the CPU that it allows scouts is used up" if allowed else "not switched on"
-                self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off))
+                self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off, number=message.number))
                 return
         elif type(message) is Guess:
             self._worker.send(message)  # it has no answer

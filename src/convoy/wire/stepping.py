@@ -116,6 +116,7 @@ class Guess(ForCopy):
     echoes: bytes | None = None  # see native/linear.h; None: as before
     expected: bytes = b""  # with echoes: its own signals as the master expects them, as changes
     share: float = 1.0  # of the steps, which the host can afford; its agent sets this
+    number: int = 0  # its answer repeats it, as one to an earlier guess may still be on its way
 
 
 class Detach(ForCopy):
@@ -188,6 +189,7 @@ class Scouted(ForCopy):
     held_s: Amount = 0.0  # from the Guess's arrival to this answer; its agent sets this
     steps: Count = 0  # that it took: none for rows that it kept, and two where it probed
     failed: bool = False  # a model failed, crashed or hung in the next step
+    number: int = 0  # of the Guess
 
 
 class Failed(ForCopy):

@@ -50,6 +50,7 @@ class ExactRun:
         """Raises Unreadable if the log cannot be read yet. `unconfirmed` is as it was last saved."""
         self.plan = plan
         self.saved_step = saved_step
+        self.kept_steps = 0  # so many saved rows stay in the sheet
         self.end_step = plan.steps  # lowered to the step before a failure, or to a stop
         self.sheet = Sheet(plan, max(saved_step, 0))
         self.sheet.load(log, saved_step)
@@ -150,7 +151,7 @@ class ExactRun:
 
     def note_saved(self, step: int) -> None:
         self.saved_step = step
-        self.sheet.raise_floor(step)
+        self.sheet.raise_floor(max(step - self.kept_steps, self.sheet.floor_step))
 
     def fail(self, failure: Failure) -> None:
         """The run fails once all earlier steps are saved, so that its rows do not depend on timing."""

@@ -35,6 +35,7 @@ class Member:
         self.slot, self.marks = slot, slot.marks
         self.asked = 0  # the unproven steps of the window that it has not answered yet
         self.asked_s = self.fed_s = 0.0  # the latter: when its real units were last sent steps
+        self.number = 0  # of its last guess
         self.awaited = False  # the next round waits for that answer
         self.lame = False  # its last answer had no rows, so its real units must take the next step
         self.strength = 0.0  # the share of a step in its signals that soon comes back to it
@@ -81,6 +82,7 @@ class Member:
         elif self._signals.end_step > end_step and inputs.holds(first, rows):
             return None
         self.asked, self.asked_s = count - guess.exact_count, now_s
+        guess.number = self.number = self.number + 1
         guess.changes = inputs.pack(first, rows)
         if self.echoes != self._told_echoes:
             guess.echoes = self._told_echoes = self.echoes

@@ -30,6 +30,8 @@ _FIRST_BYTES = 64 << 10  # the same at first, before anything is known of its li
 _FEED_S = 0.4  # real steps go with a guess this often, or alone a little later
 _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
 _STUCK_S = 3.0
+_PATIENCE_S = 0.5  # while an answer takes longer than this and a round trip, the loop takes plain steps too
+_KEPT_STEPS = 64  # and the answer can still be proven after so many of those
 _PACE_S = 5.0  # the time over which the pace is averaged
 _SETTLE_S = 2.0  # until then, a new loop's pace says little of when it will end
 # A round is timed by the groups in cycles of some strength. It waits for an answer that takes up to so many
@@ -97,7 +99,7 @@ class Scouting:
 
     def take(self, marks: Marks, scouted: Scouted) -> None:
         member, copy = self._members[marks], self._members[marks].slot.working
-        if not (member.asked and copy):
+        if not (member.asked and copy and scouted.number == member.number):
             return
         beyond_trip_s = max(self._clock.now_s - member.asked_s - copy.host.round_trip_s, 0.0)
         member.note_cost(scouted, beyond_trip_s, self._clock.lag_s)
@@ -153,15 +155,19 @@ class Scouting:
 
     def advance(self) -> None:
         """Begin a round if one is due, and feed the real units that must not wait."""
-        now_s = self._clock.now_s
+        now_s, waits, late = self._clock.now_s, False, False
         for member in self._all:
-            if member.awaited and now_s < member.asked_s + _OVERDUE * member.answer_s:
-                return
-        if self._solver and now_s >= self._round_s + self.window.gap_s:
+            if member.asked:
+                waited_s = now_s - member.asked_s
+                waits = waits or (member.awaited and waited_s < _OVERDUE * member.answer_s)
+                late = late or (waited_s > _PATIENCE_S and waited_s > _PATIENCE_S + member.round_trip_s)
+        if waits and not late:
+            return
+        if self._solver and not waits and now_s >= self._round_s + self.window.gap_s:
             self._proof.extend()
             self._round(self._solver)
         for member in self._all:
-            self._feed(member)
+            self._feed(member, late)
 
     def _round(self, solver: Solver) -> None:
         exact, now_s, front = self._exact, self._clock.now_s, self._front()
@@ -248,17 +254,17 @@ class Scouting:
         self._rounds, self._round_s, self._round_front = self._rounds + 1, now_s, front
         self._starved = self._failed = False
 
-    def _feed(self, member: Member) -> None:
-        """Real steps cost an exchange too, and nothing in the loop waits for them unless a scout is lame."""
+    def _feed(self, member: Member, late: bool) -> None:
+        """Real steps cost an exchange too, and nothing in the loop waits for them unless a scout fails it."""
         copy, marks, now_s = member.slot.working, member.marks, self._clock.now_s
         if not copy:
             return
         sent, ceiling = copy.stream.sent, self._feeder.ceiling
         overdue = member.asked and now_s > member.asked_s + _OVERDUE * member.answer_s
-        if member.lame or overdue or self._is_stuck(marks) or sent < marks.real or not self._solver:
+        if late or member.lame or overdue or self._is_stuck(marks) or sent < marks.real or not self._solver:
             limit = min(marks.limit(), ceiling)
         elif member.asked and member.asked_s < now_s:
-            return  # its answer must not come after the rows that it rests on have left the sheet
+            return  # its steps go with its next guess
         else:
             limit = min(marks.proven, ceiling)
             due_s = member.fed_s + (_FEED_S if member.asked else 1.5 * _FEED_S)
@@ -291,8 +297,10 @@ class Scouting:
         step_cost_s = max(member.slot.step_cost_s for member in self._all)
         self.window.tick(steps, remaining_steps, trip_s, step_cost_s)
         self.window.give_way(elapsed_s, self._urgency(remaining_steps), self._is_crowded(copies))
-        if self.window.steps and not self._solver:
+        # After a change of master, scouts would only hold up the first save of each run it took over.
+        if self.window.steps and not self._solver and not 0 < self._first_step == self._stage.released:
             self._solver = layout.new_solver(self._stage, self._exact.sheet)
+            self._exact.kept_steps = _KEPT_STEPS
             self._rounds, self._end_step, self._news = 0, front, True
         self._stop()
 
