@@ -175,6 +175,7 @@ def no_process_is_left(folder):
 def test_the_demo_checks_its_results_and_stops_its_fleet(tmp_path):
     done = convoy("demo", "--dir", tmp_path, "--runs", 2)
     assert done.stdout.count(" identical\n") == 2
+    assert ", the host of " in done.stderr and ", the master of " in done.stderr
     assert no_process_is_left(tmp_path)
 
 

@@ -23,8 +23,8 @@ from convoy.fleet.fleet import Fleet
 from convoy.reference.results import reference_results
 from convoy.wire.status import RunStatus
 
-_KILL_HOST_AT = 0.2  # of the night's steps
-_KILL_BROKER_AT = 0.5
+_STEPS = 6000  # runs of the example's own length can end between two saves, before anything is killed
+_KILL_BROKER_AT = 0.3  # of the night's steps. The host dies at the first saved one.
 _STANDSTILL_S = 120.0
 _SHOWN = ("pack.voltage", "pack.temperature", "body.speed")  # at their last values
 
@@ -34,7 +34,7 @@ def demo(
         Path | None, typer.Option("--dir", metavar="DIR", help="Keep the models, fleet and results here.")
     ] = None,
     runs: Annotated[int | None, typer.Option(metavar="N", help="How many vehicles.")] = None,
-    steps: Annotated[int | None, typer.Option(metavar="N", help="The steps of each.")] = None,
+    steps: Annotated[int, typer.Option(metavar="N", help="The steps of each.")] = _STEPS,
     faults: Annotated[bool, typer.Option(help="Kill a host and a broker on the way.")] = True,
 ) -> None:
     """Start a fleet on this machine, run a short night on it, check every result, and stop the fleet."""
@@ -90,13 +90,16 @@ def _with_faults(updates: Iterable[list[RunStatus]], fleet: Fleet) -> Iterator[l
         going = (run for run in runs if run.state == "running" and run.saved_step)
         if slowest := min(going, key=lambda run: run.saved_step or 0, default=None):
             name, unit = next(iter(slowest.units.items()))
-            if not host and done >= _KILL_HOST_AT and (host := unit.host):
+            if not host and (host := unit.host):
                 fleet.kill(host)
                 say(f"   Killed {host}, the host of {name} in {slowest.name}", colour="yellow", err=True)
             elif not broker and done >= _KILL_BROKER_AT and (broker := slowest.master):
                 fleet.kill(broker)
                 say(f"   Killed {broker}, the master of {slowest.name}", colour="yellow", err=True)
         yield runs
+    if not broker:
+        spared = "a broker" if host else "a host or a broker"
+        say(f"   The runs ended before {spared} could be killed; try more --steps", colour="yellow", err=True)
 
 
 def _check(results: Sequence[Result], files: Sequence[Path], home: Path) -> None:
