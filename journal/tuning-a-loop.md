@@ -28,6 +28,25 @@ A vehicle's pace changes tenfold as it stops and goes, so a try lies between two
 That is slow. Alone, it left CVODE at 4.8 (38) over 15,000 steps. So a loop that proves under 12 steps a round goes on from half the depth: 4.2 (21) over 30,000.
 That threshold is tuned, not measured. At 16, it once caught a `hard` vehicle, and cost it 40%.
 
+Half was too much. The fourth OpenModelica vehicle, which we had left out of the tuning, made 6.4 on a fleet, where 572dd92 makes 8.6. Fixed settings,
+on the fake clock over 30,000 steps:
+
+| Setting | All together | CVODE | ECU | Shaft |
+| --- | --- | --- | --- | --- |
+| Newton, depth 15 | 2.2 (16) | 2.6 (16) | **13.6 (16)** | **2.9 (16)** |
+| Newton, 21 | 3.9 (23) | 2.8 (23) | 13.3 (23) | 2.9 (22) |
+| Newton, 30 | 4.3 (32) | 2.8 (32) | 13.3 (26) | 2.3 (32) |
+| Plain, 15 | 7.1 (15) | 4.4 (16) | 7.2 (14) | 1.7 (15) |
+| Plain, 21 | **8.4 (20)** | **4.6 (21)** | 8.8 (19) | 1.7 (21) |
+| Plain, 30 | 8.6 (29) | 4.7 (31) | 9.0 (27) | 1.7 (28) |
+| Tuned, and slow loops go on from 15 | 6.8 (16) | 4.3 (17) | 13.4 (25) | 2.9 (12) |
+| Tuned, and slow loops go on with plain relaxation at 22 | 8.0 (22) | 4.6 (24) | 13.3 (27) | 2.4 (15) |
+| Tuned, with a shallower try at 0.7 of the depth | 7.8 (21) | 4.4 (23) | 13.3 (27) | 2.9 (23) |
+| **Tuned, and slow loops go on from 22;** twice | 7.8 (22), 7.8 (22) | 4.0 (18), 4.3 (24) | 13.4 (24), 13.3 (27) | 2.8 (15), 2.8 (15) |
+
+Going on with plain relaxation was not chosen, as it would cost a `hard` vehicle that starts slowly seven eighths of its pace until the next try.
+Smaller steps in depth give smaller leads, so the tuner took too long to decide.
+
 Short CPU and short links no longer have rules of their own. A round's time is split into what grows with the window and what does not, and the
 first part is held to three quarters. So a long route need not be told from a queue, and a round trip is just the least of six seconds' heartbeats.
 The old rule had taken a new route for a short link for up to an hour.

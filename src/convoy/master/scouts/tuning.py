@@ -15,7 +15,7 @@ _SPELL_ROUNDS = 96  # that are measured, after the window has been through once
 _STAKE = 0.03  # the share of its time that a loop may lose to settings that turn out worse
 # A loop that proves fewer steps a round is mostly held back by noise or integers, which no depth helps. So it
 # goes on from a shallower window, and tries the deeper one from there.
-_SLOW_STEPS = 12
+_SLOW_STEPS, _SLOW_DEPTH = 12, 22.0
 _CLEAR = 0.3  # a lead, summed over tries, that is not just the vehicle's doing something else
 
 
@@ -80,7 +80,7 @@ class Tuning:
                 self._begin(self._best)
         elif spell.rounds >= _SPELL_ROUNDS:
             if self._is_first and spell.steps < _SLOW_STEPS * spell.rounds:
-                self._best = _changed(self._best, "shallower")
+                self._best = Setting(_SLOW_DEPTH)
                 self._begin(self._best)
             elif before and self._tried:
                 self._judge(self._tried.score - (before.score + spell.score) / 2)
