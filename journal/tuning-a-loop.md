@@ -42,10 +42,11 @@ on the fake clock over 30,000 steps:
 | Tuned, and slow loops go on from 15 | 6.8 (16) | 4.3 (17) | 13.4 (25) | 2.9 (12) |
 | Tuned, and slow loops go on with plain relaxation at 22 | 8.0 (22) | 4.6 (24) | 13.3 (27) | 2.4 (15) |
 | Tuned, with a shallower try at 0.7 of the depth | 7.8 (21) | 4.4 (23) | 13.3 (27) | 2.9 (23) |
-| **Tuned, and slow loops go on from 22;** twice | 7.8 (22), 7.8 (22) | 4.0 (18), 4.3 (24) | 13.4 (24), 13.3 (27) | 2.8 (15), 2.8 (15) |
+| Tuned, and slow loops go on from 22; twice | 7.8 (22), 7.8 (22) | 4.0 (18), 4.3 (24) | 13.4 (24), 13.3 (27) | 2.8 (15), 2.8 (15) |
+| **The same, with a shallower try at 0.6;** twice | 7.7 (22), 7.8 (22) | 4.5 (24), 4.5 (24) | 13.3 (27), 13.4 (24) | 2.8 (15), 2.9 (16) |
 
 Going on with plain relaxation was not chosen, as it would cost a `hard` vehicle that starts slowly seven eighths of its pace until the next try.
-Smaller steps in depth give smaller leads, so the tuner took too long to decide.
+Smaller steps in depth give smaller leads, so the tuner takes longer to decide.
 
 Short CPU and short links no longer have rules of their own. A round's time is split into what grows with the window and what does not, and the
 first part is held to three quarters. So a long route need not be told from a queue, and a round trip is just the least of six seconds' heartbeats.

@@ -49,8 +49,9 @@ def test_a_loop_that_newtons_method_serves_loses_little_to_the_tries():
 
 
 def test_a_noisy_loop_ends_up_with_plain_relaxation_and_a_shallow_window():
-    window, _ = window_after(200, saturating(3, 12, plain_share=1.6))
-    assert not window.tuning._best.newton and window.tuning._best.depth <= 15
+    short, long = (window_after(s, saturating(3, 12, plain_share=1.6))[0].tuning._best for s in (200, 600))
+    assert not short.newton and short.depth < Setting().depth
+    assert not long.newton and long.depth <= 15
 
 
 def test_a_slow_loop_whose_rows_need_many_rounds_gets_them():

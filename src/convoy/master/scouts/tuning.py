@@ -50,7 +50,7 @@ class _Spell:
 def _changed(setting: Setting, change: str) -> Setting:
     if change == "method":
         return setting._replace(newton=not setting.newton)
-    depth = setting.depth * (2 if change == "deeper" else 0.5)
+    depth = setting.depth * (2 if change == "deeper" else 0.6)
     return setting._replace(depth=min(max(depth, _LEAST_DEPTH), _MOST_DEPTH))
 
 
