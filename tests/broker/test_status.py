@@ -200,7 +200,7 @@ def test_a_brief_status_lacks_only_the_details_of_several_runs():
 
 
 def test_a_digest_is_of_the_rows_asked_for_and_a_page_stands_in_when_there_is_none(monkeypatch):
-    monkeypatch.setattr("convoy.broker.held._DIGEST_BYTES_A_SLICE", 1)
+    monkeypatch.setattr("convoy.broker.reading._DIGEST_BYTES_A_SLICE", 1)
     cluster = Cluster(brokers=4)
     [run] = cluster.submit([ring(60)])
     cluster.finish([run])
@@ -213,7 +213,7 @@ def test_a_digest_is_of_the_rows_asked_for_and_a_page_stands_in_when_there_is_no
             reply = cluster.demand(rq.GetRows(run, first, digest_steps=end - first), broker)
             expected = hashlib.sha256(rows[first * row_bytes : end * row_bytes]).digest()
             assert (reply.blocks, reply.sha256) == ([], expected)
-    monkeypatch.setattr("convoy.broker.held.MAX_DIGEST_BYTES", 20 * row_bytes)
+    monkeypatch.setattr("convoy.broker.reading.MAX_DIGEST_BYTES", 20 * row_bytes)
     for first, count in [(50, 12), (0, 21), (0, -1), (0, 1 << 62)]:
         reply = cluster.demand(rq.GetRows(run, first, digest_steps=count))
         assert reply.blocks and not reply.sha256

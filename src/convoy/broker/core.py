@@ -284,9 +284,9 @@ class Broker:
             case peer_wire.Survey():
                 return await self.held.survey(question)
             case peer_wire.ReadRows():
-                return await self.held.read_rows(question)
+                return await self.held.reader.read_rows(question)
             case peer_wire.ReadJob():
-                return self.held.read_job(question)
+                return self.held.reader.read_job(question)
             case peer_wire.Judge():
                 return await self.verdicts.judge(question.case)
             case peer_wire.ReadTable():

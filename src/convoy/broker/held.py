@@ -1,6 +1,5 @@
-"""The runs whose logs this broker holds: storing their jobs, leading them, and answering for them."""
+"""The runs whose logs this broker holds: storing their jobs, leading them, and reporting on them."""
 
-import hashlib
 import itertools
 import logging
 from collections import deque
@@ -12,19 +11,16 @@ from convoy.broker.batches import split
 from convoy.broker.cluster import Cluster
 from convoy.broker.directory import Abandoned
 from convoy.broker.directory_log import confirmed
+from convoy.broker.reading import Reader
 from convoy.broker.receipts import ReceiptBook
+from convoy.broker.run_log import OneLog
 from convoy.broker.status import outline
 from convoy.broker.table_store import Missing, TableStore
 from convoy.broker.tasks import Signal
 from convoy.errors import Refused, Unavailable
-from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY
-from convoy.master.runlog import Unreadable, confirmed_step
-from convoy.scenario.interface import CELL_BYTES
-from convoy.wire.blocks import cut, unpack
-from convoy.wire.peers import Findings, ReadJob, ReadRows, Store, Survey
+from convoy.wire.peers import Findings, Store, Survey
 from convoy.wire.records import Job, Kind
-from convoy.wire.requests import MAX_DIGEST_BYTES, Rows
 from convoy.wire.status import RunStatus, State
 
 log = logging.getLogger(__name__)
@@ -36,31 +32,7 @@ _TABLE_RETRY_S = 0.5
 _LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
 _REPORTS_A_SLICE = 200
 _LOOKUPS_A_SLICE = 2000
-_DIGEST_BYTES_A_SLICE = 128 << 10  # packed
 _decode_job = msgspec.msgpack.Decoder(Job).decode
-
-
-class _RunLog:
-    """One log, as a master sees it."""
-
-    def __init__(self, logs: Logs, run: str) -> None:
-        self._logs = logs
-        self._run = run
-
-    def append(self, kind: int, mark: int, data: bytes) -> int:
-        return self._logs.append(self._run, kind, mark, data)
-
-    def last(self, kind: int) -> tuple[int, bytes] | None:
-        try:
-            record = self._logs.last(self._run, kind)
-        except Unavailable as error:
-            raise Unreadable from error
-        return None if record is None else (record.mark, record.data)
-
-    def read(self, kind: int, from_mark: int, limit_bytes: int) -> list[tuple[int, bytes]]:
-        return [
-            (record.mark, record.data) for record in self._logs.read(self._run, kind, from_mark, limit_bytes)
-        ]
 
 
 class Held:
@@ -75,6 +47,7 @@ class Held:
         self.promised_bytes = 0  # what the runs held here have yet to write
         self.counted_batches = 0
         self.tables = TableStore(cluster)
+        self.reader = Reader(cluster.logs, cluster.tasks, self.epochs)
         self._counted = counted
         self._receipts = receipts
         self._cluster = cluster
@@ -265,7 +238,7 @@ class Held:
             log.info("run taken over", extra={"run": run, "step": step})
         self.led[run] = self._tasks.now_s
         self.suppliers[run] = frozenset(group.supplier for group in job.plan.groups)
-        self._masters.lead(job, self.epochs[run], _RunLog(self._logs, run), self._tasks.now_s)
+        self._masters.lead(job, self.epochs[run], OneLog(self._logs, run), self._tasks.now_s)
         if self._directory.cancellation(run):
             self._masters.cancel(run, self._tasks.now_s)
 
@@ -303,7 +276,7 @@ class Held:
         self._queued_leads -= 1
 
     def _end_unled(self, run: str, state: State, error: str | None) -> None:
-        if (served_step := self._last_served_step(run)) is None:
+        if (served_step := self.reader.last_served_step(run)) is None:
             return  # its log is being repaired
         end = outline(self._directory, run)
         end.state, end.error, end.ended_at = state, error, self._unix_s()
@@ -394,59 +367,3 @@ class Held:
 
         await self._tasks.sliced(runs, _REPORTS_A_SLICE // 4, cancel)
         await self._progress.until(lambda: not any(run in self.led for run in runs), 1.0)
-
-    def read_job(self, question: ReadJob) -> bytes | None:
-        records = self._logs.read(question.run, Kind.JOB, 0, 1) if self._logs.holds(question.run) else []
-        return records[0].data if records else None
-
-    async def read_rows(self, question: ReadRows) -> Rows | None:
-        """Any replica can give rows that it knows are saved. That there are none takes more proof."""
-        run, first_step = question.run, question.first_step
-        if question.digest_steps and (sha256 := await self._digest(run, first_step, question.digest_steps)):
-            return Rows([], first_step + question.digest_steps, False, sha256)
-        if (last_step := self._last_served_step(run)) is None:
-            return None
-        if last_step < first_step and not self._logs.ended(run):
-            proven = run in self.epochs and await confirmed(self._logs, [run])
-            if not (proven or self._logs.ended(run)) or (last_step := self._last_served_step(run)) is None:
-                return None
-        if last_step < first_step:
-            return Rows([], first_step, self._logs.ended(run))
-        blocks, next_step = [], first_step
-        for record in self._logs.read(run, Kind.ROWS, first_step, question.limit_bytes):
-            if next_step <= last_step:
-                blocks.append(record.data if record.mark <= last_step else cut(record.data, last_step))
-                next_step = min(record.mark, last_step) + 1
-        if not blocks:
-            return None  # being repaired
-        return Rows(blocks, next_step, self._logs.ended(run) and next_step > last_step)
-
-    def _last_served_step(self, run: str) -> int | None:
-        """The last row that is saved and confirmed. None if this replica cannot tell."""
-        if not self._logs.holds(run):
-            return None
-        try:
-            limit, last_step = confirmed_step(_RunLog(self._logs, run)), self._logs.last_mark(run, Kind.ROWS)
-        except Unreadable:
-            return None
-        return last_step if limit is None else min(limit, last_step)
-
-    async def _digest(self, run: str, step: int, count: int) -> bytes | None:
-        """Of so many rows, however they are cut into records. None if they are too many, or not all here."""
-        digest, end_step = hashlib.sha256(), step + count
-        if (last_step := self._last_served_step(run)) is None or last_step < end_step - 1:
-            return None
-        while self._logs.holds(run) and self._logs.last_mark(run, Kind.ROWS) >= end_step - 1:
-            records = self._logs.read(run, Kind.ROWS, step, _DIGEST_BYTES_A_SLICE)
-            for block in (unpack(record.data) for record in records):
-                row_bytes = block.cells * CELL_BYTES
-                if count * row_bytes > MAX_DIGEST_BYTES:
-                    return None
-                first, end = step - block.first_step, end_step - block.first_step
-                digest.update(memoryview(block.rows)[first * row_bytes : end * row_bytes])
-                if (step := block.first_step + block.count) >= end_step:
-                    return digest.digest()
-            if not records:
-                break  # being repaired
-            await self._tasks.pause()
-        return None
