@@ -70,10 +70,9 @@ class Manifest(Struct, kw_only=True):
 
 def describe(plan: Plan) -> ScenarioManifest:
     """All of a plan that decides its values, without how it is grouped."""
-    specs = {unit.name: (group.supplier, unit) for group in plan.groups for unit in group.spec.units}
     units = {}
-    for name in plan.units:
-        supplier, unit = specs[name]
+    for supplier, unit in plan.unit_specs():
+        name = unit.name
         model, version = f"{supplier}/{unit.model}", plan.stated.versions.get(name, "")
         units[name] = UnitManifest(
             model, unit.sha256, unit.platform, unit.parameters, version, unit.start_s or None, unit.tolerance

@@ -7,9 +7,7 @@ from msgspec import Struct
 from convoy.errors import Refused
 from convoy.scenario import patterns
 from convoy.scenario.definition import at
-from convoy.scenario.plan import Column, Plan
-
-_STEP_TOLERANCE = 1e-6  # of a step: a time typed as 0.3 means the row at 3 * 0.1
+from convoy.scenario.plan import STEP_TOLERANCE, Column, Plan
 
 
 class Selection(Struct, frozen=True, omit_defaults=True):
@@ -42,8 +40,8 @@ class Selection(Struct, frozen=True, omit_defaults=True):
     def steps(self, plan: Plan, last_step: int) -> range:
         """The wanted steps, of those up to `last_step`."""
         stop_s = plan.steps * plan.step_s
-        first = (self.start_s or 0.0) / plan.step_s - _STEP_TOLERANCE
-        last = (stop_s if self.stop_s is None else self.stop_s) / plan.step_s + _STEP_TOLERANCE
+        first = (self.start_s or 0.0) / plan.step_s - STEP_TOLERANCE
+        last = (stop_s if self.stop_s is None else self.stop_s) / plan.step_s + STEP_TOLERANCE
         if first > plan.steps or last < 0:
             raise Refused(f"{plan.name} runs from 0 to {stop_s:g} s, and the time range lies outside that")
         first_step = -(-math.ceil(max(first, 0)) // self.every) * self.every

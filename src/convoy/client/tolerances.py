@@ -8,6 +8,7 @@ from convoy.errors import Refused
 from convoy.scenario import measures, patterns
 from convoy.scenario.definition import at
 from convoy.scenario.interface import Variable
+from convoy.scenario.plan import STEP_TOLERANCE
 from convoy.scenario.wording import quoted
 
 Amount = float | str
@@ -15,8 +16,6 @@ Amount = float | str
 
 Amounts = Amount | Mapping[str, Amount] | None
 """One for all signals, or one for each pattern. Of those that fit a signal, the last counts."""
-
-_STEP_TOLERANCE = 1e-6  # of a step: 0.3 s is 3 steps of 0.1 s
 
 
 class Tolerance(NamedTuple):
@@ -80,7 +79,7 @@ class Tolerances:
         found = {e.kind: amount for e in self._entries if (amount := e.of(name, variable)) is not None}
         if not found:
             return None
-        steps = math.floor(min(found.get("time", 0.0) / step_s + _STEP_TOLERANCE, 1e18))
+        steps = math.floor(min(found.get("time", 0.0) / step_s + STEP_TOLERANCE, 1e18))
         return Tolerance(found.get("absolute", 0.0), found.get("relative", 0.0), steps)
 
     def require_all_used(self) -> None:

@@ -14,12 +14,12 @@ from typing import NamedTuple
 
 from convoy.fmi._native import Loop
 from convoy.scenario.interface import CELL_BYTES
+from convoy.wire.changes import CELL_NUMBER_BYTES
 
 _BOARD = struct.Struct("<qqqqqqq8x")
 _REQUEST = struct.Struct("<qqqddqq")  # front, valid, last, deadline_s, nudge, probe_blocks, echo_count
 _ECHO_BYTES, _ECHOES_BYTES, _MODELS_BYTES = 108, 1024, 64 << 10
 _MODELS_AT = _BOARD.size + _ECHOES_BYTES
-_CELL_NUMBER_BYTES = 4
 
 
 class Ending(enum.IntEnum):
@@ -96,7 +96,7 @@ class ScoutProcess:
         self.ending = Ending.NONE
         self.board = Board(loop.step, base=loop.step)  # as of its last reply
         self._counted_cpu_s = 0.0
-        numbers, signals = window.signals + window.pins, len(window.signals) // _CELL_NUMBER_BYTES
+        numbers, signals = window.signals + window.pins, len(window.signals) // CELL_NUMBER_BYTES
         numbers_at = _MODELS_AT + _MODELS_BYTES
         inputs_at = numbers_at + len(numbers) + -len(numbers) % CELL_BYTES
         signals_at, ring_bytes = (
@@ -111,7 +111,7 @@ class ScoutProcess:
         requests, self._requests = _pipe()
         self._replies, replies = _pipe()
         self._held = requests  # so that a write to a dead scout raises no SIGPIPE
-        pins = len(window.pins) // _CELL_NUMBER_BYTES
+        pins = len(window.pins) // CELL_NUMBER_BYTES
         with replies:
             _BOARD.pack_into(shared, 0, *self.board)
             self.pid = loop.fork_scout(

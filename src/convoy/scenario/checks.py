@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from convoy.errors import Refused
 from convoy.scenario import limits, measures, parameters
 from convoy.scenario.definition import at
-from convoy.scenario.interface import Variable, VariableType
-from convoy.scenario.plan import Column, Plan
+from convoy.scenario.interface import FLOATS, Variable, VariableType
+from convoy.scenario.plan import STEP_TOLERANCE, Column, Plan
 from convoy.scenario.rules import Check, Figure, Level, Rule, Rules, Take, Time
 from convoy.scenario.table_columns import table_columns
 from convoy.scenario.wording import quoted, suggestion
@@ -25,9 +25,7 @@ MOST_CELLS = 4_096  # that a run's rules read, counting each rule's own
 
 _NAME = re.compile(r"\w[\w .-]*")  # it heads a spreadsheet's column, and must not be a formula
 _ELEMENT = re.compile(r"(.+)\[(\d{1,9}(?:, ?\d{1,9})*)\]", re.ASCII)
-_STEP_TOLERANCE = 1e-6  # of a step: a time typed as 0.3 means the row at 3 * 0.1
 _SECONDS = Variable("time", unit="s")
-_FLOATS = ("Float64", "Float32")
 
 
 class Cells(Struct, frozen=True, array_like=True):
@@ -103,7 +101,7 @@ def level(value: Level, variable: Variable) -> Number:
         raise Refused(f"must be a number, not {quoted(value)}")
     if variable.items and isinstance(value, str):
         return int(parameters.scalar(value, variable))
-    if isinstance(value, int) and variable.type not in _FLOATS and -(1 << 63) <= value < 1 << 64:
+    if isinstance(value, int) and variable.type not in FLOATS and -(1 << 63) <= value < 1 << 64:
         return int(value)
     return float(parameters.scalar(value, replace(variable, type="Float64", minimum=None, maximum=None)))
 
@@ -124,7 +122,7 @@ def _check(check: Check, plan: Plan, columns: dict[str, Column]) -> Watch:
     if low is not None and high is not None and low > high:
         raise Refused(f"min = {quoted(check.min)} is above max = {quoted(check.max)}")
     first, last = _span(check, plan)
-    allowed_steps = math.floor(_steps("longer_than", check.longer_than or 0.0, plan) + _STEP_TOLERANCE)
+    allowed_steps = math.floor(_steps("longer_than", check.longer_than or 0.0, plan) + STEP_TOLERANCE)
     if allowed_steps > last - first:
         raise Refused(
             f"longer_than: its rows last {(last - first) * plan.step_s:g} s, so it could never fail"
@@ -227,8 +225,8 @@ def _steps(key: str, time: Time, plan: Plan) -> float:
 
 
 def _span(rule: Rule, plan: Plan) -> tuple[int, int]:
-    first = math.ceil(_steps("from", rule.start or 0.0, plan) - _STEP_TOLERANCE)
-    last = plan.steps if rule.stop is None else math.floor(_steps("to", rule.stop, plan) + _STEP_TOLERANCE)
+    first = math.ceil(_steps("from", rule.start or 0.0, plan) - STEP_TOLERANCE)
+    last = plan.steps if rule.stop is None else math.floor(_steps("to", rule.stop, plan) + STEP_TOLERANCE)
     if first > plan.steps:
         raise Refused(f"from: the run stops before that, at {plan.steps * plan.step_s:g} s")
     if first > last:

@@ -16,6 +16,7 @@ VariableType = Literal[
     "Float64", "Float32", "Int8", "Int16", "Int32", "Int64", "UInt8", "UInt16", "UInt32", "UInt64",
     "Boolean", "Enumeration", "String", "Binary",
 ]  # fmt: skip
+FLOATS = ("Float64", "Float32")
 
 Value = Any
 """A bool, int, float, str or bytes, or a flat list of them for an array."""

@@ -11,6 +11,8 @@ from msgspec import Struct, field
 from convoy.scenario.interface import Value, Variable, VariableType
 from convoy.scenario.rules import Check, Rules
 
+STEP_TOLERANCE = 1e-6  # of a step: a time typed as 0.3 means the row at 3 * 0.1
+
 
 class Feed(Struct, frozen=True, omit_defaults=True):
     """Where a connected input finds its value.
@@ -180,3 +182,8 @@ class Plan(Struct, frozen=True):
     def row_cells(self) -> int:
         """The width of a saved row."""
         return sum(group.spec.output_cells for group in self.groups)
+
+    def unit_specs(self) -> list[tuple[str, UnitSpec]]:
+        """Each unit's supplier and spec, in the file's order."""
+        specs = {unit.name: (group.supplier, unit) for group in self.groups for unit in group.spec.units}
+        return [specs[name] for name in self.units]

@@ -3,7 +3,8 @@
 from msgspec.structs import replace
 
 from convoy.scenario import patterns
-from convoy.scenario.wiring import FLOATS, Coupling
+from convoy.scenario.interface import FLOATS
+from convoy.scenario.wiring import Coupling
 
 
 def applied(resolutions: dict[str, float], couplings: dict[str, Coupling]) -> dict[str, Coupling]:

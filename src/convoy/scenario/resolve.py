@@ -20,7 +20,7 @@ from convoy.scenario import (
 )
 from convoy.scenario.catalogue import Catalogue, Entry
 from convoy.scenario.definition import Scenario, Unit, at, placed
-from convoy.scenario.interface import Interface, Value, Variable
+from convoy.scenario.interface import FLOATS, Interface, Value, Variable
 from convoy.scenario.layout import Layout, Member
 from convoy.scenario.plan import Connection, Group, Plan, Stated, Table
 from convoy.scenario.table_columns import table_columns
@@ -166,7 +166,7 @@ def _parameters(name: str, unit: Unit, entry: Entry) -> tuple[dict[str, Value], 
             values[variable.name] = parameters.typed(value, variable, unit.spelled.get(key))
         except Refused as error:
             raise placed(f"parameter {key}", error) from None
-        if variable.type in ("Float64", "Float32") and _holds_text(value):
+        if variable.type in FLOATS and _holds_text(value):
             measured[variable.name] = value
     return values, measured
 

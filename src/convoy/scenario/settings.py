@@ -22,9 +22,8 @@ def settings(plan: Plan) -> dict[str, Setting]:
     Labels come first. A table is its file's name if the sweep chose it, and otherwise its hash.
     """
     found: dict[str, Setting] = {"step": plan.step_s, "stop": float(f"{plan.steps * plan.step_s:.15g}")}
-    specs = {unit.name: (group.supplier, unit) for group in plan.groups for unit in group.spec.units}
-    for name in plan.units:
-        supplier, unit = specs[name]
+    for supplier, unit in plan.unit_specs():
+        name = unit.name
         found[f"{name}.model"] = f"{supplier}/{unit.model}"
         found[f"{name}.version"] = unit.sha256[:_HASH_CHARACTERS]
         for key, value in unit.parameters.items():

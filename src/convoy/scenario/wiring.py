@@ -7,10 +7,8 @@ from convoy.errors import Refused
 from convoy.scenario import headings, limits, measures, parameters
 from convoy.scenario.catalogue import Entry
 from convoy.scenario.definition import Scenario, Series, Wire, at, placed
-from convoy.scenario.interface import Variable
+from convoy.scenario.interface import FLOATS, Variable
 from convoy.scenario.wording import listed, quoted, suggestion
-
-FLOATS = ("Float64", "Float32")
 
 
 class Coupling(NamedTuple):

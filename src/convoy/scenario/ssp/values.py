@@ -82,6 +82,11 @@ def _as_differences(unit: Variable | None, hops: Sequence[Hop]) -> tuple[Variabl
     bases = [each.base_unit or measures.usual(each.unit or "") for each in units]
     if not any(each.relative for each in units) or (disagree and any(base and base.offset for base in bases)):
         return unit, hops
+    return _relative(unit, hops)
+
+
+def _relative(unit: Variable | None, hops: Sequence[Hop]) -> tuple[Variable | None, Sequence[Hop]]:
+    """The same way, with every unit taken as a difference."""
     return unit and replace(unit, relative=True), [
         hop._replace(unit=hop.unit and replace(hop.unit, relative=True)) for hop in hops
     ]
@@ -108,9 +113,7 @@ def linear(unit: Variable | None, hops: Sequence[Hop]) -> tuple[float, float]:
 
 def shifts_zero(unit: Variable | None, hops: Sequence[Hop]) -> bool:
     """Whether the way would give a difference another value, as from degC to K."""
-    difference = unit and replace(unit, relative=True)
-    ways = [hop._replace(unit=hop.unit and replace(hop.unit, relative=True)) for hop in hops]
-    return not math.isclose(linear(unit, hops)[1], linear(difference, ways)[1], abs_tol=1e-9)
+    return not math.isclose(linear(unit, hops)[1], linear(*_relative(unit, hops))[1], abs_tol=1e-9)
 
 
 def only_converts(hops: Sequence[Hop]) -> bool:
