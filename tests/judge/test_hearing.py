@@ -120,6 +120,14 @@ def test_a_new_limit_on_another_signal_reads_only_the_chunk_where_it_breaks():
     assert run.judge([Check(signal="u.y", max=41.5)]).checks[0].first_step == 42 and run.rows_read == 4
 
 
+def test_after_a_survey_a_first_check_reads_no_rows():
+    run = Run([X, variable("y")], [[0.0, float(k)] for k in range(99)], block_rows=4)
+    for _ in range(2):
+        hearing.judge(Case("b-1", 98, survey=True), run.plan, run.blocks, run.notes)
+    found = run.judge([Check(signal="u.y", max=200)], [Figure(signal="u.y", take="mean")])
+    assert (found.checks[0].worst, found.figures[0].value, run.rows_read) == (98, 49, 99)
+
+
 def test_missing_rows_are_an_error_and_leave_the_notes_right():
     run, checks = Run([X], [[float(k)] for k in range(20)]), [Check(signal="u.x", max=15)]
     whole, run.rows = run.rows, run.rows[:10]

@@ -2,7 +2,8 @@
 
 Each run has one judge: that of the first of its first members that is up. It follows a run that has checks
 while the rows are being saved, so that little is left to do when somebody asks. Any other broker's would
-come to the same result, only later.
+come to the same result, only later. A long run without checks is read once after its end,
+so that checks which come later find notes too.
 """
 
 import itertools
@@ -23,6 +24,7 @@ _JUDGING_S = 140.0  # a client waits a little longer
 _FOLLOWED_S = 3 * 86_400  # older batches, which a broker meets when it starts, are judged only on request
 _STRIDE_ROWS = 8192  # a whole number of the judge's chunks
 _MOST_STRIDES = 64
+_SURVEYED_STEPS = 16_384  # a shorter run is read quickly enough when somebody asks
 _LOOKS_A_SLICE = 100
 _LOOKS_A_PERIOD = 400
 
@@ -76,7 +78,7 @@ class Verdicts:
     async def follow(self) -> None:
         """Judge the rows that have been saved lately, one run at a time. Those that wait longest go first."""
         await self._take_in()
-        logs, directory = self._cluster.logs, self._cluster.directory
+        logs, directory, surveyed = self._cluster.logs, self._cluster.directory, False
         for number, run in enumerate(list(itertools.islice(self._followed, _LOOKS_A_PERIOD)), 1):
             if not number % _LOOKS_A_SLICE:
                 await self._cluster.tasks.pause()
@@ -85,8 +87,16 @@ class Verdicts:
                 del self._followed[run]
             elif logs.holds(run):
                 ended, rows = logs.ended(run), logs.last_mark(run, Kind.ROWS) + 1
-                stride = _STRIDE_ROWS * (directory.slot(run)[1].steps // (_STRIDE_ROWS * _MOST_STRIDES) + 1)
-                if ended:
+                _, slot = directory.slot(run)
+                stride = _STRIDE_ROWS * (slot.steps // (_STRIDE_ROWS * _MOST_STRIDES) + 1)
+                if not slot.has_rules:
+                    if (
+                        ended and not surveyed
+                    ):  # one a period, so that runs with checks never queue behind them
+                        del self._followed[run]
+                        await self.judge(Case(run, rows - 1, survey=True))
+                        surveyed = True
+                elif ended:
                     del self._followed[run]
                     await self.judge(Case(run, rows - 1))
                 elif (rows := rows // stride * stride) > judged_rows:
@@ -100,6 +110,6 @@ class Verdicts:
         for batch in [cluster.directory.batches[id] for id in new]:
             if batch.packed and batch.submitted_at > cluster.unix_s() - _FOLLOWED_S:
                 for index, slot in enumerate(batch.details.slots):
-                    if slot.has_rules and slot.members[0] == cluster.name:
+                    if (slot.has_rules or slot.steps >= _SURVEYED_STEPS) and slot.members[0] == cluster.name:
                         self._followed[batches.run_id(batch.id, index)] = 0
                 await cluster.tasks.pause()

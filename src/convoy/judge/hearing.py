@@ -35,6 +35,9 @@ def judge(case: Case, plan: Plan, blocks: Blocks, notes: Notes) -> Judgement:
     rules = plan.rules if case.rules is None else case.rules
     limits, figures = checks.resolve(plan, rules)
     found = Judgement(plan.step_s, settings(plan))
+    if case.survey:
+        with np.errstate(all="ignore"):
+            _Hearing(plan, blocks, notes, case.last_step + 1, []).survey()
     if rules:
         hearing = _Hearing(plan, blocks, notes, case.last_step + 1, [*limits.values(), *figures.values()])
         with np.errstate(all="ignore"):  # an infinity is a value like any other
@@ -79,6 +82,10 @@ class _Hearing:
                 if tally.next_step == base:
                     read = partial(self._values, watch.probe, base)
                     tally.take(watch, self._summary(watch.probe, base), read)
+
+    def survey(self) -> None:
+        for base, probe in itertools.product(range(0, self._end, CHUNK_ROWS), self._probes):
+            self._summary(probe, base)
 
     def check(self, name: str, stated: Check, watch: Watch, plot: bool) -> CheckResult:
         tally = self._notes.tallies[watch]

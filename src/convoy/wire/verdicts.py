@@ -14,6 +14,7 @@ class Case(Struct):
     last_step: int  # of the rows that count
     rules: Rules | None = None  # None: those that were submitted with it
     plots: bool = False  # of the checks that fail
+    survey: bool = False  # take notes on every signal, for checks that may come later
 
 
 class Plot(Struct):
