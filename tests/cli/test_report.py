@@ -141,6 +141,16 @@ def test_a_timeout_leaves_the_runs_going_and_only_the_failed_are_run_again(night
     assert [run["name"] for run in again["runs"]] == ["sweep_gain=3.0"]
 
 
+def test_a_few_repeated_runs_do_not_stand_for_last_night(night):
+    client, sweep = night.client, night.folder / "sweep.toml"
+    whole = client.submit(sweep)
+    repeated = client.rerun(whole.runs[0].id)
+    tonight = client.submit(sweep)
+    assert client.batch_before(tonight) == whole.batch
+    assert client.batch_before(tonight.runs[0].id) == repeated.batch
+    assert client.batch_before(repeated) == whole.batch
+
+
 def test_a_run_that_ends_early_is_judged_on_its_rows(night):
     stop = 'stops.full = { signal = "east.x", max = 1 }\n'
     late = 'checks.late = { signal = "east.x", max = 9, from = 150 }\n'
@@ -175,6 +185,16 @@ def test_runs_are_judged_unasked_and_their_notes_go_with_them(night):
     night.client.delete(batch)
     while notes_of(night, batch):
         time.sleep(0.1)
+
+
+def test_a_long_run_without_checks_is_noted_for_later_ones(night):
+    bare = CAR.format(stop=200).partition("[checks.low]")[0].replace("keep = [", 'keep = ["east.x", ')
+    (night.folder / "bare.toml").write_text(bare)
+    night.client.wait(batch := night.client.submit(night.folder / "bare.toml").batch)
+    while not notes_of(night, batch):
+        time.sleep(0.1)
+    (judged,) = night.client.report(batch, checks=night.folder / "car.toml").runs
+    assert judged.checks[0].worst == max(night.client.result(batch).table()["east.x"].to_pylist())
 
 
 def test_lost_judges_brokers_and_notes_change_no_verdict(night):

@@ -283,14 +283,24 @@ class Client:
         return Conditions.of(self.hosts(), self.models(), earlier)
 
     def batch_before(self, batch: Target = "last") -> str:
-        """Its submitter's newest earlier batch with a run of the same name: last night's."""
+        """Last night's: its submitter's newest earlier batch with over half of its runs' names.
+
+        Failing that, the one with the most. So a few runs that were repeated do not stand for the night.
+        """
         runs = self.status(batch, brief=True)
         names = {run.name for run in runs}
         earlier = list(itertools.takewhile(lambda each: each.id != runs[0].batch, self.batches()))
         earlier = [each for each in earlier if each.submitted_by in (None, runs[0].submitted_by)]
+        best, most = None, 0
         for each in reversed(earlier[-_BATCHES_SEARCHED:]):
-            if any(run.name in names for run in self.status(each.id, brief=True)):
-                return each.id
+            if each.runs > most:
+                shared = len(names.intersection(run.name for run in self.status(each.id, brief=True)))
+                if shared > most:
+                    best, most = each.id, shared
+            if 2 * most > len(names):
+                break
+        if best:
+            return best
         raise Refused(
             f"no recent batch before {runs[0].batch} has the same submitter and a run of the same name; "
             "name one to compare"
