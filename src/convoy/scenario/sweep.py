@@ -1,10 +1,8 @@
 """Sweeps: the cases of a grid or of a sheet, each a name and what it changes in the vehicle."""
 
-import hashlib
 import itertools
 import math
 import re
-import unicodedata
 from collections import Counter
 from collections.abc import Collection
 from pathlib import Path, PurePosixPath
@@ -13,7 +11,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec import Struct
 
 from convoy.errors import Refused
-from convoy.scenario import labels, limits, measures, numerals, plain, spreadsheet, toml_file
+from convoy.scenario import case_names, labels, limits, measures, numerals, plain, spreadsheet, toml_file
 from convoy.scenario.definition import CONSTANTS, at
 from convoy.scenario.interface import Value, Variable
 from convoy.scenario.numerals import Mark
@@ -23,7 +21,6 @@ from convoy.scenario.workbook import Stored
 
 _NAME_HEADINGS = ("name", "case", "run")
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
-_SIGNS = {"<=": "le", ">=": "ge", "≤": "le", "≥": "ge", "<": "lt", ">": "gt", "=": "eq", "%": "pct"}
 _RESOLUTIONS = "resolutions"
 _TEXT_KINDS = ("model", "version", "file")
 _QUANTITY = re.compile(r"(.*\d)\s([^\s\d]\S*|1/\S+)")  # as a spreadsheet's number format writes it
@@ -131,7 +128,7 @@ def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
             words = [word for word, _ in point]
             origin = f"{row.origin}: case {', '.join(words)}" if words else row.origin
             settings = (*row.settings, *(setting for _, setting in point))
-            whole_name = _shortened("_".join([row.name, *words]))
+            whole_name = case_names.shortened("_".join([row.name, *words]))
             found.append(row._replace(name=whole_name, origin=origin, settings=settings))
     return found
 
@@ -171,12 +168,12 @@ def _axes(grid: dict[str, Any], keys: Keys, path: Path) -> dict[Key, dict[str, S
     uses = Counter(titles.values())
     axes: dict[Key, dict[str, Setting]] = {}
     for key, values in listed.items():
-        title = _harmless(titles[key] if uses[titles[key]] == 1 else _spelled(key))
+        title = case_names.harmless(titles[key] if uses[titles[key]] == 1 else _spelled(key))
         words = [_word(key, value) for value in values]
         clashes = Counter(word.casefold() for word in words)
         axes[key] = {}
         for word, value in zip(words, values, strict=True):
-            suffix = "" if clashes[word.casefold()] == 1 else f"-{_digest(repr(value))}"
+            suffix = "" if clashes[word.casefold()] == 1 else f"-{case_names.digest(repr(value))}"
             axes[key][f"{title}={word}{suffix}"] = _setting(key, value, path)
     return axes
 
@@ -184,46 +181,13 @@ def _axes(grid: dict[str, Any], keys: Keys, path: Path) -> dict[Key, dict[str, S
 def _word(key: Key, value: Value) -> str:
     """A value in a run's name. It depends on the value alone, so names outlive changes to the grid."""
     if isinstance(value, list):
-        return _digest(repr(value))
+        return case_names.digest(repr(value))
     if not isinstance(value, str):
         return quoted(value)
     if key.kind in ("file", "model"):
         value = PurePosixPath(value).name
         value = re.sub(r"\.(csv|xlsx|mf4)$", "", value)
-    return _harmless(value)
-
-
-def _harmless(text: str) -> str:
-    return re.sub(r"[^\w.+-]+", "-", unicodedata.normalize("NFC", text))
-
-
-def _distinct(texts: list[str]) -> list[str]:
-    """Harmless names, which differ wherever the texts differ in more than letter case."""
-    texts = [unicodedata.normalize("NFC", text) for text in texts]
-    names = list(map(_harmless, texts))
-    for respell in (_with_signs_spelt, lambda text: f"{_harmless(text)}-{_digest(text.casefold())}"):
-        meanings = {(name.casefold(), text.casefold()) for name, text in zip(names, texts, strict=True)}
-        uses = Counter(name for name, _ in meanings)
-        names = [
-            respell(text) if uses[name.casefold()] > 1 and name != text else name
-            for name, text in zip(names, texts, strict=True)
-        ]
-    return names
-
-
-def _with_signs_spelt(text: str) -> str:
-    return _harmless(re.sub("|".join(_SIGNS), lambda sign: f" {_SIGNS[sign[0]]} ", text).strip())
-
-
-def _digest(text: str) -> str:
-    return hashlib.sha256(text.encode(errors="replace")).hexdigest()[:8]
-
-
-def _shortened(name: str) -> str:
-    data = name.encode(errors="replace")
-    if len(data) <= limits.NAME_BYTES:
-        return name
-    return f"{data[: limits.NAME_BYTES - 9].decode(errors='ignore')}-{_digest(name)}"
+    return case_names.harmless(value)
 
 
 def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
@@ -249,7 +213,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
         found = []
         lines: dict[str, int] = {}
         written = [row.cells[name_place] for row in sheet.rows] if name_place is not None else []
-        names = _distinct(written)
+        names = case_names.distinct(written)
         for number, (line, cells) in enumerate(sheet.rows, 1):
             with at(f"line {line}"):
                 label = f"{number:04}" if name_place is None else names[number - 1]
