@@ -6,7 +6,7 @@ from support import toys
 from support.front import CUSTOMER, OPERATOR, RIVAL, Cluster, batch_of, ring
 
 from convoy.broker import decisions
-from convoy.broker.directory import Deleted
+from convoy.broker.entries import Deleted
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
 from convoy.wire.packing import pack_scenarios

@@ -4,7 +4,8 @@ from msgspec.structs import replace
 from support import toys
 
 from convoy.broker.catalogue import Catalogue
-from convoy.broker.directory import Directory, Revoked, Stated
+from convoy.broker.directory import Directory
+from convoy.broker.entries import Revoked, Stated
 from convoy.wire.hosting import Offered
 from convoy.wire.terms import Shared, Statement, Terms
 

@@ -17,7 +17,7 @@ from sim.world import Clock, Network
 from support import stepping, toys
 
 from convoy.broker.core import TICK_S, Broker
-from convoy.broker.directory import Site
+from convoy.broker.entries import Site
 from convoy.broker.tasks import Future
 from convoy.log.messages import Envelope
 from convoy.log.model import DIRECTORY

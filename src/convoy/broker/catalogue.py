@@ -7,7 +7,8 @@ from collections.abc import Iterator, Mapping
 
 import msgspec
 
-from convoy.broker.directory import Directory, ModelKnown
+from convoy.broker.directory import Directory
+from convoy.broker.entries import ModelKnown
 from convoy.broker.statements import Statements
 from convoy.errors import Refused
 from convoy.scenario import limits

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from convoy.broker.directory import Site
+from convoy.broker.entries import Site
 from convoy.errors import Refused
 from convoy.scenario import toml_file
 from convoy.scenario.definition import at

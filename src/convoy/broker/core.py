@@ -7,15 +7,15 @@ from typing import Any, Protocol, TypeVar
 
 import msgspec
 
-from convoy.broker import batches, halt
-from convoy.broker import directory as entries
+from convoy.broker import batches, entries, halt
 from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
 from convoy.broker.catalogue import Catalogue, check_offer
 from convoy.broker.cluster import Cluster
 from convoy.broker.customers import CustomerRequests, customer_of
-from convoy.broker.directory import Directory, Effect, Site
+from convoy.broker.directory import Directory
 from convoy.broker.directory_log import DirectoryLog
+from convoy.broker.entries import Effect, Site
 from convoy.broker.held import Held
 from convoy.broker.operators import OperatorRequests
 from convoy.broker.peers import Peers

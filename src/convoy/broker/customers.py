@@ -14,7 +14,7 @@ import msgspec
 from convoy.broker import batches
 from convoy.broker.batches import Batch
 from convoy.broker.cluster import Cluster
-from convoy.broker.directory import Cancelled, Deleted
+from convoy.broker.entries import Cancelled, Deleted
 from convoy.broker.status import RIDE_OUT_S, Surveyor
 from convoy.broker.tickets import Proposal
 from convoy.errors import Refused, Unavailable

@@ -1,153 +1,41 @@
 """The directory: what every broker knows, as the sum of its log's entries.
 
-Entries are stored, so a field may be added but never changed or removed. Any broker may propose one,
-twice even, so whether it takes effect is decided here, the same way on every broker.
+Any broker may propose an entry, twice even, so whether it takes effect is decided here, the same way on
+every broker.
 """
 
 from collections.abc import Iterator, Mapping
 from typing import Literal
 
-from msgspec import Struct, structs
+from msgspec import structs
 
 from convoy.broker import batches
 from convoy.broker.batches import Batch, Slot
-from convoy.broker.decisions import Claim, Decisions, Outcome
-from convoy.wire.identity import InvitedRole
+from convoy.broker.decisions import Decisions
+from convoy.broker.entries import (
+    Abandoned,
+    AnyEntry,
+    BrokerAdded,
+    BrokerLeaving,
+    BrokerRemoved,
+    Cancelled,
+    Decided,
+    Deleted,
+    Effect,
+    Enrolled,
+    Invited,
+    MetricsToken,
+    ModelKnown,
+    Retention,
+    Revoked,
+    Site,
+    Stated,
+    Withdrawn,
+)
 from convoy.wire.requests import Act
 from convoy.wire.terms import Statement
 
 _REVOKED_REVISIONS = 1 << 20  # more than a host's statements can be ahead of the directory
-
-
-class Site(Struct, frozen=True):
-    """Where a broker is."""
-
-    address: str
-    machine: str
-    public_address: str | None = None  # for hosts and customers, where it differs
-
-
-class Entry(Struct, frozen=True, tag=True):
-    """A record of the directory's log."""
-
-
-class BrokerAdded(Entry, frozen=True):
-    """A broker joins, or has a new address."""
-
-    name: str
-    site: Site
-
-
-class BrokerLeaving(Entry, frozen=True):
-    """A broker's logs are to move to the others."""
-
-    name: str
-
-
-class BrokerRemoved(Entry, frozen=True):
-    """No log names this broker any longer."""
-
-    name: str
-
-
-class ModelKnown(Entry, frozen=True):
-    """The versions of a model that hosts offer."""
-
-    model: str
-    versions: tuple[bytes, ...]  # encoded Interfaces, the current one first
-
-
-class Stated(Entry, frozen=True):
-    """A host's terms. They bind its supplier's other hosts until it states others or is revoked."""
-
-    supplier: str
-    host: str
-    statement: Statement
-
-
-class Abandoned(Entry, frozen=True):
-    """This batch can no longer be committed, so its logs can go. Too late if it has been."""
-
-    batch: str
-
-
-class Deleted(Entry, frozen=True):
-    """A batch or one of its runs is deleted."""
-
-    batch: str
-    index: int | None  # None: all its runs
-    act: Act | None = None
-    retention_days: float | None = None  # if that is why: the entry is void under another setting
-
-
-class Cancelled(Entry, frozen=True):
-    """Whichever broker leads these runs, now or later, ends them."""
-
-    batch: str
-    index: int | None  # None: all its runs
-    act: Act
-
-
-class Retention(Entry, frozen=True):
-    """How long ended batches are kept."""
-
-    days: float | None
-
-
-class Invited(Entry, frozen=True):
-    """An invitation was made."""
-
-    token_sha256: str
-    role: InvitedRole
-    company: str
-    expires_unix_s: float
-    uses: int
-
-
-class Withdrawn(Entry, frozen=True):
-    """Nobody more may enrol with this invitation."""
-
-    token_sha256: str
-
-
-class Enrolled(Entry, frozen=True):
-    """An invitation was used."""
-
-    token_sha256: str
-    name: str
-    key_sha256: str
-    unix_s: float
-
-
-class Revoked(Entry, frozen=True):
-    """Credentials from before this time are void."""
-
-    company: str
-    name: str | None  # None: all but its operators
-    unix_s: float
-
-
-class MetricsToken(Entry, frozen=True):
-    """The token for /metrics, which replaces the last."""
-
-    token_sha256: str
-
-
-Effect = (
-    Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
-    | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated
-)  # fmt: skip
-
-
-class Decided(Entry, frozen=True):
-    """What one broker made of a client's request. See `tickets`."""
-
-    claim: Claim
-    outcome: Outcome
-    effect: Effect | None
-
-
-AnyEntry = Effect | Decided
 
 Fate = Literal["committed", "gone", "undecided"]
 

@@ -6,7 +6,8 @@ from collections.abc import Callable
 import msgspec
 
 from convoy.broker import halt
-from convoy.broker.directory import AnyEntry, Directory, Effect
+from convoy.broker.directory import Directory
+from convoy.broker.entries import AnyEntry, Effect
 from convoy.broker.peers import Peers
 from convoy.broker.placement import majority
 from convoy.broker.tasks import Future, Signal, Tasks

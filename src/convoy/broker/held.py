@@ -9,8 +9,8 @@ import msgspec
 
 from convoy.broker.batches import split
 from convoy.broker.cluster import Cluster
-from convoy.broker.directory import Abandoned
 from convoy.broker.directory_log import confirmed
+from convoy.broker.entries import Abandoned
 from convoy.broker.reading import Reader
 from convoy.broker.receipts import ReceiptBook
 from convoy.broker.run_log import OneLog

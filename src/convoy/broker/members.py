@@ -3,7 +3,7 @@
 import math
 import re
 
-from convoy.broker import directory as entries
+from convoy.broker import entries
 from convoy.broker.cluster import Cluster
 from convoy.broker.tickets import Proposal
 from convoy.errors import Refused

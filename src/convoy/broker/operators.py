@@ -4,11 +4,10 @@ import logging
 import math
 from collections.abc import Callable
 
-from convoy.broker import directory as entries
-from convoy.broker import halt
+from convoy.broker import entries, halt
 from convoy.broker.cluster import Cluster
 from convoy.broker.config import check_site
-from convoy.broker.directory import Site
+from convoy.broker.entries import Site
 from convoy.broker.members import Membership, token_digest
 from convoy.broker.tickets import Proposal, Tickets
 from convoy.errors import Refused, Unavailable

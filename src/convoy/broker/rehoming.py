@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Container
 
 from convoy.broker.cluster import Cluster
-from convoy.broker.directory import BrokerLeaving, BrokerRemoved
+from convoy.broker.entries import BrokerLeaving, BrokerRemoved
 from convoy.broker.placement import fill, ranked
 from convoy.log.model import DIRECTORY
 

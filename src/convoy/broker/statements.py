@@ -2,7 +2,8 @@
 
 from collections.abc import Callable, Iterator
 
-from convoy.broker.directory import Directory, Stated
+from convoy.broker.directory import Directory
+from convoy.broker.entries import Stated
 from convoy.wire.hosting import Elsewhere, Message
 from convoy.wire.terms import Shared, Statement, Terms
 

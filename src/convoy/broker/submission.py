@@ -20,7 +20,7 @@ from msgspec import Raw, Struct
 from convoy.broker import batches
 from convoy.broker.batches import Batch, Details, Slot
 from convoy.broker.cluster import Cluster
-from convoy.broker.directory import Abandoned
+from convoy.broker.entries import Abandoned
 from convoy.broker.held import ORPHAN_S, STORE_S
 from convoy.broker.placement import Placer
 from convoy.broker.tickets import Overtaken, Proposal

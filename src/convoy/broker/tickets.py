@@ -15,7 +15,7 @@ from typing import NamedTuple
 from convoy.broker import batches
 from convoy.broker.cluster import Cluster
 from convoy.broker.decisions import Claim, Outcome
-from convoy.broker.directory import Decided, Effect
+from convoy.broker.entries import Decided, Effect
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity

@@ -14,7 +14,7 @@ import msgspec
 import tomli_w
 from msgspec import Struct
 
-from convoy.broker.directory import Site
+from convoy.broker.entries import Site
 from convoy.errors import Refused
 from convoy.host.config import HostConfig
 from convoy.scenario import toml_file

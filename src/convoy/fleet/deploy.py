@@ -11,7 +11,7 @@ from pathlib import Path, PurePosixPath
 import msgspec
 from msgspec import Struct
 
-from convoy.broker.directory import Site
+from convoy.broker.entries import Site
 from convoy.errors import Refused
 from convoy.fleet import configs, sites, systemd
 from convoy.fleet.configs import OPERATOR

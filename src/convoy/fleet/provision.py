@@ -5,7 +5,7 @@ import resource
 import socket
 from pathlib import Path
 
-from convoy.broker.directory import Site
+from convoy.broker.entries import Site
 from convoy.errors import ConvoyError, Refused
 from convoy.fleet import configs
 from convoy.fleet.configs import OPERATOR

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from convoy.broker.directory import Site
+from convoy.broker.entries import Site
 from convoy.errors import Refused
 from convoy.fleet import configs
 from convoy.scenario.wording import quoted
