@@ -11,7 +11,7 @@ with a quarter of the runs. `bench/brokers.py --runs 3000` shows the same on one
 We took it that a long turn of the event loop made brokers miss each other's heartbeats. So we built two things first:
 
 - an inbox, in which steps get 30 ms of each turn and wait for the rest (`broker/inbox.py`);
-- admission, which keeps runs queued while steps wait long (`master/admission.py`).
+- admission, which keeps runs queued while steps wait long (`master/placement/admission.py`).
 
 With both, 4,000 rings on three brokers still ended with all 4,000 `stalled`. Turns took only 95 ms, so admission saw no
 reason to hold anything back.
