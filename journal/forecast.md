@@ -181,3 +181,33 @@ meets it. These misses were traced, and none is mended:
 | `chain`, +28%, worse than 0.2.0 | Its steps come in lumps of 65,536, and the span at a tenth holds two or three. The tuning trace showed +29%. Sampled twice a second, the replay of the chosen rule gave -10%, which was luck. | A least-squares slope over 75% of the age gave -4% in that replay. |
 | Runs of 6 to 22 s, up to +67%, worse than 0.2.0 | In the tuning trace their windows were at the limit by the tenth, so no rise was expected, but the span still held the climb. | Scaling by the window over its mean in the span cut the median from 11 to 5% there, but raised the quarter night's from 13 to 17%. |
 | `chain` before submission, -92% | The model knows round trips in loops and step costs, but not the limit on steps in flight. A chain had never been measured. | Add a path's latency over that limit. |
+
+## After Newton's method
+
+The old scouts' window grew for minutes. The new ones prove almost nothing for 2 to 4 s, while the first window converges, and
+are then level. So the rise that was expected of a young run was tried again, on 20 fake-clock runs of `night`, `hard` and
+`costly` (seed 21). Each cell has the median error at a tenth, and how many were within 25%.
+
+| The pace is taken over | Whole runs | Their first third |
+| --- | --- | --- |
+| the last 65% of its age, with the rise, as before | 13% (16) | 13% (14) |
+| the last 65%, with no rise | 25% (11) | 37% (5) |
+| **the last 40%, with no rise** | 15% (15) | 19% (13) |
+| the last 30% | 14% (15) | 23% (10) |
+| all but its first 6 s | 20% (14) | 25% (10) |
+| the last 50%, with a rise of at most half | 14% (14) | 10% (16) |
+
+The rise had only been making up for a span that still held the start. A shorter span does nearly as well without it, so it went,
+with its two constants and its fading in a crowd. Leaving out a fixed start-up was expected to win, and did not.
+
+A crowded loop's pace without the crowd was 50 steps a round trip for every loop. Loops now range from 3 to 340, so it is the
+loop's own steps a round. That change was reasoned, and not compared: one crowded batch was measured afterwards (seed 8842, 24 runs on 8 shared cores).
+Its finish was off by +44%, +15% and -7% at a tenth, a quarter and a half. Plain throughput gave +15%, -1% and -17%. The rule
+of `client/crowd.py` was not refitted.
+
+The guess before a run is now 300 steps a round trip for thermal loops and 70 for others, with 50 round trips to start. Nothing
+that is published tells a kind control loop (165) from a hard one (14 to 63) or a noisy one (3). On seed 8841 it was 2.5 times too long
+for drivers, and -72% to +14% off for `hard`. For CVODE vehicles it is over ten times too short, but inside its range.
+
+Short runs remain poor: at 20,000 steps the median at a tenth was 31% before the change, and the OpenModelica vehicles, which
+stand still at first, were off by -45% to +114% at 12,000 steps after it.

@@ -1,3 +1,4 @@
+# Runs at commit 19b4b59, where it is journal/experiments/advice_world.py.
 """Follows `explain`'s advice, and scores its forecasts, for real FMUs on the fake clock of newton_world.py.
 
     python journal/experiments/advice_world.py DIR... [-v PATTERN] [-n STEPS] [--no-advice]

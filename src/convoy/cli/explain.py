@@ -107,7 +107,7 @@ def _show_run(run: RunForecast) -> None:
 
 def _show_resolutions(offers: list[Resolutions]) -> None:
     say()
-    say("A declared resolution changes the results, so judge the change with `convoy compare`.", bold=True)
+    say("A declared resolution changes the results. Try it on one run, and `convoy compare` them.", bold=True)
     if others := offers[0].unrounded:
         say(f"It saves less if the loop then waits for {listed(others)}, for which none can be suggested.")
     for offer in offers:

@@ -219,7 +219,7 @@ class _Run:
         gains = _THERMAL_GAINS if self.graph.is_thermal(groups) else _OTHER_GAINS
         warming_s = trip_s * _WARM_TRIPS / self.job.plan.steps
         feared_s, step_s, hoped_s = (trip_s / gain + cpu_s + warming_s for gain in gains)
-        guesses_s = [feared_s + cpu_s, hoped_s - warming_s / 2]
+        guesses_s = [feared_s + cpu_s, hoped_s - (cpu_s + warming_s) / 2]
         if earlier_s := conditions.scouted_step_s.get(self.graph.key(groups)):
             basis, step_s = "earlier runs", earlier_s
         if live and live.steps_per_round_trip and not (earlier_s and self.status and is_young(self.status)):

@@ -254,7 +254,7 @@ export function couplingTab(signal, id, outline) {
     };
     const node = (each) => {
       const classes = [
-        onLap.has(each.names[0]) && "limiting",
+        each.names.some((name) => onLap.has(name)) && "limiting",
         status.waiting_for.includes(each.supplier) && "stalled",
         each === chosen && "chosen",
       ];
