@@ -74,7 +74,7 @@ def test_an_evening_and_a_morning(night, tmp_path):
 
 
 def test_equal_rows_are_compared_without_fetching_them_and_a_late_difference_is_found(night, monkeypatch):
-    monkeypatch.setattr("convoy.client.api._FIRST_DIGEST_STEPS", 3)
+    monkeypatch.setattr("convoy.client.digests._FIRST_DIGEST_STEPS", 3)
     monkeypatch.setattr("convoy.client.result.BATCH_BYTES", 200)
     client, (scenario,) = night.client, load_scenarios(night.scenarios[0])
     steps = round(scenario.stop_s / scenario.step_s)

@@ -12,8 +12,9 @@ import typer
 from convoy.cli.output import say, table
 from convoy.cli.progress import follow
 from convoy.cli.status_view import show_runs
-from convoy.client.api import Client, in_parallel, load_scenarios
+from convoy.client.api import Client, load_scenarios
 from convoy.client.overview import overview
+from convoy.client.parallel import in_parallel
 from convoy.client.result import Result
 from convoy.client.selection import Selection
 from convoy.client.wording import count, duration

@@ -41,8 +41,9 @@ def reference(
     """
     from convoy.cli.output import show_notes
     from convoy.cli.results import report_written
-    from convoy.client.api import in_parallel, load_scenarios
+    from convoy.client.api import load_scenarios
     from convoy.client.files import Written, destinations
+    from convoy.client.parallel import in_parallel
     from convoy.client.selection import Selection
     from convoy.reference.results import reference_results
 

@@ -7,13 +7,13 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 from convoy.client import profile as profiles
 from convoy.client.files import Format, Written, destinations, is_one_table
+from convoy.client.parallel import RUNS_AT_ONCE, in_parallel
 from convoy.client.session import Session
 from convoy.client.tolerances import Amounts, Tolerances
 from convoy.errors import Refused, Unavailable
@@ -44,9 +44,7 @@ TIMEOUT_S = 20.0
 PATIENCE_S = 120.0
 _CONFIRM_S = 10.0
 _POLL_S = 0.2
-_RUNS_AT_ONCE = 4
 _DIGESTS_AT_ONCE = 16
-_FIRST_DIGEST_STEPS = 4096
 _JOBS_AT_ONCE = 32
 _JUDGED_RUNS = 16  # in one request
 _JUDGED_REQUESTS = 8
@@ -371,8 +369,9 @@ class Client:
         A tolerance is one amount for all signals, or one for each pattern, as in `{"pack.*": "5 mV"}`.
         """
         from convoy.client.comparison import Comparison, compare, paired
+        from convoy.client.digests import have_same_rows
 
-        wanted, streaming = _patterns(signals), threading.Semaphore(_RUNS_AT_ONCE)
+        wanted, streaming = _patterns(signals), threading.Semaphore(RUNS_AT_ONCE)
         tolerances = Tolerances(abs_tol, rel_tol, time_tol)
 
         def of_pair(pair: tuple[RunStatus | None, RunStatus | None]) -> Comparison:
@@ -380,7 +379,7 @@ class Client:
             if old is None or new is None:
                 return compare(old, new, self.result)
             results = {run.id: self.result(run, partial=True) for run in (old, new)}
-            same_rows = self._have_same_rows(results[old.id], results[new.id])
+            same_rows = have_same_rows(self.session, results[old.id], results[new.id])
             with streaming:
                 return compare(old, new, lambda run: results[run.id], wanted, same_rows, tolerances)
 
@@ -389,25 +388,6 @@ class Client:
         if any(each.rows for each in comparisons):
             tolerances.require_all_used()
         return comparisons
-
-    def _have_same_rows(self, old: "Result", new: "Result") -> bool:
-        """Whether the brokers' digests show that, for all the steps of both. It spares fetching them."""
-        if (old.columns, old.plan.row_cells) != (new.columns, new.plan.row_cells):
-            return False
-        if old.has_table_columns and old.plan.tables != new.plan.tables:
-            return False
-
-        def sha256(result: "Result", first_step: int, count: int) -> bytes:
-            assert result.run
-            return self.session.ask(requests.GetRows(result.run, first_step, 1, count), requests.Rows).sha256
-
-        # The first range is short, since runs that differ mostly do so from the start.
-        steps, step, count = min(len(old.steps), len(new.steps)), 0, min(_FIRST_DIGEST_STEPS, old.batch_rows)
-        while count := min(count, steps - step):
-            if not (digest := sha256(old, step, count)) or digest != sha256(new, step, count):
-                return False
-            step, count = step + count, old.batch_rows
-        return True
 
     def result(
         self,
@@ -554,11 +534,3 @@ def _unfinished(run: RunStatus) -> str:
     if run.confirmed_step is not None:
         rows += f" and {run.confirmed_step + 1:,} confirmed"
     return f"{run.name} ({run.id}) {how}{rows}"
-
-
-def in_parallel(work: Callable[..., T], *arguments: Sequence[Any], at_once: int = _RUNS_AT_ONCE) -> list[T]:
-    """Like `map`, a few runs at a time, so that fetching one overlaps with decoding another."""
-    if len(arguments[0]) == 1:
-        return list(map(work, *arguments))
-    with ThreadPoolExecutor(at_once) as pool:
-        return list(pool.map(work, *arguments))

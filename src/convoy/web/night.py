@@ -8,8 +8,9 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from convoy.client.api import Client, in_parallel
+from convoy.client.api import Client
 from convoy.client.overview import Overview, overview, times_left_s
+from convoy.client.parallel import in_parallel
 from convoy.wire.cache import Cache
 from convoy.wire.requests import GetRunIds, RunIds
 from convoy.wire.status import ENDED, RunStatus, State
