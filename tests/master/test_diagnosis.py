@@ -124,3 +124,16 @@ def test_a_loop_that_has_finished_long_before_the_next_counts_as_held_back(monke
     world.finish()
     held = {loop.units[0]: loop.held_share for loop in log.status().loops}
     assert held["u0"] > 0.5 > held["su0"]
+
+
+def test_a_loop_whose_front_has_gone_back_goes_on():
+    world = World()
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=1)
+    log = world.submit(ring())
+    world.until(lambda: log.status().saved_step > 0 and log.status().loops[0].window_steps)
+    (loop,) = world.masters._runs[log.job.id]._dataflow.loops.values()
+    loop._diagnosis._front = 5000  # as if the loop had just been rebuilt from far behind that
+    step = log.status().saved_step
+    world.run(1)
+    assert log.status().saved_step > step and log.status().loops[0].window_steps

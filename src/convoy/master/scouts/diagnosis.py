@@ -53,7 +53,8 @@ class Diagnosis:
     def note_round(self, solver: Solver, front: int, newton: bool, gap_s: float) -> None:
         """Call this just after solving. `gap_s` is the least time between rounds, if the run gives way."""
         if self._rounds:
-            self._pace += (front - self._front - self._pace) / min(self._rounds, _PACE_ROUNDS)
+            steps = max(front - self._front, 0)  # a rebuilt loop goes back
+            self._pace += (steps - self._pace) / min(self._rounds, _PACE_ROUNDS)
         self._rounds, self._front = self._rounds + 1, front
         solver.watch(self._rounds, 1 + round(_NEAR_ROUNDS * self._pace))
         if self._rounds % _LOOK_ROUNDS:
