@@ -39,6 +39,10 @@ The simulator of disasters failed 4 of its first 200 seeds, and 30 of 800 after 
 - **A former member refused every candidate** for a log whose later members had all lost it. It now asks again at an override.
 - **A false alarm,** in 1 of 2,500 seeds with no loss: a founder told its peers that it had merged, and died before that was on its disk.
 
+A real fleet on two busy cores showed one more. An override a second after the brokers' start came before their merges had ended, so they found
+the same loss again, and halted again. The simulator of disasters always waits before it overrides. An override now waits up to 4 s for
+those merges. Letting it excuse every broker that is still forgetful was rejected on paper: one that is emptied later hears of the same override.
+
 ## What is left
 
 With whole machines restored and no host up, nothing knows. A loss within the last second before every broker died may be on no receipt.

@@ -67,6 +67,24 @@ def test_a_batch_that_a_restore_has_lost_is_not_denied_and_frees_its_hosts_after
     cluster.until(lambda: not any(host.agent.tenants for host in cluster.hosts.values()), 40)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_one_override_is_enough_even_at_the_moment_of_the_halt(seed):
+    cluster = Cluster(seed)
+    cluster.finish(cluster.submit([ring(2)]))
+    backups = back_up(cluster)
+    cluster.finish(cluster.submit([ring(2)]))
+    for name in backups:
+        cluster[name].kill()
+    for name, image in backups.items():
+        cluster.run(0.3)
+        cluster[name].disk.swap(image)
+        cluster[name].boot()
+    cluster.until(lambda: all(cluster[name].logs.losses for name in backups))
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(5)
+    assert states(cluster) == {"up"}
+
+
 def test_a_restore_that_loses_nothing_needs_no_override():
     cluster = Cluster(witness=False)
     runs = cluster.submit([ring(2)])

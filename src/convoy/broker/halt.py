@@ -6,6 +6,7 @@ from convoy.log.model import DIRECTORY
 
 DIALLING_S = 2.5  # after a broker's start, every host that is up has dialled it and shown its receipts
 _SEARCHING_S = 3.0  # and then a saved record that it lacks has been fetched, or found to be lost
+_COUNTING_S = 4.0  # a merge takes a second or two, unless a broker that it needs is down
 _POLL_S = 0.05
 
 
@@ -27,6 +28,13 @@ def statement(logs: Logs) -> str:
             "cancellations, deletions, enrolments, revocations and settings undone: check and repeat them.",
         ]
     )
+
+
+async def counted(logs: Logs, tasks: Tasks) -> None:
+    """Waits for the brokers to find all that is missing, so that one override covers it."""
+    deadline_s = tasks.now_s + _COUNTING_S
+    while logs.losses and logs.is_counting_losses and tasks.now_s < deadline_s:
+        await tasks.sleep(_POLL_S)
 
 
 class Probation:

@@ -111,6 +111,7 @@ class OperatorRequests:
         """Changes nothing itself, but gives the action that does."""
         cluster, lost = self._cluster, sorted(set(request.lost))
         if not lost:
+            await halt.counted(cluster.logs, cluster.tasks)
             return self._accept_losses(request.accept_loss)
         if cluster.logs.written_off().issuperset(lost):
             return lambda: f"{listed(lost)}: written off"

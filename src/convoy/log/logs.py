@@ -201,6 +201,11 @@ class Logs(Engine):
     def note_loss(self, evidence: str) -> None:
         self._state.note_loss(evidence)
 
+    @property
+    def is_counting_losses(self) -> bool:
+        """While this holds, a loss that is accepted may be found again, and halt the logs again."""
+        return self._merge.anyone_forgetful()
+
     def accept_losses(self) -> None:
         """An override that writes off no broker. The other brokers learn it from us."""
         forgotten = max(self._overrides_heard_of - self.overrides, 0)

@@ -79,6 +79,13 @@ class Merge:
         others = names.difference(self._ledger.written_off, [self._state.name])
         return not others or any(others <= circle for circle in self._ledger.circles)
 
+    def anyone_forgetful(self) -> bool:
+        """Whether a live broker with an old or empty disk has yet to finish its merge."""
+        ledger = self._ledger
+        return ledger.forgetful or any(
+            ledger.veterans.get(peer) != ledger.lives.get(peer) for peer in self._state.peers.alive
+        )
+
     def poll(self) -> None:
         state = self._state
         self._wanted = {names: None for names in self._wanted if not self._recovered_for(names)}
