@@ -109,6 +109,16 @@ def test_changed_checks_are_judged_without_running_again(night, tmp_path):
     night.convoy("report", night.batch, expect=1)
 
 
+def test_a_new_figure_may_read_a_table_alone_or_beside_an_output(night, tmp_path):
+    run = night.client.status(night.batch)[0]
+    rows = night.client.result(run).table()
+    for signal in ("cycle.push", "east.x"):
+        figure = f'figures.gap = {{ signal = "cycle.wanted", minus = "{signal}", take = "min" }}'
+        (tmp_path / "gap.toml").write_text(figure)
+        (judged,) = night.client.report(run.id, checks=tmp_path / "gap.toml").runs
+        assert judged.figures[0].value == min(rows["cycle.wanted"].to_numpy() - rows[signal].to_numpy())
+
+
 def test_tolerances_and_the_ranking(night):
     (near := night.folder / "near").mkdir()
     (near / "car.toml").write_text(

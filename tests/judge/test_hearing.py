@@ -13,6 +13,7 @@ from convoy.errors import Unavailable
 from convoy.judge import hearing
 from convoy.judge.notes import Notes, Shelf
 from convoy.scenario.rules import Check, Figure, Rules
+from convoy.wire.blocks import pack, unpack
 from convoy.wire.verdicts import Case
 
 X = variable("x")
@@ -26,11 +27,13 @@ class Run:
         self.rows = [b"".join(map(encode, outputs, row)) for row in rows]
         self.block_rows, self.notes, self.rows_read = block_rows, Notes(), 0
 
-    def blocks(self, step):
+    def blocks(self, step, only):
         for first in range(step // self.block_rows * self.block_rows, len(self.rows), self.block_rows):
             some = self.rows[first : first + self.block_rows]
             self.rows_read += len(some)
-            yield first, len(some), b"".join(some)
+            self.cells_read = only
+            data = pack(first, len(some), self.plan.row_cells, b"".join(some))
+            yield first, len(some), unpack(data, only).rows
 
     def judge(self, checks=(), figures=(), last_step=None, plots=False):
         rules = Rules(*({f"n{n}": rule for n, rule in enumerate(some)} for some in (checks, figures)))
@@ -126,6 +129,15 @@ def test_after_a_survey_a_first_check_reads_no_rows():
         hearing.judge(Case("b-1", 98, survey=True), run.plan, run.blocks, run.notes)
     found = run.judge([Check(signal="u.y", max=200)], [Figure(signal="u.y", take="mean")])
     assert (found.checks[0].worst, found.figures[0].value, run.rows_read) == (98, 49, 99)
+
+
+def test_a_new_difference_decodes_only_its_two_signals():
+    run = Run([variable(name) for name in "wxyz"], [[1.0, 3.0 * k, 2.0, float(k)] for k in range(21)])
+    run.judge([Check(signal="u.w", max=1)])
+    (found,) = run.judge([Check(signal="u.z", minus="u.x", min=-9)]).checks
+    assert (found.worst, found.first_step, run.cells_read) == (-40, 5, [1, 3])
+    run.rows_read = 0
+    assert run.judge([Check(signal="u.y", max=5)]).checks[0].worst == 2 and run.rows_read == 0
 
 
 def test_missing_rows_are_an_error_and_leave_the_notes_right():

@@ -5,14 +5,14 @@ saved in, and however often judging was interrupted.
 """
 
 import itertools
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from typing import Any
 
 import numpy as np
 
 from convoy.judge.notes import Notes
-from convoy.judge.reader import Blocks, Reader, numbers
+from convoy.judge.reader import Reader, numbers
 from convoy.judge.tally import Envelope, Summary, Tally, Values, summarise
 from convoy.scenario import checks
 from convoy.scenario.checks import Cells, Probe, Watch
@@ -28,6 +28,9 @@ _PLOT_POINTS = 400
 _SPARE_CELLS = 256
 _SPARE_SUMMARIES = 20_000
 _UNUSED_NOTES = 64  # of each kind, that are kept from earlier rules
+
+Blocks = Callable[[int, Sequence[int]], Iterable[tuple[int, int, bytes]]]
+"""As the reader's, but the rows have only the cells that are named."""
 
 
 def judge(case: Case, plan: Plan, blocks: Blocks, notes: Notes) -> Judgement:
@@ -57,14 +60,24 @@ class _Hearing:
         self._notes = notes
         self._end = end
         self._watches = list(dict.fromkeys(watches))
-        self._probes = list(dict.fromkeys([*(watch.probe for watch in watches), *_spare_probes(plan)]))
+        watched, spare = [watch.probe for watch in watches], _spare_probes(plan)
+        _keep(notes.summaries, dict.fromkeys([*watched, *spare]))
+        unnoted = [
+            probe for probe in spare if sum(each.rows for each in notes.summaries.get(probe, ())) < end
+        ]
+        self._probes = list(dict.fromkeys([*watched, *unnoted]))
         signals = (cells for probe in self._probes for cells in (probe.signal, probe.minus) if cells)
-        self._cells = sorted({each.first + index for each in signals for index in range(each.count)})
-        self._lines = {cell: line for line, cell in enumerate(self._cells)}
-        self._reader = Reader(blocks, plan.row_cells, partial(all_rows, plan))
+        cells = sorted({each.first + index for each in signals for index in range(each.count)})
+        self._lines = {cell: line for line, cell in enumerate(cells)}
+        saved = [cell for cell in cells if cell < plan.row_cells]
+        self._reader = Reader(lambda step: blocks(step, saved), len(saved), partial(all_rows, plan))
+        # Where those cells lie in the reader's narrower rows, which the tables' cells follow.
+        self._cells = [
+            *range(len(saved)),
+            *(cell - plan.row_cells + len(saved) for cell in cells[len(saved) :]),
+        ]
         self._chunk: tuple[int, Any] = (-1, None)  # its first step, and its lines
         plotted = dict.fromkeys(watch.probe for watch in watches if watch.take is None)
-        _keep(notes.summaries, self._probes)
         _keep(notes.tallies, self._watches)
         _keep(notes.envelopes, plotted)
         stride = plan.steps // _PLOT_POINTS + 1

@@ -1,14 +1,16 @@
 """A run's saved rows, asked for a page at a time."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from convoy.wire.blocks import unpack
 from convoy.wire.requests import Rows
 
 
-def stream(page_from: Callable[[int], Rows], step: int) -> Iterator[tuple[int, int, bytes]]:
+def stream(
+    page_from: Callable[[int], Rows], step: int, only: Sequence[int] | None = None
+) -> Iterator[tuple[int, int, bytes]]:
     """The first step, the count and the rows of each block, from the one that holds `step`."""
     while (page := page_from(step)).blocks:
-        for block in map(unpack, page.blocks):
+        for block in (unpack(data, only) for data in page.blocks):
             yield block.first_step, block.count, block.rows
         step = page.next_step
