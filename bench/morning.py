@@ -106,6 +106,18 @@ def nights(client, timed):
     print(f"  {timed('report, as the last run ends', 'report').splitlines()[-1]}")
 
 
+def delete_notes(fleet):
+    for notes in fleet.directory.glob("**/notes"):
+        shutil.rmtree(notes)
+
+
+def wait_for_notes(fleet):
+    """Until the brokers have gone a while without noting another run, as they have by the morning."""
+    count = -1
+    while count < (count := len(list(fleet.directory.glob("**/notes/*/*")))):
+        time.sleep(3)
+
+
 def morning(fleet, client, timed):
     first, second = (batch.id for batch in client.batches()[:2])
     runs = json.loads(timed("report --json", "report", second, "--json"))["runs"]
@@ -116,8 +128,7 @@ def morning(fleet, client, timed):
     timed("the same, with a minus", "report", first, "--checks", "minus.toml")
     timed("compare, the same bits", "compare", first, first, *TOLERANCES)
     pairs = json.loads(timed("compare, all differ", "compare", first, second, *TOLERANCES, "--json"))["runs"]
-    for notes in fleet.directory.glob("**/notes"):
-        shutil.rmtree(notes)
+    delete_notes(fleet)
     timed("report, with no notes", "report", second)
     again = json.loads(timed("rerun --failed", "rerun", second, "--failed", "--json"))
     if [run["name"] for run in again["runs"]] != [run["name"] for run in runs if run["state"] != "finished"]:
@@ -162,14 +173,14 @@ def main():
     for scenario in example.scenarios if options.streamed else ():
         open_loops(scenario)
     print(machine())
-    with (
-        nullcontext(options.dir.absolute()) if options.dir else scratch_folder() as folder,
-        Fleet(folder, write(example, folder)).up() as fleet,
-        Client(fleet.profile) as client,
-    ):
-        timed = partial(time_command, fleet, client)
-        if not client.batches():
-            nights(client, timed)
-        morning(fleet, client, timed)
+    with nullcontext(options.dir.absolute()) if options.dir else scratch_folder() as folder:
+        fleet = Fleet(folder, write(example, folder))
+        delete_notes(fleet)  # an earlier morning's would hold its answers
+        with fleet.up(), Client(fleet.profile) as client:
+            timed = partial(time_command, fleet, client)
+            if not client.batches():
+                nights(client, timed)
+            wait_for_notes(fleet)
+            morning(fleet, client, timed)
         stored = sum(file.stat().st_size for file in fleet.directory.glob("**/logs.sqlite"))
         print(f"the brokers hold {stored / 1e9:.2f} GB")
