@@ -52,6 +52,23 @@ Short CPU and short links no longer have rules of their own. A round's time is s
 first part is held to three quarters. So a long route need not be told from a queue, and a round trip is just the least of six seconds' heartbeats.
 The old rule had taken a new route for a short link for up to an hour.
 
+## When scouts wait for cores
+
+On separate machines, 100 `hard` runs on 64 cores were held back by three suppliers' hosts, which were 97% busy. A round waited 95 ms for a core.
+A local profile put about 80% of scouts' CPU in the models themselves, and a third in the radiator, which is in no strong cycle. Agents, workers and
+brokers together used as much again. None of these tries was kept:
+
+| Option | Result |
+| --- | --- |
+| Weak groups go over only the near 30% of the window in two rounds of three; the near half in three of four | 33.8 (19) and 36.5 (19), against 42.8 (20), on the fake clock. |
+| All groups do, with 40% in every other round | 12.1 (15). We had guessed that a linear model could stand in for far rows. They converge with all the rest. |
+| A fixed depth of 21; of 15 | 37.8 (17) and 28.6 (14), for 17% and 61% more exchanges. The example night stays at 11 scout steps at any depth from 15 to 30. |
+| The depth falls by the share of a round that scouts wait, down to 15, and such waits make runs give way | 16 `hard` runs with four cores for hosts: 13.5 scout steps for 19, but 104 s for 85. |
+| Only the giving way | 134 s. |
+
+The last two ran once each beside other work, so they are no proof of a loss. A shallower window should pay only where a host's scouts cost more than its exchanges.
+Scouts are nice, so `Host.short_of_cpu`, which goes by real steps, may not see a host that they fill.
+
 ## What remains
 
 There are still about 25 constants in `window.py` and `tuning.py`, though the objective is stated. A group's cadence follows from its measured time, and is not searched.
