@@ -211,6 +211,15 @@ def test_a_group_that_would_take_long_to_catch_up_stays():
     assert shedding.tick([dear, cheap], 0.5, 0.0) == [(cheap, "b")]
 
 
+def test_a_dear_group_leaves_once_the_excess_has_cost_as_much_as_its_replay():
+    burdens, shedding = [new_burden(0.5, move_s=50.0) for _ in range(7)], Shedding(1.0)
+    for now_s in range(60):
+        shedding.note_level(Level(1.0, 3.5, [Taker("b", 1.0, 0.0)]), now_s)
+        if leavers := shedding.tick(burdens, 1.0, now_s):
+            break
+    assert len(leavers) == 1 and now_s == 50 / (3.5 - 1.0)
+
+
 @pytest.mark.parametrize(("has_scouted", "leavers"), [(False, 1), (True, 0)])
 def test_what_scouts_cost_at_first_is_no_reason_to_move(has_scouted, leavers):
     burdens, shedding = [new_burden(0.1) for _ in range(5)], Shedding(1.0)

@@ -17,7 +17,7 @@ _NEW_BUSIER = 1.03  # than the mean, and...
 _DOUBT = 0.5  # ...by this share of what groups with scouts cost, as their windows have not settled
 _BUSIER = 1.1  # for all other groups, which leave only once...
 _PATIENCE_S = 3.0  # ...the excess has added up to so much work for each core
-_DEAREST_S = 10.0  # a group that would take longer to catch up is not moved just to even out load
+_DEAREST_S = 10.0  # a group that would take longer to catch up waits until the excess has added up to that
 _REPLAYS_S = 2.0  # for each of a taker's cores at one time; more would hardly gain on their runs
 _LEAST_SHARE = 0.005  # of its cores: a smaller excess is none
 _LEAST_CORES = 0.001  # of a group
@@ -45,8 +45,8 @@ class Burden:
     def is_leaving(self, now_s: float) -> bool:
         return now_s < self.named_s + 2 * (_REST_S + self.move_s)
 
-    def may_leave(self, now_s: float) -> bool:
-        worthwhile = self.gauge.cores >= _LEAST_CORES and self.move_s < _DEAREST_S
+    def may_leave(self, now_s: float, excess_s: float) -> bool:
+        worthwhile = self.gauge.cores >= _LEAST_CORES and self.move_s < max(_DEAREST_S, excess_s)
         return worthwhile and self.gauge.measured_s > 0 and now_s >= self.named_s + _AGAIN_S
 
 
@@ -79,7 +79,9 @@ class Shedding:
         if self._level_s < self._rest_until_s or any(burden.is_leaving(now_s) for burden in burdens):
             return []
         overdue = self._excess_s >= _PATIENCE_S
-        free = [burden for burden in burdens if (overdue or burden.is_new) and burden.may_leave(now_s)]
+        free = [
+            b for b in burdens if (overdue or b.is_new) and b.may_leave(now_s, self._excess_s * self._cores)
+        ]
         doubt = _DOUBT * sum(burden.gauge.cores for burden in burdens if burden.has_scouted) / self._cores
         enough = level.mean_share * _BUSIER if overdue else level.mean_share * _NEW_BUSIER + doubt
         leavers = list(self._pick(free, share, level, max(enough, level.mean_share + _LEAST_SHARE)))

@@ -25,8 +25,17 @@ _STANDBY_FROM_S = 2.0  # a group that is rebuilt sooner than this gets no standb
 _RESUME_S = 0.6  # from a group's catching up until new rows are saved, with the ticks that it waits for
 _SHUN_S = 5.0  # how long a host that declined a group, or could not start it, is not asked again
 _REFUSED_S = 20.0  # a group that is declined for so long may wait for a run that waits for this one
-_MOVE_S = 60.0  # a move or a standby that has not caught up by then never will
+_MOVE_S = 60.0  # a move or a standby that has not caught up by then never will...
+_MOVE_REPLAYS = 4  # ...but a long replay is given so many times its CPU
 _LISTED = 1000  # the newest recoveries and moves
+
+
+def _patience_s(successor: Copy) -> float:
+    """A move to even out load is asked for only where its replay pays, however long that is."""
+    working = successor.slot.working
+    if successor.role is Role.MOVING and working and working.outlook and not working.host.load.draining:
+        return max(_MOVE_S, _MOVE_REPLAYS * working.outlook.move_s)
+    return _MOVE_S
 
 
 def _merits_standby(copy: Copy) -> bool:
@@ -163,7 +172,7 @@ class Crew:
         needless = copy.role is Role.STANDBY and working and _is_back(working)
         if needless or not copy.is_connected or not copy.host.reachable:
             self._roster.release(copy)
-        elif self._clock.now_s - copy.placed_s < _MOVE_S:
+        elif self._clock.now_s - copy.placed_s < _patience_s(copy):
             self.follow(copy)
         elif working and working.host.load.draining:
             self.drop(working)
