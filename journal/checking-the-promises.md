@@ -323,3 +323,28 @@ two moves take 30.9 and 11.1 s, against 30 and 10, of which 8.1 and 6.9 s are re
 - A row of units with another row between it and the header is ignored, and so is a unit in a title's prose.
 - A new run fails if a licence is refused after `Instantiate`, which cannot be told from a bad parameter.
 - A change of master or a dropped link begins an audit again.
+
+## A sixth check, with Newton's method
+
+By a checker who had written none of the new scouts. All six records had scouts on, but for the default share of batches, and ran on a heavily loaded machine.
+
+| Seed | Code | Example and steps | Open runs | Faults | Runs finished | Rows compared | Recoveries (from snapshots) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 96400 | `0a3a48a` | `night`, 1,500, on six cores | 400 | 11 | 338 | 0.8 million | 134 (12) |
+| 96400 | `d58b229` | The same | 400 | 11 | 364 | 0.9 million | 75 (0) |
+| 131401 | `c1d8410` | `hard`, 2,000 | 120 | 16 | 124 | 0.8 million | 142 (3) |
+| 131402 | `c1d8410` | `night`, 2,000, 6 seats | 6 | 27 | 22 | 0.5 million | 11 (4) |
+| 131403 | `c1d8410` | `costly`, 600 | 6 | 23 | 8 | 36,000 | 23 (0) |
+| 131404 | `c1d8410` | `hard`, 4,000, 5 replicas, no witness | 6 | 27 | 13 | 1.1 million | 34 (0) |
+
+No rule was broken. Reading, benchmarks and 6,000 seeds of the system simulator found these, none of which could save a wrong row:
+
+| Fault | How it showed | Mended by |
+| --- | --- | --- |
+| An answer from before the scouts were recalled was taken for a later guess. The loop was then rebuilt, and lost its scouts for good. | Seed 9311321 at `0a3a48a` | A number on each guess. |
+| A rebuilt loop's front goes back, which the solver refused, and later the diagnosis did too. | Four seeds at `0a3a48a`; 9320605 at `d58b229` | Recalling the scouts; counting no steps for that round. |
+| Where a way round the loop passes one other supplier, an echo was just that supplier's response. | Reading | `discretion.py` |
+| Late scouts [held up real steps](starved-scouts.md). | `bench standstill` | Plain steps meanwhile. |
+
+With AddressSanitizer and UBSan, the master's tests and 292 runs whose hosts spoiled 27,000 answers' models, and some of their rows and counts, gave no report and no wrong
+row. A scout cannot rewind under AddressSanitizer, so its side had UBSan alone, with its tests and only 324 hostile guesses.

@@ -79,3 +79,24 @@ worker that did not fork its scouts itself, or did so off the path of its real s
 On such a host a cheap run with scouts makes about 470 steps where a plain one makes 760, and a costly one 255 against 360.
 Cheap runs give way on purpose. The costly ones still lose a quarter, so here scouts do slow the batch. We did not
 measure how soon their loops go back to plain steps.
+
+## With scouts that work beside the real units
+
+Newton's scouts are forked once, and no worker waits for one. Seed 96400 then kept every rule, at `0a3a48a` and at `d58b229`. But
+`bench standstill` showed pauses of 11 s, in over half the runs with scouts. There were two causes.
+
+- **The batch's start counted as a pause.** Starting 640 workers on two cores takes 14 s with no scouts at all. The benchmark now gives
+  the time until row 0 apart from the pauses after it, so the figures above this section cannot be compared with those below.
+- **A scout was late only after three times its usual answer,** and a starved one's usual answer takes seconds. Now, once any answer is half a second
+  past its round trip, the whole loop takes plain steps meanwhile. The sheet keeps 64 saved rows, or those steps would void the answer.
+
+One run each, side by side on a loaded machine, with seed 1:
+
+| Build | Until row 0 | Longest pause: median, worst | Runs over 5 s | Steps of cheap and costly runs |
+| --- | --- | --- | --- | --- |
+| No scouts | 14 s | 1.4, 1.9 s | 0 | 251, 108 |
+| **Plain steps beside late scouts** | 16 s | 1.8, 7.4 s | 1 | 517, 62 |
+| That, and a scout is made nice only once it is sealed | 21 s | 2.9, 8.6 s | 34 | 264, 43 |
+
+The last was a wrong guess: that a nice scout holds the mappings' locks while it is set up. Two more runs of the chosen build had 8 and 9 runs over 5 s, the
+worst 6.6 s. Forks still wait up to 2.7 s in that crowd, and costly runs still go slower with scouts than without.

@@ -119,3 +119,17 @@ the worst 9.2 s. With one candidate giving way in the trial, none did, and the w
 It used to patch private methods of the log and the master to note seven stages, and broke when the master was rebuilt. A client's
 polling alone would not do: on a saturated machine it saw a new step 0.8 to 1.7 s after a majority held it. So brokers now log
 "run taken over" and "run saves again", which an operator wants anyway, and the benchmark reads that. It has lost the stages between.
+
+## With Newton's method
+
+The mended balance was first timed on 32 cores of its own together with the new scouts, so the two cannot be told apart. Seed 80505,
+6,000 steps, one run each, every result right. Median and worst, in seconds:
+
+| Code | Until opened: killed, cut, paused | Until saved | Runs taken with no fault | The cores' wait for their host |
+| --- | --- | --- | --- | --- |
+| `0a3a48a` | 1.5, 5.3; 1.8, 2.9; 1.3, 2.7 | 3.4, 6.1; 2.8, 5.2; 2.2, 3.6 | 10 | 69 s |
+| `d58b229`, whose new masters take a plain step first | 1.4, 2.2; 1.7, 3.1; 4.9, 5.4 | 3.2, 5.3; 3.3, 6.1; 5.8, 6.5 | 151 | 1,153 s |
+
+So the medians are a second or two worse than before, and **the target is missed**. The second run had a contended host, and does not show whether the plain
+step helps. The cause was not traced. We suspect the machine: scouts now fill it, and their niceness counts only within their own host's
+[autogroup](exchange-cost.md), so brokers wait for cores behind them. The same benchmark with brokers on cores of their own would tell.
