@@ -39,8 +39,7 @@ counts, taken from status. The first design had the judge note that a run had en
 and that note would then have been wrong.
 
 Only one of a run's three replicas follows it. With that broker down, its share is read again from the rows. Following on all
-three would triple the cost of every night to speed up a rare morning. Runs without checks or figures are not followed, so
-they cost nothing, and no judge starts for them.
+three would triple the cost of every night to speed up a rare morning.
 
 The judge and the dashboard's analyst share their plumbing, `wire/errands.py`, but not a process: under one GIL, a long
 report would stall every page.
@@ -51,24 +50,51 @@ report would stall every page.
 - JUnit has a case for each run, not each check, so that a run with no checks that crashed is still red.
 - `rerun --failed` leaves out runs that broke a limit, unless the models may have changed: the bits would be the same.
 
+## Checks that come after the night
+
+At first a run without checks was never noted, so its first `report --checks` read every row: 19 s. A profile of one run (180,000
+rows of 22 values, 48 ms) showed no single culprit: undoing the shuffle 14 ms, zstd 12, summaries 13, and turning rows into columns 9.
+Three judges of 133 runs each would need 6 s even if the rows came free, and the brokers spend another 21 CPU-seconds fetching them.
+So the reading has to be done before the question.
+
+| Option | Costs a night | |
+| --- | --- | --- |
+| Follow such runs in strides, like those with checks | Not run; a plan and a file of notes loaded 22 times a run | It works while the night needs the CPU most, for checks that may never come. |
+| Read each once after its end, one every half second | 30 CPU-seconds in the judges, and about 21 in the brokers: 1% of 8 cores for 548 s | Chosen: 1.6 s. The notes kept up with the runs' ends. |
+| Wait until the broker is idle | Not built | A busy cluster would never have notes. |
+
+Runs under 16,384 steps are left out, so a batch of short runs starts no judge. A judge takes 52 MB while it lives. If all runs end
+at once, the notes are whole only some 80 s later, and a report before then reads what is missing.
+
+A new `minus` still misses. The extremes of a difference do not follow from those of its two signals, so every row is read.
+The judge now decodes only the cells that lack notes or are asked for, which took one run from 43 to 57 ms of CPU down to 20 to 36. The night
+went from 31 to 17 s, but part of that is the machine: the report with no notes, which the change does not help, went from 20 to 27 s.
+What is left is zstd, which must unpack a whole record, and the way through the broker. Bounding a difference by its signals' extremes
+could skip some stretches; it was not built, as two signals that track each other are just where that bound is loose.
+
+I expected the judge's four threads to scale, since numpy, zstd and the shuffle release the GIL. They do not: 16 runs took 74 ms each on one
+thread, 49 on two and 61 on four, and other tries on the shared cores ranked them otherwise. The count was left alone.
+
 ## Each command's time
 
-`python -m bench morning` times the tutorial's commands, at `5f60dc2` on 8 cores of the shared machine. Each
-run has three checks and four figures, and three verdicts were compared with their rows.
+`python -m bench morning` on 8 cores of the shared machine. The full nights are `--streamed --runs 400 --steps 180000`, and
+both of their columns read the same rows. The machine's load was 140 to 700 for the first, and 70 to 110 for the second.
 
-| | 12 runs of 3,000 steps | `--streamed --runs 400 --steps 180000 --no-rerun` |
-| --- | --- | --- |
-| `check` | 0.35 s | 1.5 s |
-| `submit`, and then the runs | 0.35 s, 5.1 s | 1.4 s, 411 s |
-| `report`, as the last run ends; the target is 5 s | 0.28 s | 0.69 s |
-| Again, as JSON, XML, CSV or HTML | 0.25 to 0.28 s | 0.40 to 0.72 s |
-| As Parquet | 0.64 s | 0.80 s |
-| `report --checks`, with a new limit and a new signal | 0.38 s | 1.6 s |
-| `report` with no notes, as for runs that were submitted without checks | 0.26 s | **19 s** |
-| `rerun --failed`, with none | 0.21 s | 0.23 s |
-| `rerun --wait` | 5.4 s | Not run |
-| `compare` with tolerances: the batch and its rerun | 0.38 s | Not run |
-| Two runs that differ | 0.32 s | 0.63 s |
-| The slowest answer to a small request during a report | 6 ms | 41 ms |
+| Seconds | 12 runs of 3,000 steps, `f17f05e` | Full, `ce295a8` | Full, `f17f05e` |
+| --- | --- | --- | --- |
+| `submit` without checks, and then the runs | 0.41, 5.9 | 4.6, 548 | |
+| `check` | 0.42 | 1.1 | |
+| `submit` with checks, and then the runs | 0.80, 5.5 | 1.6, 593 | |
+| `report`, as the last run ends; the target is 5 | 0.36 | 0.93 | |
+| Again, as JSON, XML, CSV or HTML | 0.32 to 0.38 | 0.66 to 1.2 | 0.50 to 0.62 |
+| As Parquet | 0.68 | 2.8 | 1.1 |
+| `report --checks`, with a new limit and a new signal | 0.36 | 4.1 | 1.5 |
+| On the night without checks | 0.31 | **5.3** | 1.6 |
+| The same, with a new `minus` | 0.32 | **31** | **17** |
+| `report` with no notes | 0.33 | **20** | **27** |
+| `compare` with tolerances: a night with itself | 0.36 | 42 | 43 |
+| With the other night | 0.59 | 74 | 94 |
+| `rerun --failed`, and then its 1 or 8 runs | 0.31, 1.2 | 0.48, 15 | 0.52, 11 |
+| The slowest answer to a small request during a report | 0.016 | 0.14 | 0.055 |
 
-The full night's vehicles have their loops opened, so its rows lie in larger records than a real night's. That flatters the two reports that read rows.
+The full night's vehicles have their loops opened, so its rows lie in larger records than a real night's. That flatters the commands that read rows.

@@ -30,3 +30,14 @@ always ranks before one inside.
 
 Comparing stays in the client, unlike [judging](judging.md): two runs' rows lie on different brokers, and no summary shows how far
 they are apart.
+
+Two full nights in which every run differs take 74 to 94 s on shared cores. One pair costs the client 0.1 s of CPU, of which 40% is
+unpacking, and no other part is over 15%. More threads did not help (146 ms a pair on one, 140 on four, 177 on eight), nor did
+pieces a quarter the size (169, 187, 292). Several processes might; that was not built.
+
+## Which batch is last night's
+
+It was the newest earlier batch with any run of the same name. Following the tutorial showed the fault: after `rerun --failed`, that is the
+batch of the few repeated runs, and the rest of the night is `only after`. Now it must have over half of the names, or else the most.
+The repeated runs are not merged into their night, so one that crashed there compares as `incomplete`. A single run, as in the
+dashboard, finds its repeat.
