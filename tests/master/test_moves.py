@@ -192,6 +192,16 @@ def test_a_group_counts_as_what_it_uses_unless_it_cannot_keep_up(starved_s, core
     assert gauge.cores == pytest.approx(cores)
 
 
+def test_a_starved_group_counts_in_full_though_its_answers_are_rare():
+    gauge = Gauge(0.0)
+    for tick in range(60):
+        if tick % 3 == 0:
+            gauge.note_block(replay=False)
+            gauge.note_answer(0.2, 1.3)
+        gauge.tick(0.5)
+    assert gauge.cores == pytest.approx(0.5, rel=0.02)
+
+
 def new_burden(cores, move_s=0.0):
     burden = Burden(Gauge(cores), first=True, move_s=move_s)
     burden.gauge.measured_s = 2.0

@@ -28,9 +28,12 @@ class Gauge:
         self._starved_s += starved_s
 
     def tick(self, elapsed_s: float) -> None:
+        wanted_s = self._cpu_s + self._starved_s
         if self._whole and elapsed_s < _PAUSE_S:
             self.measured_s += elapsed_s
             weight = elapsed_s / min(self._told_s + self.measured_s, _SPAN_S)
-            hungry = self._cpu_s + self._starved_s > _HUNGRY * elapsed_s
+            hungry = wanted_s > _HUNGRY * elapsed_s
             self.cores += ((_HUNGRY_CORES if hungry else self._cpu_s / elapsed_s) - self.cores) * weight
-        self._cpu_s, self._starved_s, self._whole = 0.0, 0.0, self._live
+        # On a crowded core an answer spans several ticks, which must not count as idle.
+        self._starved_s = min(max(wanted_s - elapsed_s, 0.0), _SPAN_S) if self._whole else 0.0
+        self._cpu_s, self._whole = 0.0, self._live
