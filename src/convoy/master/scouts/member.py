@@ -15,6 +15,7 @@ from convoy.wire.stepping import Guess, Scouted
 
 # What an exchange costs whatever its window: the broker's, agent's and worker's CPU, and its frames.
 _EXCHANGE_CPU_S, _EXCHANGE_BYTES = 0.0005, 400
+_CHEAP_STEPS = 2000  # that cheap models take within a round trip
 
 
 class Lately(NamedTuple):
@@ -60,6 +61,12 @@ class Member:
     def answer_s(self) -> float:
         """How long its next answer should take."""
         return self.lately.work_s + self.round_trip_s
+
+    @property
+    def is_queued(self) -> bool:
+        """Whether its models are cheap, and its answers mostly wait for a core."""
+        cheap = self.slot.step_cost_s * _CHEAP_STEPS < self.round_trip_s
+        return cheap and self.lately.held_s - self.lately.cpu_s > self.answer_s / 2
 
     @property
     def is_costly(self) -> bool:

@@ -217,9 +217,9 @@ class Scouting:
             return False
         if not (guess := member.ask(copy, solver, self._exact.sheet, end, self._clock.now_s)):
             return False
-        member.awaited = member.answer_s <= usual_s * (
-            _PROMPT if member.strength > _CYCLE_STRENGTH else _PROMPT_WEAK
-        )
+        prompt_s = usual_s * (_PROMPT if member.strength > _CYCLE_STRENGTH else _PROMPT_WEAK)
+        # Rounds without a queued group would prove nothing, and lengthen the queues.
+        member.awaited = member.answer_s <= prompt_s or member.is_queued
         guess.nudge = self._nudge if self.window.tuning.setting.newton and not self._failed else 0.0
         guess.probe_blocks = _RARE_PROBE_BLOCKS if member.is_costly else 1
         self._feeder.send(copy.host.name, guess)
