@@ -88,6 +88,18 @@ A slow host is emptied by a deadline: each group has a fixed place in line, from
 The first three rows' old figures are from `393829d`, on 20 cores of another machine. A first try of 48615 shared its cores with
 a test run, and took 31 s. The last row's new figure also has the workers' niceness of `heirs.md`.
 
+## Long replays
+
+A move now replays from step 0, so a 1 ms unit passed the limit of 10 s after 9,000 steps, and could never move again. In a full night, seven such units
+stayed on one core beside an idle host, and the batch was on pace for 30 minutes. No shortened test ran long enough to show it. Three things changed:
+
+- A group may leave once its host's excess has added up to what its replay costs, as in renting skis until the rent equals the price.
+- A move is given four times its replay's CPU, where that is over 60 s.
+- An answer that spans several ticks counts in each. Before, the ticks between a starved worker's answers counted as idle. That this hid the seven early on is a guess.
+
+With six such units on one host, and two more hosts started at step 10,000, two units had moved after 20 s and a third after 60 s. The later replays share
+their core with a live unit, and gain slowly.
+
 ## What is still poor
 
 - An agent of 0.2.0 names no groups, so until it is upgraded it loses them only by being slow or drained.

@@ -69,6 +69,10 @@ brokers together used as much again. None of these tries was kept:
 The last two ran once each beside other work, so they are no proof of a loss. A shallower window should pay only where a host's scouts cost more than its exchanges.
 Scouts are nice, so `Host.short_of_cpu`, which goes by real steps, may not see a host that they fill.
 
+**One change was kept.** In the full night, thermal loops had windows of 6,000 and took 38 scout steps, while one group's scout waited 1.5 s for a core.
+Rounds took it for a costly group: they went on without it, and the window grew to give it its passes, which lengthened the queues. A round now waits for a cheap
+group whose answers mostly queue. With 16 night runs and two suppliers on one core, scouts took 208 s of CPU for 289, and the batch 131 s for 126 (once each, side by side).
+
 ## What remains
 
 There are still about 25 constants in `window.py` and `tuning.py`, though the objective is stated. A group's cadence follows from its measured time, and is not searched.
