@@ -348,3 +348,7 @@ No rule was broken. Reading, benchmarks and 6,000 seeds of the system simulator 
 
 With AddressSanitizer and UBSan, the master's tests and 292 runs whose hosts spoiled 27,000 answers' models, and some of their rows and counts, gave no report and no wrong
 row. A scout cannot rewind under AddressSanitizer, so its side had UBSan alone, with its tests and only 324 hostile guesses.
+
+**A short link is left unmended.** Twenty runs behind 1 Mbit/s took 122 s, against 37 s at `572dd92`. In the slowest loops the mean window was 20 to 35 steps,
+and a round trip gave about one step. Six quick changes, one run each, did not help: a first window of 16 KiB (117 s), a mild judge for the first 16 rounds (116 s), both
+(139 s), plain relaxation (128 s), a window of at least 128 steps (157 s), and at most half a round growing with the window (132 s). The cause was not traced.
