@@ -1,6 +1,6 @@
 # Figures: fleets on one machine
 
-A record up to release 0.3.0, which is not kept current. Scripts are named as they are today. [Today's figures](../../docs/performance.md).
+A record up to release 0.3.0, and of the closing comparisons for 0.4.0. It is not kept current. Scripts are named as they are today. [Today's figures](../../docs/performance.md).
 
 Each figure comes from a fleet, whose relay adds the suppliers' delays, and names its commit. Rows are saved on
 three brokers. Unless it says otherwise, a figure is from one run, and every result was compared with
@@ -24,6 +24,38 @@ Missed targets are in bold below:
 
 400 runs, 12 brokers and 195 hosts. They keep nearly all 32 cores busy, so CPU sets the pace. Times run from submission to
 the last run saved.
+
+### Against release 0.3.0
+
+`572dd92` and `68d979f` took turns on the quiet machine, the release first, on seeds not used before. Both ran the later commit's
+examples, with 3 brokers: `python -m bench night ... --convoy PROGRAM`. These are smaller than the night. Each cell lists the three turns.
+
+| `--example hard --runs 16 --steps 5000 --seed 771301` | `572dd92` | `68d979f` | Ratio of medians |
+| --- | --- | --- | --- |
+| The batch, s | 110.4, 112.0, 105.6 | 28.5, 24.7, 23.0 | 4.5 |
+| CPU of the whole machine, s | 382, 389, 380 | 156, 150, 144 | 2.5 |
+| Brokers | 92, 94, 93 | 23, 21, 20 | 4.4 |
+| Agents | 88, 90, 88 | 27, 24, 22 | 3.7 |
+| Workers and scouts | 155, 154, 153 | 98, 97, 93 | 1.6 |
+| Suppliers' links, GB | 0.41 each | 0.21 each | 2.0 |
+
+A `rough` run ended last every time.
+
+| `--runs 48 --steps 20000 --seed 771302` | `572dd92` | `68d979f` | Ratio of medians |
+| --- | --- | --- | --- |
+| The batch, s | 91.7, 97.6, 100.6 | 61.2, 59.3, 55.4 | 1.6 |
+| The median driver run, s | 73.4, 90.3, 84.7 | 52.0, 50.2, 34.5 | 1.7 |
+| The median thermal run, s | 71.0, 91.0, 83.7 | 46.9, 47.5, 38.0 | 1.8 |
+| Scout steps a step, driver runs | 10.6, 10.1, 10.3 | 15.3, 14.4, 14.9 | 0.7 |
+| CPU of the whole machine, s | 1,263, 1,286, 1,277 | 1,081, 1,060, 1,044 | 1.2 |
+| Brokers | 156, 170, 169 | 92, 88, 87 | 1.9 |
+| Agents | 173, 198, 196 | 86, 87, 74 | 2.3 |
+| Workers and scouts | 928, 929, 919 | 929, 920, 870 | 1.0 |
+| Suppliers' links, GB | 1.92, 1.80, 1.80 | 1.18 each | 1.5 |
+
+The physical machine had other tenants. Over a turn of both examples, the virtual cores waited 611, 1,082 and 1,065 s for real ones
+under `572dd92`, and 526, 644 and 99 s under `68d979f`. That may flatter the ratios: the first turns, whose waits are closest, give 3.9 and 1.5.
+The baseline was not timed again.
 
 ### Against the baseline
 
@@ -130,6 +162,19 @@ from starting `convoy submit` to the last row saved. HELICS's leaves out start-u
 The first three rows are `--seed 80504` at `c97714f`, on 8 cores of the quiet machine, beside the recovery benchmarks. The rest are
 `--seed 80512` at `8c1959a`, on 4 cores of the shared one. HELICS's chain depends on the machine: on 20 cores of a shared Xeon it took 24 to 28 s,
 and Convoy at `393829d` was 5.9 to 7.1 times as fast, in three runs.
+
+For 0.4.0, `python -m bench peers ring chain` ran three times at `c7ba83c`, on 4 cores of the shared machine. So few cores are likely
+to hurt HELICS's 16 processes on the chain more than they hurt Convoy.
+
+| `--seed` | 771303 | 771304 | 771305 |
+| --- | --- | --- | --- |
+| The whole machine's load at the start | 594 | 450 | 56 |
+| Ring, `--no-scouts` | 63.3 s | 68.9 s | 63.6 s |
+| Round trips a step; the target is at most 1.05 | **1.055** | **1.149** | **1.060** |
+| Ring, with scouts | 2.0 s | 2.8 s | 1.9 s |
+| Ring, HELICS | 64.3 s | Two federates timed out while registering, which ended the benchmark. | 63.6 s |
+| Chain | 4.85 s | | 4.52 s |
+| Chain, HELICS | 70.6 s | | 71.3 s |
 
 ## Memory over a long run
 
