@@ -352,7 +352,10 @@ def a_finished_run_withholds_rows(record, _):
 
 
 def rows_are_withheld_without_a_snapshot(record, _):
-    run = next(run for _, run in running_statuses(record) if run.saved_step > 0)
+    _, run = running_statuses(record)[-1]
+    run.saved_step = max(
+        run.saved_step, 1
+    )  # a quick run may have saved nothing when it was last seen running
     run.confirmed_step = run.saved_step - 1
 
 
