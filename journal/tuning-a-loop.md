@@ -73,6 +73,23 @@ Scouts are nice, so `Host.short_of_cpu`, which goes by real steps, may not see a
 Rounds took it for a costly group: they went on without it, and the window grew to give it its passes, which lengthened the queues. A round now waits for a cheap
 group whose answers mostly queue. With 16 night runs and two suppliers on one core, scouts took 208 s of CPU for 289, and the batch 131 s for 126 (once each, side by side).
 
+## A batch on a short link
+
+`python -m bench night --runs 20 --steps 2000 --brokers 3 --link-mbit-s 1 --seed 48618` takes 122 s, and took 37 s at `572dd92`. Once each, on a shared machine:
+
+| Option | Seconds |
+| --- | --- |
+| Scouts are never given up; three variants of the window | 28, 31, 33 |
+| The first 100 rounds cost no credit, and the window is not cut for its waits, or has a floor of 700 | 33, 33 |
+| A floor of 256 or 700 alone; no cut for waits alone | 121, over 160; 178 |
+| The first 100 rounds go unjudged while the slowest awaited group waits for its link | 117 to 163 |
+| They keep their credit and window while any group does | 100, and 100 on seed 5521 |
+| That, and rounds wait for a cheap group that queues for its link | 29, but over 110 on seed 5521 |
+
+So the link can carry the batch in 30 s, and the loss is that driver loops give their scouts up early and rest for 1,024 round trips. We had blamed the small
+windows. Our guess now is that rounds which go on without the jammed group prove nothing, and each is charged as a failure. Judging by time, not by rounds,
+is untried. Nothing was kept: a blanket grace would slow loops that cannot gain, and the narrower rules did not hold on both seeds.
+
 ## What remains
 
 There are still about 25 constants in `window.py` and `tuning.py`, though the objective is stated. A group's cadence follows from its measured time, and is not searched.
