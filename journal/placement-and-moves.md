@@ -100,6 +100,11 @@ stayed on one core beside an idle host, and the batch was on pace for 30 minutes
 With six such units on one host, and two more hosts started at step 10,000, two units had moved after 20 s and a third after 60 s. The later replays share
 their core with a live unit, and gain slowly.
 
+That did not mend the night. In the next one the 1 ms units again sat six to a core, and all their supplier's hosts were full. With faster loops, every such
+unit is always hungry, and each counted as half a core, whatever it cost. We infer that shedding then evened out the number of units, and undid a placement by cost. A hungry
+group now counts as what it would take at 500 steps a second, up to half a core. With four 1 ms units and eight of 0.28 ms on two cores, their paces showed three costly ones on one
+core and all the rest on the other, which is the best split. No full night has run with this.
+
 ## What is still poor
 
 - An agent of 0.2.0 names no groups, so until it is upgraded it loses them only by being slow or drained.

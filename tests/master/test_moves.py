@@ -202,6 +202,17 @@ def test_a_starved_group_counts_in_full_though_its_answers_are_rare():
     assert gauge.cores == pytest.approx(0.5, rel=0.02)
 
 
+@pytest.mark.parametrize(("step_cost_s", "cores"), [(2e-4, 0.1), (8e-4, 0.4), (0.1, 0.5)])
+def test_groups_that_cannot_keep_up_count_by_the_cost_of_their_steps(step_cost_s, cores):
+    gauge = Gauge(0.0)
+    gauge.note_step_cost(step_cost_s)
+    for _ in range(3):
+        gauge.note_block(replay=False)
+        gauge.note_answer(0.04, 0.46)
+        gauge.tick(0.5)
+    assert gauge.cores == pytest.approx(cores)
+
+
 def new_burden(cores, move_s=0.0):
     burden = Burden(Gauge(cores), first=True, move_s=move_s)
     burden.gauge.measured_s = 2.0

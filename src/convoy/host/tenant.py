@@ -150,6 +150,7 @@ class Tenant:
                     message.rows = fingerprint(message.rows)
                 if message.cpu_s:
                     self.snapshotting.cost.note_steps(message.first_step, message.count, message.cpu_s)
+                    self.burden.gauge.note_step_cost(message.cpu_s / max(message.count, 1))
             elif type(message) is Scouted:
                 message.held_s = now_s - self._guessed_s
                 self.burden.has_scouted = True
