@@ -44,7 +44,11 @@ Scouts took 12.7 CPU-hours, and the links carried 107 GB. Some thermal loops had
 
 **The second try** (`177f414`, seed 270563) let such units move late, and made rounds wait for queued scouts. 376 runs had ended after 569 s, and then only the tail was left.
 The twenty sat 6, 5, 4, 2, 2 and 1 to a host, and three hosts had none. While all nine were full, each of the twenty made about 95 steps a second. Late moves came, but the two
-that we timed took 162 and 193 s, as a replay must outrun its unit. After 16 minutes twelve were left on four cores, beside idle ones. Hungry groups have since been
+that we timed took 162 and 193 s, as a replay must outrun its unit. After 16 minutes twelve were left on four cores, beside idle ones.
+The batch took 1,124 s, and all 400 results equalled the reference. They were checked during the tail, on other suppliers' machines.
+
+Waiting for queued scouts cut a step's scout steps from 17.8 to 12.4 and scouts' CPU to 10.3 hours, but the median run took 511 s for 461, on another seed. So even without
+its tail the night would take 9.5 minutes: `finwerk`'s hosts were full at the peak, and loops made 31 steps a round trip. Hungry groups have since been
 [counted by their steps' cost](placement-and-moves.md#long-replays), which no night has tried.
 
 ## Wrong guesses
