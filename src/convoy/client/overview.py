@@ -58,7 +58,7 @@ def times_left_s(runs: Sequence[RunStatus]) -> list[float | None]:
     crowded: dict[int, Crowded] = {}
     forerunners = _forerunners(runs)
     for index, run in enumerate(runs):
-        pace = run.expected_steps_per_s or run.steps_per_s  # brokers before 0.3 give only the latter
+        pace = run.expected_steps_per_s or run.steps_per_s
         if (earlier := forerunners.get(run.batch)) and is_young(run):
             pace = earlier.steps_per_s if (run.started_at or 0) > earlier.first_ended_at else pace
         if run.state == "running" and run.saved_step is not None and pace:

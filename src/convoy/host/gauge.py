@@ -27,7 +27,7 @@ class Gauge:
         self._whole &= self._live
 
     def note_step_cost(self, step_cost_s: float) -> None:
-        self._hungry_cores = min(step_cost_s * _HUNGRY_STEPS_PER_S, _HUNGRY_CORES)
+        self._hungry_cores = step_cost_s * _HUNGRY_STEPS_PER_S
 
     def note_answer(self, cpu_s: float, starved_s: float) -> None:
         self._cpu_s += cpu_s

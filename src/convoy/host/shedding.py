@@ -79,9 +79,8 @@ class Shedding:
         if self._level_s < self._rest_until_s or any(burden.is_leaving(now_s) for burden in burdens):
             return []
         overdue = self._excess_s >= _PATIENCE_S
-        free = [
-            b for b in burdens if (overdue or b.is_new) and b.may_leave(now_s, self._excess_s * self._cores)
-        ]
+        excess_s = self._excess_s * self._cores
+        free = [b for b in burdens if (overdue or b.is_new) and b.may_leave(now_s, excess_s)]
         doubt = _DOUBT * sum(burden.gauge.cores for burden in burdens if burden.has_scouted) / self._cores
         enough = level.mean_share * _BUSIER if overdue else level.mean_share * _NEW_BUSIER + doubt
         leavers = list(self._pick(free, share, level, max(enough, level.mean_share + _LEAST_SHARE)))

@@ -95,6 +95,9 @@ class Scouting:
     def _copies(self) -> list[Copy]:
         return [member.slot.working for member in self._all if member.slot.working]
 
+    def _longest_trip_s(self) -> float:
+        return max([member.round_trip_s for member in self._all])
+
     # Events
 
     def take(self, marks: Marks, scouted: Scouted) -> None:
@@ -192,7 +195,6 @@ class Scouting:
             newton,
         )
         self._renew_echoes(solver, newton)
-        longest_trip_s = max([copy.host.round_trip_s for copy in self._copies()], default=0.0)
         strong = [member for member in self._all if member.strength > _CYCLE_STRENGTH] or self._all
         usual_s = max(
             median([member.answer_s for member in strong]), *[member.round_trip_s for member in strong]
@@ -200,7 +202,7 @@ class Scouting:
         asked = [member for member in self._all if self._ask(member, solver, end, usual_s)]
         if asked:
             self._diagnosis.note_round(solver, front, newton, self.window.gap_s)
-            self._note_round(front, longest_trip_s)
+            self._note_round(front)
         if end > self._end_step:
             self._extended_s = now_s
         self._news, self._end_step, self._most_end = False, end, exact.plan.steps
@@ -238,13 +240,13 @@ class Scouting:
             member = self._all[self._rounds // 2 % len(self._all)]
             member.strength = max(solver.strength(member.index), member.strength * _STRENGTH_KEPT)
 
-    def _note_round(self, front: int, round_trip_s: float) -> None:
+    def _note_round(self, front: int) -> None:
         now_s, scout_steps = self._clock.now_s, sum([member.steps for member in self._all]) / len(self._all)
         if self._rounds:
             awaited = [member for member in self._all if member.awaited] or self._all
             slowest = max(awaited, key=lambda member: member.answer_s)
             since = front - self._round_front, now_s - self._round_s, scout_steps - self._round_scout_steps
-            waits = round_trip_s, slowest.lately.work_s, window_s(slowest, awaited)
+            waits = self._longest_trip_s(), slowest.lately.work_s, window_s(slowest, awaited)
             longest_s = max([member.answer_s for member in self._all])
             self.window.note_round(
                 Round(*since, *waits, longest_s, self._window_steps() if self._starved else None)
@@ -333,12 +335,11 @@ class Scouting:
 
     def status(self, lately: bool) -> LoopStatus:
         stage, members, copies = self._stage, self._all, self._copies()
-        longest_trip_s = max([copy.host.round_trip_s for copy in copies], default=0.0)
         steps = max(stage.released - self._first_step, 1)
         return LoopStatus(
             stage.units,
             {copy.host.supplier: round(copy.host.round_trip_s, 4) for copy in copies},
-            round((self._steps_per_s if lately else self._mean_steps_per_s()) * longest_trip_s, 2),
+            round((self._steps_per_s if lately else self._mean_steps_per_s()) * self._longest_trip_s(), 2),
             self._window_steps(),
             round(sum(member.steps for member in members) / len(members) / steps, 2),
             round(sum(member.cpu_s for member in members), 3),
