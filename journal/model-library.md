@@ -45,6 +45,14 @@ away. A probe now allows each call what a run allows it. Preparing all models at
 hundreds of hosts of one machine, so they still go in turn, and one that takes over 2 s is left with its helper while a new
 helper goes on. The host goes online after at most 5 s with what is ready.
 
+That left the model itself on its way for four initialisations: two minutes for one of 30 s, and `fleet up`, which promises
+that every model is on offer, waited too. It also counted such a host among the dozen that it starts at once, so a large fleet
+waited several times over. Offering a model before its probe was weighed and dropped: one that does not repeat itself would be
+accepted for a while, and runs would be planned without knowing its cost or whether it restores. Restoring into an instance that has
+already stepped would save one life, but hides state that was never saved. Now, once a call has taken a second, the other three
+instances are started in processes of their own, initialise, and wait for their pass. If any then fails to start, as with a single
+licence, they go in turn as before. A host whose processes all sleep no longer counts against the dozen.
+
 The probe also tries scouts, during steps that it takes anyway, as another instance would cost another initialisation. Its verdict
 is shown but binds no run. Making it binding was tried first: the status then blamed the supplier, and a model that reads files
 only with its default parameters would have lost scouts that it can have.

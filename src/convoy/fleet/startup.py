@@ -24,6 +24,7 @@ from convoy.scenario.wording import listed
 _PROGRESS_LIMIT_S = 300.0  # without one more node getting ready; a host may be compiling its models
 _DOUBT_S = 3.0
 _POLL_S = 0.05
+_REST_S = 1.0  # between looks for hosts that only wait for a slow model
 _LOG_TAIL_LINES = 8
 
 
@@ -45,9 +46,14 @@ def bring_up(
     tls = ssl.create_default_context(cafile=folder / AUTHORITY_FOLDER / "ca.pem")
     unready, waiting = list(started), deque(unstarted)
     needed: list[Node] = []  # brokers that were ready: no host gets ready without them
-    progress_s = asked_s = time.monotonic()
+    resting = was_idle = set[str]()
+    progress_s = asked_s = looked_s = time.monotonic()
     while unready or waiting:
-        while waiting and len(unready) < at_once:
+        brokers_are_up = not any(node.address for node in unready)  # else every host is idle
+        if waiting and brokers_are_up and time.monotonic() > looked_s + _REST_S:
+            idle, looked_s = _idle_hosts(folder, unready), time.monotonic()
+            resting, was_idle = resting | (idle & was_idle), idle
+        for _ in range(min(at_once - sum(node.name not in resting for node in unready), len(waiting))):
             unready.append(waiting.popleft())
             start(folder, unready[-1])
         time.sleep(_POLL_S)
@@ -65,6 +71,13 @@ def bring_up(
         elif time.monotonic() > progress_s + _PROGRESS_LIMIT_S:
             names, tail = listed(n.name for n in unready), _log_tail(node_folder(folder, unready[0].name))
             raise ConvoyError(f"not ready after {_PROGRESS_LIMIT_S:g} s: {names}. {tail}")
+
+
+def _idle_hosts(folder: Path, nodes: list[Node]) -> set[str]:
+    """Those of which no process runs, or waits for a core or a disk."""
+    names = [node.name for node in nodes if node.role == "host"]
+    found = processes.find([node_folder(folder, name) for name in names])
+    return {name for name, own in zip(names, found, strict=True) if all(each.state == "S" for each in own)}
 
 
 def _is_ready(folder: Path, node: Node, tls: ssl.SSLContext) -> bool:

@@ -5,28 +5,21 @@ place. So every restore here happens in a process that was started anew.
 """
 
 import math
-import os
-import signal
-import subprocess
-import sys
 import tempfile
-import threading
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager
 from pathlib import Path
 
-import msgspec
 from msgspec import Struct
 
-from convoy.fmi import progress
 from convoy.fmi.model import Model
-from convoy.fmi.trial import PROGRESS, Outcome, Pass, Task, has_range
+from convoy.fmi.trial import Outcome, Pass, Task, has_range
+from convoy.fmi.trial_processes import Processes
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
 _FEWEST_PROBED_STEPS = 20
 _FOLLOWED_STEPS = (100, 500)
-_LOOKS = 10  # at its progress, in one timeout
 
 
 class Probe(Struct, frozen=True):
@@ -63,12 +56,13 @@ class Evidence(Struct, frozen=True):
     needs_inputs_first: bool = False
 
 
-def probe(model: Model, timeout_s: float = 60) -> Probe:
-    """Two short-lived processes. A model that fails, crashes or hangs is reported in the result.
+def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Probe:
+    """A model that fails, crashes or hangs is reported in the result.
 
-    `timeout_s` is for one call of the model, as in a run.
+    `timeout_s` is for one call of the model, as in a run. No more than `seats` instances live at once.
     """
-    with _trials(model, model.default_step_s, timeout_s) as trials:
+    lives = 4 if model.can_serialize else 2
+    with _trials(model, model.default_step_s, timeout_s, min(lives, seats or lives) - 1) as trials:
         saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
         first, *saving = trials.baseline(Pass(100, budget_s=0.02), *saves)
         if not first.rows:
@@ -93,7 +87,7 @@ def evidence(
 ) -> Evidence:
     """Up to `steps` steps, or as many as fit in `budget_s`, with restores from five of them."""
     step_s = step_s or model.default_step_s
-    with _trials(model, step_s, timeout_s) as trials:
+    with _trials(model, step_s, timeout_s, 9 if model.can_serialize else 3) as trials:
         trials.sweeps = any(map(has_range, model.inputs))
         (first,) = trials.baseline(Pass(steps, budget_s=budget_s))
         steps = max(first.rows, default=0)
@@ -143,12 +137,10 @@ def _restore_problem(first: Outcome, saving: Outcome, restores: list[Restore]) -
 class _Trials:
     """Runs one model's trials, each in a new process."""
 
-    def __init__(self, model: Model, step_s: float, timeout_s: float, folder: Path) -> None:
+    def __init__(self, model: Model, step_s: float, processes: Processes) -> None:
         self._model = model
         self._step_s = step_s
-        self._timeout_s = timeout_s
-        self._folder = folder
-        self._hung = False
+        self._processes = processes
         self.varies = bool(model.inputs)
         self.sweeps = self.late = False
         self.stop_step = 0
@@ -157,7 +149,7 @@ class _Trials:
         """With the first initialisation that the model passes, as a run would find it."""
         sweeps, varies, stop_step = self.sweeps, self.varies, passes[0].steps or 0
         plain = self._tolerated(passes)
-        if plain[0].rows or self._hung:
+        if plain[0].rows or self._processes.hung:
             return plain
         for self.stop_step, self.late in [(stop_step, False), *[(0, True), (stop_step, True)] * varies]:
             self.sweeps, self.varies = sweeps, varies
@@ -191,7 +183,7 @@ class _Trials:
         if outcomes[0].problem and self.sweeps:
             self.sweeps = False
             outcomes = self.run(*passes)
-        if outcomes[0].problem and self.varies and not self._hung:
+        if outcomes[0].problem and self.varies and not self._processes.hung:
             self.varies = False
             return self.run(*passes)
         return outcomes
@@ -205,62 +197,16 @@ class _Trials:
         ]
 
     def run(self, *passes: Pass) -> list[Outcome]:
-        """The passes, one after another in one new process."""
-        task = Task(
-            self._model, self._step_s, self.varies, list(passes), self.sweeps, self.stop_step, self.late
-        )
-        (self._folder / "task").write_bytes(msgspec.msgpack.encode(task))
-        ending = self._run_child()
-        outcomes = []
-        for path in (self._folder / f"outcome-{index}" for index in range(len(passes))):
-            outcomes.append(
-                msgspec.msgpack.decode(path.read_bytes(), type=Outcome)
-                if path.exists()
-                else Outcome(problem=ending)
-            )
-            path.unlink(missing_ok=True)
-        return outcomes
-
-    def _run_child(self) -> str:
-        """Says how it ended, for the passes that it did not report."""
-        self._hung, ended = False, threading.Event()
-        (self._folder / PROGRESS).write_bytes(b"")
-        quiet = subprocess.DEVNULL
-        command = [sys.executable, "-P", "-m", "convoy.fmi.trial"]
-        with subprocess.Popen(
-            command, cwd=self._folder, stdin=quiet, stdout=quiet, stderr=quiet, process_group=0
-        ) as child:
-            # A wait with a timeout would poll, and add up to 50 ms.
-            watch = threading.Thread(target=self._end_if_hung, args=(child.pid, ended))
-            watch.start()
-            try:
-                status = child.wait()
-            finally:
-                ended.set()
-                watch.join()
-                child.kill()
-        if self._hung:
-            return f"it hung for {self._timeout_s:g} s"
-        return (
-            f"it crashed ({signal.strsignal(-status)})" if status < 0 else f"it exited with status {status}"
-        )
-
-    def _end_if_hung(self, pid: int, ended: threading.Event) -> None:
-        before, looks = None, 0
-        while looks < _LOOKS:
-            if ended.wait(self._timeout_s / _LOOKS):
-                return
-            now = progress.read_file(self._folder / PROGRESS)
-            before, looks = now, looks + 1 if now == before else 0
-        self._hung = True
-        with suppress(ProcessLookupError):
-            os.killpg(pid, signal.SIGKILL)
+        """The passes, one after another, in no process that an earlier call has used."""
+        task = Task(self._model, self._step_s, self.varies, [], self.sweeps, self.stop_step, self.late)
+        return self._processes.run(task, passes)
 
 
 @contextmanager
-def _trials(model: Model, step_s: float, timeout_s: float) -> Iterator[_Trials]:
+def _trials(model: Model, step_s: float, timeout_s: float, spares: int) -> Iterator[_Trials]:
     beside = Path(model.folder).parent  # links to its files cannot cross to another file system
-    with tempfile.TemporaryDirectory(
-        prefix="convoy-trial-", dir=beside, ignore_cleanup_errors=True
-    ) as folder:
-        yield _Trials(model, step_s, timeout_s, Path(folder))
+    with (
+        tempfile.TemporaryDirectory(prefix="convoy-trial-", dir=beside, ignore_cleanup_errors=True) as folder,
+        closing(Processes(Path(folder), timeout_s, spares)) as processes,
+    ):
+        yield _Trials(model, step_s, processes)

@@ -1,6 +1,6 @@
 """The child process of a qualification: it runs one model alone, and reports after each pass.
 
-Run as `python -m convoy.fmi.trial`, in a folder that holds the file `task`.
+Run as `python -m convoy.fmi.trial`, in a folder that holds the file `task`. Saved states lie above it.
 """
 
 import math
@@ -29,7 +29,9 @@ MOST_VARIED_CELLS = 64
 MOST_RECORDED_CELLS = 1024
 SCOUTED_STEPS = 20  # in a window
 SCOUTED_WINDOWS = 5
-PROGRESS = "progress"  # a file beside `task`
+PROGRESS = "progress"  # a file beside `task`, as are the next two
+PASS = "pass"  # for a task that came with none
+ENOUGH = "enough"  # tells it to begin no further pass
 _WIDEST_RANGE = 1e9  # a wider one only stands for no limit
 
 
@@ -50,7 +52,7 @@ class Task(Struct):
     model: Model
     step_s: float
     varies: bool  # the inputs move about their start values
-    passes: list[Pass]
+    passes: list[Pass]  # with none, it initialises an instance and waits for one
     sweeps: bool = False  # those with a range move through all of it
     stop_step: int = 0  # if it is told a stop time
     late: bool = False  # its inputs are set before it is read, and start at 1 in place of 0
@@ -70,17 +72,17 @@ class Outcome(Struct):
 
 def main() -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    folder = Path.cwd()
+    folder, parent = Path.cwd(), os.getppid()
     task = msgspec.msgpack.decode((folder / "task").read_bytes(), type=Task)
     isolate.dedicate_process()
     (folder / "partial").unlink(missing_ok=True)
     progress_fd = progress.create(folder / "partial")
     (folder / "partial").rename(folder / PROGRESS)
     steps = 0
-    for index, one in enumerate(task.passes):
+    for index, one in enumerate([*task.passes] or [None]):
         outcome = Outcome()
         try:
-            _Life(task, folder, outcome, progress_fd).run(one, steps if one.steps is None else one.steps)
+            _Life(task, folder, outcome, progress_fd).run(one or _awaited_pass(folder, parent), steps)
         except ConvoyError as error:
             outcome.problem = str(error)
         with suppress(instance_files.Disturbed):  # its own instance wrote, so runs will get a copy
@@ -90,7 +92,17 @@ def main() -> None:
         steps = max(outcome.rows, default=0)
         (folder / "partial").write_bytes(msgspec.msgpack.encode(outcome))
         (folder / "partial").rename(folder / f"outcome-{index}")
+        if (folder / ENOUGH).exists():
+            break
     os._exit(0)  # a model may block while it is unloaded
+
+
+def _awaited_pass(folder: Path, parent: int) -> Pass:
+    while not (folder / PASS).exists():
+        if os.getppid() != parent:
+            os._exit(0)
+        time.sleep(0.02)
+    return msgspec.msgpack.decode((folder / PASS).read_bytes(), type=Pass)
 
 
 class _Life:
@@ -98,7 +110,7 @@ class _Life:
 
     def __init__(self, task: Task, folder: Path, outcome: Outcome, progress_fd: int) -> None:
         self._model = model = task.model
-        self._folder = folder
+        self._states = folder.parent
         self._outcome = outcome
         self._scouted: dict[
             int, int | None
@@ -118,27 +130,28 @@ class _Life:
         spec = GroupSpec(task.step_s, (unit,), input_cells, sum(v.cells for v in model.outputs))
         self._resident_before = _resident_bytes()
         care = Care(task.stop_step, (0,) * bool(task.stop_step), (0,) * task.late)
-        self._group = Group(spec, [model], folder, progress_fd, care)
-
-    def run(self, one: Pass, steps: int) -> None:
-        group, outcome = self._group, self._outcome
-        self._nudged_from = one.nudged_from
-        deadline_s = time.monotonic() + one.budget_s
+        self._group = group = Group(spec, [model], folder, progress_fd, care)
         group.read()
         group.set(self._input_row(0))
         group.read()
-        first_row = group.start()
+        self._first_row = group.start()
+
+    def run(self, one: Pass, steps_before: int) -> None:
+        steps = steps_before if one.steps is None else one.steps
+        group, outcome = self._group, self._outcome
+        self._nudged_from = one.nudged_from
+        deadline_s = time.monotonic() + one.budget_s
         if one.restore_from is None:
-            outcome.rows[0] = zlib.crc32(first_row)
+            outcome.rows[0] = zlib.crc32(self._first_row)
         else:
-            group.restore(self._folder / f"state-{one.restore_from}")
+            group.restore(self._states / f"state-{one.restore_from}")
         # Outputs are read only after a step, so a state saved at the very end would prove nothing.
         save_at = {min(steps * percent // 100, steps - 1) for percent in one.save_at}
         costs_s: list[float] = []
         windows = SCOUTED_WINDOWS if one.scouts else 0
         while group.step < steps and (group.step < 4 or time.monotonic() < deadline_s):
             if group.step in save_at:
-                group.save(path := self._folder / f"state-{group.step}")
+                group.save(path := self._states / f"state-{group.step}")
                 outcome.saved[group.step] = path.stat().st_size
             if windows and costs_s and not self._scouted:
                 windows -= 1

@@ -273,7 +273,9 @@ class Library:
 
     async def _take_in(self, version: Version, fmu: Path) -> None:
         name, text_bytes, where = version.name, self._text_bytes(version.name), self._shelf
-        order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, self.hang_timeout_s(name))
+        rules = self._config.rules_of(name)
+        bounds = self.hang_timeout_s(name), least(rules.seats, rules.host_seats)
+        order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds)
         try:
             answer = await self._workshop.prepare(order)
             load = partial(where.load, answer.sha256, text_bytes)

@@ -45,7 +45,7 @@ def prepare(order: Order) -> Answer:
         shutil.rmtree(folder, ignore_errors=True)
         try:
             model = unpack(copy, folder, order.text_bytes)
-            found = probe(model, order.hang_timeout_s)
+            found = probe(model, order.hang_timeout_s, order.seats)
             for written in pristine.damaged(model):  # by the probed instances
                 pristine.mend(model, written)
         except ConvoyError as error:

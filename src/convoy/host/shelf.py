@@ -47,6 +47,7 @@ class Order(Struct):
     shelf: str
     installed_ns: int
     hang_timeout_s: float
+    seats: int | None = None
 
 
 class Answer(Struct):

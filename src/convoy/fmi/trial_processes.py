@@ -1,0 +1,138 @@
+"""Runs a model's trials in new processes. The instances of a slow model initialise side by side."""
+
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import psutil
+from msgspec.structs import replace
+
+from convoy.fmi import progress
+from convoy.fmi.trial import ENOUGH, PASS, PROGRESS, Outcome, Pass, Task
+
+SLOW_S = 1.0  # in one call of the model
+_LOOK_S = 0.25
+_MEMORY_SHARE = 0.5  # of what is free, that spares may take
+
+
+class Processes:
+    """Once a call proves slow, up to `spares` more instances are made at once, for the passes to come."""
+
+    def __init__(self, folder: Path, timeout_s: float, spares: int) -> None:
+        self.hung = False  # the last process did
+        self._folder = folder
+        self._timeout_s = timeout_s
+        self._allowed = self._wanted = spares
+        self._spares: list[_Child] = []
+
+    def run(self, task: Task, passes: Sequence[Pass]) -> list[Outcome]:
+        """`task` has no passes of its own."""
+        outcomes: list[Outcome] = []
+        while left := list(passes[len(outcomes) :]):
+            if outcomes and left[0].steps is None:
+                left[0] = replace(left[0], steps=max(outcomes[-1].rows, default=0))
+            found = self._run_some(task, left)
+            if self._wanted < self._allowed and not found[0].rows and not self.hung:
+                self.close()  # it may have a licence for only one instance
+                self._allowed = self._wanted = 0
+            else:
+                outcomes += found
+        return outcomes
+
+    def close(self) -> None:
+        while self._spares:
+            self._spares.pop().end()
+
+    def _run_some(self, task: Task, passes: list[Pass]) -> list[Outcome]:
+        if self._spares and self._spares[0].task != task:
+            self.close()
+            self._wanted = self._allowed
+        if self._spares:
+            child, passes = self._spares.pop(0), passes[:1]
+            child.give(passes[0])
+        else:
+            child = _Child(replace(task, passes=passes), self._folder)
+        try:
+            ending = child.wait(self._timeout_s, lambda size_bytes: self._add_spares(task, child, size_bytes))
+        finally:
+            child.end()
+        self.hung, outcomes = child.hung, child.outcomes()
+        if outcomes and self._spares and not self.hung:
+            return outcomes
+        return outcomes + [Outcome(problem=ending) for _ in passes[len(outcomes) :]]
+
+    def _add_spares(self, task: Task, slow: "_Child", size_bytes: int) -> None:
+        room = int(_MEMORY_SHARE * psutil.virtual_memory().available / max(size_bytes, 1))
+        if count := min(self._wanted, room):
+            self._wanted = 0
+            self._spares += (_Child(task, self._folder) for _ in range(count))
+            (slow.folder / ENOUGH).touch()
+
+
+class _Child:
+    """One `convoy.fmi.trial`."""
+
+    def __init__(self, task: Task, parent: Path) -> None:
+        self.task = task
+        self.hung = False
+        self.folder = Path(tempfile.mkdtemp(dir=parent))
+        (self.folder / "task").write_bytes(msgspec.msgpack.encode(task))
+        (self.folder / PROGRESS).write_bytes(b"")
+        command, quiet = [sys.executable, "-P", "-m", "convoy.fmi.trial"], subprocess.DEVNULL
+        self._process = subprocess.Popen(
+            command, cwd=self.folder, stdin=quiet, stdout=quiet, stderr=quiet, process_group=0
+        )
+
+    def give(self, one: Pass) -> None:
+        (self.folder / "draft").write_bytes(msgspec.msgpack.encode(one))
+        (self.folder / "draft").rename(self.folder / PASS)
+
+    def wait(self, timeout_s: float, on_slow: Callable[[int], None]) -> str:
+        """Says how it ended. `on_slow` gets its size in bytes."""
+        # A wait with a timeout would poll, and add up to 50 ms.
+        ended = threading.Event()
+        watch = threading.Thread(target=self._watch, args=(ended, timeout_s, on_slow))
+        watch.start()
+        try:
+            status = self._process.wait()
+        finally:
+            ended.set()
+            watch.join()
+        if self.hung:
+            return f"it hung for {timeout_s:g} s"
+        return (
+            f"it crashed ({signal.strsignal(-status)})" if status < 0 else f"it exited with status {status}"
+        )
+
+    def outcomes(self) -> list[Outcome]:
+        paths = sorted(self.folder.glob("outcome-*"))
+        return [msgspec.msgpack.decode(path.read_bytes(), type=Outcome) for path in paths]
+
+    def end(self) -> None:
+        self._process.kill()
+        self._process.wait()
+
+    def _watch(self, ended: threading.Event, timeout_s: float, on_slow: Callable[[int], None]) -> None:
+        before, still_s = None, 0.0
+        look_s = min(_LOOK_S, timeout_s / 10)
+        while still_s < timeout_s:  # counted in looks, so that a pause of the whole machine is no hang
+            if ended.wait(look_s):
+                return
+            now = progress.read_file(self.folder / PROGRESS)
+            before, still_s = now, still_s + look_s if now == before else 0.0
+            if now.unit_index >= 0 and still_s >= SLOW_S:
+                with suppress(psutil.Error, OSError):
+                    process = psutil.Process(self._process.pid)
+                    # One that only queues for a core would gain nothing from company.
+                    if process.status() == psutil.STATUS_SLEEPING or process.cpu_times().user > 2 * SLOW_S:
+                        on_slow(process.memory_info().rss)
+        self.hung = True
+        with suppress(ProcessLookupError):
+            os.killpg(self._process.pid, signal.SIGKILL)
