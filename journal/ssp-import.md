@@ -44,3 +44,14 @@ a test FMU stored by 0.1.0 refuses it. So both are done, and the second may be r
 OMSimulator's package on PyPI downloads its binary as it is built, so 2.1.3 was built from source. It needs its own annotation on
 each system, which the benchmark adds to a copy. Its 12% on `embrace` did not shrink with a tenth of the step, which looked like
 a wiring fault. libcosim, which couples as Convoy does, is within 1.1e-4 on the part that it can read, and the 12% stays.
+
+## Elements of arrays
+
+SSP 2.0 restricts a connection with `startIndices` and `endIndices`. Neither its text nor its schema says whether they count from
+0 or from 1, and no public system that uses them was found. A guess would wire the neighbouring element without a word. So the system
+must show it, by an index of 0 or one as large as its array, or else the user says it.
+
+Scenarios got `cells[3]` for this, counted from 1 as checks and result columns already were. The master needed no change: it
+had always wired cell by cell. FMI sets an array only as a whole, so the host keeps the whole in its staged row, fills it once with
+the start values, and each feed overwrites its own part. Sending the start values from the broker as constants was the other way.
+It would have put them in every input row, and could not have carried texts.

@@ -67,6 +67,12 @@ def import_(
     stop_s: Annotated[float | None, typer.Option("--stop", metavar="SECONDS", help="The stop time.")] = None,
     parameters: Annotated[list[Path] | None, typer.Option(help="An .ssv file to apply. Repeatable.")] = None,
     variant: Annotated[str, typer.Option(help="Another .ssd in the package.", show_default=False)] = "",
+    first_index: Annotated[
+        int | None,
+        typer.Option(
+            min=0, max=1, help="That of an array's first element, if the connections do not show it."
+        ),
+    ] = None,
     offline: Annotated[bool, typer.Option("--offline", help="Do not ask what is on offer.")] = False,
     force: Annotated[bool, typer.Option("--force", help="Replace the scenario file if it exists.")] = False,
     as_json: options.Json = False,
@@ -96,6 +102,7 @@ def import_(
         stop_s=stop_s,
         parameter_files=parameters or (),
         variant=variant,
+        first_index=first_index,
     )
     with atomic(output) as scratch:
         scratch.write_text(imported.toml, encoding="utf-8")

@@ -35,7 +35,7 @@ def assemble(
 
     loop = Loop(spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd)
     for member in members:
-        _add_feeds(loop, member.unit, member.model, member.inputs)
+        _add_feeds(loop, member.unit, member.model, member.fed())
     for index, member in enumerate(members):
         unit, model = member.unit, member.model
         pace = _pace(member, spec.step_s, care, index in care.told_stop)
@@ -79,7 +79,9 @@ def _not_kept(unit: UnitSpec, model: Model) -> list[Variable]:
 
 
 def _connected(unit: UnitSpec, model: Model) -> list[Variable]:
-    inputs = _named(fitting.inlets(model), [feed.variable for feed in unit.feeds], "input")
+    whole = [feed.variable for feed in unit.feeds if not feed.index]
+    in_parts = dict.fromkeys(feed.variable for feed in unit.feeds if feed.index)
+    inputs = _named(fitting.inlets(model), [*whole, *in_parts], "input")
     seen: dict[tuple[str, int], str] = {}
     for variable in inputs:
         key = layout.call_type(model, variable), model.references[variable.name]

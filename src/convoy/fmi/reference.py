@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from convoy.fmi import progress
 from convoy.fmi.group import Group, ModelError
 from convoy.fmi.model import Model
-from convoy.scenario import fitting
+from convoy.scenario import elements, fitting
 from convoy.scenario.initialisation import Care, Gaps, Moment, Rounds, Treatments
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.lookout import Lookout
@@ -113,8 +113,8 @@ class _System:
                 inputs = {variable.name: variable for variable in fitting.inlets(model)}
                 first, feeds = len(wires), []
                 for feed in unit.feeds:
-                    variable = inputs[feed.variable]
-                    feeds.append(Feed(feed.variable, len(wires) - first))
+                    variable = elements.part(inputs[feed.variable], feed.index).variable
+                    feeds.append(Feed(feed.variable, len(wires) - first, index=feed.index))
                     pairs = {old % 2**64: new % 2**64 for old, new in feed.map}
                     for cell in range(feed.cell, feed.cell + variable.cells):
                         where = start + cell, feed.delay_steps, feed.sample_steps

@@ -3,10 +3,13 @@
 import math
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from convoy.fmi import layout
 from convoy.fmi._native import Loop
 from convoy.fmi.layout import Placed
 from convoy.fmi.model import Model
+from convoy.scenario import elements
 from convoy.scenario.initialisation import Gaps
 from convoy.scenario.interface import CELL_BYTES, Value, Variable
 from convoy.scenario.plan import UnitSpec
@@ -17,12 +20,22 @@ class Member(NamedTuple):
 
     unit: UnitSpec
     model: Model
-    inputs: list[Placed]  # one for each feed, in the staged row
+    inputs: list[Placed]  # the connected ones, in the staged row
     kept: list[Placed]  # these two are its outputs, in the reading
     others: list[Placed]
 
     def start(self, variable: Variable) -> Value:
         return self.unit.parameters.get(variable.name, variable.start)
+
+    def fed(self) -> list[Placed]:
+        """What each feed fills of the staged row. A part of an array has its own share of the start value."""
+        wholes = {each.name: (replace(each, start=self.start(each)), cell) for each, cell in self.inputs}
+        found = []
+        for feed in self.unit.feeds:
+            whole, cell = wholes[feed.variable]
+            part = elements.part(whole, feed.index)
+            found.append((part.variable, cell + part.cell))
+        return found
 
 
 class Waking:
@@ -33,6 +46,11 @@ class Waking:
         self._members = members
         self._gaps, self._holds = Gaps(), False
         self.unread: list[int] = []  # of the last reading
+        for member in members:  # the elements that nothing feeds keep these values for ever
+            in_parts = {feed.variable for feed in member.unit.feeds if feed.index}
+            for placed in member.inputs:
+                if placed[0].name in in_parts:
+                    self._preset(member, placed, is_output=False)
         self.leave_out(Gaps(asleep))
         self.note_reading()
 
@@ -43,7 +61,7 @@ class Waking:
         lacking = {False: set(gaps.unread), True: set(self.unread)}
         held = []
         for index, member in enumerate(self._members):
-            for feed, placed in zip(member.unit.feeds, member.inputs, strict=True):
+            for feed, placed in zip(member.unit.feeds, member.fed(), strict=True):
                 held.append(feed.cell in lacking[feed.inside])
                 if held[-1]:
                     self._preset(member, placed, is_output=False)

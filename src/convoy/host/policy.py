@@ -1,12 +1,13 @@
 """The owner's policy: what a message from the network may ask of a model."""
 
 import math
-from collections import Counter
+from bisect import bisect_right
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
 from convoy.errors import Refused
 from convoy.host.config import Rules, least
-from convoy.scenario import fitting, form, limits, parameters
+from convoy.scenario import elements, fitting, form, limits, parameters
 from convoy.scenario.interface import Interface, Value, Variable
 from convoy.scenario.limits import MAP_PAIRS
 from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
@@ -59,22 +60,29 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
     interfaces = [
         fitting.fitted(i, u.parameters, u.may_end) for u, i in zip(spec.units, interfaces, strict=True)
     ]
-    outputs: dict[int, Variable] = {}
+    outputs: list[tuple[int, Variable]] = []  # each after its first cell
     cells = 0
     for unit, interface in zip(spec.units, interfaces, strict=True):
         form.check_unit_name(unit.name)
         form.check_solver(unit.start_s, unit.tolerance)
         for variable in _find(unit, "output", unit.outputs, interface.outputs):
-            outputs[cells] = variable
+            outputs.append((cells, variable))
             cells += variable.cells
     if cells != spec.output_cells:
         raise Refused(f"the outputs fill {cells} cells, not {spec.output_cells}")
     for unit, interface in zip(spec.units, interfaces, strict=True):
-        inputs = _find(unit, "input", [feed.variable for feed in unit.feeds], fitting.inlets(interface))
-        for feed, variable in zip(unit.feeds, inputs, strict=True):
+        feeds = defaultdict(list)
+        for feed in unit.feeds:
+            feeds[feed.variable].append(feed)
+        for variable in _find(unit, "input", list(feeds), fitting.inlets(interface)):
             _require_open(unit, variable, policies[unit.model])
-            if not _sound(feed, variable, spec, outputs):
-                raise Refused(f"{unit.name}: the connection to {quoted(feed.variable)} is malformed")
+            own = feeds[variable.name]
+            if elements.clash([feed.index for feed in own]):
+                raise Refused(f"{unit.name}: {quoted(variable.name)} is named twice")
+            if not all(
+                _sound(feed, elements.part(variable, feed.index).variable, spec, outputs) for feed in own
+            ):
+                raise Refused(f"{unit.name}: the connection to {quoted(variable.name)} is malformed")
         for variable in _find(unit, "parameter", list(unit.parameters), fitting.settable(interface)):
             _require_open(unit, variable, policies[unit.model])
             try:
@@ -92,7 +100,7 @@ def _find(unit: UnitSpec, kind: str, names: Sequence[str], published: Sequence[V
         raise Refused(f"{unit.name}: {name} is not a published {kind}, or is named twice") from None
 
 
-def _sound(feed: Feed, variable: Variable, spec: GroupSpec, outputs: Mapping[int, Variable]) -> bool:
+def _sound(feed: Feed, variable: Variable, spec: GroupSpec, outputs: list[tuple[int, Variable]]) -> bool:
     if feed.conversion and not (
         variable.type.startswith("Float") and all(map(math.isfinite, feed.conversion))
     ):
@@ -107,13 +115,24 @@ def _sound(feed: Feed, variable: Variable, spec: GroupSpec, outputs: Mapping[int
         return False
     if not feed.inside:
         return 0 <= feed.cell <= spec.input_cells - variable.cells
-    source = outputs.get(feed.cell)
+    if not 0 <= feed.cell <= spec.output_cells - variable.cells or not outputs:
+        return False
+    first, source = outputs[bisect_right(outputs, feed.cell, key=lambda placed: placed[0]) - 1]
     return (
-        source is not None
-        and source.cells == variable.cells
-        and (source.type == variable.type or mixes_enumeration(source, variable))
+        (not variable.cells or _is_within(feed.cell - first, variable, source))
         and min(feed.delay_steps, feed.sample_steps) >= 1
         and (feed.delay_steps + feed.sample_steps) * spec.output_cells <= limits.HISTORY_CELLS
+    )
+
+
+def _is_within(cell: int, variable: Variable, source: Variable) -> bool:
+    """Whether the source has, from this cell of its own on, whole values of the kind that the input takes."""
+    value_cells = variable.cells // math.prod(variable.shape)
+    return (
+        (source.type == variable.type or mixes_enumeration(source, variable))
+        and source.cells == value_cells * math.prod(source.shape)
+        and cell % value_cells == 0
+        and cell + variable.cells <= source.cells
     )
 
 

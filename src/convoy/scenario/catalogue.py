@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 from convoy.errors import Refused
-from convoy.scenario import fitting
+from convoy.scenario import elements, fitting
 from convoy.scenario.definition import Unit
 from convoy.scenario.interface import Interface, Value, Variable
 from convoy.scenario.wording import listed, quoted, suggestion
@@ -49,6 +49,14 @@ class Entry:
             if name in variables:
                 raise Refused(f"{quoted(name)} is {_KINDS[other]} of {unit}, not {_KINDS[kind]}")
         raise Refused(f"{unit} has no {kind} {quoted(name)}{suggestion(name, self._variables[kind])}")
+
+    def part(self, unit: str, kind: str, name: str) -> elements.Part:
+        """Like `variable`, or else a part of an array. A variable's own name may end in brackets too."""
+        array, index = elements.split(name)
+        known = self._variables.values()
+        if not index or any(name in each for each in known) or not any(array in each for each in known):
+            array, index = name, ()
+        return elements.part(self.variable(unit, kind, array), index)
 
     def as_spelled(self, heading: str) -> str:
         """The parameter that a sheet's heading means, whose letter case may differ."""

@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import limits, measures, parameters
+from convoy.scenario import elements, limits, measures, parameters
 from convoy.scenario.definition import at
 from convoy.scenario.interface import FLOATS, Variable, VariableType
 from convoy.scenario.plan import STEP_TOLERANCE, Column, Plan
@@ -24,7 +24,6 @@ MOST_BYTES = 256 << 10  # of their text
 MOST_CELLS = 4_096  # that a run's rules read, counting each rule's own
 
 _NAME = re.compile(r"\w[\w .-]*")  # it heads a spreadsheet's column, and must not be a formula
-_ELEMENT = re.compile(r"(.+)\[(\d{1,9}(?:, ?\d{1,9})*)\]", re.ASCII)
 _SECONDS = Variable("time", unit="s")
 
 
@@ -91,8 +90,8 @@ def require_few(rules: Rules) -> None:
 
 def column_name(signal: str, names: Collection[str]) -> str:
     """The column that holds a signal: itself, or the array of which it is an element."""
-    element = _ELEMENT.fullmatch(signal)
-    return element[1] if element and signal not in names and element[1] in names else signal
+    array, _ = elements.split(signal)
+    return array if signal not in names and array in names else signal
 
 
 def level(value: Level, variable: Variable) -> Number:
@@ -202,14 +201,8 @@ def _find(signal: str, columns: dict[str, Column]) -> tuple[Cells, Variable]:
         raise Refused(f"{signal} holds no numbers")
     if column.name == signal:
         return Cells(column.cell, variable.cells, variable.type), variable
-    index = [int(each) for each in signal[len(column.name) + 1 : -1].split(",")]
-    if len(index) != len(variable.shape) or not all(
-        map(lambda i, size: 1 <= i <= size, index, variable.shape)
-    ):
-        shape = " x ".join(map(str, variable.shape)) or "no"
-        raise Refused(f"there is no {signal}: {column.name} has {shape} elements, counted from 1")
-    place = sum((i - 1) * math.prod(variable.shape[axis + 1 :]) for axis, i in enumerate(index))
-    return Cells(column.cell + place, 1, variable.type), variable
+    found = elements.part(replace(variable, name=column.name), elements.split(signal)[1])
+    return Cells(column.cell + found.cell, found.variable.cells, variable.type), found.variable
 
 
 def _first(signal: str, variable: Variable) -> str:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from itertools import chain
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from convoy.scenario import fitting, graph, limits
 from convoy.scenario.definition import Unit
 from convoy.scenario.interface import Interface, Value
 from convoy.scenario.plan import Column, Feed, Group, GroupSpec, Source, Table, UnitSpec, plain_name
-from convoy.scenario.wiring import Coupling
+from convoy.scenario.wiring import Coupling, by_input
 
 
 class Member(NamedTuple):
@@ -33,13 +34,13 @@ class Layout:
         tables: Sequence[Table],
         kept: set[str] | None,
     ) -> None:
-        self._couplings = couplings
+        self._feeding = by_input(couplings)
         self._places: dict[str, tuple[int, int]] = {}  # signal: its producer, and its cell in that one's row
         self._outputs: dict[str, tuple[str, ...]] = {}
         self._namesakes = _namesakes(members)
         self.ended_cells: dict[str, int] = {}  # in the saved row, by unit
         partition = _partition(members, couplings)
-        in_rows = None if kept is None else kept | {each.wire.source for each in couplings.values()}
+        in_rows = None if kept is None else kept | {each.signal for each in couplings.values()}
         columns: dict[str, list[Column]] = {member.name: [] for member in members}
         widths: list[int] = []
         row_cells = 0
@@ -78,26 +79,16 @@ class Layout:
         units = []
         for name, interface, parameters, stated in members:
             feeds = []
-            for variable in fitting.inlets(interface):
-                coupling = self._couplings.get(f"{name}.{variable.name}")
-                if coupling is None:
-                    continue
+            inlets = (self._feeding.get((name, each.name), ()) for each in fitting.inlets(interface))
+            for coupling in chain.from_iterable(inlets):
+                whole, at, variable, _ = coupling.target
                 wire = coupling.wire
                 delay, sample = wire.delay_steps, wire.sample_steps
-                producer, cell = self._places[wire.source]
+                producer, cell = self._places[coupling.signal]
+                cell += coupling.source.cell
                 if producer == index:
-                    feeds.append(
-                        Feed(
-                            variable.name,
-                            cell,
-                            True,
-                            delay,
-                            sample,
-                            coupling.arithmetic,
-                            wire.resolution,
-                            coupling.map,
-                        )
-                    )
+                    changes = coupling.arithmetic, wire.resolution, coupling.map
+                    feeds.append(Feed(whole.name, cell, True, delay, sample, *changes, at))
                     continue
                 source, conversion = Source(producer, cell, delay, sample), coupling.arithmetic
                 if wire.resolution is not None:
@@ -109,7 +100,9 @@ class Layout:
                 if key not in input_cells:
                     input_cells[key] = len(sources)
                     sources.extend(replace(source, cell=cell + i) for i in range(variable.cells))
-                feeds.append(Feed(variable.name, input_cells[key], conversion=conversion, map=coupling.map))
+                feeds.append(
+                    Feed(whole.name, input_cells[key], conversion=conversion, map=coupling.map, index=at)
+                )
             pin = (interface.name, interface.sha256, interface.platform)
             unit = UnitSpec(
                 name, *pin, parameters, tuple(feeds), self._outputs[name], self._namesakes[name],

@@ -31,6 +31,7 @@ class Feed(Struct, frozen=True, omit_defaults=True):
     conversion: tuple[float, float] | None = None  # factor, offset
     resolution: float | None = None  # only inside
     map: tuple[tuple[int, int], ...] = ()  # whole numbers to replace, and by what
+    index: tuple[int, ...] = ()  # if it feeds only that part of an array; see `elements`
 
 
 class UnitSpec(Struct, frozen=True, omit_defaults=True):

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from convoy.errors import Refused
 from convoy.scenario import (
     checks,
+    elements,
     endings,
     fitting,
     form,
@@ -88,6 +89,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
     limits.require(size_bytes, limits.PARAMETER_BYTES, "bytes of parameters")
     labels.check(scenario, [each.interface for each in members])
     couplings = wiring.couple(scenario, entries)
+    wiring.check_parts(couplings, {each.name: each.parameters for each in members})
     with at("resolutions"):
         couplings = resolutions.applied(scenario.resolutions, couplings)
     tables = _tables(scenario, couplings, steps)
@@ -106,7 +108,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
         for wire in [coupling.wire]
     )
     stated = Stated(
-        tuple(wire.target for wire in scenario.connections if wire.convert),
+        tuple(target for target, coupling in couplings.items() if coupling.wire.convert),
         {
             f"{name}.{column}": unit
             for name, table in scenario.tables.items()
@@ -159,15 +161,30 @@ def _remarks(step_s: float, member: Member, couplings: dict[str, wiring.Coupling
 
 def _parameters(name: str, unit: Unit, entry: Entry) -> tuple[dict[str, Value], dict[str, Value]]:
     """All as the model takes them, and those that have a unit of measure as they were written."""
-    values, measured = {}, {}
-    for key, value in unit.parameters.items():
-        variable = entry.variable(name, "parameter", entry.as_spelled(key) if key in unit.spelled else key)
+    values: dict[str, Value] = {}
+    measured = {}
+    parts = {
+        key: entry.part(name, "parameter", entry.as_spelled(key) if key in unit.spelled else key)
+        for key in unit.parameters
+    }
+    for key in sorted(parts, key=lambda key: len(parts[key].at)):  # an element wins over its array
+        (whole, index, variable, span), value = parts[key], unit.parameters[key]
         try:
-            values[variable.name] = parameters.typed(value, variable, unit.spelled.get(key))
+            typed = parameters.typed(value, variable, unit.spelled.get(key))
+            if not index:
+                values[whole.name] = typed
+            elif whole.name in values or whole.start is not None:
+                if whole.name not in values:
+                    values[whole.name] = parameters.typed(list(whole.start), whole)
+                values[whole.name][span] = typed if variable.shape else [typed]
+            else:
+                raise Refused(f"{whole.name} has no start value for its other elements; give it one too")
         except Refused as error:
             raise placed(f"parameter {key}", error) from None
         if variable.type in FLOATS and _holds_text(value):
             measured[variable.name] = value
+        elif index and any(elements.named(whole.name, index[:n]) in measured for n in range(len(index))):
+            measured[variable.name] = value  # or a rerun would lose it under its array's
     return values, measured
 
 

@@ -1,13 +1,17 @@
 """Checking connections against the models: both ends exist, and their types and units agree."""
 
+from collections import defaultdict
 from itertools import zip_longest
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from convoy.errors import Refused
-from convoy.scenario import headings, limits, measures, parameters
+from convoy.scenario import elements, headings, limits, measures, parameters
 from convoy.scenario.catalogue import Entry
 from convoy.scenario.definition import Scenario, Series, Wire, at, placed
-from convoy.scenario.interface import FLOATS, Variable
+from convoy.scenario.elements import Part
+from convoy.scenario.interface import FLOATS, Value, Variable
 from convoy.scenario.wording import listed, quoted, suggestion
 
 
@@ -16,11 +20,24 @@ class Coupling(NamedTuple):
 
     wire: Wire
     producer: str  # a unit or a table
-    output: Variable
+    source: Part
     consumer: str
-    input: Variable
+    target: Part
     conversion: tuple[float, float] | None
     map: tuple[tuple[int, int], ...]
+
+    @property
+    def output(self) -> Variable:
+        return self.source.variable
+
+    @property
+    def input(self) -> Variable:
+        return self.target.variable
+
+    @property
+    def signal(self) -> str:
+        """The whole output, as UNIT.VARIABLE."""
+        return f"{self.producer}.{self.source.whole.name}"
 
     @property
     def arithmetic(self) -> tuple[float, float] | None:
@@ -41,15 +58,41 @@ def couple(scenario: Scenario, entries: dict[str, Entry]) -> dict[str, Coupling]
     couplings: dict[str, Coupling] = {}
     for number, wire in enumerate(scenario.connections, 1):
         try:
+            coupling = _couple(wire, entries, columns)
+            wire = coupling.wire
             if earlier := couplings.get(wire.target):
                 raise Refused(
                     f"{wire.target} is wired twice: connection {list(couplings).index(wire.target) + 1} "
                     f"already feeds it from {earlier.wire.source}"
                 )
-            couplings[wire.target] = _couple(wire, entries, columns)
+            couplings[wire.target] = coupling
         except Refused as error:
             raise placed(f"connection {number}", error) from None
     return couplings
+
+
+def by_input(couplings: dict[str, Coupling]) -> dict[tuple[str, str], list[Coupling]]:
+    """By unit and whole variable."""
+    found = defaultdict(list)
+    for coupling in couplings.values():
+        found[coupling.consumer, coupling.target.whole.name].append(coupling)
+    return dict(found)
+
+
+def check_parts(couplings: dict[str, Coupling], given: dict[str, dict[str, Value]]) -> None:
+    """Each element of an array that is fed in parts needs one value. `given` has the units' parameters."""
+    if not any(coupling.target.at for coupling in couplings.values()):
+        return
+    for (unit, name), feeding in by_input(couplings).items():
+        whole, indices = feeding[0].target.whole, [coupling.target.at for coupling in feeding]
+        if both := elements.clash(indices):
+            larger, smaller = (elements.named(f"{unit}.{name}", index) for index in both)
+            raise Refused(f"{smaller} is wired twice: {couplings[larger].wire.source} feeds all of {larger}")
+        if not elements.fill(whole.shape, indices) and whole.start is None and name not in given[unit]:
+            raise Refused(
+                f"{unit}.{name} is only partly connected, and has no start value for the rest; "
+                f"give one in units.{unit}.parameters"
+            )
 
 
 def _columns(table: Series) -> dict[str, _Column]:
@@ -85,26 +128,28 @@ def _couple(wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, _
     if consumer not in entries:
         raise Refused(f"to: unknown unit {quoted(consumer)}{suggestion(consumer, entries)}")
     if producer in entries:
-        source = entries[producer].variable(producer, "output", output_name)
+        read = entries[producer].part(producer, "output", output_name)
     elif output_name not in tables[producer]:
         raise Refused(
             f"{producer} has no column {quoted(output_name)}{suggestion(output_name, tables[producer])}"
         )
-    target = entries[consumer].variable(consumer, "input", input_name)
+    fed = entries[consumer].part(consumer, "input", input_name)
+    target = fed.variable
     if producer in tables:
         # A column has no type of its own: it takes that of the input, if numbers can be of that type.
         kind = "Float64" if target.type in ("String", "Binary") else target.type
         unit = _column_unit(wire, tables[producer][output_name], target)
-        source = Variable(output_name, kind, unit=unit, items=target.items)
+        read = elements.part(Variable(output_name, kind, unit=unit, items=target.items))
+    source = read.variable
+    if read.at or fed.at:  # one spelling of the brackets
+        wire = replace(wire, source=f"{producer}.{source.name}", target=f"{consumer}.{target.name}")
     pairs = _pairs(wire, source, target)
     _check_types(wire, source, target, pairs)
     if wire.resolution is not None and target.type not in FLOATS:
         raise Refused(
             f"{wire.target} is {target.type}, and only a floating-point input can have a resolution"
         )
-    return Coupling(
-        wire, producer, source, consumer, target, _conversion(wire, source, target), (*pairs.items(),)
-    )
+    return Coupling(wire, producer, read, consumer, fed, _conversion(wire, source, target), (*pairs.items(),))
 
 
 def _pairs(wire: Wire, source: Variable, target: Variable) -> dict[int, int]:

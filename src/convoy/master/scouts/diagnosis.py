@@ -13,6 +13,7 @@ from convoy.master._native import Solver
 from convoy.master.exact.marks import Marks, Stage
 from convoy.master.scouts.layout import signals_of
 from convoy.master.scouts.member import Member
+from convoy.scenario import elements
 from convoy.scenario.plan import Plan
 from convoy.wire.status import LoopLimit, ProofStop, StopCause, WaitCause
 
@@ -134,7 +135,7 @@ class Diagnosis:
         names = {}
         for marks in self._stage.groups:
             inputs = {
-                feed.cell: f"{unit.name}.{feed.variable}"
+                feed.cell: elements.named(f"{unit.name}.{feed.variable}", feed.index)
                 for unit in marks.group.spec.units
                 for feed in unit.feeds
                 if not feed.inside

@@ -107,10 +107,7 @@ class Documents(ExitStack):
     def system_description(self, place: Place, variant: str = "") -> XmlNode:
         """An .ssd file, or the one that `variant` names in an .ssp package."""
         if place.name.lower().endswith(".ssp"):
-            if place not in self._packages:
-                with _unpacking(place):
-                    self._packages[place] = self.enter_context(zipfile.ZipFile(self._open_package(place)))
-            place = Place(self._packages[place], variant or _DEFAULT_SYSTEM, f"{place}: ")
+            place = self._inside(place, variant or _DEFAULT_SYSTEM)
         elif variant:
             raise Refused(f"{place}: is not a package, so it has no variant {quoted(variant)}")
         return self.read(place, "SystemStructureDescription")
@@ -124,12 +121,21 @@ class Documents(ExitStack):
             raise Refused(f"{place}: holds a {quoted(root.tag)}, not the {tag} that is needed here")
         return root
 
-    def follow(self, referrer: XmlNode) -> Place:
-        """The file that an element's `source` names."""
+    def follow(self, referrer: XmlNode, within: XmlNode | None = None) -> Place:
+        """The file that an element's `source` names: beside its own file, or in the component `within`."""
         try:
-            return referrer.place.beside(referrer.need("source"))
+            base = referrer.place.beside(within.need("source")) if within else referrer.place
+            if within and base.name.lower().endswith((".fmu", ".ssp")):
+                base = self._inside(base, "")
+            return base.beside(referrer.need("source"))
         except Refused as error:
             raise Refused(f"{referrer}: {error}") from None
+
+    def _inside(self, archive: Place, name: str) -> Place:
+        if archive not in self._packages:
+            with _unpacking(archive):
+                self._packages[archive] = self.enter_context(zipfile.ZipFile(self._open_package(archive)))
+        return Place(self._packages[archive], name, f"{archive}: ")
 
     def _open_package(self, place: Place) -> Path | IO[bytes]:
         if isinstance(place.root, Path):

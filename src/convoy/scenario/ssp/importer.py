@@ -1,5 +1,6 @@
 """Writing the scenario file for an SSP system."""
 
+import math
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -8,13 +9,14 @@ import tomli_w
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import form, measures
+from convoy.scenario import elements, form, measures
 from convoy.scenario.definition import CONSTANTS, at
+from convoy.scenario.elements import Index
 from convoy.scenario.interface import Interface, Value, Variable
-from convoy.scenario.ssp import matching, values
+from convoy.scenario.ssp import counting, matching, values
 from convoy.scenario.ssp.documents import Documents, XmlNode, on_disk
 from convoy.scenario.ssp.matching import Match
-from convoy.scenario.ssp.structure import Element, End, Structure
+from convoy.scenario.ssp.structure import Element, End, Structure, Way
 from convoy.scenario.ssp.values import IDENTITY, Bound, Hop
 from convoy.scenario.wiring import mixes_enumeration
 from convoy.scenario.wording import listed, printable, quoted
@@ -37,13 +39,14 @@ def import_ssp(
     stop_s: float | None = None,
     parameter_files: Sequence[Path] = (),
     variant: str = "",
+    first_index: int | None = None,
 ) -> Imported:
     """The scenario for an .ssp package or an .ssd file.
 
     `mapping` gives SUPPLIER/MODEL for a component's name or an FMU's. Any other component gets the model in
     `models` that is named like its FMU, looking only at `supplier` if one is given. `parameter_files` are
     .ssv files that apply to the whole system, over its own bindings. `variant` is another .ssd in the
-    package.
+    package. `first_index` is that of an array's first element in connections, if they do not show it.
     """
     if path.suffix.lower() == ".ssv":
         raise Refused(f"{path}: holds only parameters; import an .ssp or .ssd file, and add this one to it")
@@ -58,7 +61,7 @@ def import_ssp(
         if not structure.components:
             raise Refused("has no components")
         matches = matching.match(structure.components, models, mapping or {}, supplier)
-    draft = _Draft(structure, matches)
+    draft = _Draft(structure, matches, counting.first_index(structure, matches, first_index))
     times = _times(description, step_s, stop_s, draft)
     notes = [f"{problem}: {listed(names)}" for problem, names in draft.problems.items() if names]
     comments = [
@@ -78,25 +81,38 @@ def import_ssp(
 class _Draft:
     """The scenario's units, constants and connections."""
 
-    def __init__(self, structure: Structure, matches: dict[Element, Match]) -> None:
+    def __init__(self, structure: Structure, matches: dict[Element, Match], first_index: int) -> None:
         self.units: dict[str, dict[str, Any]] = {
             each.unit: {"model": each.model} for each in matches.values()
         }
         self.constants: dict[str, Value] = {}
         self.connections: list[dict[str, Any]] = []
         self.problems: dict[str, list[str]] = {"values that fit no element are left out": [*structure.unused]}
-        self._structure, self._matches = structure, matches
+        self._reads, self._matches, self._first_index = structure.reads, matches, first_index
         for model in dict.fromkeys(each.model for each in matches.values() if each.variables is None):
             self.note("not on offer, so variables and units are unchecked", model)
         for component in matches:
             for name in {**component.kinds, **component.bound}:
-                self._feed(End(component, name))
+                for way in structure.trace(End(component, name)):
+                    self._feed(End(component, name), way)
 
     def note(self, problem: str, name: str) -> None:
         self.problems.setdefault(problem, []).append(name)
 
-    def _name(self, end: End) -> str:
-        return f"{self._matches[end.element].unit}.{end.connector}"
+    def _counted(self, index: Index) -> Index:
+        return tuple(i + 1 - self._first_index for i in index)
+
+    def _name(self, end: End, index: Index = ()) -> str:
+        return elements.named(f"{self._matches[end.element].unit}.{end.connector}", self._counted(index))
+
+    def _part_of(self, bound: Bound, end: End, index: Index) -> Bound:
+        if not index:
+            return bound
+        stated = end.element.shapes.get(end.connector, ())
+        shape = stated if stated and math.prod(stated) == len(bound.values) else bound.shape
+        with at(str(bound.hop.node)):
+            span = elements.span(str(end), shape, self._counted(index))
+        return bound._replace(values=bound.values[span], shape=shape[len(index) :])
 
     def _published(self, end: End) -> tuple[str | None, Variable | None]:
         """The variable's kind and its description, as far as they are known."""
@@ -115,53 +131,58 @@ class _Draft:
             return replace(variable, unit=end.unit.unit, base_unit=end.unit.base_unit)
         return variable
 
-    def _feed(self, end: End) -> None:
-        chain = self._structure.trace(end)
-        hops = [hop for _, hop in reversed(chain)]
+    def _feed(self, end: End, way: Way) -> None:
+        index, chain = way
+        hops = [hop for *_, hop in reversed(chain)]
         if hops:
             hops[-1] = hops[-1]._replace(unit=self._unit(end))
         if chain and chain[-1][0].element.is_component:
-            self._connect(chain[-1][0], end, hops)
+            self._connect(*chain[-1][:2], end, index, hops)
             return
         # A value on a system's connector reaches all that it feeds. The outermost one wins.
-        for skipped, (source, _) in enumerate(reversed(chain)):
+        for skipped, (source, part, _) in enumerate(reversed(chain)):
             if bound := source.element.bound.get(source.connector):
-                self._set(end, bound, [bound.hop._replace(unit=source.unit), *hops[skipped:]])
+                first = bound.hop._replace(unit=source.unit)
+                self._set(end, index, self._part_of(bound, source, part), [first, *hops[skipped:]])
                 return
         if bound := end.element.bound.get(end.connector):
-            self._set(end, bound, [bound.hop._replace(unit=self._unit(end))])
-        elif chain and self._published(end)[0] == "input":
-            self.note("inputs that nothing in the system feeds keep their start values", self._name(end))
+            if not index:
+                self._set(end, (), bound, [bound.hop._replace(unit=self._unit(end))])
+        elif chain and self._published(end)[0] == "input" and chain[-1][0] not in self._reads:
+            problem = "inputs that nothing in the system feeds keep their start values"
+            self.note(problem, self._name(end, index))
 
-    def _set(self, end: End, bound: Bound, hops: list[Hop]) -> None:
-        kind, variable = self._published(end)
-        elements = values.delivered(bound, hops)
+    def _set(self, end: End, index: Index, bound: Bound, hops: list[Hop]) -> None:
+        (kind, variable), name = self._published(end), self._name(end, index)
+        given = values.delivered(bound, hops)
         if variable and variable.type != "String" and (kind == "input" or not variable.items):
             numbers = dict(variable.items or bound.items)  # a constant or an integer knows no item's name
-            elements = [numbers.get(each, each) if isinstance(each, str) else each for each in elements]
-        is_array = bool(variable and variable.shape) or bound.is_array
-        is_number = not is_array and isinstance(elements[0], int | float)
+            given = [numbers.get(each, each) if isinstance(each, str) else each for each in given]
+        is_array = bool(variable and variable.shape[len(index) :]) or bool(bound.shape)
+        is_number = not is_array and isinstance(given[0], int | float)
         # With neither the model nor a connector to say which unit it needs, `check` must convert it later.
         unit = None if variable else values.unconverted_unit(bound, hops)
         shifts = not variable and isinstance(bound.values[0], float) and values.shifts_zero(bound.unit, hops)
         if shifts:
-            elements, unit = bound.values, values.usual_name(bound.unit)
+            given, unit = bound.values, values.usual_name(bound.unit)
             if not (unit and values.only_converts(hops)):
                 raise _may_be_a_difference(end, hops)
         if unit:
-            elements = [f"{element!r} {unit}" for element in elements]
-        value = elements if is_array else elements[0]
+            given = [f"{element!r} {unit}" for element in given]
+        value = given if is_array else given[0]
         if kind == "parameter" or (kind == "input" and not is_number):
-            self.units[self._matches[end.element].unit].setdefault("parameters", {})[end.connector] = value
+            self.units[self._matches[end.element].unit].setdefault("parameters", {})[
+                name.partition(".")[2]
+            ] = value
         elif kind == "input":
-            self.constants[self._name(end)] = value
-            self.connections.append({"from": f"{CONSTANTS}.{self._name(end)}", "to": self._name(end)})
+            self.constants[name] = value
+            self.connections.append({"from": f"{CONSTANTS}.{name}", "to": name})
             if shifts:
                 self.connections[-1]["convert"] = True
         else:
-            self.note("values that the model does not let a scenario set are left out", self._name(end))
+            self.note("values that the model does not let a scenario set are left out", name)
 
-    def _connect(self, source: End, target: End, hops: list[Hop]) -> None:
+    def _connect(self, source: End, read: Index, target: End, fed: Index, hops: list[Hop]) -> None:
         variable = self._published(target)[1]
         is_parameter = target.element.kinds[target.connector] in ("parameter", "structuralParameter")
         if is_parameter and not (variable and variable.tunable):
@@ -171,7 +192,7 @@ class _Draft:
             )
         change = values.linear(self._unit(source), hops)
         needed = _needed(self._published(source)[1], self._published(target)[1])
-        connection: dict[str, Any] = {"from": self._name(source), "to": self._name(target)}
+        connection: dict[str, Any] = {"from": self._name(source, read), "to": self._name(target, fed)}
         if not (variable and self._published(source)[1]) and values.shifts_zero(self._unit(source), hops):
             if not values.only_converts(hops):
                 raise _may_be_a_difference(target, hops)

@@ -1,11 +1,13 @@
 """An SSP system, flattened: its components, their values, and what each connector reads."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario import limits
+from convoy.scenario import elements, limits
 from convoy.scenario.definition import at
+from convoy.scenario.elements import Index
 from convoy.scenario.interface import Variable
 from convoy.scenario.ssp import values
 from convoy.scenario.ssp.documents import Documents, XmlNode
@@ -35,6 +37,7 @@ class Element:
     is_component: bool = False
     kinds: dict[str, str] = field(default_factory=dict)  # of its connectors
     units: dict[str, Variable | None] = field(default_factory=dict)
+    shapes: dict[str, tuple[int, ...]] = field(default_factory=dict)
     children: dict[str, "Element"] = field(default_factory=dict)
     bound: dict[str, Bound] = field(default_factory=dict)
     dictionary: "Element | None" = None  # the one that it refers to
@@ -54,17 +57,35 @@ class End(NamedTuple):
         return self.element.units.get(self.connector)
 
 
+class Link(NamedTuple):
+    """A connection, seen from the connector that it feeds. Indices are as the file has them."""
+
+    source: End
+    source_index: Index
+    node: XmlNode
+
+
+class Way(NamedTuple):
+    """How a connector, or a part of it, is fed."""
+
+    at: Index
+    chain: list[tuple[End, Index, Hop]]  # the connectors, the nearest first, with the hop that leaves each
+
+
 class Structure:
     """Everything that a system description holds or refers to."""
 
     def __init__(self, description: XmlNode, documents: Documents) -> None:
         self.components: list[Element] = []
-        self.reads: dict[End, tuple[End, XmlNode]] = {}  # each connector's source, and their connection
+        self.reads: dict[End, dict[Index, Link]] = {}  # by the connector and the part that is fed
         self.unused: dict[str, None] = {}  # parameters that fit no element
         self.units = values.Units()
         self._documents = documents
         self._items = 0
         self.top = self._element(_system_of(description), "", {}, 0)
+        for end, links in self.reads.items():
+            if both := elements.clash(list(links)):
+                raise _wired_twice(end, links[both[1]], links[both[0]])
 
     def bind(self, element: Element, name: str, bound: Bound) -> None:
         """Gives the value to every variable of that hierarchical name, over any that it had."""
@@ -72,16 +93,34 @@ class Structure:
         if not _bind(element, name, bound):
             self.unused[str(End(element, name))] = None
 
-    def trace(self, end: End) -> list[tuple[End, Hop]]:
-        """The connectors that feed this one, the nearest first, each with the hop that leaves it."""
-        chain: list[tuple[End, Hop]] = []
-        while end in self.reads and not (chain and end.element.is_component):
-            source, connection = self.reads[end]
-            if len(chain) > 4 * _DEEPEST:
+    def trace(self, end: End) -> Iterator[Way]:
+        """The ways to this connector. Where one ends at a value, those to parts of it follow."""
+        yield from self._ways(end, (), Way((), []))
+
+    def _ways(self, end: End, wanted: Index, way: Way) -> Iterator[Way]:
+        links = {} if way.chain and end.element.is_component else self.reads.get(end, {})
+        if around := [wanted[:n] for n in range(len(wanted) + 1) if wanted[:n] in links]:
+            parts = around
+        else:
+            yield way
+            parts = [index for index in links if index[: len(wanted)] == wanted]
+        for index in parts:
+            source, source_index, connection = links[index]
+            if len(way.chain) > 4 * _DEEPEST:
                 raise Refused(f"{connection}: its signal goes round in a circle, or through too many systems")
-            chain.append((source, Hop(connection, end.unit)))
-            end = source
-        return chain
+            if index or source_index:
+                self._count(connection)
+            source_index += wanted[len(index) :]
+            rest = index[len(wanted) :]
+            nearer = [(each, at + rest, hop) for each, at, hop in way.chain]
+            chain = [*nearer, (source, source_index, Hop(connection, end.unit))]
+            yield from self._ways(source, source_index, Way(way.at + rest, chain))
+
+    def indexed(self) -> Iterator[tuple[End, Index, XmlNode]]:
+        """Every end of a connection that names a part of an array."""
+        for end, links in self.reads.items():
+            for index, (source, source_index, node) in links.items():
+                yield from ((each, at, node) for each, at in ((end, index), (source, source_index)) if at)
 
     def _count(self, node: XmlNode) -> None:
         """A small file can describe a huge system by using one subsystem many times."""
@@ -129,6 +168,7 @@ class Structure:
         for connector in node.all("Connectors/Connector"):
             self._count(connector)
             element.kinds[connector.need("name")] = connector.get("kind")
+            element.shapes[connector.need("name")] = values.shape_of(connector)
             element.units[connector.need("name")] = self.units.of(connector, node.top())
 
     def _system(self, node: XmlNode, name: str, dictionaries: dict[str, Element], depth: int) -> Element:
@@ -148,20 +188,26 @@ class Structure:
 
     def _connect(self, system: Element, connection: XmlNode) -> None:
         """Start and end say nothing of direction. The connectors' kinds do."""
-        if connection.get("startIndices") or connection.get("endIndices"):
-            raise Refused(
-                f"{connection}: connects part of an array, but only whole variables can be connected"
-            )
+        source_index, index = (
+            tuple(map(connection.integer, connection.get(f"{side}Indices").split()))
+            for side in ("start", "end")
+        )
         (start, gives), (end, takes) = _end(system, connection, "start"), _end(system, connection, "end")
         if gives == takes != 0:
             raise Refused(
                 f"{connection}: both {quoted(str(start))} and {quoted(str(end))} {_verb(gives)} a value"
             )
         if gives < takes:
-            start, end = end, start
-        if end in self.reads and self.reads[end][0] != start:
-            raise Refused(f"{connection}: {quoted(str(end))} is wired twice; see also {self.reads[end][1]}")
-        self.reads[end] = (start, connection)
+            start, end, source_index, index = end, start, index, source_index
+        link = Link(start, source_index, connection)
+        earlier = self.reads.setdefault(end, {}).setdefault(index, link)
+        if earlier[:2] != link[:2]:
+            raise _wired_twice(end, link, earlier)
+        self.reads[end][index] = link
+
+
+def _wired_twice(end: End, link: Link, other: Link) -> Refused:
+    return Refused(f"{link.node}: {quoted(str(end))} is wired twice; see also {other.node}")
 
 
 def _verb(flow: int) -> str:

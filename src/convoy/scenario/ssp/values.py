@@ -37,7 +37,7 @@ class Bound(NamedTuple):
     """A value from a parameter set."""
 
     values: list[Value]
-    is_array: bool
+    shape: tuple[int, ...]  # empty unless it is an array
     unit: Variable | None
     hop: Hop  # its mapping entry, or else the parameter itself
     items: tuple[tuple[str, int], ...] = ()  # of the enumeration that it names
@@ -170,6 +170,11 @@ def unconverted_unit(bound: Bound, hops: Sequence[Hop]) -> str | None:
     return bound.unit.unit if bound.unit else None
 
 
+def shape_of(node: XmlNode) -> tuple[int, ...]:
+    """Of a connector or a parameter. A size that is not given as a number is 0."""
+    return tuple(each.integer(each.get("size", "0")) for each in node.all("Dimension"))
+
+
 def parameter_set(node: XmlNode, units: Units) -> dict[str, Bound]:
     """The values of a ParameterSet, by name."""
     found = {}
@@ -183,7 +188,9 @@ def parameter_set(node: XmlNode, units: Units) -> dict[str, Bound]:
         else:
             texts = typed.need("value").split() or [""]
         values = [_value(typed, typed.tag, text) for text in texts]
-        is_array = len(values) > 1 or bool(parameter.all("Dimension"))
+        shape = shape_of(parameter)
+        if (len(values) > 1 or shape) and math.prod(shape or (0,)) != len(values):
+            shape = (len(values),)
         items = tuple(
             (item.need("name"), item.integer(item.need("value")))
             for scope in (node.top(), node)
@@ -192,36 +199,33 @@ def parameter_set(node: XmlNode, units: Units) -> dict[str, Bound]:
             for item in enumeration.all("Item")
         )
         unit = units.of(parameter, node)
-        found[parameter.need("name")] = Bound(values, is_array, unit, Hop(parameter), items)
+        found[parameter.need("name")] = Bound(values, shape, unit, Hop(parameter), items)
     return found
 
 
 def bindings(owner: XmlNode, documents: Documents, units: Units) -> Iterator[tuple[str, Bound]]:
     """What a component's or a system's bindings set, the weakest first."""
     for binding in owner.all("ParameterBindings/ParameterBinding"):
-        contents = _contents(binding, "ParameterValues/ParameterSet", documents)
+        contents = _contents(binding, "ParameterValues/ParameterSet", owner, documents)
         prefix = binding.get("prefix")
         values = {prefix + name: bound for name, bound in parameter_set(contents, units).items()}
         if mapping := binding.first("ParameterMapping"):
-            for entry in _contents(mapping, "ParameterMapping", documents).all("MappingEntry"):
+            for entry in _contents(mapping, "ParameterMapping", owner, documents).all("MappingEntry"):
                 if bound := values.get(entry.need("source")):
                     yield entry.need("target"), bound._replace(hop=Hop(entry))
         else:
             yield from values.items()
 
 
-def _contents(referrer: XmlNode, inline: str, documents: Documents) -> XmlNode:
+def _contents(referrer: XmlNode, inline: str, owner: XmlNode, documents: Documents) -> XmlNode:
     """What a binding or a mapping holds inline, or names as its source."""
     tag = inline.rpartition("/")[2]
     if not referrer.get("type", "application/x-ssp-parameter-").startswith("application/x-ssp-parameter-"):
         raise Refused(
             f"{referrer}: parameters of type {quoted(referrer.get('type'))} cannot be read; use SSV"
         )
-    if referrer.get("sourceBase") == "component":
-        raise Refused(
-            f"{referrer}: its source lies inside a component, and FMUs are never opened; "
-            'put the file beside the .ssd and remove sourceBase="component"'
-        )
+    if referrer.get("source") and referrer.get("sourceBase") == "component" and owner.get("source"):
+        return documents.read(documents.follow(referrer, within=owner), tag)
     if referrer.get("source"):
         return documents.read(documents.follow(referrer), tag)
     if contents := referrer.first(inline):
