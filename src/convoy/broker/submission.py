@@ -1,6 +1,6 @@
 """Accepting a batch: all of its runs or none, whichever broker dies when.
 
-1. Resolve every scenario, under a new random batch id.
+1. Resolve every scenario, under a new random batch id, and deal its groups to hosts.
 2. Save each job as the first record of its own log, and likewise each shared table.
    Nothing runs yet, and no customer can see it.
 3. Commit the batch with the directory entry that decides the request: see `tickets`.
@@ -26,6 +26,7 @@ from convoy.broker.placement import Placer
 from convoy.broker.tickets import Overtaken, Proposal
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import MAX_RECORD_BYTES
+from convoy.master.placement.dealing import Dealer
 from convoy.scenario.definition import at
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.plan import Plan
@@ -45,6 +46,7 @@ _MAX_NOTES = 50
 _MAX_CHECKED_BYTES = 128 << 20  # of the packed jobs in one reply
 _SLICE_SCENARIOS = 16
 _SLICE_BYTES = 256 << 10
+_SLICE_KINDS = 50
 _PARCEL_RUNS = 100
 _PARCEL_BYTES = 4 << 20
 _PARCELS_AT_ONCE = 12  # each takes several commits in a row, which are slow on a busy broker
@@ -181,6 +183,7 @@ class Submissions:
         runs: list[_Run] = []
         said: Counter[str] = Counter()
         used: set[str] = set()
+        dealer = Dealer(cluster.masters.hosts, cluster.tasks.now_s)
         work_bytes = [
             len(entry.scenario)
             + sum(parcel.tables[n].size_bytes for n in entry.shared.values()) // _TABLE_SHARE
@@ -194,17 +197,30 @@ class Submissions:
                     self._require_fit(plan)
                     job = Job(run_id, batch, customer, plan, submitted_at, priority, scouts)
                     runs.append(_encode(without_shared(job, parcel.entries[len(runs)].shared)))
+                if batch:
+                    dealer.add(job)
                 said.update(notes(plan))
                 used.update(unit.model for unit in scenario.units.values())
                 size_bytes += len(runs[-1].job)
             if size_bytes > MAX_BATCH_BYTES:
                 raise Refused(f"the resolved batch is over {MAX_BATCH_BYTES >> 20:,} MiB; submit it in parts")
+        if batch:
+            await self._deal(dealer, runs, gone)
         shown = [note for note, _ in said.most_common(_MAX_NOTES)]
         if len(said) > len(shown):
             shown.append(
                 f"and {len(said) - len(shown):,} more notes like these; `convoy status RUN` has a run's"
             )
         return runs, [*self._warnings(used), *shown]
+
+    async def _deal(self, dealer: Dealer, runs: list[_Run], gone: Gone) -> None:
+        await self._cluster.tasks.sliced(dealer.kinds(), _SLICE_KINDS, dealer.deal)
+        async for part in self._in_slices([len(run.job) // _TABLE_SHARE for run in runs], gone):
+            for index in part:
+                fields = msgspec.msgpack.decode(runs[index].job, type=dict[str, Raw])
+                job = msgspec.msgpack.encode({**fields, "first_hosts": dealer.first_hosts[index]})
+                if len(job) <= MAX_RECORD_BYTES:
+                    runs[index].job = job
 
     def _require_fit(self, plan: Plan) -> None:
         if reason := self._cluster.masters.hosts.never_fits(plan):

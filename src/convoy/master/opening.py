@@ -19,6 +19,7 @@ from convoy.master.surroundings import Surroundings
 from convoy.scenario.initialisation import CURABLE, Gaps, Moment, Rounds, Treatments
 from convoy.scenario.plan import Group
 from convoy.scenario.wording import printable
+from convoy.wire.records import Job
 from convoy.wire.stepping import (
     Beginning,
     Declined,
@@ -32,6 +33,7 @@ from convoy.wire.stepping import (
 )
 
 _REPLACE_S = 5.0  # a place that is not granted within this time is sought afresh
+_DEALT_S = 60.0  # after its submission, the hosts that a run was dealt are no better than any others
 _RETRY_S = 0.5
 _LOAD_RETRY_S = 2.0  # after a model could not be instantiated, as when its licence server is busy...
 _LOAD_PATIENCE_S = 600.0  # ...and for so long at most
@@ -41,13 +43,17 @@ _SLOW_START_S = 8.0
 class Opening:
     """A run's state until it steps."""
 
-    def __init__(self, exact: ExactRun, roster: Roster, around: Surroundings, under_way: bool) -> None:
+    def __init__(
+        self, job: Job, exact: ExactRun, roster: Roster, around: Surroundings, under_way: bool
+    ) -> None:
         """A run that is `under_way` has its row 0, and needs only places."""
         self._under_way = under_way
         self._exact = exact
         self._roster = roster
         self._slots = roster.slots
         self._around = around
+        self._dealt = {} if under_way else dict(zip(roster.slots, job.first_hosts, strict=False))
+        self._dealt_until = job.submitted_at + _DEALT_S
         self._started_s = 0.0
         self._troubled_s: float | None = None  # since when a model has failed to load
         self.phase: Literal["waiting", "reserving", "exchanging", "leaving"] = "waiting"
@@ -157,7 +163,9 @@ class Opening:
             return None
         if self._cramped:
             return hosts.random.choice(roomy)
-        return hosts.choose(slot.marks.group, roomy, self._lost_on[slot], self._around.clock.now_s)
+        clock = self._around.clock
+        dealt = self._dealt.pop(slot, "") if clock.unix_s < self._dealt_until else ""
+        return hosts.choose(slot.marks.group, roomy, self._lost_on[slot], clock.now_s, dealt=dealt)
 
     def _start_over(self, wait_s: float = _RETRY_S) -> None:
         self._roster.release_all()

@@ -61,7 +61,7 @@ class Run:
         )
         self._paused = False  # for an unreachable supplier. Rows that others can still compute wait here.
         self._end_index: int | None = None
-        self.opening: Opening | None = Opening(self.exact, self.roster, around, under_way=False)
+        self.opening: Opening | None = Opening(job, self.exact, self.roster, around, under_way=False)
         if exchange:
             self._begin(msgspec.msgpack.decode(exchange[1], type=ExchangeRecord))
 
@@ -153,7 +153,7 @@ class Run:
             self._rewind(error.stage)
         except Deadlocked:
             self.roster.release_all()
-            self.opening = Opening(self.exact, self.roster, self._around, under_way=True)
+            self.opening = Opening(self.job, self.exact, self.roster, self._around, under_way=True)
         except (Unreadable, RowsWanted):  # it then sends these rows again
             self.roster.attach(copy)
 

@@ -31,3 +31,4 @@ class Job(Struct, frozen=True):
     priority: int = 0  # higher goes first
     scouts: bool = True
     shared: dict[str, int] = {}  # the tables whose numbers lie elsewhere: see `shared_tables`
+    first_hosts: tuple[str, ...] = ()  # for each group, or for none: see `placement.dealing`

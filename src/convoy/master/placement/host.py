@@ -14,7 +14,7 @@ _STEADY_S = 2.5
 
 # A place is sized for a run that makes this many steps a second.
 _PACE_STEPS_PER_S = 100
-_WORKER_CORES = 0.002
+PLACE_CORES = 0.002  # apart from its models
 _WORKER_BYTES = 4 << 20
 
 
@@ -85,7 +85,7 @@ class Host:
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
         offers = [self.models[_version(unit)] for unit in group.spec.units]
-        cores = _WORKER_CORES + _PACE_STEPS_PER_S * sum(offered.step_cost_s for offered in offers)
+        cores = PLACE_CORES + _PACE_STEPS_PER_S * sum(offered.step_cost_s for offered in offers)
         return cores, _WORKER_BYTES + sum(offered.memory_bytes for offered in offers)
 
     def could_hold(self, *groups: Group) -> bool:

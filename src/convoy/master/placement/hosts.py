@@ -15,6 +15,18 @@ _FORGOTTEN_S = 86_400.0  # ...and after this its name is free
 _DIALLING_S = 20.0  # from the first host's dialling a new or cut-off broker, until the last one's
 
 
+def crowding(hosts: list[Host]) -> dict[Host, float]:
+    """The cores that are taken on each of one supplier's hosts, by the measure of reservations."""
+    # Places are sized from a short probe. What they turn out to use, scouts included, says by how much.
+    reserved_cores = sum(host.load.reserved_cores for host in hosts)
+    scale = max(sum(host.load.wanted_cores for host in hosts) / (reserved_cores or 1.0), 1.0)
+
+    def taken_cores(load: Load) -> float:
+        return max(load.reserved_cores, (load.reserved_cores + load.wanted_cores / scale) / 2)
+
+    return {host: taken_cores(host.load) + host.promised_cores for host in hosts}
+
+
 class Hosts:
     """All the hosts that one broker has heard of."""
 
@@ -100,25 +112,27 @@ class Hosts:
         return (host for host in hosts if host.reachable and not host.load.draining and host.runs(group))
 
     def choose(
-        self, group: Group, candidates: list[Host], losses: Counter[Host], now_s: float, orphan: bool = False
+        self,
+        group: Group,
+        candidates: list[Host],
+        losses: Counter[Host],
+        now_s: float,
+        orphan: bool = False,
+        dealt: str = "",
     ) -> Host:
         """The one that would be least crowded. A little chance keeps masters from all picking the same.
 
         The group's recent `losses` count first, since a host whose workers die is always the emptiest.
         For an `orphan` it draws two hosts and takes the emptier, so that masters who place a dead host's
-        groups in the same instant do not all pick one.
+        groups in the same instant do not all pick one. A `dealt` host comes before emptier ones.
         """
-        # Places are sized from a short probe. What they turn out to use, scouts included, says by how much.
-        reserved_cores = sum(host.load.reserved_cores for host in candidates)
-        scale = max(sum(host.load.wanted_cores for host in candidates) / (reserved_cores or 1.0), 1.0)
+        taken_cores = crowding(candidates)
 
-        def cost(host: Host) -> tuple[bool, int, bool, float]:
-            load, (cores, memory_bytes) = host.load, host.demand(group)
-            full = load.reserved_bytes + memory_bytes > host.offer.memory_bytes
-            expected_cores = scale * load.reserved_cores
-            used_cores = max(expected_cores, (expected_cores + load.wanted_cores) / 2)
-            crowding = (used_cores + scale * (host.promised_cores + cores)) / host.offer.cores
-            return full, losses[host], host.slow_until_s > now_s, crowding * self.random.uniform(1.0, 1.05)
+        def cost(host: Host) -> tuple[bool, int, bool, bool, float]:
+            cores, memory_bytes = host.demand(group)
+            full = host.load.reserved_bytes + memory_bytes > host.offer.memory_bytes
+            share = (taken_cores[host] + cores) / host.offer.cores * self.random.uniform(1.0, 1.05)
+            return full, losses[host], host.slow_until_s > now_s, host.name != dealt, share
 
         costs = {host: cost(host) for host in [h for h in candidates if h.could_hold(group)] or candidates}
         best = min(costs, key=costs.__getitem__)
