@@ -330,11 +330,11 @@ def test_a_model_that_writes_a_log_has_scouts_and_they_leave_nothing_in_it(bench
         'FILE *f = fopen("data", "a+"); rewind(f); y = fgetc(f); fclose(f);',
         'y = !fopen("data", "r+");',
         'y = open("other", O_WRONLY | O_CREAT | O_EXCL, 0600);',
-        'unlink("data");',
+        'y = access("data", F_OK);',
         'truncate("data", 0);',
     ],
 )
-def test_a_scout_that_would_learn_from_a_file_or_remove_one_is_ended(bench, tmp_path, deed):
+def test_a_scout_that_would_learn_from_a_file_or_empty_one_is_ended(bench, tmp_path, deed):
     Path("data").write_text("x")
     group = started(bench.group(unit(unpack(snippets.build(tmp_path / "m.fmu", step=deed), tmp_path / "m"))))
     assert scouted(group, INPUTS) == []
@@ -355,7 +355,9 @@ def test_a_scout_that_would_learn_from_a_file_or_remove_one_is_ended(bench, tmp_
         ('write(kept, "guess", 5), pread(kept, &y, 1, 0);', False),
         ("fallocate(kept, 0, 0, 100);", False),
         ("mmap(0, 1, PROT_WRITE, MAP_SHARED, kept, 0);", False),
-        ('rename("data", "other");', False),
+        ('if (rename("data", "other") || renameat(AT_FDCWD, "data", AT_FDCWD, "other")) return 3;', True),
+        ('if (unlink("data") || unlinkat(AT_FDCWD, "data", 0) || remove("data")) return 3;', True),
+        ('if (mkdir("other", 0700) || mkdirat(AT_FDCWD, "other", 0700)) return 3;', True),
     ],
 )
 def test_what_a_scout_does_to_a_file_that_its_unit_holds_open_reaches_neither(bench, tmp_path, deed, goes_on):

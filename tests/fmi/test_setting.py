@@ -108,6 +108,7 @@ def test_sizes_that_do_not_fit_are_refused(lab, parameters, words):
     [
         ("3000 1/min", "", 100),
         ("4 pace", "", 2),
+        ("6 half knots", "", 1.5),
         ("12 warm", "", 1),
         ("12 warm", 'relativeQuantity="true"', 6),
         ("36 km/h", "", 36 * (1 / 3.6)),
@@ -115,7 +116,7 @@ def test_sizes_that_do_not_fit_are_refused(lab, parameters, words):
 )
 def test_a_value_may_be_in_one_of_its_models_display_units(lab, text, typed, value):
     units = """<UnitDefinitions><Unit name="m/s"><BaseUnit m="1" s="-1"/>
-        <DisplayUnit name="1/min" factor="30"/>
+        <DisplayUnit name="1/min" factor="30"/><DisplayUnit name="half knots" factor="4"/>
         <DisplayUnit name="pace" factor="8" inverse="true"/><DisplayUnit name="warm" factor="2" offset="10"/>
         <DisplayUnit name="km/h" factor="3.60001"/></Unit></UnitDefinitions>"""
     lab.model("m", [var("p", 3, "parameter", typed=f'unit="m/s" {typed}')], definitions=units)

@@ -4,6 +4,7 @@ import pytest
 from support import toys
 from support.stepping import World
 
+from convoy.cli.status_view import headline, remark
 from convoy.fmi.group import ModelError
 from convoy.wire.records import Kind
 
@@ -259,3 +260,4 @@ def test_a_run_that_saves_nothing_says_what_it_waits_for():
     world.run(10)
     (note,) = log.status().notes
     assert "saved nothing" in note and "u1 (birch)" in note and host.name in note
+    assert remark(log.status()) == note and "1 run held up" in headline([log.status()])

@@ -353,9 +353,7 @@ def a_finished_run_withholds_rows(record, _):
 
 def rows_are_withheld_without_a_snapshot(record, _):
     _, run = running_statuses(record)[-1]
-    run.saved_step = max(
-        run.saved_step, 1
-    )  # a quick run may have saved nothing when it was last seen running
+    run.saved_step = max(run.saved_step, 1)  # a quick run may have saved nothing by then
     run.confirmed_step = run.saved_step - 1
 
 

@@ -118,6 +118,14 @@ def test_channels_of_different_rates_make_one_table(tmp_path, version):
     assert feed(plan, "inverter.speed").conversion == (1 / 3.6, 0)
 
 
+def test_a_dat_file_may_be_mdf_or_text(tmp_path):
+    speed = Signal(np.array([0.0, 36]), np.array([0.0, 1]), "km/h", "v")
+    (tmp_path / record(tmp_path, speed, version="3.30")).rename(tmp_path / "measured.dat")
+    (tmp_path / "typed.dat").write_text("time\tv [km/h]\n0\t0\n1\t36\n")
+    for file in "measured.dat", "typed.dat":
+        assert floats(plans(tmp_path, driven(file=file))[0].tables[0].values) == [0, 36]
+
+
 def test_a_channel_that_leaves_a_doubt_is_refused(tmp_path):
     times = np.array([0.0, 1])
     signals = [Signal(times, times, name=name) for name in ("twice", "twice", "v_mph")]

@@ -23,6 +23,8 @@ def headline(runs: Sequence[RunStatus]) -> str:
     if whole.waiting_for:
         lacking = (f"{name} ({count(number, 'run')})" for name, number in whole.waiting_for.items())
         parts.append(f"waiting for {', '.join(lacking)}")
+    if held_up := sum(bool(run.held_up) for run in runs):
+        parts.append(f"{count(held_up, 'run')} held up")
     if whole.recoveries:
         parts.append(count(whole.recoveries, "recovery", "recoveries"))
     return "; ".join(parts)
@@ -33,7 +35,9 @@ def share_saved(run: RunStatus) -> float:
 
 
 def by_urgency(runs: Sequence[RunStatus]) -> list[RunStatus]:
-    return sorted(runs, key=lambda run: (_URGENCY[run.state], share_saved(run), -len(run.recoveries)))
+    return sorted(
+        runs, key=lambda run: (_URGENCY[run.state], not run.held_up, share_saved(run), -len(run.recoveries))
+    )
 
 
 def remark(run: RunStatus) -> str:
@@ -46,6 +50,8 @@ def remark(run: RunStatus) -> str:
         return run.stopped_by
     if run.waiting_for:
         return f"waiting for {', '.join(run.waiting_for)}"
+    if run.held_up:
+        return run.held_up
     if run.state == "stalled" and run.notes:
         return run.notes[-1]
     return f"recovered {', '.join(dict.fromkeys(r.unit for r in run.recoveries))}" if run.recoveries else ""

@@ -102,6 +102,8 @@ class Report:
             result.expected_steps_per_s, result.uncrowded_steps_per_s = self._forecast.paces
         if not end:
             result.notes += self._waits(opening, lacking)
+            if result.state == "running" and result.notes and (opening or self._still_s() >= _STANDSTILL_S):
+                result.held_up = result.notes[0]
         for index in record.unfaithful_groups:
             units = _names(self._slots[index])
             result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")
@@ -131,13 +133,16 @@ class Report:
                     yield f"{host.name} cannot take {_names(slot)}, as its disk is full or failing."
         if opening:
             yield from opening.waits(stalled=bool(lacking))
-        elif not lacking and (still_s := self._around.clock.now_s - self._saver.saved_s) >= _STANDSTILL_S:
+        elif not lacking and (still_s := self._still_s()) >= _STANDSTILL_S:
             yield f"It has saved nothing for {still_s:.0f} s: {self._hold_up()}."
         for index, step in self._exact.unconfirmed().items():
             yield (
                 f"{_names(self._slots[index])}: restored from a snapshot. A replay from step 0 is confirming"
                 f" the rows after step {step:,}."
             )
+
+    def _still_s(self) -> float:
+        return self._around.clock.now_s - self._saver.saved_s
 
     def _hold_up(self) -> str:
         exact = self._exact

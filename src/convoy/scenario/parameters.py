@@ -15,6 +15,7 @@ _INTEGER_RANGES = {
     "Enumeration": (-(1 << 63), (1 << 63) - 1),
 }
 QUANTITY = re.compile(r"([+-]?\d+(?:\.\d+)?(?:[eE][+-]?\d+)?) (\S+)", re.ASCII)
+_SPACED_QUANTITY = re.compile(QUANTITY.pattern.replace(r"\S+", ".+"), re.ASCII)  # as in "5 N m"
 
 
 def typed(value: Value, variable: Variable, spelled: str | None = None) -> Value:
@@ -90,7 +91,10 @@ def _binary(value: Value) -> bytes:
 
 
 def _real(value: Value, variable: Variable) -> float:
-    if isinstance(value, str) and (quantity := QUANTITY.fullmatch(value)):
+    quantity = _SPACED_QUANTITY.fullmatch(value) if isinstance(value, str) else None
+    if quantity and (
+        QUANTITY.fullmatch(value) or quantity[2] in (variable.unit, *(u.name for u in variable.display_units))
+    ):
         if not variable.unit:
             raise Refused(f"the model declares no unit for it, so give a plain number, not {quoted(value)}")
         value = _converted(float(quantity[1]), quantity[2], variable)

@@ -3,6 +3,7 @@
 import re
 import unicodedata
 from array import array
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -36,9 +37,17 @@ class TableEntry(Struct, frozen=True):
     sheet: str | None = None  # of a workbook
 
 
+def _is_mdf(path: Path) -> bool:
+    """Calibration tools save MDF 3 as .dat, and other tools text."""
+    if path.suffix.lower() == ".dat" and path.is_file():
+        with suppress(OSError), path.open("rb") as file:
+            return file.read(8) == b"MDF     "
+    return path.suffix.lower() in _MDF_SUFFIXES
+
+
 def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
     """The named columns over time."""
-    if entry.file.suffix.lower() in _MDF_SUFFIXES:
+    if _is_mdf(entry.file):
         from convoy.scenario import measurement  # imports asammdf
 
         return measurement.read(entry.file, columns, entry.interpolation, entry.extend)

@@ -39,6 +39,7 @@ class Row(Struct, omit_defaults=True):
     remaining_s: float | None = None
     gain: float | None = None  # steps a round trip, in its slowest loop
     waiting_for: list[str] = []
+    held_up: str | None = None
     error: str | None = None
     recoveries: int = 0
     moves: int = 0
@@ -140,6 +141,7 @@ def _row(run: RunStatus, gain: float | None, left_s: float | None, now: float) -
         remaining_s=left_s and round(left_s, 1),
         gain=gain,
         waiting_for=run.waiting_for,
+        held_up=run.held_up,
         error=run.error,
         recoveries=len(run.recoveries),
         moves=len(run.moves),

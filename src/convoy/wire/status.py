@@ -79,6 +79,7 @@ class RunStatus(Struct):
     master: str | None
     units: dict[str, UnitStatus]
     waiting_for: list[str] = []
+    held_up: str | None = None  # what it waits for, if it is running but has lately saved nothing
     error: str | None = None
     recoveries: list[Recovery] = []
     moves: list[Recovery] = []

@@ -4,7 +4,6 @@ import os
 import subprocess
 import sys
 from contextlib import suppress
-from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -58,7 +57,7 @@ def violations(seeds=3000, aim=lambda story: None):
 )
 def test_a_planted_bug_is_caught(plant, words, monkeypatch):
     plant(monkeypatch)
-    assert any(words in text for text in islice(violations(), 10))  # a bug may break several rules
+    assert words in next(violations())
 
 
 def swapping_disks(story):

@@ -177,6 +177,15 @@ bool seal_calls(const Scout *scout) {
         ALWAYS(fdatasync, succeed),
         ALWAYS(ftruncate, succeed),
         ALWAYS(flock, succeed),
+        ALWAYS(renameat, succeed), /* these rotate a log */
+        ALWAYS(renameat2, succeed),
+        ALWAYS(unlinkat, succeed),
+        ALWAYS(mkdirat, succeed),
+#if defined(__x86_64__)
+        ALWAYS(rename, succeed),
+        ALWAYS(unlink, succeed),
+        ALWAYS(mkdir, succeed),
+#endif
         WHEN(fcntl, 1, ~0u, F_GETFD, succeed),
         WHEN(fcntl, 1, ~0u, F_SETFD, succeed),
         WHEN(fcntl, 1, ~0u, F_SETLK, succeed),

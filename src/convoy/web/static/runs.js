@@ -29,6 +29,7 @@ export const listing = { batch: null, ids: [], chosen: null, settings: {} };
 
 function remark(run) {
   if (run.error) return run.error;
+  if (run.held_up) return run.held_up;
   if (run.waiting_for) return `waiting for ${run.waiting_for.join(", ")}`;
   if (run.cancelled_by) return `by ${run.cancelled_by}, ${moment(run.cancelled_at)}`;
   if (isBroken(run)) return run.reason;
