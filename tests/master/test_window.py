@@ -9,7 +9,7 @@ from support import stepping, toys
 from convoy.master.scouts import scouting
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.tuning import Setting
-from convoy.master.scouts.window import Round, Window
+from convoy.master.scouts.window import Answer, Round, Window
 
 TRIP_S = 0.05
 STEP_BYTES = 400
@@ -31,7 +31,8 @@ def window_after(seconds, gain, step_cost_s=3e-6, hang_s=0.0, bytes_per_s=inf, w
             window.note_failure(hang_s)
             round_s += 4 * TRIP_S
         elif size:
-            window.note_round(Round(steps, round_s, size, TRIP_S, work_s, window_s))
+            answer = Answer(TRIP_S + work_s, window_s, size * step_cost_s)
+            window.note_round(Round(steps, round_s, size, answer, answer))
         window.tick(steps, round((seconds - now_s) / round_s * steps), TRIP_S, step_cost_s)
         window.give_way(round_s, *(crowded or (1.0, False)))
         now_s, total = now_s + round_s, total + steps
@@ -86,6 +87,34 @@ def test_a_run_gives_way_only_if_cpu_is_short_and_it_has_time_to_spare():
 def test_scouts_stop_on_a_link_that_plain_steps_use_better():
     window, steps = window_after(600, lambda size, newton: size / 30 + 1, bytes_per_s=5000)
     assert not window.steps and steps > 0.9 * 600 / (TRIP_S + 400 / 5000)
+
+
+@pytest.mark.parametrize("rounds_a_pass", [1, 10])
+def test_a_loop_keeps_its_scouts_while_its_first_window_waits_behind_those_of_other_runs(rounds_a_pass):
+    window, quick = Window(160, 10_000, 1.0, None), Answer(TRIP_S, 1e-3, 1e-3)
+    window.tick(0, 2000, TRIP_S, 3e-6)
+    for number in range(100 * rounds_a_pass):
+        jammed = Answer(10 * TRIP_S, 9 * TRIP_S * window.steps / (window.steps + 20), 1e-3)
+        steps = 0 if number % rounds_a_pass else 1 if number < 25 * rounds_a_pass else 30
+        awaited = jammed if rounds_a_pass == 1 else quick
+        window.note_round(Round(steps, jammed.seconds / rounds_a_pass, window.steps, awaited, jammed))
+        assert window.steps
+
+
+def test_a_try_that_cost_little_is_soon_repeated_and_a_dear_one_is_not():
+    def rests(cpu_s):
+        window, answer, found = Window(160, 10_000, 1.0, None), Answer(TRIP_S + cpu_s, cpu_s, cpu_s), []
+        while len(found) < 4:
+            found.append(0)
+            while not window.steps:
+                window.tick(1, 10**5, TRIP_S, 3e-6)
+                found[-1] += 1
+            while window.steps:
+                window.note_round(Round(1, answer.seconds, window.steps, answer, answer))
+        return found[1:]
+
+    cheap, dear = rests(1e-6), rests(TRIP_S)
+    assert cheap[0] < 150 and cheap[2] > 3 * cheap[1] > 9 * cheap[0] and dear[0] > 5000
 
 
 def test_a_slow_network_that_is_not_short_keeps_its_scouts():

@@ -9,6 +9,7 @@ from convoy.master.exact.proof import Proof, Trial
 from convoy.master.exact.sheet import Sheet
 from convoy.master.scouts import discretion
 from convoy.master.scouts.layout import layout_of
+from convoy.master.scouts.window import Answer
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.changes import CELL_NUMBER_BYTES, Changes
 from convoy.wire.stepping import Guess, Scouted
@@ -64,9 +65,9 @@ class Member:
 
     @property
     def is_queued(self) -> bool:
-        """Whether its models are cheap, and its answers mostly wait for a core."""
+        """Whether its answers mostly wait for a link, or its models are cheap and they wait for a core."""
         cheap = self.slot.step_cost_s * _CHEAP_STEPS < self.round_trip_s
-        return cheap and self.lately.held_s - self.lately.cpu_s > self.answer_s / 2
+        return self.lately.link_s + cheap * (self.lately.held_s - self.lately.cpu_s) > self.answer_s / 2
 
     @property
     def is_costly(self) -> bool:
@@ -132,10 +133,11 @@ class Member:
         self.lately = Lately(*[old + (new - old) / 3 for old, new in zip(self.lately, sample, strict=True)])
 
 
-def window_s(slowest: Member, awaited: list[Member]) -> float:
-    """The part of a round that grows with the window. The rest is the round trip and the exchanges."""
-    cpu_s, lately = sum([member.lately.cpu_s for member in awaited]), slowest.lately
-    cpu_share = cpu_s / (cpu_s + _EXCHANGE_CPU_S * max(len(awaited), 1))
-    return lately.held_s * cpu_share + lately.link_s * lately.size_bytes / (
-        lately.size_bytes + _EXCHANGE_BYTES
-    )
+def slowest_answer(members: list[Member]) -> Answer:
+    """What does not grow with the window is the round trip and the exchanges."""
+    slowest = max(members, key=lambda member: member.answer_s)
+    cpu_s, lately = sum([member.lately.cpu_s for member in members]), slowest.lately
+    cpu_share = cpu_s / (cpu_s + _EXCHANGE_CPU_S * len(members))
+    link_share = lately.size_bytes / (lately.size_bytes + _EXCHANGE_BYTES)
+    window_s = lately.held_s * cpu_share + lately.link_s * link_share
+    return Answer(max(slowest.answer_s, 1e-6), window_s, min(lately.cpu_s, window_s))

@@ -17,7 +17,7 @@ from convoy.master.placement.host import SHORT_LAG_S
 from convoy.master.placement.moves import lot
 from convoy.master.scouts import layout
 from convoy.master.scouts.diagnosis import Diagnosis
-from convoy.master.scouts.member import Member, window_s
+from convoy.master.scouts.member import Member, slowest_answer
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.window import Round, Window
 from convoy.master.surroundings import Clock
@@ -244,13 +244,9 @@ class Scouting:
         now_s, scout_steps = self._clock.now_s, sum([member.steps for member in self._all]) / len(self._all)
         if self._rounds:
             awaited = [member for member in self._all if member.awaited] or self._all
-            slowest = max(awaited, key=lambda member: member.answer_s)
             since = front - self._round_front, now_s - self._round_s, scout_steps - self._round_scout_steps
-            waits = self._longest_trip_s(), slowest.lately.work_s, window_s(slowest, awaited)
-            longest_s = max([member.answer_s for member in self._all])
-            self.window.note_round(
-                Round(*since, *waits, longest_s, self._window_steps() if self._starved else None)
-            )
+            cut_to = self._window_steps() if self._starved else None
+            self.window.note_round(Round(*since, slowest_answer(awaited), slowest_answer(self._all), cut_to))
         self._round_scout_steps = scout_steps
         self._held_s += (now_s - self._round_s) * self._starved
         self._rounds, self._round_s, self._round_front = self._rounds + 1, now_s, front

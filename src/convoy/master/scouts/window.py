@@ -20,8 +20,8 @@ _PACE_ROUNDS = 48  # over which the steps a round are averaged, and fewer at fir
 
 _WORTH = 1.4  # scouts must make the loop this much faster
 _ALLOWANCE, _MOST_CREDIT = 48, 512  # how far they may fall short of that, in plain rounds
-_SHORT_REST, _LONG_REST = 64, 1024  # plain rounds before the next try; the long rest doubles each time
-_STAKE = 0.04  # the share of a run's plain time that a first try may lose
+_LEAST_REST = 128  # plain rounds before the next try; four times as many after each
+_STAKE = 0.04  # the share of a run's plain time that tries may lose
 
 _SPARE = 0.7  # a run has time to spare if it needs less than this share of what its batch's last one does
 _MOST_GAP_S = 1.0
@@ -30,16 +30,22 @@ _RECOVERY_S = 10.0  # for so long after a run has given way, others do not give 
 _NO_GAIN = "they gained nothing when last tried"
 
 
+class Answer(NamedTuple):
+    """What a group's answers take."""
+
+    seconds: float
+    window_s: float  # the part of it that grows with the window
+    cpu_s: float  # the part of that in which its scout works, and waits for no core or link
+
+
 class Round(NamedTuple):
     """What one round gave and took."""
 
     steps: int
     seconds: float
     scout_steps: float  # the mean of its groups
-    round_trip_s: float
-    work_s: float  # what its slowest answers take beyond that
-    window_s: float  # the part of it that grows with the window
-    longest_s: float = 0.0  # that any group's answers take, waited for or not
+    awaited: Answer  # the slowest that rounds wait for...
+    slowest: Answer  # ...and of all
     cut_to: int | None = None  # its window, if an earlier stage, the log or the run's end cut that short
 
 
@@ -62,8 +68,8 @@ class Window:
         self._rounds = self._resumed_steps = self._remaining_steps = 0
         self._own_pace_s = inf  # since it last gave way
         self._rest = 0.0 if off is None else inf  # this and the credits are in plain rounds
-        self._long_rest = _LONG_REST
-        self._credit = self._stake = self._gained = 0.0
+        self._next_rest = float(_LEAST_REST)
+        self._credit = self._stake = self._passes = 0.0
 
     @property
     def plain_step_s(self) -> float:
@@ -90,7 +96,7 @@ class Window:
         All of a dead master's loops that had given up theirs would otherwise fork them at once.
         """
         if self.off is None:
-            self._rest = lot * _LONG_REST / 4
+            self._rest = lot * 2 * _LEAST_REST
 
     def resume(self, steps: int) -> None:
         """A group's scout ran this far under the run's last master."""
@@ -104,10 +110,7 @@ class Window:
         if not self.steps:
             return
         self.steps, self.off = 0, reason
-        if self._gained > _LONG_REST:  # a bad stretch of a loop that is worth scouting
-            self._rest, self._long_rest = _SHORT_REST, _LONG_REST
-        else:
-            self._rest, self._long_rest = self._long_rest, 2 * self._long_rest
+        self._rest, self._next_rest = self._next_rest, 4 * self._next_rest
 
     def tick(self, steps: int, remaining_steps: int, round_trip_s: float, step_cost_s: float) -> None:
         """`step_cost_s` is that of the costliest group."""
@@ -117,15 +120,15 @@ class Window:
         if self.steps:
             return
         self._rest -= steps / self._plain_steps
-        if self._rest <= 0 and (self.off is None or remaining_steps / self._plain_steps > _LONG_REST / 2):
+        if self._rest <= 0 and (self.off is None or remaining_steps / self._plain_steps > 4 * _LEAST_REST):
             self._begin(self._resumed_steps or min(_FIRST_STEPS, self._costly_steps / 6))
 
     def _begin(self, steps: float) -> None:
         self._affordable_steps = max(self._affordable_steps, self._resumed_steps)
         self._pace = steps / self.tuning.setting.depth
         self._resize()
-        self.off, self.gap_s, self._resumed_steps, self._rounds, self._gained = None, 0.0, 0, 0, 0.0
-        share = _STAKE * _LONG_REST / self._long_rest  # so all tries together lose at most twice the first's
+        self.off, self.gap_s, self._resumed_steps, self._rounds, self._passes = None, 0.0, 0, 0, 0.0
+        share = _STAKE * _LEAST_REST / self._next_rest  # so all tries lose little more than the first
         self._stake = min(share * self._remaining_steps / self._plain_steps, _MOST_CREDIT)
         self._credit = max(self._stake, _ALLOWANCE)
 
@@ -148,30 +151,43 @@ class Window:
     def _follow(self, last: Round) -> None:
         self._rounds += 1
         self._round_s += (last.seconds - self._round_s) / min(self._rounds, _PACE_ROUNDS)
-        self._pass_rounds = max(last.longest_s / max(self._round_s, 1e-6), 1.0)
+        self._pass_rounds = max(last.slowest.seconds / max(self._round_s, 1e-6), 1.0)
         # A first window proves little until it has been through once, which is no reason to shorten it.
         if last.steps > self._pace or (self._rounds > self.tuning.setting.depth and last.cut_to is None):
             self._pace += (last.steps - self._pace) / min(max(self._rounds, _PACE_ROUNDS) / 4, _PACE_ROUNDS)
         if not self.gap_s and last.cut_to is None:
             self.tuning.note_round(last.steps, last.seconds, last.scout_steps, self._remaining_steps)
         # The window at which its share of a round would be the most allowed, approached over a few rounds.
-        fixed_s = last.round_trip_s + last.work_s - last.window_s
-        room = _MOST_SHARE / (1 - _MOST_SHARE) * fixed_s / max(last.window_s, 1e-9)
+        answer_s, window_s, _ = last.awaited
+        room = _MOST_SHARE / (1 - _MOST_SHARE) * (answer_s - window_s) / max(window_s, 1e-9)
         self._affordable_steps = self.steps * min(room**0.5, 2.0)
         self._resize()
 
     def _judge(self, last: Round) -> None:
-        cost = (last.round_trip_s + last.work_s) / (self._plain_round_s + last.work_s - last.window_s)
-        profit = last.steps / self._plain_steps - _WORTH * cost
-        self._gained += profit
+        """By what plain stepping would have done in the round's time, of which a pause is no part."""
+        answer_s, window_s, cpu_s = last.slowest
+        passes = min(last.seconds / answer_s, 1.0)  # of the slowest group over the window
+        plain_s = max(answer_s - window_s, self._plain_round_s)
+        own_cost, whole_cost = (passes * (1 + seconds / plain_s) for seconds in (cpu_s, window_s))
+        gain = last.steps / self._plain_steps
+        self._note_loss(whole_cost - gain)
+        self._passes += passes
+        # Until a first window has been through once it proves little, and waits are a reason to shorten it.
+        filling = self._passes < self.tuning.setting.depth and self.steps > _LEAST_STEPS * self._plain_steps
+        profit = gain - _WORTH * (own_cost if filling else whole_cost)
         self._credit = min(self._credit + profit, _MOST_CREDIT)
         self._stake = min(self._stake + max(profit, 0.0), _MOST_CREDIT)
         if self._credit < 0:
             self.back_off(_NO_GAIN)
 
+    def _note_loss(self, plain_rounds: float) -> None:
+        """A rest is so long that the try before it took no more than the stake. Gains make up for losses."""
+        self._next_rest = max(self._next_rest + plain_rounds / _STAKE, _LEAST_REST)
+
     def note_failure(self, cpu_s: float) -> None:
         """A scout has failed or hung. Its CPU counts and not its time, as it may only have been starved."""
         self._stake -= cpu_s / self._plain_round_s
+        self._note_loss(cpu_s / self._plain_round_s)
         if self._stake < 0:
             self.back_off(_NO_GAIN)
 
