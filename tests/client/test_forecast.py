@@ -230,17 +230,25 @@ def test_resolutions_follow_the_signals_sizes_and_coarser_ones_save_more():
     assert coarse.values == {"b.from_a": 0.008, "c.from_a": 0.008, "a.from_b": 2e-6}
     assert (fine.values["b.from_a"], fine.unrounded) == (1e-7, ["c.y"])
     assert 0 < fine.saved_s < coarse.saved_s == pytest.approx(run.total_s - coarse.total_s)
+    assert all(each.hoped_s < each.total_s < each.feared_s < run.total_s for each in run.resolutions)
+    assert coarse.feared_s == fine.feared_s  # c.y may be an integer, which no resolution helps
 
 
 @pytest.mark.parametrize(
     ("cause", "steps_per_trip", "offers"),
-    [("last bits", 30.0, 1), ("last bits", 100.0, 0), ("integer", 9.0, 0)],
+    [
+        ("last bits", 30.0, 1),
+        ("last bits", 100.0, 0),
+        ("integer", 9.0, 0),
+        ("resolution", 9.0, 1),
+        ("resolution", 70.0, 0),
+    ],
 )
 def test_no_resolution_is_suggested_that_would_gain_little(cause, steps_per_trip, offers):
     assert len(limited(cause, steps_per_trip).resolutions) == offers
 
 
-def test_a_suggested_resolution_is_in_the_inputs_unit_and_leaves_a_declared_one_alone():
+def test_a_suggested_resolution_is_in_the_inputs_unit_and_replaces_only_a_far_finer_one():
     loop = scouting("ab", 30.0)
     loop.exponents = {"a.y": 0}
     converted, declared = (
@@ -248,3 +256,4 @@ def test_a_suggested_resolution_is_in_the_inputs_unit_and_leaves_a_declared_one_
         Connection("a.y", "b.v", 1, 1, None, 0.5),
     )
     assert dict(advice.resolutions(loop, [converted, declared], 10)) == {"b.u": 1.0}
+    assert dict(advice.resolutions(loop, [Connection("a.y", "b.v", 1, 1, None, 1e-9)], 10)) == {"b.v": 0.001}

@@ -10,6 +10,7 @@ from support import toys
 from support.stepping import Host, World
 
 from convoy.master.scouts import scouting
+from convoy.scenario.interface import Variable
 from convoy.wire.stepping import Scouted
 
 SUPPLIERS = ["ash", "birch", "cedar"]
@@ -67,6 +68,15 @@ def test_a_young_loop_names_nothing(monkeypatch):
 def test_noise_is_blamed_on_the_unit_that_makes_it_and_not_on_the_farthest(monkeypatch):
     limit = loop_after(monkeypatch, ring(), noisy).limit
     assert (limit.cause, limit.supplier, limit.units, limit.stop.signal) == ("noise", "birch", ["u1"], "u1.x")
+
+
+def test_noise_behind_a_fine_resolution_is_not_blamed_on_the_farthest_supplier(monkeypatch):
+    def typed(name, kind, start):
+        return Variable(name, "Float64" if name in ("a", "x") else kind, start=start)
+
+    monkeypatch.setattr(toys, "Variable", typed)
+    limit = loop_after(monkeypatch, replace(ring(), resolutions={"*.a": 1e-12}), noisy).limit
+    assert (limit.cause, limit.stop.cause) == ("resolution", "resolution")
 
 
 @pytest.mark.parametrize("output", ["switch", "x"], ids=["an integer", "a stepped Float64"])

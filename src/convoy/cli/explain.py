@@ -92,7 +92,7 @@ def _show_run(run: RunForecast) -> None:
     if run.remedy:
         say(f"  {run.remedy}")
     if run.resolutions:
-        _show_resolutions(run.resolutions)
+        _show_resolutions(run.resolutions, run.cause == "resolution")
     if run.cycle and not run.limit:  # with scouts, the slowest cycle in lockstep may not matter at all
         say()
         say(f"The limiting loop holds {', '.join(run.units)}. Its slowest cycle:", bold=True)
@@ -105,15 +105,19 @@ def _show_run(run: RunForecast) -> None:
         _show_savings(run)
 
 
-def _show_resolutions(offers: list[Resolutions]) -> None:
+def _show_resolutions(offers: list[Resolutions], replaces: bool) -> None:
     say()
     say("A declared resolution changes the results. Try it on one run, and `convoy compare` them.", bold=True)
     if others := offers[0].unrounded:
-        say(f"It saves less if the loop then waits for {listed(others)}, for which none can be suggested.")
+        say(f"It saves least if the loop then waits for {listed(others)}, for which none can be suggested.")
+    if replaces:
+        say("These go in place of the resolutions that the same inputs have now.")
     for offer in offers:
-        effect = f"about {duration(offer.total_s)}, which saves {duration(offer.saved_s)}"
+        now_s = offer.total_s + offer.saved_s
+        effect = f"{duration(offer.hoped_s)} to {duration(offer.feared_s)}, which saves "
+        effect += f"{duration(now_s - offer.feared_s)} to {duration(now_s - offer.hoped_s)}"
         say()
-        say(f"# With {offer.bits} bits of each signal's size in this run, it takes {effect}.")
+        say(f"# With {offer.bits} bits of each signal's size in this run, expect {effect}.")
         for line in tomli_w.dumps({"resolutions": offer.values}).splitlines():
             say(line)
 

@@ -10,24 +10,41 @@ from convoy.scenario.wording import listed
 from convoy.wire.status import LoopLimit, LoopStatus, StopCause, WaitCause
 
 
+class Outcome(NamedTuple):
+    """What resolutions left of a step's time in measured vehicles."""
+
+    share: float  # of its time before...
+    trips: float  # ...and so many round trips more
+
+    def step_s(self, before_s: float, trip_s: float) -> float:
+        return self.share * before_s + self.trips * trip_s
+
+
 class Rounding(NamedTuple):
-    """What resolutions of so many bits left of a step's time in measured vehicles."""
+    """The best and the worst that came of resolutions of so many bits."""
 
     bits: int
-    share: float  # of its time without them...
-    trips: float  # ...and so many round trips more
+    best: Outcome
+    worst: Outcome
 
 
 # See journal/why-it-is-slow.md. No resolution helped a loop that waits for an integer.
 ROUNDINGS: dict[StopCause | None, list[Rounding]] = {
-    "last bits": [Rounding(32, 0.45, 1 / 230)],
-    "noise": [Rounding(32, 0.1, 1 / 22), Rounding(16, 0.03, 1 / 70)],
+    "last bits": [Rounding(32, Outcome(0.25, 1 / 250), Outcome(0.45, 1 / 70))],
+    "noise": [
+        Rounding(32, Outcome(0.05, 1 / 50), Outcome(0.25, 1 / 20)),
+        Rounding(16, Outcome(0.005, 1 / 250), Outcome(0.05, 1 / 70)),
+    ],
+    "resolution": [Rounding(16, Outcome(0.03, 1 / 250), Outcome(0.25, 1 / 70))],
 }
+BEHIND_INTEGERS = Outcome(0.25, 1 / 20)  # at worst, if noise hides a signal that cannot be rounded
+_COARSER = 16  # a declared resolution is replaced only by one that is so many times as large
 
 _CAUSES: dict[StopCause | WaitCause, str] = {
     "noise": "solver noise in {units} at {supplier}, which amplifies last bits a thousandfold or more",
     "integer": "an integer or stepped signal of {units} at {supplier}, whose changes cannot be foretold",
     "last bits": "the last bits of a signal of {units} at {supplier}",
+    "resolution": "a resolution that is finer than the guesses for {units} at {supplier} get right",
     "cpu": "CPU at {supplier}, where the scout of {units} computes for {wait} a round",
     "link": "the link to {supplier}, on which the rows of {units} take {wait} a round",
     "crowd": "CPU that other work shares, for which {units} at {supplier} waits {wait} a round",
@@ -62,11 +79,11 @@ def roundings_of(loop: LoopStatus) -> list[Rounding]:
 def resolutions(
     loop: LoopStatus, connections: Iterable[Connection], bits: int
 ) -> Iterator[tuple[str, float]]:
-    """For each input that can have one and has none: one digit, near so many bits of its size."""
+    """For each input that has none, or a far finer one: one digit, near so many bits of its size."""
     for connection in connections:
         exponent = loop.exponents.get(connection.source)
-        if exponent is not None and not connection.resolution:
+        if exponent is not None:
             factor, offset = connection.conversion or (1.0, 0.0)
             value = abs(factor) * ldexp(1.0, exponent - bits) + ldexp(abs(offset), -bits)
-            if isfinite(value := float(f"{value:.0e}")) and value:
+            if isfinite(value := float(f"{value:.0e}")) and value > _COARSER * (connection.resolution or 0):
                 yield connection.target, value

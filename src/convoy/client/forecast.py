@@ -3,6 +3,7 @@
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
+from math import sqrt
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -56,6 +57,8 @@ class Resolutions(Struct):
     values: dict[str, float]  # by input, as in a scenario's `[resolutions]`
     total_s: float
     saved_s: float
+    hoped_s: float  # the least and the most that it should take
+    feared_s: float
     unrounded: list[str]  # the limiting loop's other signals, such as integers, which may hold it back next
 
 
@@ -342,13 +345,19 @@ class _Run:
         unscouted_s = [s.step_s if s.basis == "model" else s.lockstep.cpu_step_s for s in self.stages]
         own = (c for c, edge in self.graph.crossings.items() if edge.consumer in self.limit.groups)
         others = sorted({c.source for c in own if not c.resolution} - live.exponents.keys())
+        may_hide_integers = others and self.seen.stop and self.seen.stop.cause == "noise"
         found, steps = [], self.job.plan.steps
-        for bits, share, trips in advice.roundings_of(live):
-            step_s = max(share * self.step_s + trips * trip_s, *unscouted_s)
+        for bits, best, worst in advice.roundings_of(live):
+            hoped_s, feared_s = (
+                max(*(each.step_s(self.step_s, trip_s) for each in outcomes), *unscouted_s)
+                for outcomes in ([best], [worst, advice.BEHIND_INTEGERS] if may_hide_integers else [worst])
+            )
+            step_s = sqrt(hoped_s * feared_s)
             values = dict(each for loop, own in helped for each in advice.resolutions(loop, own, bits))
-            if values and step_s <= self.step_s * _WORTH_ROUNDING:
-                total_s, saved_s = steps * step_s, steps * (self.step_s - step_s)
-                found.append(Resolutions(bits, values, total_s, saved_s, others))
+            if values and step_s <= self.step_s * _WORTH_ROUNDING and feared_s <= self.step_s:
+                times_s = (steps * each for each in (step_s, self.step_s - step_s, hoped_s, feared_s))
+                total_s, saved_s, hoped_s, feared_s = times_s
+                found.append(Resolutions(bits, values, total_s, saved_s, hoped_s, feared_s, others))
         return found
 
     def _delayed_step_s(self, connections: set[Connection], delay_steps: int) -> float:

@@ -27,7 +27,7 @@ class Recovery(Struct):
     seconds: float
 
 
-StopCause = Literal["noise", "integer", "last bits"]
+StopCause = Literal["noise", "integer", "last bits", "resolution"]
 WaitCause = Literal["cpu", "link", "crowd", "delay"]
 
 

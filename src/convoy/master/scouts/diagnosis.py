@@ -101,7 +101,7 @@ class Diagnosis:
         why, signal, share = self._stop()
         name = self._names.get((signal.marks.index, signal.cell)) if share else None
         stop = ProofStop(name, round(min(share, 1.0), 2), why) if name else None
-        if name and why and wait_s <= trip_s * (1.0 if why == "last bits" else _LONG_WAIT_TRIPS):
+        if name and why and wait_s <= trip_s * (_LONG_WAIT_TRIPS if why in ("noise", "integer") else 1.0):
             return LoopLimit(why, signal.marks.group.supplier, [name.partition(".")[0]], None, stop)
         return LoopLimit(wait, member.marks.group.supplier, member.marks.units, round(wait_s, 4), stop)
 
@@ -117,8 +117,11 @@ class Diagnosis:
             signal = max(stepped, key=lambda each: (not each.size, each.jumps))  # a true integer first
             return "integer", signal, signal.jumps / rounds
         signal = max(signals, key=lambda each: each.stops)
-        blamed = min(signal.stops, signal.slips) >= often
-        return "last bits" if blamed else None, signal, signal.stops / rounds
+        if min(signal.stops, signal.slips) >= often:
+            return "last bits", signal, signal.stops / rounds
+        name = self._names.get((signal.marks.index, signal.cell))
+        rounded = any(each.resolution for each in self._plan.connections if each.source == name)
+        return "resolution" if rounded and signal.stops >= often else None, signal, signal.stops / rounds
 
     def exponents(self) -> dict[str, int]:
         """By floating-point signal between suppliers: the power of 2 that it has stayed below."""

@@ -119,6 +119,7 @@ const CAUSES = {
   noise: "Solver noise at",
   integer: "An integer signal at",
   "last bits": "Last bits at",
+  resolution: "A fine resolution at",
   cpu: "CPU at",
   link: "The link to",
   crowd: "Shared CPU at",

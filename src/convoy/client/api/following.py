@@ -1,0 +1,162 @@
+"""Finding runs, following them, and ending them."""
+
+import time
+from collections.abc import Iterator, Sequence
+from os import PathLike
+from typing import TYPE_CHECKING, Self, TypeVar
+
+from convoy.client import profile as profiles
+from convoy.client.parallel import in_parallel
+from convoy.client.session import Session
+from convoy.errors import Refused, Unavailable
+from convoy.scenario.wording import quoted
+from convoy.wire import requests
+from convoy.wire.jobs import fetch_job
+from convoy.wire.records import Job
+from convoy.wire.status import ENDED, HostStatus, RunStatus
+
+if TYPE_CHECKING:
+    pass
+
+Target = str | requests.Submitted | requests.BatchStatus | requests.Accepted | RunStatus
+"""A batch or a run: its id or name, or what another call gave for it."""
+
+TIMEOUT_S = 20.0
+PATIENCE_S = 120.0
+POLL_S = 0.2
+JOBS_AT_ONCE = 32
+
+R = TypeVar("R", bound=requests.Reply)
+
+
+class Following:
+    """The calls that all others build on."""
+
+    def __init__(self, profile: str | PathLike[str] | None = None, timeout_s: float = TIMEOUT_S) -> None:
+        self.session = Session(profiles.load(profile), timeout_s)
+
+    def close(self) -> None:
+        self.session.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def request(self, request: requests.Request) -> requests.Reply:
+        """Make any request of `convoy.wire.requests`, such as an operator's."""
+        return self.session.ask(request, requests.Reply)
+
+    def models(self) -> requests.Models:
+        """What the suppliers offer to this customer."""
+        return self.session.ask(requests.GetModels(), requests.Models)
+
+    def hosts(self) -> list[HostStatus]:
+        return self.session.ask(requests.GetHosts(), requests.Hosts).hosts
+
+    def batches(self, *, deleted: bool = False) -> list[requests.BatchStatus]:
+        """This customer's batches, oldest first; with `deleted`, those too."""
+        return self.session.ask(requests.GetBatches(deleted), requests.Batches).batches
+
+    def status(self, *targets: Target, brief: bool = False) -> list[RunStatus]:
+        """The runs of the targets, or those of the newest batches.
+
+        `brief` is quicker for a large batch: several runs may then come without `units`, `loops` and `moves`.
+        """
+        words = [_word(target) for target in targets]
+        try:
+            return self.statuses(words, brief=brief).runs
+        except Refused:
+            ids = [self._id_of(word) for word in words]
+            if ids == words:
+                raise
+        return self.statuses(ids, brief=brief).runs
+
+    def statuses(self, ids: Sequence[str] = (), *, brief: bool = False) -> requests.Statuses:
+        """Like `status`, for ids only, and with the number of older runs that were left out."""
+        return self.session.ask(
+            requests.GetStatus(list(ids), brief),
+            requests.Statuses,
+            doubtful=lambda reply: reply.stale or any(run.saved_step is None for run in reply.runs),
+        )
+
+    def _id_of(self, target: str) -> str:
+        if target == "last":
+            return self.statuses([target], brief=True).runs[0].batch
+        newest = self.statuses(brief=True)
+        named = [run for run in newest.runs if run.name == target]
+        own = [run for run in named if run.submitted_by == newest.asker]
+        return (own or named)[-1].id if named else target
+
+    def _ask_by_id(self, request: requests.Cancel | requests.Delete, reply: type[R]) -> R:
+        """What cannot be undone takes no name, whose meaning a colleague's submission could change."""
+        try:
+            return self.session.ask(request, reply)
+        except Refused:
+            if (id := self._id_of(request.target)) == request.target:
+                raise
+        raise Refused(f"only an id can be cancelled or deleted; {quoted(request.target)} now stands for {id}")
+
+    def run(self, target: Target) -> RunStatus:
+        """The one run of a target."""
+        runs = self.status(target)
+        if len(runs) != 1:
+            raise Refused(f"{_word(target)} is a batch of {len(runs)} runs; name one of them")
+        return runs[0]
+
+    def watch(self, *targets: Target, patience_s: float = PATIENCE_S) -> Iterator[list[RunStatus]]:
+        """The targets' runs, a few times a second, until all have ended.
+
+        A stalled run is waited for. The cluster may be silent for `patience_s`, as when all brokers restart.
+        """
+        runs: dict[str, RunStatus] = {}
+        answered_s = time.monotonic()
+        while True:
+            asked_s = time.monotonic()
+            open_ids = [run.id for run in runs.values() if run.state not in ENDED]
+            try:
+                fresh = self.statuses(open_ids).runs if runs else self.status(*targets)
+            except Unavailable:
+                if time.monotonic() - answered_s >= patience_s:
+                    raise
+                continue
+            answered_s = time.monotonic()
+            runs.update((run.id, run) for run in fresh)
+            yield list(runs.values())
+            if all(run.state in ENDED for run in runs.values()):
+                return
+            time.sleep(min(max(POLL_S, 4 * (answered_s - asked_s)), 1.0 + len(fresh) / 1000))
+
+    def wait(self, *targets: Target, patience_s: float = PATIENCE_S) -> list[RunStatus]:
+        """The targets' runs, once all have ended. Look at each `state`: a failed run raises nothing."""
+        runs: list[RunStatus] = []
+        for latest in self.watch(*targets, patience_s=patience_s):
+            runs = latest
+        return runs
+
+    def cancel(self, target: Target) -> list[RunStatus]:
+        """End the target's runs and keep their saved rows. One that lacks its brokers ends later."""
+        return self._ask_by_id(requests.Cancel(_word(target)), requests.Statuses).runs
+
+    def delete(self, target: Target, *, not_mine: bool = False) -> str:
+        """Delete an ended run, or a batch of ended runs, for good. Returns what happened.
+
+        What a colleague submitted needs `not_mine`.
+        """
+        return self._ask_by_id(requests.Delete(_word(target), not_mine), requests.Done).text
+
+    def job(self, run_id: str) -> Job:
+        """A run as it was accepted, with its plan."""
+        return fetch_job(self.session, run_id)
+
+    def jobs(self, runs: Sequence[RunStatus]) -> list[Job]:
+        return in_parallel(self.job, [run.id for run in runs], at_once=JOBS_AT_ONCE)
+
+
+def _word(target: Target) -> str:
+    if not isinstance(target, Target):
+        raise Refused(f"a run or a batch is wanted, not a {type(target).__name__}")
+    if isinstance(target, str):
+        return target
+    return target.batch if isinstance(target, requests.Submitted) else target.id

@@ -1,0 +1,153 @@
+"""Judging runs against their checks, and against each other."""
+
+import itertools
+import threading
+from collections.abc import Iterable, Sequence
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from convoy.client.api.following import Target
+from convoy.client.api.reading import Reading, patterns_of
+from convoy.client.parallel import RUNS_AT_ONCE, in_parallel
+from convoy.client.tolerances import Amounts, Tolerances
+from convoy.errors import Refused
+from convoy.scenario.definition import placed
+from convoy.scenario.rules import Rules
+from convoy.wire import requests
+from convoy.wire.status import ENDED, RunStatus
+from convoy.wire.verdicts import Judgement
+
+if TYPE_CHECKING:
+    from convoy.client.comparison import Comparison
+    from convoy.client.report import Report
+
+_DIGESTS_AT_ONCE = 16
+_JUDGED_RUNS = 16  # in one request
+_JUDGED_REQUESTS = 8
+_PLOTTED_RUNS = 30
+_BATCHES_SEARCHED = 100
+
+
+class Judging(Reading):
+    """The calls that give verdicts."""
+
+    def failed(self, target: Target, *, limits: bool = False) -> list[RunStatus]:
+        """The runs that ended without finishing; with `limits`, also those that broke one. For `rerun`."""
+        runs = [run for run in self.status(target, brief=True) if run.state in ENDED]
+        finished = [run for run in runs if run.state == "finished"]
+        good = (
+            {each.id for each in self.verdicts(finished).runs if each.passed}
+            if limits
+            else {run.id for run in finished}
+        )
+        return [run for run in runs if run.id not in good]
+
+    def batch_before(self, batch: Target = "last") -> str:
+        """Last night's: its submitter's newest earlier batch with over half of its runs' names.
+
+        Failing that, the one with the most. So a few runs that were repeated do not stand for the night.
+        """
+        runs = self.status(batch, brief=True)
+        names = {run.name for run in runs}
+        earlier = list(itertools.takewhile(lambda each: each.id != runs[0].batch, self.batches()))
+        earlier = [each for each in earlier if each.submitted_by in (None, runs[0].submitted_by)]
+        best, most = None, 0
+        for each in reversed(earlier[-_BATCHES_SEARCHED:]):
+            if each.runs > most:
+                shared = len(names.intersection(run.name for run in self.status(each.id, brief=True)))
+                if shared > most:
+                    best, most = each.id, shared
+            if 2 * most > len(names):
+                break
+        if best:
+            return best
+        raise Refused(
+            f"no recent batch before {runs[0].batch} has the same submitter and a run of the same name; "
+            "name one to compare"
+        )
+
+    def report(
+        self,
+        target: Target = "last",
+        *,
+        checks: str | PathLike[str] | Rules | None = None,
+        plots: bool = False,
+    ) -> "Report":
+        """Each run's verdict, parameters and figures. The brokers work them out, so no rows are fetched.
+
+        `checks` stands in for the checks and figures that were submitted. `plots` adds what an HTML file
+        draws, for the first runs that broke a limit.
+        """
+        from convoy.client.report import assemble
+        from convoy.scenario.file import load_rules
+
+        rules = checks if checks is None or isinstance(checks, Rules) else load_rules(Path(checks))
+        runs = self.status(target, brief=True)
+        found = self.judge(runs, rules)
+        if rules and found and all(each.refused for each in found.values()):
+            place = "checks" if isinstance(checks, Rules) else str(checks)
+            raise placed(place, Refused(next(iter(found.values())).error))
+        if plots:
+            broken = {id for id, each in found.items() if not all(check.passed for check in each.checks)}
+            found |= self.judge([run for run in runs if run.id in broken][:_PLOTTED_RUNS], rules, plots=True)
+        return assemble(runs, found.get)
+
+    def verdicts(self, runs: Sequence[RunStatus]) -> "Report":
+        """Like `report`, for statuses at hand. Runs with no checks or figures cost nothing here."""
+        from convoy.client.report import assemble
+
+        return assemble(runs, self.judge(runs, brief=True).get)
+
+    def judge(
+        self,
+        runs: Sequence[RunStatus],
+        rules: Rules | None = None,
+        *,
+        plots: bool = False,
+        brief: bool = False,
+    ) -> dict[str, Judgement]:
+        """By id, what the rows that these statuses show come to. Those without a majority are left out."""
+        known = [(run.id, run.served_step) for run in runs if run.served_step is not None]
+        pages = [dict(known[first : first + _JUDGED_RUNS]) for first in range(0, len(known), _JUDGED_RUNS)]
+
+        def ask(page: dict[str, int]) -> Iterable[tuple[str, Judgement]]:
+            reply = self.session.ask(requests.GetVerdicts(page, rules, plots, brief), requests.Verdicts)
+            return zip(page, reply.judgements, strict=True)
+
+        return dict(itertools.chain(*in_parallel(ask, pages, at_once=_JUDGED_REQUESTS)))
+
+    def compare(
+        self,
+        before: Target,
+        after: Target,
+        *,
+        signals: str | Iterable[str] = (),
+        abs_tol: Amounts = None,
+        rel_tol: Amounts = None,
+        time_tol: Amounts = None,
+    ) -> list["Comparison"]:
+        """What changed between two runs, or between the like-named runs of two batches.
+
+        A tolerance is one amount for all signals, or one for each pattern, as in `{"pack.*": "5 mV"}`.
+        """
+        from convoy.client.comparison import Comparison, compare, paired
+        from convoy.client.digests import have_same_rows
+
+        wanted, streaming = patterns_of(signals), threading.Semaphore(RUNS_AT_ONCE)
+        tolerances = Tolerances(abs_tol, rel_tol, time_tol)
+
+        def of_pair(pair: tuple[RunStatus | None, RunStatus | None]) -> Comparison:
+            old, new = pair
+            if old is None or new is None:
+                return compare(old, new, self.result)
+            results = {run.id: self.result(run, partial=True) for run in (old, new)}
+            same_rows = have_same_rows(self.session, results[old.id], results[new.id])
+            with streaming:
+                return compare(old, new, lambda run: results[run.id], wanted, same_rows, tolerances)
+
+        pairs = paired(self.status(before), self.status(after))
+        comparisons = in_parallel(of_pair, pairs, at_once=_DIGESTS_AT_ONCE)
+        if any(each.rows for each in comparisons):
+            tolerances.require_all_used()
+        return comparisons

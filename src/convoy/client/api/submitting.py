@@ -1,0 +1,111 @@
+"""Checking, forecasting and submitting scenarios."""
+
+import itertools
+import os
+import secrets
+from collections.abc import Iterable, Sequence
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from convoy.client.api.following import Following, Target
+from convoy.errors import Refused, Unavailable
+from convoy.scenario.definition import Scenario
+from convoy.wire import packing, requests
+from convoy.wire.status import RunStatus
+
+if TYPE_CHECKING:
+    from convoy.client.forecast import Forecast
+    from convoy.client.pace import Conditions
+
+Source = str | PathLike[str] | Scenario
+"""A scenario file, a folder of them, or a scenario built in Python."""
+
+
+def load_scenarios(sources: Source | Iterable[Source]) -> list[Scenario]:
+    """Every scenario of the sources, in order. A sweep gives many."""
+    from convoy.scenario.file import load_all
+
+    listed = [sources] if isinstance(sources, str | PathLike | Scenario) else sources
+    scenarios: list[Scenario] = []
+    for built, some in itertools.groupby(listed, lambda source: isinstance(source, Scenario)):
+        alike: list[Any] = list(some)
+        scenarios += alike if built else load_all(file for path in alike for file in _files(Path(path)))
+    return scenarios
+
+
+def _files(path: Path) -> list[Path]:
+    files = sorted(path.glob("[!.]*.toml")) if os.path.isdir(path) else [path]
+    if not files:
+        raise Refused(f"{path}: this folder holds no .toml file")
+    return files
+
+
+class Submitting(Following):
+    """The calls that take scenarios, and `explain`, which forecasts them once they run."""
+
+    def check(self, scenarios: Source | Iterable[Source], *, scouts: bool = True) -> requests.Checked:
+        """All that `submit` checks, with nothing stored or run. The reply has each scenario as resolved."""
+        loaded = load_scenarios(scenarios)
+        request = requests.Check(packing.pack_scenarios(loaded), scouts, jobs=True)
+        checked = self.session.ask(request, requests.Checked)
+        jobs = packing.unpack_jobs(checked.packed_jobs, packing.shared_tables(loaded))
+        return requests.Checked(checked.notes, checked.result_bytes, jobs=jobs)
+
+    def submit(
+        self,
+        scenarios: Source | Iterable[Source],
+        *,
+        priority: int = 0,
+        scouts: bool = True,
+        key: str | None = None,
+    ) -> requests.Submitted:
+        """Submit all the scenarios as one batch, or none. A `key` used before gets its batch back."""
+        packed = packing.pack_scenarios(load_scenarios(scenarios))
+        key = key or secrets.token_hex(16)
+        try:
+            return self.session.ask(requests.Submit(key, packed, priority, scouts), requests.Submitted)
+        except Unavailable as error:
+            raise Unavailable(
+                f"{error}\nTo try again with no risk of a second batch, use the key {key}"
+            ) from None
+
+    def rerun(
+        self,
+        target: Target | Sequence[RunStatus],
+        *,
+        current_models: bool = False,
+        priority: int = 0,
+        scouts: bool = True,
+    ) -> requests.Submitted:
+        """Submit the target's runs again, on the same model builds and platforms, which gives the same bits.
+
+        With `current_models` they run on what the suppliers offer today.
+        """
+        from convoy.scenario.render import pinned
+
+        jobs = self.jobs(self.status(target) if isinstance(target, Target) else target)
+        scenarios = [pinned(job.plan, current_models=current_models) for job in jobs]
+        return self.submit(scenarios, priority=priority, scouts=scouts and all(job.scouts for job in jobs))
+
+    def explain(self, target: Target, *, delay_steps: int | None = None) -> "Forecast":
+        """When the target's runs will finish, what limits them, and what a declared delay would save."""
+        from convoy.client.forecast import forecast, rivals
+
+        runs = self.status(target)
+        others = rivals(runs[0], lambda batch: self.status(batch, brief=True)) if len(runs) == 1 else []
+        return forecast(self.jobs(runs), runs, self._conditions(runs), delay_steps, others=others)
+
+    def forecast(
+        self, scenarios: Source | Iterable[Source], *, scouts: bool = True, delay_steps: int | None = None
+    ) -> "Forecast":
+        """Like `explain`, for scenarios that have not been submitted."""
+        from convoy.client.forecast import forecast
+
+        jobs = self.check(scenarios, scouts=scouts).jobs
+        return forecast(jobs, None, self._conditions(self.status()), delay_steps)
+
+    def _conditions(self, earlier: Sequence[RunStatus]) -> "Conditions":
+        from convoy.client.pace import Conditions
+
+        return Conditions.of(self.hosts(), self.models(), earlier)
