@@ -20,8 +20,10 @@ SUPPLIERS = ["ash", "birch", "cedar"]
 SIDE_WIRES = [("x", "b"), ("switch", "c")]
 
 
-def model(block, order, decay, weights, cell=0, pin=0):
-    return struct.pack("<iihh2fi3f", block, cell, order, 1, decay, 0.0, pin, *weights, 0.0)
+def model(block, order, decay, weights, cell=0, pin=0, is_whole=False, beat=(1, 0)):
+    return struct.pack(
+        "<iibbhHH2fi3f", block, cell, order, is_whole, 1, *beat, decay, 0.0, pin, *weights, 0.0
+    )
 
 
 class FloatToy(toys.Toy):
@@ -83,7 +85,8 @@ def test_a_wrong_or_hostile_model_costs_no_bit_and_leaves_the_pace_of_lockstep(s
     def hostile(models):
         cell, pin = random.choices([0, 0, 0, -1, 2**30], k=2)
         decay, *weights = random.choices(numbers, k=3)
-        return model(random.randrange(-2, 30), random.randrange(-1, 4), decay, weights, cell, pin)
+        kind = random.choice([0, 0, 1, -1]), random.choices([0, 1, 1, 3, 65535], k=2)
+        return model(random.randrange(-2, 30), random.randrange(-1, 4), decay, weights, cell, pin, *kind)
 
     assert seconds_for_a_servo(monkeypatch, hostile) < 1.1 * 1500 * 0.08
 
@@ -110,6 +113,26 @@ def test_an_echo_is_given_only_where_it_is_allowed():
         solver.take(member, 64, 64, bytes(8 * 3 * 64), solver.expected(member, 64, 64))
         solver.learn(member, model(0, 1, 0.1, (0.1, 0.1)) + model(1, 1, 0.1, (0.1, 0.1)))
     assert solver.echoes(0, b"\1") and not solver.echoes(0, b"\0")
+
+
+def after_a_surprise(values, code, **kind):
+    """The first group answers 3 too low. Gives the guesses of the second, whose gain is 2.4."""
+    solver, proven = solver_after(values, code)
+    solver.solve(proven, 127, 1000, 200, True)
+    for member, answer in enumerate([47, 50, 50]):
+        solver.take(member, 64, 64, array(code, [50] * 64).tobytes(), array(code, [answer] * 64).tobytes())
+    solver.learn(1, model(0, 0, 0, (2.4, 0), **kind))
+    solver.solve(proven, 127, 1000, 200, True)
+    return list(array(code, solver.expected(1, 64, 8)))
+
+
+def test_an_integer_is_corrected_by_whole_numbers_within_its_range():
+    assert after_a_surprise([0, 99] + [50] * 62, "q", is_whole=True) == [50] + [43] * 7
+    assert after_a_surprise([45, 99] + [50] * 62, "q", is_whole=True) == [50] + [45] * 7
+
+
+def test_a_slower_task_is_corrected_only_on_its_beat():
+    assert after_a_surprise([0, 99] + [50] * 62, "d", beat=(5, 3)) == pytest.approx([50] * 4 + [42.8] * 4)
 
 
 def test_a_smooth_signal_is_extrapolated_and_others_are_held():

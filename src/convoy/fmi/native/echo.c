@@ -5,6 +5,9 @@
 
 #include "scout.h"
 
+/* Of a pin's value. Whether a smaller echo flips a bit, and when, is a matter of chance. */
+static const double LAST_BITS = 5e-16;
+
 void echo_begin(Listener *listener, const Scout *scout, const Request *request) {
     listener->count = 0, listener->surprised_step = INT64_MAX;
     listener->first_step = 1 + (request->valid > request->front ? request->valid : request->front);
@@ -34,7 +37,7 @@ void echo_adjust(const Listener *listener, int64_t step, Cell *inputs) {
         if (heard && fabs(heard) < echo->most) {
             double value;
             memcpy(&value, inputs + echo->pin, sizeof value), value += heard;
-            memcpy(inputs + echo->pin, &value, sizeof value);
+            if (fabs(heard) > LAST_BITS * fabs(value)) memcpy(inputs + echo->pin, &value, sizeof value);
         }
         heard = 0;
     }
@@ -48,8 +51,8 @@ void echo_listen(Listener *listener, int64_t step, const Cell *expected, const C
             listener->surprised_step = step;
             for (int earlier = 0; earlier < i; earlier++) listener->sums[earlier][step % HEARD_STEPS] = 0;
         }
-        double was, is;
-        memcpy(&was, expected + signal, sizeof was), memcpy(&is, given + signal, sizeof is);
+        int is_whole = listener->echoes[i].is_whole;
+        double was = value_in(expected[signal], is_whole), is = value_in(given[signal], is_whole);
         listener->sums[i][step % HEARD_STEPS] = sum_at(listener, i, step - 1) + (is - was);
     }
 }

@@ -7,7 +7,7 @@
 #include <math.h>
 #include <string.h>
 
-enum { MOST_CHOSEN = 3 * MODEL_TERMS + 2, SPARE_TRIES = 4 };
+enum { MOST_CHOSEN = 3 * MODEL_TERMS + 2, SPARE_TRIES = 4, LEAST_BEATS = 5 };
 
 static double dot(const double *a, const double *b) {
     double lanes[4] = {0};
@@ -16,9 +16,13 @@ static double dot(const double *a, const double *b) {
     return (lanes[0] + lanes[1]) + (lanes[2] + lanes[3]);
 }
 
-static void running_sum(const double *values, double *sums, double sign) {
+static void running_sum(const Fit *fit, const double *values, double *sums, double sign) {
     double sum = 0;
-    for (int k = 0; k < BLOCK_STEPS; k++) sums[k] = sign * sum, sum += values[k];
+    for (int k = 0; k < BLOCK_STEPS; k++) sums[k] = k < fit->rows ? sign * sum : 0, sum += values[k];
+}
+
+static void take_beats(const Fit *fit, const double *values, double *column) {
+    for (int k = 0; k < BLOCK_STEPS; k++) column[k] = k < fit->rows ? values[fit->beat.first + k * fit->beat.period] : 0;
 }
 
 static void fill_gram(Fit *fit, int from, int to) {
@@ -26,14 +30,26 @@ static void fill_gram(Fit *fit, int from, int to) {
         for (int b = 0; b <= a; b++) fit->gram[a][b] = fit->gram[b][a] = dot(fit->columns[a], fit->columns[b]);
 }
 
-void fit_begin(Fit *fit) { fit->pin_count = 0; }
+Beat beat_of(const double *response) {
+    int last = 0, period = 0, changes = 0;
+    for (int k = 0; k < BLOCK_STEPS && period != 1; k++) {
+        if (response[k] == (k ? response[k - 1] : 0)) continue;
+        for (int gap = changes++ ? k - last : 0, rest; gap; gap = rest) rest = period % gap, period = gap; /* Euclid */
+        last = k;
+    }
+    return changes < LEAST_BEATS ? (Beat){0, 1} : (Beat){last % period, period};
+}
+
+void fit_begin(Fit *fit, Beat beat) {
+    fit->pin_count = 0, fit->beat = beat, fit->rows = (BLOCK_STEPS - 1 - beat.first) / beat.period + 1;
+}
 
 void fit_add_pin(Fit *fit, int32_t pin, double scale, const double *nudges) {
     int first = 3 * fit->pin_count;
     fit->pins[fit->pin_count] = pin, fit->scales[fit->pin_count++] = scale;
-    memcpy(fit->columns[first], nudges, sizeof fit->columns[first]);
-    running_sum(fit->columns[first], fit->columns[first + 1], 1);
-    running_sum(fit->columns[first + 1], fit->columns[first + 2], 1);
+    take_beats(fit, nudges, fit->columns[first]);
+    running_sum(fit, fit->columns[first], fit->columns[first + 1], 1);
+    running_sum(fit, fit->columns[first + 1], fit->columns[first + 2], 1);
     fill_gram(fit, first, first + 3);
 }
 
@@ -47,7 +63,7 @@ static double regress(const Fit *fit, int order, double floor, double *weights) 
         along[c] = fit->gram[c][count], weights[c] = 0;
     }
     double residual = fit->gram[count][count], result = residual, bar = residual;
-    while (kept < MOST_CHOSEN && kept < worthy + SPARE_TRIES && residual > floor) {
+    while (kept < MOST_CHOSEN && kept < fit->rows - 2 && kept < worthy + SPARE_TRIES && residual > floor) {
         int best = -1;
         double most = 0;
         for (int c = 0; c < count; c++)
@@ -63,7 +79,7 @@ static double regress(const Fit *fit, int order, double floor, double *weights) 
             left[c] -= overlap * overlap, along[c] -= overlap * share[kept];
         }
         left[best] = 0, chosen[kept++] = best;
-        residual = fmax(residual - most, 0), bar *= 1 - 10.0 / (BLOCK_STEPS - kept);
+        residual = fmax(residual - most, 0), bar *= exp(-11.0 / (fit->rows - kept));
         if (residual < bar) worthy = kept, bar = result = residual;
     }
     for (int a = worthy - 1; a >= 0; a--) {
@@ -92,12 +108,13 @@ static bool describe(const Fit *fit, int order, const double *weights, Model *mo
 void fit_output(Fit *fit, const double *response, double size, Model *model) {
     int inputs = 3 * fit->pin_count;
     model->order = model->term_count = 0, model->decay[0] = model->decay[1] = 0;
+    take_beats(fit, response, fit->columns[inputs + 2]);
+    response = fit->columns[inputs + 2];
     double least = dot(response, response), rounding = size * 0x1p-50;
     double floor = fmax(least * 1e-10, BLOCK_STEPS * rounding * rounding), weights[FIT_COLUMNS];
     if (!(least > floor)) return;
-    running_sum(response, fit->columns[inputs], -1);
-    running_sum(fit->columns[inputs], fit->columns[inputs + 1], 1);
-    memcpy(fit->columns[inputs + 2], response, sizeof fit->columns[0]);
+    running_sum(fit, response, fit->columns[inputs], -1);
+    running_sum(fit, fit->columns[inputs], fit->columns[inputs + 1], 1);
     fill_gram(fit, inputs, inputs + 3);
     for (int order = 0; order <= MODEL_ORDER && least > floor; order++) {
         Model other = *model;

@@ -7,22 +7,32 @@
 #include "fit.h"
 #include "scout.h"
 
-enum { MOST_PINS = 256, MOST_OUTPUTS = 256, NOTED_BLOCKS = 256, WATCHED_PINS = 8 };
+enum { MOST_PINS = 256, MOST_OUTPUTS = 256, NOTED_BLOCKS = 256, WATCHED_PINS = 8, LEAST_LEVELS = 8 };
 static const double MOVED = 0.002; /* of its range: a block whose pin has moved further is probed again */
+static const double DITHER_LEVELS = 4, MOST_DITHER = 0.03;
+
+/* The values of a pin or an output over a block: in the plain pass, and then what the nudged one added to them. */
+typedef struct {
+    bool is_whole;
+    double low, high; /* over all blocks */
+    double values[BLOCK_STEPS];
+} Trace;
 
 typedef struct {
     int unit;
     int32_t number; /* as in linear.h */
     size_t staged_cell;
     const Feed *feed;
-    double low, high;
-    double values[BLOCK_STEPS]; /* in the plain pass, and then what the nudged one added to them */
+    Trace trace;
 } Pin;
 
 typedef struct {
     int unit;
     size_t cell;
-    double size, values[BLOCK_STEPS];
+    Trace trace;
+    double size;
+    bool is_measured; /* in this block, and then its unit's pins are nudged by `dither` of their ranges */
+    double dither;
 } Output;
 
 typedef struct {
@@ -42,12 +52,12 @@ struct Probe {
     Fit fit;
     Pin pins[MOST_PINS];
     Output outputs[MOST_OUTPUTS];
+    Cell inputs[]; /* a row, with its integers nudged */
 };
 
-static double number_in(Cell cell) {
-    double value;
-    return memcpy(&value, &cell, sizeof value), value;
-}
+static bool is_whole(Type type) { return type >= INT8 && type <= UINT64; }
+static bool is_modelled(Type type) { return type == FLOAT64 || is_whole(type); }
+static Trace new_trace(Type type) { return (Trace){is_whole(type), INFINITY, -INFINITY}; }
 
 static bool is_among(const int32_t *cells, size_t count, size_t cell) {
     for (size_t i = 0; i < count; i++)
@@ -55,14 +65,15 @@ static bool is_among(const int32_t *cells, size_t count, size_t cell) {
     return false;
 }
 
-static void add_pin(Probe *probe, const Scout *scout, int unit, size_t staged_cell) {
+static void add_pin(Probe *probe, const Scout *scout, int unit, size_t staged_cell, Type type) {
     const Loop *loop = scout->loop;
     for (const Feed *feed = loop->feeds; feed < loop->feeds + loop->feed_count; feed++) {
         size_t element = staged_cell - feed->to_cell;
         if (staged_cell < feed->to_cell || element >= feed->cells) continue;
+        if (is_whole(type) && feed->map_cells) continue;
         size_t number = feed->inside ? loop->input_cells + (feed - loop->feeds) : feed->from_cell + element;
         if (feed->inside ? element == 0 : is_among(scout->pins, scout->pin_count, number))
-            probe->pins[probe->pin_count++] = (Pin){unit, number, staged_cell, feed, INFINITY, -INFINITY};
+            probe->pins[probe->pin_count++] = (Pin){unit, number, staged_cell, feed, new_trace(type)};
     }
 }
 
@@ -73,20 +84,21 @@ static bool is_read(const Probe *probe, const Scout *scout, size_t cell) {
 }
 
 Probe *probe_new(const Scout *scout) {
-    Probe *probe = mmap(NULL, sizeof *probe, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    size_t size = sizeof(Probe) + scout->loop->input_cells * sizeof(Cell);
+    Probe *probe = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (probe == MAP_FAILED) return NULL;
     probe->block = -1, probe->dice = 0x9E3779B97F4A7C15;
     for (size_t unit = 0; unit < scout->loop->unit_count; unit++) {
         size_t most = probe->pin_count + FIT_PINS < MOST_PINS ? probe->pin_count + FIT_PINS : MOST_PINS;
         for (const Batch *batch = scout->loop->units[unit]->inputs; batch; batch = batch->next)
-            for (size_t i = 0; i < batch->value_count && batch->type == FLOAT64 && !batch->discrete; i++)
-                if (probe->pin_count < most) add_pin(probe, scout, unit, batch->cells[i]);
+            for (size_t i = 0; i < batch->value_count && is_modelled(batch->type); i++)
+                if (probe->pin_count < most) add_pin(probe, scout, unit, batch->cells[i], batch->type);
     }
     for (size_t unit = 0; unit < scout->loop->unit_count; unit++)
         for (const Batch *batch = scout->loop->units[unit]->outputs; batch; batch = batch->next)
-            for (size_t i = 0; i < batch->value_count && batch->type == FLOAT64; i++)
+            for (size_t i = 0; i < batch->value_count && is_modelled(batch->type); i++)
                 if (probe->output_count < MOST_OUTPUTS && is_read(probe, scout, batch->cells[i]))
-                    probe->outputs[probe->output_count++] = (Output){unit, batch->cells[i]};
+                    probe->outputs[probe->output_count++] = (Output){unit, batch->cells[i], new_trace(batch->type)};
     return probe;
 }
 
@@ -98,8 +110,9 @@ static bool has_moved(const Probe *probe, const Scout *scout, const Note *note, 
     for (const Pin *pin = probe->pins; pin < probe->pins + probe->pin_count && watched < WATCHED_PINS; pin++) {
         if (pin->feed->inside) continue;
         double factor = pin->feed->converts ? pin->feed->conversion.factor : 1;
-        middles[watched] = factor * number_in(row[pin->number]);
-        moved |= fabs(middles[watched] - note->middles[watched]) > MOVED * (pin->high - pin->low);
+        middles[watched] = factor * value_in(row[pin->number], pin->trace.is_whole);
+        double leeway = MOVED * (pin->trace.high - pin->trace.low) + pin->trace.is_whole;
+        moved |= fabs(middles[watched] - note->middles[watched]) > leeway;
         watched++;
     }
     return moved;
@@ -124,52 +137,105 @@ void probe_abandon(Probe *probe) {
     rewind_forget(BLOCK_START), rewind_forget(BLOCK_END);
 }
 
-/* A pin that stands still is left alone: it is a setting, or lies at a limit, where a nudge would mislead. */
-static double nudge_size(Pin *pin, double share) {
-    double most = 0;
-    int changes = 0;
-    for (int k = 0; k < BLOCK_STEPS; k++) {
-        pin->low = fmin(pin->low, pin->values[k]), pin->high = fmax(pin->high, pin->values[k]);
-        most = fmax(most, fabs(pin->values[k])), changes += k && pin->values[k] != pin->values[k - 1];
+/* Whether an integer looks like a measured value. A model may take offence if a mode, a counter or a checksum is nudged. */
+static bool is_measured(const Trace *trace) {
+    double range = trace->high - trace->low;
+    int changes = 0, last = 0, gap = 0;
+    bool counts_up = true;
+    for (int k = 1; k < BLOCK_STEPS; k++) {
+        double jump = trace->values[k] - trace->values[k - 1];
+        if (fabs(jump) > range / 2) return false;
+        if (!jump) continue;
+        counts_up &= jump == 1 && (changes < 2 || k - last == gap);
+        gap = k - last, last = k, changes++;
     }
-    return changes < 2 ? 0 : share * fmax(fmin(pin->high - pin->low, most), 1e-4 * most);
+    return trace->is_whole && range >= LEAST_LEVELS && !(counts_up && changes > 3);
+}
+
+static void widen(Trace *trace) {
+    for (int k = 0; k < BLOCK_STEPS; k++)
+        trace->low = fmin(trace->low, trace->values[k]), trace->high = fmax(trace->high, trace->values[k]);
+}
+
+/* Nudges that move an integer by less than a few levels show only its rounding. */
+static void adjust_dither(Output *output, double share) {
+    double squares = 0;
+    for (int k = 0; k < BLOCK_STEPS; k++) squares += output->trace.values[k] * output->trace.values[k];
+    double wanted = fmax(output->dither, share) * fmin(DITHER_LEVELS / sqrt(squares / BLOCK_STEPS + 1e-9), 2);
+    output->dither = fmin(wanted, MOST_DITHER);
+}
+
+/* A Float64 that stands still is left alone: it is a setting, or lies at a limit, where a nudge would mislead. */
+static double nudge_size(const Probe *probe, const Pin *pin, double share) {
+    const Trace *trace = &pin->trace;
+    double most = 0, range = trace->high - trace->low;
+    if (trace->is_whole) return !pin->feed->inside && is_measured(trace) ? fmax(share * range, 1.5) : 0;
+    int changes = 0;
+    for (int k = 0; k < BLOCK_STEPS; k++)
+        most = fmax(most, fabs(trace->values[k])), changes += k && trace->values[k] != trace->values[k - 1];
+    double size = share * fmax(fmin(range, most), 1e-4 * most);
+    for (const Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
+        if (output->unit == pin->unit && output->is_measured) size = fmax(size, output->dither * range);
+    return changes < 2 ? 0 : size;
+}
+
+/* An integer keeps within the values that it has had. */
+static int64_t whole_nudge(const Trace *trace, int k, double nudge) {
+    return fmin(fmax(rint(nudge), trace->low - trace->values[k]), trace->high - trace->values[k]);
 }
 
 static bool take_nudged_block(Probe *probe, const Scout *scout, double share) {
     Loop *loop = scout->loop;
     double sizes[MOST_PINS];
-    for (size_t i = 0; i < probe->pin_count; i++) sizes[i] = nudge_size(probe->pins + i, share);
+    for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
+        if (output->trace.is_whole) widen(&output->trace), output->is_measured = is_measured(&output->trace);
+    for (size_t i = 0; i < probe->pin_count; i++)
+        widen(&probe->pins[i].trace), sizes[i] = nudge_size(probe, probe->pins + i, share);
     loop->nudges = probe->nudges, loop->nudge_count = probe->pin_count; /* until the next rewind */
     for (int k = 0; k < BLOCK_STEPS; k++) {
+        memcpy(probe->inputs, scout_inputs(scout, loop->step + 1), loop->input_cells * sizeof(Cell));
         for (size_t i = 0; i < probe->pin_count; i++) {
+            const Pin *pin = probe->pins + i;
             probe->dice ^= probe->dice << 13, probe->dice ^= probe->dice >> 7, probe->dice ^= probe->dice << 17;
-            probe->nudges[i] = (Nudge){probe->pins[i].staged_cell, sizes[i] * ((probe->dice >> 11) * 0x1p-52 - 1)};
+            double nudge = sizes[i] * ((probe->dice >> 11) * 0x1p-52 - 1);
+            probe->nudges[i] = (Nudge){pin->staged_cell, pin->trace.is_whole ? 0 : nudge};
+            if (pin->trace.is_whole && nudge) probe->inputs[pin->number] += whole_nudge(&pin->trace, k, nudge);
         }
         scout->board->steps++;
-        if (!loop_step(loop, (const char *)scout_inputs(scout, loop->step + 1), NULL)) return false;
+        if (!loop_step(loop, (const char *)probe->inputs, NULL)) return false;
         for (Pin *pin = probe->pins; pin < probe->pins + probe->pin_count; pin++)
-            pin->values[k] = number_in(loop->staged[pin->staged_cell]) - pin->values[k];
+            pin->trace.values[k] = value_in(loop->staged[pin->staged_cell], pin->trace.is_whole) - pin->trace.values[k];
         for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
-            output->size = fmax(k ? output->size : 0, fabs(output->values[k]));
-            output->values[k] = number_in(loop->reading[output->cell]) - output->values[k];
+            output->size = fmax(k ? output->size : 0, fabs(output->trace.values[k]));
+            output->trace.values[k] = value_in(loop->reading[output->cell], output->trace.is_whole) - output->trace.values[k];
         }
     }
+    for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
+        if (output->is_measured) adjust_dither(output, share);
     return true;
+}
+
+static bool was_nudged(const Pin *pin) {
+    for (int k = 0; k < BLOCK_STEPS; k++)
+        if (pin->trace.values[k]) return true;
+    return false;
 }
 
 static void send_models(Probe *probe, const Scout *scout) {
     int unit = -1;
     for (const Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
-        if (output->unit != unit) {
+        Beat beat = beat_of(output->trace.values);
+        if (output->unit != unit || beat.period != probe->fit.beat.period || beat.first != probe->fit.beat.first) {
             unit = output->unit;
-            fit_begin(&probe->fit);
+            fit_begin(&probe->fit, beat);
             for (const Pin *pin = probe->pins; pin < probe->pins + probe->pin_count; pin++)
-                if (pin->unit == unit && (pin->values[0] || pin->values[1] || pin->values[BLOCK_STEPS - 1]))
+                if (pin->unit == unit && was_nudged(pin))
                     fit_add_pin(&probe->fit, pin->number, pin->feed->converts ? pin->feed->conversion.factor : 1,
-                                pin->values);
+                                pin->trace.values);
         }
-        Model model = {probe->block, output->cell};
-        fit_output(&probe->fit, output->values, output->size, &model);
+        Model model = {probe->block, output->cell, .is_whole = output->trace.is_whole, .period = beat.period,
+                       .phase = (probe->block * BLOCK_STEPS + 1 + beat.first) % beat.period};
+        fit_output(&probe->fit, output->trace.values, output->size, &model);
         memcpy(scout->models + scout->board->model_bytes, &model, MODEL_BYTES(model.term_count));
         scout->board->model_bytes += MODEL_BYTES(model.term_count);
     }
@@ -180,9 +246,9 @@ void probe_note_step(Probe *probe, const Scout *scout, const Request *request) {
     const Loop *loop = scout->loop;
     int k = (loop->step - 1) % BLOCK_STEPS;
     for (Pin *pin = probe->pins; pin < probe->pins + probe->pin_count; pin++)
-        pin->values[k] = number_in(loop->staged[pin->staged_cell]);
+        pin->trace.values[k] = value_in(loop->staged[pin->staged_cell], pin->trace.is_whole);
     for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
-        output->values[k] = number_in(loop->reading[output->cell]);
+        output->trace.values[k] = value_in(loop->reading[output->cell], output->trace.is_whole);
     if (k < BLOCK_STEPS - 1) return;
     rewind_checkpoint(BLOCK_END);
     rewind_back(BLOCK_START);

@@ -18,7 +18,8 @@ static inline double arriving(const Solver *solver, const Pin *pin, const double
     return factor * rows[row * solver->signal_count + pin->signal];
 }
 
-/* Fills a row of changes for each step from 0, at which `pushed` rises by 1. A `deaf` member does not answer. */
+/* Fills a row of changes for each step from 0, at which `pushed` rises by 1. For an echo, the `deaf` member does not
+ * answer, and nor does any integer, as most surprises are too small to flip one. */
 static void push(Solver *solver, int pushed, const Member *deaf, double *rows, Size steps) {
     memset(solver->states, 0, solver->signal_count * sizeof *solver->states);
     memset(rows, 0, (steps + 1) * solver->signal_count * sizeof *rows);
@@ -26,9 +27,11 @@ static void push(Solver *solver, int pushed, const Member *deaf, double *rows, S
     for (Size step = 1; step <= steps; step++) {
         double *row = rows + step * solver->signal_count;
         for (int p = 0; p < solver->pin_count; p++) solver->deviations[p] = arriving(solver, solver->pins + p, rows, step);
-        for (int s = 0; s < solver->signal_count; s++)
-            if (solver->current[s]->term_count && solver->members + solver->signals[s].member != deaf)
-                row[s] = respond(solver->current[s], solver->states[s], solver->deviations);
+        for (int s = 0; s < solver->signal_count; s++) {
+            const Model *model = solver->current[s];
+            if (!model->term_count || (deaf && (model->is_whole || solver->members + solver->signals[s].member == deaf))) continue;
+            row[s] = respond(model, solver->states + s, solver->deviations, step + model->phase + model->period / 2);
+        }
         row[pushed] += 1;
     }
 }
@@ -60,14 +63,15 @@ int find_echoes(Solver *solver, const Member *member, const char *allowed, Echo 
     use_models_ahead(solver);
     for (int s = member->first_signal; s < member->first_signal + member->sent_signals; s++) {
         const char *may = allowed + (Size)(s - member->first_signal) * member->crossing_pins;
-        if (!solver->signals[s].is_float || !solver->current[s]->term_count) continue;
+        if (solver->signals[s].is_float == solver->current[s]->is_whole || !solver->current[s]->term_count) continue;
         if (!memchr(may, 1, member->crossing_pins)) continue;
         push(solver, s, member, rows, LONGEST_ECHO);
         for (const Pin *pin = solver->pins + member->first_pin;
              pin < solver->pins + member->first_pin + member->crossing_pins; pin++) {
             if (!*may++) continue;
+            if (!solver->signals[pin->signal].is_float) continue;
             if (pin->tap->conversion.resolution) continue; /* the scout knows only its rounded value */
-            Echo echo = {s - member->first_signal, pin->number, 2 * range_of(solver, pin->signal)};
+            Echo echo = {s - member->first_signal, solver->current[s]->is_whole, pin->number, 2 * range_of(solver, pin->signal)};
             double most = 0, before = 0;
             for (int span = 0; span < ECHO_SPANS; span++) {
                 double response = arriving(solver, pin, rows, ECHO_LAGS[span + 1]);

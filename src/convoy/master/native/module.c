@@ -111,10 +111,11 @@ static Member *member_at(Solver *solver, int index) {
 
 /* Integers, Booleans and Float32s read as subnormal numbers or NaNs. */
 static inline void widen(Signal *signal, Number number, double *low, double *high) {
-    if (!isnormal(number.value) && number.bits) return;
-    signal->is_float |= number.bits != 0;
-    if (number.value < *low) *low = number.value;
-    if (number.value > *high) *high = number.value;
+    if (isnormal(number.value)) signal->is_float = true;
+    else if (signal->is_float ? number.bits != 0 : (int64_t)number.bits != (int32_t)number.bits) return;
+    double value = value_of(signal, number);
+    if (value < *low) *low = value;
+    if (value > *high) *high = value;
 }
 
 /* The exact rows from `first` to `last` join the ranges, and the models of the blocks that they leave are kept. */

@@ -13,20 +13,21 @@ void use_models_of(Solver *solver, Size block) {
         if (models[s].block == block) solver->current[s] = models + s;
 }
 
-/* A change that would go far outside the signal's range is not believed. */
+/* A change that would go far outside the signal's range is not believed. An integer stays within it. */
 static inline Number corrected(const Signal *signal, Number answer, double change) {
-    double sum = answer.value + change, margin = 2 * (signal->high - signal->low);
-    return sum >= signal->low - margin && sum <= signal->high + margin ? (Number){.value = sum} : answer;
+    double sum = value_of(signal, answer) + change, margin = 2 * (signal->high - signal->low);
+    if (!(sum >= signal->low - margin && sum <= signal->high + margin)) return answer;
+    return signal->is_float ? (Number){.value = sum} : (Number){(int64_t)fmin(fmax(sum, signal->low), signal->high)};
 }
 
 static inline void find_deviations(Solver *solver, const Member *member, Size step) {
     Number *consumed = consumed_at(solver, step);
     int p = member->first_pin;
     for (; p < member->first_pin + member->crossing_pins; p++) {
+        const Signal *signal = solver->signals + solver->pins[p].signal;
         Number input = guessed_input(solver, solver->pins + p, step);
         if (step > member->answered) consumed[p] = input;
-        bool counts = input.bits != consumed[p].bits && solver->signals[solver->pins[p].signal].is_float;
-        solver->deviations[p] = counts ? input.value - consumed[p].value : 0;
+        solver->deviations[p] = input.bits != consumed[p].bits ? value_of(signal, input) - value_of(signal, consumed[p]) : 0;
     }
     for (; p < member->first_pin + member->pins; p++) {
         Size row = row_read(solver->pins + p, step);
@@ -42,7 +43,8 @@ static inline void guess_signals(Solver *solver, const Member *member, Size step
     for (int s = member->first_signal; s < member->first_signal + member->signals; s++) {
         const Model *model = solver->current[s];
         double change = 0;
-        if (model->term_count && solver->uses_models) change = respond(model, solver->states[s], solver->deviations);
+        if (model->term_count && solver->uses_models) change = respond(model, solver->states + s, solver->deviations, step);
+        if (model->is_whole) change = rint(change);
         changes[s] = change;
         const Signal *signal = solver->signals + s;
         if (s >= member->first_signal + member->sent_signals) continue;
@@ -50,7 +52,7 @@ static inline void guess_signals(Solver *solver, const Member *member, Size step
         if (step <= member->proven) {
             guess.bits = row_at(member->rows, step)[signal->cell];
         } else if (step <= member->answered) {
-            guess = change && signal->is_float ? corrected(signal, answers[s], change) : answers[s];
+            guess = change && signal->is_float != model->is_whole ? corrected(signal, answers[s], change) : answers[s];
         } else if (signal->is_float) {
             guess = is_new || !solver->offsets[s] ? before : corrected(signal, before, solver->offsets[s]);
             answers[s].value = guess.value - change;
@@ -115,7 +117,7 @@ static void extrapolate(Solver *solver, int s, Size last, Size end) {
 void solve(Solver *solver, Size wanted_end, Size reach) {
     for (int s = 0; s < solver->signal_count; s++) {
         solver->current[s] = &solver->signals[s].oldest;
-        solver->states[s][0] = solver->states[s][1] = solver->moved[s] = solver->offsets[s] = 0;
+        solver->states[s] = (State){0}, solver->moved[s] = solver->offsets[s] = 0;
     }
     use_models_of(solver, solver->front / BLOCK_STEPS);
     Size calm_end = -1;
@@ -127,8 +129,8 @@ void solve(Solver *solver, Size wanted_end, Size reach) {
         }
         if (step % BLOCK_STEPS == 0) /* a state that decays would become subnormal, and slow */
             for (int s = 0; s < solver->signal_count; s++)
-                if (!(fabs(solver->states[s][0]) + fabs(solver->states[s][1]) > 1e-60))
-                    solver->states[s][0] = solver->states[s][1] = 0;
+                if (!(fabs(solver->states[s].x0) + fabs(solver->states[s].x1) + fabs(solver->states[s].y) > 1e-60))
+                    solver->states[s] = (State){0};
     }
     Size old_end = solver->end;
     solver->end = Py_MAX(old_end, Py_MIN(wanted_end, (calm_end < 0 ? old_end : calm_end) + reach));

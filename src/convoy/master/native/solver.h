@@ -10,6 +10,9 @@
 
 typedef union { Cell bits; double value; } Number;
 
+/* A model's, as in linear.h, and its last output. */
+typedef struct { double x0, x1, y; } State;
+
 /* What stops.c has seen of a signal. */
 typedef struct { Size rounds, last_round; } Count;
 typedef struct { Count stops, slips, jumps, noises; } Seen;
@@ -57,8 +60,11 @@ typedef struct {
     Model *models;                        /* a row of signals for each block; their terms have indexes of pins */
     /* For one pass, by signal and by pin: */
     const Model **current;
-    double (*states)[MODEL_ORDER], *moved, *offsets, *deviations;
+    State *states;
+    double *moved, *offsets, *deviations;
 } Solver;
+
+static inline double value_of(const Signal *signal, Number number) { return value_in(number.bits, !signal->is_float); }
 
 static inline Size slot_of(const Solver *solver, Size step) { return step & (solver->capacity - 1); }
 static inline Number *guesses_at(const Solver *s, Size step) { return s->guesses + slot_of(s, step) * s->signal_count; }
@@ -82,16 +88,16 @@ static inline Number guessed_input(const Solver *solver, const Pin *pin, Size st
 }
 
 /* One step of a model. */
-static inline double respond(const Model *model, double *state, const double *deviations) {
-    double output = model->order > 0 ? state[0] : 0, first = model->order > 1 ? state[1] : 0, second = first;
-    double kept = output;
+static inline double respond(const Model *model, State *state, const double *deviations, Size step) {
+    if (model->period > 1 && step % model->period != model->phase) return state->y;
+    double x1 = model->order > 1 ? state->x1 : 0, x0 = model->order ? state->x0 : 0, y = x0;
+    x0 += x1;
     for (const Term *term = model->terms; term < model->terms + model->term_count; term++) {
         double deviation = deviations[term->pin];
-        output += term->weights[0] * deviation;
-        first += term->weights[1] * deviation, second += term->weights[2] * deviation;
+        y += term->weights[0] * deviation, x0 += term->weights[1] * deviation, x1 += term->weights[2] * deviation;
     }
-    state[0] = kept + first - model->decay[0] * output, state[1] = second - model->decay[1] * output;
-    return output;
+    *state = (State){x0 - model->decay[0] * y, x1 - model->decay[1] * y, y};
+    return y;
 }
 
 /* solve.c */

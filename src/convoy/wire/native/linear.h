@@ -3,8 +3,15 @@
  * Both only ever change guesses. They travel as these structs, little-endian. */
 #pragma once
 #include <stdint.h>
+#include <string.h>
 
 enum { BLOCK_STEPS = 64, MODEL_TERMS = 6, MODEL_ORDER = 2, ECHO_SPANS = 24, MOST_ECHOES = 8 };
+
+/* A Float64's or an integer's value. */
+static inline double value_in(uint64_t cell, int is_whole) {
+    double value;
+    return is_whole ? (double)(int64_t)cell : (memcpy(&value, &cell, sizeof value), value);
+}
 
 /* A pin is an input that can change from round to round. Its number is its cell in the group's input row or,
  * for one that is fed from inside the group, the width of that row plus the number of its feed. */
@@ -15,11 +22,14 @@ typedef struct {
 
 /* How one output follows small changes d of its unit's pins, over one block of steps:
  *     y = x0 + weights[0] d;    x0 += x1 + weights[1] d - decay[0] y;    x1 += weights[2] d - decay[1] y
+ * A unit with a task of its own takes such a step only once in a period, and holds y in between.
  * Only the terms that it has are sent. */
 typedef struct {
     int32_t block; /* its steps are block * BLOCK_STEPS + 1 and on */
     int32_t cell;  /* in the group's output row */
-    int16_t order, term_count;
+    uint8_t order, is_whole; /* the latter: the output is an integer */
+    int16_t term_count;
+    uint16_t period, phase; /* it takes the steps that leave this remainder, or all if the period is below 2 */
     float decay[MODEL_ORDER];
     Term terms[MODEL_TERMS];
 } Model;
@@ -29,7 +39,7 @@ typedef struct {
 /* What comes back to one of a group's pins, through all the rest of the loop, when one of its signals is not
  * what the master expected. Each weight is the mean impulse response over a span of lags. */
 typedef struct {
-    int32_t signal; /* its place among the group's signals */
+    int16_t signal, is_whole; /* its place among the group's signals, and whether it is an integer */
     int32_t pin;
     float most; /* an echo beyond this is not believed */
     float weights[ECHO_SPANS];
