@@ -1,6 +1,6 @@
 """The native block loop. A size or offset that is out of range raises ValueError."""
 
-from mmap import mmap
+from typing import Any, Self
 
 from convoy.fmi.layout import Batch
 from convoy.fmi.model import Pace
@@ -78,18 +78,32 @@ class Loop:
     def get_state(self) -> bytes:
         """All that the loop holds outside its FMUs: the step, the history and each unit's surroundings."""
     def set_state(self, state: bytes, /) -> None: ...
-    def fork_scout(
-        self,
-        shared: mmap,
-        capacity_rows: int,
-        signals: int,
-        pins: int,
-        request_fd: int,
-        reply_fd: int,
-        rewinds: bool,
-        /,
-    ) -> int:
-        """Starts a scout, and gives its process id."""
+    def close(self) -> None: ...
+
+class Line:
+    """A sealed fork of this process, and the rows that the two share. It ends when this is closed."""
+
+    pid: int
+    fd: int  # readable once it has replied or ended
+    capacity: int  # of its rings, in steps
+    rewinds: bool
+    rewound: int  # so many times
+    taken: bytearray  # add to it the input rows of each real step
+    window: Any  # that has been begun and not answered, or None
+    start_step: int  # of the real units, when the last window was begun
+    asked: bool  # it is at work on that window; otherwise it had all the rows already
+    began_s: float
+    due_s: float
+    counted_cpu_s: float  # in its answers
+    cpu_s: float  # since then
+    ending: int  # an Ending. Once it is set, `answer` gives what there is
+    detail: int  # the forbidden call's number, or errno
+    def __new__(cls, loop: Loop, signals: bytes, pins: bytes, capacity: int, rewinds: bool, /) -> Self:
+        """Raises OSError."""
+    def begin(self, window: tuple[Any, ...], /) -> bool:
+        """False, and nothing is changed, if this scout cannot get to the start of that Window."""
+    def answer(self) -> tuple[int, bytes, bytes, bytes, float, int, bool] | None:
+        """The fields of an Answer, or None while it is at work."""
     def close(self) -> None: ...
 
 def follow_units() -> None: ...

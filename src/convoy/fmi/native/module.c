@@ -1,6 +1,5 @@
 /* The Python type Loop; see _native.pyi. */
-#include "module.h"
-#include "scout.h"
+#include "line.h"
 
 static PyObject *FailureError;
 
@@ -188,28 +187,6 @@ static PyObject *set_state(LoopObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-static PyObject *fork_scout(LoopObject *self, PyObject *args) {
-    Py_buffer shared;
-    Py_ssize_t capacity, signals, pins;
-    int request_fd, reply_fd, rewinds;
-    if (!ready(self, STEPPING) ||
-        !PyArg_ParseTuple(args, "w*nnniip", &shared, &capacity, &signals, &pins, &request_fd, &reply_fd, &rewinds))
-        return NULL;
-    Scout scout = {&self->loop, shared.buf, capacity, signals, pins, request_fd, reply_fd, rewinds};
-    bool fits = capacity > 0 && capacity <= MOST_BLOCK_BYTES && (size_t)signals <= MOST_ROW_CELLS &&
-                (size_t)pins <= MOST_ROW_CELLS && scout_lay_out(&scout) == (size_t)shared.len;
-    for (Py_ssize_t i = 0; fits && i < signals; i++) fits = (size_t)scout.signals[i] < self->loop.output_cells;
-    PyObject *result;
-    if (!fits) {
-        result = invalid("the shared memory does not fit the group");
-    } else {
-        pid_t child = scout_fork(scout);
-        result = child < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(child);
-    }
-    PyBuffer_Release(&shared);
-    return result;
-}
-
 static PyObject *close_units(LoopObject *self, PyObject *unused) {
     Loop *loop = &self->loop;
     if (!in_phase(self, loop->phase)) return NULL;
@@ -225,8 +202,6 @@ static PyObject *get_has_ended(LoopObject *self, void *unused) {
         if (self->loop.units[i]->ended) Py_RETURN_TRUE;
     Py_RETURN_FALSE;
 }
-
-#define METHOD(name, function, flags) {name, (PyCFunction)function, flags, NULL}
 
 static PyMethodDef METHODS[] = {
     METHOD("add_unit", add_unit, METH_VARARGS),
@@ -247,12 +222,11 @@ static PyMethodDef METHODS[] = {
     METHOD("deserialize", deserialize, METH_VARARGS),
     METHOD("get_state", get_state, METH_NOARGS),
     METHOD("set_state", set_state, METH_VARARGS),
-    METHOD("fork_scout", fork_scout, METH_VARARGS),
     METHOD("close", close_units, METH_NOARGS),
     {NULL},
 };
 
-static PyTypeObject LoopType = {
+PyTypeObject LoopType = {
     PyVarObject_HEAD_INIT(NULL, 0)
     .tp_name = "convoy.fmi._native.Loop",
     .tp_basicsize = sizeof(LoopObject),
@@ -277,7 +251,7 @@ static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.fmi._nativ
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&MODULE);
     FailureError = PyErr_NewException("convoy.fmi._native.Failure", NULL, NULL);
-    if (module && FailureError && !PyModule_AddType(module, &LoopType) &&
+    if (module && FailureError && !PyModule_AddType(module, &LoopType) && !PyModule_AddType(module, &LineType) &&
         !PyModule_AddObjectRef(module, "Failure", FailureError))
         return module;
     Py_XDECREF(module);

@@ -15,6 +15,10 @@ typedef struct {
     bool busy; /* stepping, without the interpreter's lock */
 } LoopObject;
 
+extern PyTypeObject LoopType;
+
+#define METHOD(name, function, flags) {name, (PyCFunction)function, flags, NULL}
+
 PyObject *invalid(const char *message);
 bool ready(LoopObject *, Phase);           /* raises unless a call of that phase is legal now */
 Unit *unit_at(LoopObject *, Py_ssize_t);   /* raises if there is none */

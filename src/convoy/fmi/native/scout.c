@@ -157,16 +157,20 @@ static __attribute__((noinline, noreturn)) void live(Scout scout, pid_t worker) 
     _exit(0);
 }
 
-size_t scout_lay_out(Scout *scout) {
-    char *start = (char *)scout->board;
-    scout->echoes = (const Echo *)(start + sizeof(Board));
-    scout->models = start + sizeof(Board) + ECHOES_BYTES;
-    scout->signals = (const int32_t *)(scout->models + MODELS_BYTES);
-    scout->pins = scout->signals + scout->signal_count;
-    scout->inputs = (Cell *)scout->signals + (scout->signal_count + scout->pin_count + 1) / 2;
-    scout->outputs = scout->inputs + scout->capacity_rows * scout->loop->input_cells;
-    scout->expected = scout->outputs + scout->capacity_rows * scout->signal_count;
-    return (char *)(scout->expected + scout->capacity_rows * scout->signal_count) - start;
+size_t scout_lay_out(Scout *scout, char *shared) {
+    size_t head_bytes = sizeof(Board) + ECHOES_BYTES + MODELS_BYTES, numbers = (scout->signal_count + scout->pin_count + 1) / 2;
+    size_t inputs = scout->capacity_rows * scout->loop->input_cells, signals = scout->capacity_rows * scout->signal_count;
+    if (shared) {
+        scout->board = (Board *)shared;
+        scout->echoes = (const Echo *)(shared + sizeof(Board));
+        scout->models = shared + sizeof(Board) + ECHOES_BYTES;
+        scout->signals = (const int32_t *)(shared + head_bytes);
+        scout->pins = scout->signals + scout->signal_count;
+        scout->inputs = (Cell *)scout->signals + numbers;
+        scout->outputs = scout->inputs + inputs;
+        scout->expected = scout->outputs + signals;
+    }
+    return head_bytes + (numbers + inputs + 2 * signals) * sizeof(Cell);
 }
 
 pid_t scout_fork(Scout scout) {

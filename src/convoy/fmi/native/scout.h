@@ -1,4 +1,4 @@
-/* A scout is a sealed fork of a worker. It takes steps on request; scout_process.py is the other end. */
+/* A scout is a sealed fork of a worker. It takes steps on request; line.c is the other end. */
 #ifndef CONVOY_SCOUT_H
 #define CONVOY_SCOUT_H
 
@@ -7,8 +7,8 @@
 #include "../../wire/native/linear.h"
 #include "loop.h"
 
-/* Why a scout ended itself. In the order of scout_process.Ending. */
-typedef enum { ALIVE, CRASHED, FORBIDDEN_CALL, MAP_CHANGED, NOT_SEALED } Ending;
+/* Why a scout is gone. In the order of scout_process.Ending. */
+typedef enum { ALIVE, CRASHED, FORBIDDEN_CALL, MAP_CHANGED, NOT_SEALED, VANISHED } Ending;
 
 /* The start of the memory that a scout shares with its worker. After it come the echoes, the models, the cells of
  * its signals and its pins, and three rings with a row for each step: inputs, signals, and expected signals. */
@@ -54,7 +54,7 @@ static inline Cell *scout_inputs(const Scout *scout, int64_t step) {
 }
 
 /* scout.c */
-size_t scout_lay_out(Scout *); /* sets the pointers into the shared memory, and gives its size */
+size_t scout_lay_out(Scout *, char *shared); /* gives that memory's size, and sets the pointers into it if it is there */
 pid_t scout_fork(Scout);
 void scout_end(Ending, int64_t detail) __attribute__((noreturn));
 
