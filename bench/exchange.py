@@ -1,7 +1,7 @@
 """What a host spends on one exchange of a guess and its answer, apart from its models.
 
 One real host has a core to itself, and holds groups of the `hard` vehicles. This process plays its brokers,
-with made-up guesses of the usual size and at the usual pace. The defaults are a host's load in the `hard` batch.
+with made-up guesses of the usual size and at the usual pace. The defaults are those of the whole batch.
 """
 
 import asyncio

@@ -26,6 +26,7 @@ MOMENTS = {  # the arguments, and something that the output must hold; the slowe
     "night": ("--example exact --runs 2 --steps 50 --alone", "every result equals"),
     "standstill": ("--runs 5 --costly 1 --substeps 50 --seconds 2", "every saved row equals"),
     "morning": ("--runs 2 --steps 100", "equal the rows"),
+    "exchange": ("--copies 2 --brokers 2 --seconds 1.5", "exchanges a second"),
     "gainless": ("10", "10 steps, crash"),
     "models": ("", "cells_finest"),
 }

@@ -9,7 +9,7 @@ from convoy.errors import ConvoyError, Refused
 from convoy.fmi import _native, state
 from convoy.fmi.assemble import assemble
 from convoy.fmi.model import Model
-from convoy.fmi.scout_process import Window
+from convoy.fmi.scout_process import ScoutProcess, Window
 from convoy.fmi.scouts import Answer, Scouts, thread_ids
 from convoy.fmi.waking import Waking
 from convoy.scenario.initialisation import Care, Gaps
@@ -78,6 +78,11 @@ class Group:
     def awaited_scout(self) -> tuple[int, float] | None:
         """While one is at work: call `scouted` once this descriptor is readable, or at this time."""
         return self._scouts.awaited
+
+    @property
+    def untroubled_scout(self) -> ScoutProcess | None:
+        """While it lives, its `begin` and `answer` can stand in for `begin_scouting` and `scouted`."""
+        return self._scouts.untroubled
 
     @property
     def step(self) -> int:

@@ -11,11 +11,12 @@ import os
 import shutil
 from collections.abc import Collection
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from convoy.errors import ConvoyError
-from convoy.fmi import pristine
+from convoy.fmi import _native, pristine
 from convoy.fmi.leases import Leases
 from convoy.fmi.model import File, Model
 
@@ -46,6 +47,10 @@ _Key = tuple[int, int]  # a device and an inode
 _links: dict[_Key, _Link] = {}
 _unleased: set[_Key] = set()
 _leases: list[Leases[_Key]] = []
+_stamps: dict[bytes, bytes] = {}  # of the originals, from before the last check that they passed
+
+glance = partial(_native.have_stamps, _stamps)
+"""True only if `check` would find nothing. It runs no Python, and says False wherever there are leases."""
 
 
 def is_library(path: str) -> bool:
@@ -90,6 +95,7 @@ def _place(model: Model, file: File, path: str, links: bool) -> bool:
                 if key not in _links:
                     _links[key] = _Link(model, file, original, path, seen)
                     _unleased.add(key)
+                    _stamps[os.fsencode(original)] = b""
                 return True
         else:
             _copy(original, path)
@@ -124,10 +130,14 @@ def check() -> None:
     The kernel changes a file's times before its content, so whatever was computed before this call returned
     came from pristine files.
     """
+    if glance():
+        return
     if len(_unleased) > _FEW_LINKS:
         with suppress(OSError):
             _leases.append(Leases({key: _links[key].original for key in _unleased}))
             _unleased.clear()
+    originals = () if _leases else (os.fsencode(_links[key].original) for key in _unleased)
+    stamps = {original: _native.stamp_of(original) for original in originals}
     doubted = _unleased.union(*(leases.doubted() for leases in _leases))
     if changed := [key for key in doubted if key in _links and not _is_unchanged(key, _links[key])]:
         _unleased.difference_update(changed)
@@ -135,6 +145,9 @@ def check() -> None:
         for link in links:
             _note_if_written(link)
         raise Disturbed(f"{links[0].original} changed while it was in use")
+    if not _leases:
+        _stamps.clear()
+        _stamps.update(stamps)
 
 
 def _is_unchanged(key: _Key, link: _Link) -> bool:

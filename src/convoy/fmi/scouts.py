@@ -9,8 +9,7 @@ For each window there are three ways to go on:
 
 import os
 import time
-
-from msgspec import Struct
+from typing import NamedTuple
 
 from convoy.fmi._native import Loop
 from convoy.fmi.scout_process import Ending, ScoutProcess, Window
@@ -28,10 +27,10 @@ QUEUED_FORK_S = 0.25
 REST_AFTER_QUEUE = 20  # times its wait
 
 
-class Answer(Struct, gc=False):
+class Answer(NamedTuple):
     """What a scout made of a window."""
 
-    count: int = 0  # of its steps
+    count: int = 0  # type: ignore[assignment]  # of its steps
     signals: bytes = b""  # for those that were not proven
     inputs: bytes = b""  # with echoes: the rows that it really consumed
     models: bytes = b""
@@ -66,6 +65,11 @@ class Scouts:
         process = self.process
         return (process.fd, process.due_s) if process and process.asked else None
 
+    @property
+    def untroubled(self) -> ScoutProcess | None:
+        """The scout, if `answer` would add nothing to its own for as long as it lives."""
+        return None if self._strikes or self._forking_s or self._dying or self.off else self.process
+
     def follow(self, inputs: bytes) -> None:
         """The real units have taken these steps."""
         if process := self.process:
@@ -95,12 +99,13 @@ class Scouts:
                 self._judge(process, answer.count > window.exact_count)
             if process.ending:
                 self.drop()
-                answer.failed &= not _rewinding_failed(process)
+                answer = answer._replace(failed=answer.failed and not _rewinding_failed(process))
                 if _rewinding_failed(process) and self._loop.step == process.start_step:
                     self._fork(window, may_rewind=False)
                     return self.answer(wait)
         if self._forking_s or self._dying:
-            answer.cpu_s, self._forking_s = answer.cpu_s + self._forking_s + self._reap(wait=False), 0.0
+            answer = answer._replace(cpu_s=answer.cpu_s + self._forking_s + self._reap(wait=False))
+            self._forking_s = 0.0
         return answer
 
     def drop(self) -> None:

@@ -24,7 +24,7 @@ from convoy.wire.stepping import (
 OUTPUT = "output.log"  # in a worker's folder: all that its models print
 
 _LENGTH = struct.Struct("<I")
-_encode = msgspec.msgpack.Encoder().encode
+encode = msgspec.msgpack.Encoder().encode
 M = TypeVar("M")
 
 
@@ -75,7 +75,7 @@ FromWorker = Reading | Initialised | Attached | Outputs | Scouted | Saved | Brok
 
 
 def frame(message: Message) -> bytes:
-    data = _encode(message)
+    data = encode(message)
     return _LENGTH.pack(len(data)) + data
 
 
@@ -85,6 +85,11 @@ class Reader(Generic[M]):
     def __init__(self, decoder: msgspec.msgpack.Decoder[Any]) -> None:
         self._decode = decoder.decode
         self._held = bytearray()
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether the next byte begins a frame."""
+        return not self._held
 
     def feed(self, data: bytes) -> list[M]:
         held, messages, at = self._held, [], 0

@@ -9,7 +9,7 @@ from pathlib import Path
 from convoy.errors import Refused
 from convoy.fmi.group import Group, ModelError
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Save, Saved, ToWorker
-from convoy.host.rounds import Rounds
+from convoy.host.rounds import Rounds, Routine
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire._native import Rows
 from convoy.wire.stepping import (
@@ -148,7 +148,7 @@ class Stepper:
         self._turn = turn
         self._queue.clear()
         first, end = self._outputs.first, self._outputs.end
-        window_steps = self._rounds.window_steps if self._rounds else 0
+        window_steps = self._rounds.windows.window_steps if self._rounds else 0
         self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step, window_steps))
         most = _RESEND_BYTES // max(self._spec.output_cells * CELL_BYTES, 1) + 1
         while first < end:
@@ -178,7 +178,15 @@ class Stepper:
     @property
     def awaited_scout(self) -> tuple[int, float] | None:
         """Even while idle, call `work` once this descriptor is readable, or at this time."""
-        return self.group.awaited_scout if self._rounds and self._rounds.guess else None
+        return self.group.awaited_scout if self._rounds and self._rounds.windows.guess else None
+
+    @property
+    def routine(self) -> Routine | None:
+        """If there is one, rounds need not pass through here until any other message comes."""
+        if not self._rounds or self._queue or self._broke or not (scout := self.group.untroubled_scout):
+            return None
+        windows, begin = self._rounds.windows, self.group.begin_scouting
+        return Routine(windows, scout, begin, self._turn, self._outputs.end, self._step_cost_s)
 
     def work(self) -> None:
         """Set the scout to work if that is next, take a slice of real steps, and send its answer."""

@@ -14,11 +14,13 @@ import msgspec
 from convoy.fmi import instance_files, isolate, pristine
 from convoy.fmi.group import Group
 from convoy.fmi.scouts import thread_ids
-from convoy.host.pipe import Create, Reader, ToWorker, frame
+from convoy.host._native import relay
+from convoy.host.pipe import Create, Reader, ToWorker, encode, frame
 from convoy.host.stepper import Stepper
 
 _DECODER = msgspec.msgpack.Decoder(ToWorker)
 _READ_BYTES = 64 << 10
+_HOLD_S = 0.03  # real rows wait for the answer to a guess that is no older, as each packet is dear
 _TROUBLE_PAUSE_S = 1.0  # so that its successors do not come as fast as they can be forked
 _LIVE_NICENESS = 14  # so a copy that is catching up gets 7 times the CPU, and scouts a third
 
@@ -44,9 +46,25 @@ def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
         signal.raise_signal(signal.SIGKILL)
 
 
+def _read(agent: socket.socket, wait: bool) -> bytes | None:
+    try:
+        return agent.recv(_READ_BYTES, 0 if wait else socket.MSG_DONTWAIT)
+    except BlockingIOError:
+        return None
+
+
+def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
+    """Waits until there is something to do, and gives what the agent has sent."""
+    idle = stepper is None or stepper.idle
+    if stepper and idle and (scout := stepper.awaited_scout):
+        select.select([agent.fileno(), scout[0]], [], [], max(scout[1] - time.monotonic(), 0.0))
+        return _read(agent, wait=False)
+    return _read(agent, wait=idle)
+
+
 def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
     reader: Reader[ToWorker] = Reader(_DECODER)
-    frames: list[bytes] = []
+    outbox = bytearray()
     stepper: Stepper | None = None
 
     def create(message: Create) -> Stepper:
@@ -54,34 +72,39 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
         return Stepper(
             message,
             lambda: Group(message.spec, message.models, folder, progress_fd, care),
-            lambda reply: frames.append(frame(reply)),
+            lambda reply: outbox.extend(frame(reply)),
             time.process_time,
             _give_way,
         )
 
+    def send() -> None:
+        if outbox:
+            instance_files.check()
+            agent.sendall(outbox)
+            outbox.clear()
+
     with suppress(ConnectionError):
         while True:
-            waits = stepper is None or stepper.idle
-            if stepper and waits and (scout := stepper.awaited_scout):
-                select.select([agent.fileno(), scout[0]], [], [], max(scout[1] - time.monotonic(), 0.0))
-                waits = False
-            with suppress(BlockingIOError):
-                data = agent.recv(_READ_BYTES, 0 if waits else socket.MSG_DONTWAIT)
-                if not data:
-                    break
-                for message in reader.feed(data):
-                    if stepper:
-                        stepper.receive(message)
-                    elif isinstance(message, Create):
-                        stepper = create(message)
-                if len(data) == _READ_BYTES and stepper and not stepper.idle:
-                    continue  # read the rest first, so that one answer serves it all
-            if stepper:
-                stepper.work()
-            if frames:
-                instance_files.check()
-                agent.sendall(b"".join(frames))
-                frames.clear()
+            if stepper and reader.is_empty and (routine := stepper.routine):
+                if not routine.windows.guess:
+                    send()
+                data = relay(
+                    routine, agent.fileno(), outbox, _HOLD_S, _DECODER.decode, encode, instance_files.glance
+                )
+                send()
+                data = data or _read(agent, wait=False)
+            else:
+                send()
+                data = _await(agent, stepper)
+            if data == b"":
+                break
+            for message in reader.feed(data) if data else ():
+                if stepper:
+                    stepper.receive(message)
+                elif isinstance(message, Create):
+                    stepper = create(message)
+            if stepper and (stepper.idle or not data or len(data) < _READ_BYTES):
+                stepper.work()  # or it reads the rest first, so that one answer serves it all
     if stepper:
         stepper.close()
         instance_files.check()  # so that a file which it wrote at its end is copied for the next

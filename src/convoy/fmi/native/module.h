@@ -35,5 +35,7 @@ PyObject *configure(LoopObject *, PyObject *);
 PyObject *initialise(LoopObject *, PyObject *);
 
 PyObject *maths_features(PyObject *, PyObject *);
+PyObject *stamp_of(PyObject *, PyObject *);
+PyObject *have_stamps(PyObject *, PyObject *);
 
 #endif
