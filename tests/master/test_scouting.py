@@ -97,6 +97,20 @@ def test_a_scout_that_gets_no_core_holds_up_no_real_step(short_windows, monkeypa
     assert log.rows() == toys.lockstep(scenario)
 
 
+@pytest.mark.parametrize("steps", [30, 100, 300])
+def test_scouts_that_never_answer_cost_a_short_run_under_five_percent(steps, monkeypatch):
+    seconds = []
+    for scouts in (False, True):
+        world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, steps)
+        with monkeypatch.context() as patch:
+            delay_scouts(patch, world, world.hosts.values(), 100)
+            log = world.submit(scenario, scouts=scouts)
+            world.finish()
+        assert log.rows() == toys.lockstep(scenario)
+        seconds.append(log.status().ended_at - log.status().started_at)
+    assert seconds[1] < 1.05 * seconds[0]
+
+
 def test_rounds_do_not_wait_for_a_costly_group(short_windows, monkeypatch):
     world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 2000)
     delay_scouts(monkeypatch, world, [world.hosts["birch-1"]], 0.2)

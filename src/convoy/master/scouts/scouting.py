@@ -158,7 +158,7 @@ class Scouting:
 
     def advance(self) -> None:
         """Begin a round if one is due, and feed the real units that must not wait."""
-        now_s, waits, late = self._clock.now_s, False, False
+        now_s, waits, late = self._clock.now_s, False, self.window.is_wary
         for member in self._all:
             if member.asked:
                 waited_s = now_s - member.asked_s

@@ -20,6 +20,7 @@ _PACE_ROUNDS = 48  # over which the steps a round are averaged, and fewer at fir
 
 _WORTH = 1.4  # scouts must make the loop this much faster
 _ALLOWANCE, _MOST_CREDIT = 48, 512  # how far they may fall short of that, in plain rounds
+_FAILURE_ROUNDS = 8  # that a loop may wait for scouts that hang or crash, before it gives them up
 _LEAST_REST = 128  # plain rounds before the next try; four times as many after each
 _STAKE = 0.04  # the share of a run's plain time that tries may lose
 
@@ -84,6 +85,11 @@ class Window:
     def reach(self) -> int:
         """Models are of no use far beyond good guesses, so the window ends this far past the calm ones."""
         return round(_REACH_STEPS + _REACH_ROUNDS * self._pace)
+
+    @property
+    def is_wary(self) -> bool:
+        """Whether its run cannot afford to wait for a scout that fails, so that plain steps go on too."""
+        return self.steps > 0 and self._stake < _FAILURE_ROUNDS
 
     @property
     def at_own_pace(self) -> bool:
