@@ -156,16 +156,37 @@ static int can_tap(const Wiring *wiring, Size first, Size count) {
     return 1;
 }
 
+/* Most of a range of steps reads consecutive rows as they are. Gives the first such step, and sets the end. */
+static Size plain_steps(const Tap *tap, Size first, Size *end) {
+    Size from = Py_MIN(Py_MAX(first, tap->delay), *end);
+    int plain = tap->sample == 1 && !tap->conversion.resolution;
+    *end = plain ? Py_MAX(Py_MIN(*end, tap->rows->end + tap->delay), from) : from;
+    return from;
+}
+
+/* Writes what one tap gives for these steps, `stride` cells apart. */
+static void gather_column(const Tap *tap, Size first, Size count, Cell *restrict to, Size stride) {
+    Size end = first + count, step = first, from = plain_steps(tap, first, &end), cells = tap->rows->cells;
+    for (; step < from; step++, to += stride) *to = tapped(tap, step);
+    if (step < end)
+        for (const Cell *cell = row_at(tap->rows, step - tap->delay) + tap->cell; step < end; step++)
+            *to = *cell, to += stride, cell += cells;
+    for (; step < first + count; step++, to += stride) *to = tapped(tap, step);
+}
+
+/* So many steps at a time stay in the processor's nearest cache, while each tap takes its turn. */
+static Size strip_steps(const Wiring *wiring) { return Py_MAX(2048 / (wiring->cells + 1), 16); }
+
 static PyObject *wiring_gather(Wiring *wiring, PyObject *args) {
-    Size first, count, cells = wiring->cells;
+    Size first, count, cells = wiring->cells, strip = strip_steps(wiring);
     if (!PyArg_ParseTuple(args, "nn", &first, &count)) return NULL;
     if (!can_tap(wiring, first, count)) return refuse(NULL, "those rows are not held");
     PyObject *block = PyBytes_FromStringAndSize(NULL, count * cells * sizeof(Cell));
     if (!block) return NULL;
     Cell *to = (Cell *)PyBytes_AS_STRING(block);
-    for (Size step = first; step < first + count; step++)
-        for (const Tap *tap = wiring->taps; tap < wiring->taps + cells; tap++)
-            *to++ = tapped(tap, step);
+    for (Size done = 0; done < count; done += strip)
+        for (Size i = 0; i < cells; i++)
+            gather_column(&wiring->taps[i], first + done, Py_MIN(strip, count - done), to + done * cells + i, cells);
     return block;
 }
 
