@@ -303,3 +303,16 @@ def test_bad_calls_are_refused():
         logs.append(LOG, 1, 0, b"")
     with pytest.raises(Refused, match="different brokers"):
         logs.create("other", "aab")
+
+
+def test_a_stream_of_small_rows_shares_commits_but_an_end_waits_for_none():
+    cluster = founded("a", least_copies=1)
+    logs, disk = cluster["a"], cluster.brokers["a"].disk
+    disk.sync_s, syncs = 0.0001, disk.syncs
+    for _ in range(200):
+        index = cluster.append("a", LOG)
+        cluster.clock.run(0.005)
+    assert disk.syncs - syncs <= 22
+    cluster.wait(lambda: logs.saved_index(LOG) == index, "the last rows being saved", limit_s=0.06)
+    index = cluster.append("a", LOG, Kind.END)
+    cluster.wait(lambda: logs.saved_index(LOG) >= index, "the end being saved", limit_s=0.005)

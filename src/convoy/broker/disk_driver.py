@@ -82,7 +82,9 @@ class DiskDriver:
     def _review_room(self) -> None:
         full = was_full = self.logs.is_full()
         with suppress(OSError):  # a disk that cannot be read fails its next write too
-            full = self._room_bytes() < (self._reserve.size_bytes // 2 if was_full else 0)
+            least_bytes = self._reserve.size_bytes // 2 if was_full else 0
+            # Asking the store is dear, and needless while the disk has room enough without its unused pages.
+            full = self._reserve.room_bytes(0) < least_bytes and self._room_bytes() < least_bytes
         if full and not was_full:
             logger.error("the disk is full, so this broker holds no more steps until some runs are deleted")
         self.logs.set_full(full)

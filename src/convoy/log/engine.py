@@ -158,7 +158,12 @@ class Engine:
         state.peers.post(state.outbox.take_messages(), state.now_s)
 
     def take_batch(self) -> Batch | None:
-        """All changes since the last batch, unless that is still being written."""
+        """All changes since the last batch, unless that is still being written.
+
+        Rows alone get one commit a tick, as a busy broker would otherwise make one for each record.
+        """
+        if self._state.outbox.can_wait and self._writing_since_s == self._state.now_s:
+            return None
         batch = self._state.outbox.take_batch()
         if batch is not None:
             self._writing_since_s = self._state.now_s

@@ -6,6 +6,9 @@ from msgspec import msgpack
 
 from convoy.log.messages import Message
 from convoy.log.model import Batch, Cut, Head, Ledger, Put
+from convoy.wire.records import Kind
+
+_FEW_BYTES = 256 << 10  # a commit of less costs about the same, whatever it holds
 
 
 class Outbox:
@@ -17,6 +20,7 @@ class Outbox:
         self._changes: list[Put | Cut] = []
         self._heads: dict[str, Head] = {}
         self._ledger: Ledger | None = None
+        self._spare_bytes = _FEW_BYTES  # of rows that may still wait; anything else makes it 0
         self._after_next: list[tuple[str, Message]] = []
         self._after_writing: list[tuple[str, Message]] = []
         self._ready: list[tuple[str, Message]] = []
@@ -25,15 +29,24 @@ class Outbox:
         self._heads[log] = head
         if change is not None:
             self._changes.append(change)
+        if isinstance(change, Put) and change.record.kind == Kind.ROWS:
+            self._spare_bytes -= len(change.record.data)
+        else:
+            self._spare_bytes = 0
         self.wake()
 
     def store_ledger(self, ledger: Ledger) -> None:
-        self._ledger = ledger
+        self._ledger, self._spare_bytes = ledger, 0
         self.wake()
 
     @property
     def ledger_is_on_disk(self) -> bool:
         return self._ledger is None and (self.writing is None or self.writing.ledger is None)
+
+    @property
+    def can_wait(self) -> bool:
+        """Whether the changes are only a few rows. No step waits for those to be saved."""
+        return self._spare_bytes > 0
 
     def send(self, peer: str, message: Message) -> None:
         self._after_next.append((peer, message))
@@ -53,7 +66,7 @@ class Outbox:
         heads = {log: msgpack.encode(head) for log, head in self._heads.items()}
         ledger = msgpack.encode(self._ledger) if self._ledger else None
         self.writing = Batch(self._changes, heads, ledger)
-        self._changes, self._heads, self._ledger = [], {}, None
+        self._changes, self._heads, self._ledger, self._spare_bytes = [], {}, None, _FEW_BYTES
         self._after_writing, self._after_next = self._after_next, []
         return self.writing
 
