@@ -246,3 +246,19 @@ async def test_a_dial_cancelled_at_any_moment_leaves_no_link(keys, caplog):
             await asyncio.sleep(0.005)
         await until(lambda: len(near.lost) == len(near.links) and len(far.lost) == len(far.links))
     assert near.links and "Traceback" not in caplog.text
+
+
+@on_uvloop
+async def test_a_message_that_goes_along_keeps_its_place_and_needs_no_other(keys):
+    far = Recorder()
+    async with broker(keys, far) as server:
+        link = await connect(keys, server)
+        link.spare_keepalives()
+        link.send_along(Note(0, b""))
+        link.send(Note(1, b""))
+        await until(lambda: len(far.messages) == 2)
+        link.send_along(Note(2, b""))
+        await until(lambda: len(far.messages) == 3)
+        sent_bytes = link.sent_bytes
+        await until(lambda: link.sent_bytes > sent_bytes)  # an idle link still keeps itself alive
+    assert [note.number for note in far.messages] == [0, 1, 2]

@@ -44,7 +44,6 @@ T = TypeVar("T")
 TICK_S = 0.05
 _TICKS_A_BEAT = 5
 _STOPPING_S = 5.0
-_RECEIPTS_S = 1.0
 _JUST_NOW_S = 1.5  # less than stalls a run, so that a supplier's death is not taken for a cut
 _WHILE_HALTED = (rq.GetStatus, rq.GetBrokers, rq.GetTicket, rq.Override)
 
@@ -118,6 +117,7 @@ class Broker:
         self.verdicts = Verdicts(cluster)
         self._operators = OperatorRequests(cluster, self._tickets)
         masters.is_over = held.is_over
+        masters.on_pulse = self._receipts.send  # so that the two share a frame
 
     def start(self) -> None:
         self._logs.create(DIRECTORY, self._first_members)
@@ -129,7 +129,6 @@ class Broker:
         self._tasks.repeat(PERIOD_S, self._balancer.spread)
         self._tasks.repeat(PERIOD_S, self._balancer.rehoming.mend)
         self._tasks.repeat(PERIOD_S, self._balancer.rehoming.retire)
-        self._tasks.repeat(_RECEIPTS_S, self._send_receipts)
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(30.0, self.held.sweep)
         self._tasks.repeat(10.0, self._customers.expire)
@@ -190,9 +189,6 @@ class Broker:
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)
-
-    async def _send_receipts(self) -> None:
-        self._receipts.send()
 
     async def _take_stock(self) -> None:
         self._log_count = await self.held.take_stock()

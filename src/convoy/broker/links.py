@@ -13,7 +13,7 @@ from convoy.log.messages import Envelope
 from convoy.wire.channel import PIECE_BYTES
 from convoy.wire.hosting import Load, Message
 from convoy.wire.link import Link
-from convoy.wire.peers import PeerMessage
+from convoy.wire.peers import Beat, PeerMessage, State
 from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, Reply, Rows, SharedTable
 from convoy.wire.stepping import FromHost
 
@@ -32,6 +32,7 @@ class PeerLinks:
     def __init__(self) -> None:
         self._links: dict[str, list[Link]] = {}
         self._received_bytes: dict[Link, int] = {}  # by the last tick
+        self._told: dict[Link, State] = {}  # in the last beat
 
     def tick(self) -> None:
         """On a slow network, heartbeats can wait for seconds behind one large record."""
@@ -42,8 +43,15 @@ class PeerLinks:
                 self.broker.cluster.logs.peer_arriving(link.peer.name)
 
     def send(self, peer: str, message: Envelope | PeerMessage, bulk: bool = False) -> None:
-        if links := self._links.get(peer):
-            (links[-1].send_bulk if bulk else links[-1].send)(message)
+        if not (links := self._links.get(peer)):
+            return
+        link = links[-1]
+        if type(message) is Beat:
+            routine = self._told.get(link) == message.state == "up"  # it goes with the log's next heartbeat
+            self._told[link] = message.state
+            (link.send_along if routine else link.send)(message)
+        else:
+            (link.send_bulk if bulk else link.send)(message)
 
     def close_unwelcome(self) -> None:
         for link in [link for links in self._links.values() for link in links]:
@@ -51,6 +59,7 @@ class PeerLinks:
                 link.close("this broker was removed from the cluster")
 
     def connected(self, link: Link) -> None:
+        link.spare_keepalives()
         self._links.setdefault(link.peer.name, []).append(link)
         self.broker.peer_connected(link.peer.name)
 
@@ -67,6 +76,7 @@ class PeerLinks:
     def disconnected(self, link: Link) -> None:
         links = self._links[link.peer.name]
         links.remove(link)
+        self._told.pop(link, None)
         if not links:
             del self._links[link.peer.name]
             self.broker.peer_lost(link.peer.name)
@@ -96,6 +106,7 @@ class HostLinks:
     def connected(self, link: Link) -> None:
         if earlier := self._links.get(link.peer.name):
             earlier.close("the host connected again; are two hosts using the same credentials?")
+        link.spare_keepalives()
         self._links[link.peer.name] = link
         self.broker.host_connected(link.peer, time.monotonic())
         log.info("host connected", extra={"host": link.peer.name, "supplier": link.peer.company})

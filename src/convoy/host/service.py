@@ -130,6 +130,7 @@ class Service:
     def connected(self, link: Link) -> None:
         """Nothing is offered until the broker has spoken, as it begins with the other hosts' terms."""
         self._agent.disconnected(link.peer.name)
+        link.spare_keepalives()
         self._links[link.peer.name] = link
         self._ungreeted.add(link.peer.name)
 

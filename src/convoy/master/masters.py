@@ -35,6 +35,7 @@ class Masters:
     def __init__(self, name: str, send: Callable[[str, Message], None], seed: int) -> None:
         self.hosts = Hosts(seed)
         self.is_over: Callable[[str], bool] = lambda run_id: False
+        self.on_pulse: Callable[[], None] = lambda: None
         self._around = Surroundings(name, send, self.hosts)
         self._clock = self._around.clock
         self._copies: dict[str, Copy] = {}
@@ -67,6 +68,7 @@ class Masters:
                 for host in hosts:
                     if host.connected:
                         self._around.send(host.name, self.hosts.pulse(host, now_s, levels.get(host)))
+            self.on_pulse()
             self.forget_hosts(self.hosts.long_gone())
             for job, epoch, log in list(self._unreadable.values()):
                 self.lead(job, epoch, log, now_s)

@@ -36,6 +36,7 @@ _UNSENT_LIMIT_BYTES = 2 * PIECE_BYTES
 _TCP_NOTSENT_LOWAT = 25  # of linux/tcp.h: Pythons built against an old glibc, as conda's are, lack the name
 _PASS_LIMIT_BYTES = MIB  # in one pass of the event loop, so that other links are served too
 _LINGER_S = 2.0
+_PATIENT_TICKS = 5  # longer than the gap between any two heartbeats
 _PROMPT, _BULK, _MORE, _KEEPALIVE, _CERTIFICATE, _WRITE_OFFS = 0, 1, 2, 4, 5, 6  # _MORE is added to a lane
 _HEADER = b"\x00\xdd\x00\x00\x00\x00"  # the kind, and an array with a 32-bit length
 _BINARY = WSMsgType.BINARY
@@ -138,6 +139,7 @@ class Link(WSListener):
         self._socket_full = False
         self._received_by_tick = 0
         self._sent_by_tick = 0
+        self._idle_ticks, self._keepalive_ticks = 0, 1
 
     def send(self, message: object, gathering_s: float = 0.0) -> None:
         """Queues a message, encoded as it is now. Does nothing on a closed link.
@@ -153,11 +155,20 @@ class Link(WSListener):
                 else:
                     self._loop.call_soon(self.flush)
 
+    def send_along(self, message: object) -> None:
+        """Like `send`, but it waits for the next frame, or for TICK_S at most."""
+        if not self.closed:
+            self._prompt.add(message)
+
     def send_bulk(self, message: object) -> None:
         """Like `send`, but later `send`s may overtake it. It overtakes nothing."""
         if not self.closed:
             self._bulk.add(message)
             self._flush_soon()
+
+    def spare_keepalives(self) -> None:
+        """For a peer that judges us by heartbeats of its own kind, and the link only by its silence limit."""
+        self._keepalive_ticks = _PATIENT_TICKS
 
     @property
     def backlog_bytes(self) -> int:
@@ -275,9 +286,11 @@ class Link(WSListener):
             self._transport.underlying_transport.abort()
             return
         self._answer_ping()
-        idle = self.sent_bytes == self._sent_by_tick
+        if (self._prompt.count or self._prompt.sealed) and not self._due:
+            self.flush()
+        self._idle_ticks = self._idle_ticks + 1 if self.sent_bytes == self._sent_by_tick else 0
         self._sent_by_tick = self.sent_bytes
-        if idle and self._proven and not self._socket_full:
+        if self._idle_ticks >= self._keepalive_ticks and self._proven and not self._socket_full:
             self._write(bytes([_KEEPALIVE]))
 
     def _answer_ping(self) -> None:
