@@ -5,9 +5,6 @@
 
 #include "scout.h"
 
-/* Of a pin's value. Whether a smaller echo flips a bit, and when, is a matter of chance. */
-static const double LAST_BITS = 5e-16;
-
 void echo_begin(Listener *listener, const Scout *scout, const Request *request) {
     listener->count = 0, listener->surprised_step = INT64_MAX;
     listener->first_step = 1 + (request->valid > request->front ? request->valid : request->front);
@@ -37,7 +34,7 @@ void echo_adjust(const Listener *listener, int64_t step, Cell *inputs) {
         if (heard && fabs(heard) < echo->most) {
             double value;
             memcpy(&value, inputs + echo->pin, sizeof value), value += heard;
-            if (fabs(heard) > LAST_BITS * fabs(value)) memcpy(inputs + echo->pin, &value, sizeof value);
+            memcpy(inputs + echo->pin, &value, sizeof value);
         }
         heard = 0;
     }

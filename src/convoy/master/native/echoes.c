@@ -3,6 +3,7 @@
 
 enum { STRENGTH_STEPS = 128 };
 static const double FAINT = 1e-3; /* an echo that is weaker, against the ranges of its signal and its pin, is left out */
+static const double SLOW = 0.01;  /* as a decay in each step */
 
 static void use_models_ahead(Solver *solver) {
     for (int s = 0; s < solver->signal_count; s++) solver->current[s] = &solver->signals[s].oldest;
@@ -18,8 +19,20 @@ static inline double arriving(const Solver *solver, const Pin *pin, const double
     return factor * rows[row * solver->signal_count + pin->signal];
 }
 
-/* Fills a row of changes for each step from 0, at which `pushed` rises by 1. For an echo, the `deaf` member does not
- * answer, and nor does any integer, as most surprises are too small to flip one. */
+/* A slow state, such as a speed or a temperature. Its inputs' last bits seldom reach its own, and then by chance. */
+static bool is_sticky(const Model *model) {
+    bool sticky = model->order == 1 && model->decay[0] < SLOW;
+    for (const Term *term = model->terms; term < model->terms + model->term_count; term++)
+        sticky &= fabs(term->weights[0]) <= 2 * fabs(term->weights[1]);
+    return sticky;
+}
+
+/* Most surprises are last bits, which flip no integer and no slow state. An echo of them would be a false one. */
+static bool passes_echo(const Model *model, const Model *pushed) {
+    return !model->is_whole && (pushed->is_whole || !is_sticky(model));
+}
+
+/* Fills a row of changes for each step from 0, at which `pushed` rises by 1. A `deaf` member does not answer. */
 static void push(Solver *solver, int pushed, const Member *deaf, double *rows, Size steps) {
     memset(solver->states, 0, solver->signal_count * sizeof *solver->states);
     memset(rows, 0, (steps + 1) * solver->signal_count * sizeof *rows);
@@ -29,7 +42,8 @@ static void push(Solver *solver, int pushed, const Member *deaf, double *rows, S
         for (int p = 0; p < solver->pin_count; p++) solver->deviations[p] = arriving(solver, solver->pins + p, rows, step);
         for (int s = 0; s < solver->signal_count; s++) {
             const Model *model = solver->current[s];
-            if (!model->term_count || (deaf && (model->is_whole || solver->members + solver->signals[s].member == deaf))) continue;
+            if (!model->term_count || solver->members + solver->signals[s].member == deaf) continue;
+            if (deaf && !passes_echo(model, solver->current[pushed])) continue;
             row[s] = respond(model, solver->states + s, solver->deviations, step + model->phase + model->period / 2);
         }
         row[pushed] += 1;
