@@ -40,9 +40,10 @@ class Dataflow:
     def advance(self, stage: Stage) -> None:
         if loop := self.scouting(stage):
             loop.advance()
-        if not self.scouting(stage):
-            for marks in stage.groups:
-                self._feed(marks)
+            if loop.active:
+                return
+        for marks in stage.groups:
+            self._feed(marks)
 
     def note_rows(self, marks: Marks) -> None:
         """Pass on what a group's real rows allow."""

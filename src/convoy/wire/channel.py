@@ -8,6 +8,7 @@ frame into fragments, and put pings between them (RFC 6455, 5.4).
 import asyncio
 import logging
 import socket
+import struct
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -38,7 +39,9 @@ _PASS_LIMIT_BYTES = MIB  # in one pass of the event loop, so that other links ar
 _LINGER_S = 2.0
 _PATIENT_TICKS = 5  # longer than the gap between any two heartbeats
 _PROMPT, _BULK, _MORE, _KEEPALIVE, _CERTIFICATE, _WRITE_OFFS = 0, 1, 2, 4, 5, 6  # _MORE is added to a lane
-_HEADER = b"\x00\xdd\x00\x00\x00\x00"  # the kind, and an array with a 32-bit length
+_HEADER = bytes(6)  # room for the kind, MessagePack's mark of a long array, and its length
+_ARRAY = 0xDD
+_pack_header = struct.Struct(">BBI").pack_into
 _BINARY = WSMsgType.BINARY
 _encode_into = msgspec.msgpack.Encoder().encode_into
 
@@ -83,16 +86,18 @@ class _Lane:
             self.seal()
 
     def seal(self) -> None:
+        self.sealed_bytes += len(self.filling) - 1
+        self.sealed.append(self._take_parcel())
+
+    def _take_parcel(self) -> bytearray:
         parcel = self.filling
-        parcel[2:6] = self.count.to_bytes(4)
-        self.sealed.append(parcel)
-        self.sealed_bytes += len(parcel) - 1
-        self.filling = bytearray(_HEADER)
-        self.count = 0
+        _pack_header(parcel, 0, self.kind, _ARRAY, self.count)
+        self.filling, self.count = bytearray(_HEADER), 0
+        return parcel
 
     def take_frame(self) -> bytearray:
         if not self.sealed:
-            self.seal()
+            return self._take_parcel()
         parcel, start = self.sealed[0], self._sent_bytes
         # The byte before each piece makes room for its kind.
         frame = parcel if len(parcel) <= FRAME_LIMIT_BYTES else parcel[start : start + FRAME_LIMIT_BYTES]

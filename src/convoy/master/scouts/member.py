@@ -1,6 +1,5 @@
 """One group's part in the rounds: the guesses that go to its scout, and the answers that come back."""
 
-from functools import cached_property
 from typing import NamedTuple
 
 from convoy.master._native import Solver
@@ -43,25 +42,25 @@ class Member:
         self.strength = 0.0  # the share of a step in its signals that soon comes back to it
         self.echoes = b""
         self.lately = Lately()
+        self.round_trip_s = self.answer_s = 0.0  # the latter: how long its next answer should take
         self.cpu_s, self.steps, self.size_bytes = 0.0, 0, 0  # in all
         self._layout = layout_of(slot.marks)
         self._inputs = Changes(slot.marks.group.spec.input_cells)
         self._signals = Changes(len(self._layout.signals) // CELL_NUMBER_BYTES)
         self.first_step = self._sent_bytes = 0  # the former: the first unproven one of that window
+        self._allowed_echoes: bytes | None = None
+        self._row_bytes = slot.marks.group.spec.input_cells * CELL_BYTES
         self._told_echoes: bytes | None = None  # None: its worker holds nothing from earlier rounds
 
-    @cached_property
+    @property
     def allowed_echoes(self) -> bytes:
-        return discretion.allowed_echoes(self.marks)
+        if self._allowed_echoes is None:  # a cached_property would slow every other attribute down
+            self._allowed_echoes = discretion.allowed_echoes(self.marks)
+        return self._allowed_echoes
 
-    @property
-    def round_trip_s(self) -> float:
-        return self.slot.working.host.round_trip_s if self.slot.working else 0.0
-
-    @property
-    def answer_s(self) -> float:
-        """How long its next answer should take."""
-        return self.lately.work_s + self.round_trip_s
+    def note_trip(self) -> None:
+        self.round_trip_s = self.slot.working.host.round_trip_s if self.slot.working else 0.0
+        self.answer_s = self.lately.work_s + self.round_trip_s
 
     @property
     def is_queued(self) -> bool:
@@ -112,7 +111,7 @@ class Member:
         signals, skipped = self._signals.unpack(first, count, scouted.changes), first - inputs.first_step
         if self._told_echoes:
             inputs.unpack(inputs.first_step, skipped + count, scouted.consumed)
-        row_bytes = self.marks.group.spec.input_cells * CELL_BYTES
+        row_bytes = self._row_bytes
         consumed = inputs.rows[skipped * row_bytes :]
         tame = solver.take(self.index, first, count, consumed, signals)
         solver.learn(self.index, scouted.models)
@@ -129,8 +128,15 @@ class Member:
         self.size_bytes += size_bytes
         held_s = min(scouted.held_s, beyond_trip_s)
         link_s = max(beyond_trip_s - held_s - 2 * broker_lag_s, 0.0)
-        sample = beyond_trip_s, held_s, link_s, scouted.cpu_s, size_bytes
-        self.lately = Lately(*[old + (new - old) / 3 for old, new in zip(self.lately, sample, strict=True)])
+        old = self.lately
+        self.lately = lately = Lately(
+            (2 * old.work_s + beyond_trip_s) / 3,
+            (2 * old.held_s + held_s) / 3,
+            (2 * old.link_s + link_s) / 3,
+            (2 * old.cpu_s + scouted.cpu_s) / 3,
+            (2 * old.size_bytes + size_bytes) / 3,
+        )
+        self.answer_s = lately.work_s + self.round_trip_s
 
 
 def slowest_answer(members: list[Member]) -> Answer:

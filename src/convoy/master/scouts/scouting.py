@@ -101,7 +101,8 @@ class Scouting:
     # Events
 
     def take(self, marks: Marks, scouted: Scouted) -> None:
-        member, copy = self._members[marks], self._members[marks].slot.working
+        member = self._members[marks]
+        copy = member.slot.working
         if not (member.asked and copy and scouted.number == member.number):
             return
         beyond_trip_s = max(self._clock.now_s - member.asked_s - copy.host.round_trip_s, 0.0)
@@ -169,8 +170,9 @@ class Scouting:
         if self._solver and not waits and now_s >= self._round_s + self.window.gap_s:
             self._proof.extend()
             self._round(self._solver)
+        ceiling = self._feeder.ceiling
         for member in self._all:
-            self._feed(member, late)
+            self._feed(member, late, ceiling)
 
     def _round(self, solver: Solver) -> None:
         exact, now_s, front = self._exact, self._clock.now_s, self._front()
@@ -252,12 +254,12 @@ class Scouting:
         self._rounds, self._round_s, self._round_front = self._rounds + 1, now_s, front
         self._starved = self._failed = False
 
-    def _feed(self, member: Member, late: bool) -> None:
+    def _feed(self, member: Member, late: bool, ceiling: int) -> None:
         """Real steps cost an exchange too, and nothing in the loop waits for them unless a scout fails it."""
         copy, marks, now_s = member.slot.working, member.marks, self._clock.now_s
         if not copy:
             return
-        sent, ceiling = copy.stream.sent, self._feeder.ceiling
+        sent = copy.stream.sent
         overdue = member.asked and now_s > member.asked_s + _OVERDUE * member.answer_s
         if late or member.lame or overdue or self._is_stuck(marks) or sent < marks.real or not self._solver:
             limit = min(marks.limit(), ceiling)
@@ -281,6 +283,8 @@ class Scouting:
     # Measuring
 
     def tick(self) -> None:
+        for member in self._all:
+            member.note_trip()
         now_s, front, copies = self._clock.now_s, self._front(), self._copies()
         elapsed_s, steps = now_s - self._tick_s, max(front - self._tick_front, 0)
         if elapsed_s <= 0 or len(copies) < len(self._all):
