@@ -17,7 +17,7 @@ from convoy.host._native import relay
 from convoy.host.pipe import Create, FromWorker, Reader, ToWorker, encode, frame
 from convoy.host.stepper import Stepper
 from convoy.scenario.plan import GroupSpec
-from convoy.wire.changes import Changes
+from convoy.wire.changes import Changes, unpack_rows
 from convoy.wire.stepping import Attach, Exchange, Guess, Inputs, Start
 
 DECODER = msgspec.msgpack.Decoder(ToWorker)
@@ -108,7 +108,7 @@ def test_either_way_gives_the_same_answers(start):
                 rows = worker.slowly(
                     Inputs("c", 1, step + 1, count, worker.inputs.rows[: 8 * count], 0, False)
                 )
-                assert rows.rows == worker.signals.rows[: 8 * count]
+                assert unpack_rows(1, count, rows.rows) == worker.signals.rows[: 8 * count]
             step += count
 
 

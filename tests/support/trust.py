@@ -16,6 +16,7 @@ from convoy.fleet.layout import AUTHORITY_FOLDER
 from convoy.scenario.definition import Scenario, Unit, Wire
 from convoy.scenario.interface import CELL_BYTES, Interface, Variable
 from convoy.wire import stepping as st
+from convoy.wire.changes import unpack_rows
 from convoy.wire.hosting import Load, Offer, Offered, Pulse
 from convoy.wire.identity import Authority, Identity
 from convoy.wire.link import Route, dial
@@ -109,11 +110,14 @@ class Player(Recorder):
             case st.Start() | st.Exchange():
                 self.say(st.Reading(message.copy, self._zeros(message.copy, 1), False))
             case st.Inputs(copy=copy, first_step=first, count=count):
-                rows, digest = self._zeros(copy, count), st.digest(first, message.rows)
+                rows, digest = self._zeros(copy, count), st.digest(first, self.inputs_of(message))
                 self.say(st.Outputs(copy, message.turn, first, count, rows, digest, 1e-6, message.bulk))
                 self.say(st.Outlook(copy, 0.1, 0.1))
             case st.Guess() if message.count:
                 self.say(st.Scouted(message.copy, message.turn, 0, b"", 1e-6, number=message.number))
+
+    def inputs_of(self, block):
+        return unpack_rows(self.specs[block.copy].input_cells, block.count, block.rows)
 
     def _zeros(self, copy, count):
         return bytes(count * self.specs[copy].output_cells * CELL_BYTES)

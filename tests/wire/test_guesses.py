@@ -8,7 +8,7 @@ from random import Random
 import pytest
 
 from convoy.wire._native import unpack_changes
-from convoy.wire.changes import Changes
+from convoy.wire.changes import Changes, pack_rows, unpack_rows
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -40,3 +40,24 @@ def test_a_small_smooth_change_takes_a_few_bits_a_cell():
 def test_damaged_changes_are_refused(packed):
     with pytest.raises(ValueError, match="the changes are"):
         unpack_changes(1, 2, packed, b"", 0)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_any_block_of_real_rows_arrives_whole_and_never_grows(seed):
+    chance = Random(seed)
+    cells, count = chance.randint(0, 4), chance.choice([0, 1, 2, 3, 17, 300])
+    kinds = [lambda step: 1.5, lambda step: math.sin(step / 99), lambda step: chance.uniform(-1e9, 1e9)]
+    columns = chance.choices(kinds, k=cells)
+    rows = array("d", [column(step) for step in range(count) for column in columns]).tobytes()
+    packed = pack_rows(count, rows)
+    assert len(packed) <= len(rows)
+    assert unpack_rows(cells, count, packed) == rows
+
+
+def test_smooth_real_rows_shrink_and_a_cut_or_padded_block_is_refused():
+    rows = array("d", [value for step in range(100) for value in (7.0, 2 + math.sin(step / 999))]).tobytes()
+    packed = pack_rows(100, rows)
+    assert len(packed) < len(rows) / 3
+    for damaged in [packed + b"\0", *(packed[:size] for size in range(len(packed)))]:
+        with pytest.raises(ValueError):
+            unpack_rows(2, 100, damaged)

@@ -12,6 +12,7 @@ from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Sa
 from convoy.host.rounds import Rounds, Routine
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire._native import Rows
+from convoy.wire.changes import pack_rows, unpack_rows
 from convoy.wire.stepping import (
     Attach,
     Attached,
@@ -156,9 +157,8 @@ class Stepper:
             graded = held_step + 1 - first if first <= held_step else _RESEND_GROWTH * (first - held_step) - 2
             count = min(end - first, most, graded)
             consumed = digest(first, self._inputs.get(first, count))
-            self._send(
-                Outputs(self._copy, turn, first, count, self._outputs.get(first, count), consumed, 0.0, False)
-            )
+            rows = pack_rows(count, self._outputs.get(first, count))
+            self._send(Outputs(self._copy, turn, first, count, rows, consumed, 0.0, False))
             first += count
         if self._broke:
             self._send(self._broke)
@@ -214,6 +214,7 @@ class Stepper:
         taken = first - block.first_step
         if not 0 <= taken < block.count:
             raise ValueError(f"inputs from step {block.first_step} came when step {first} was due")
+        block.rows = unpack_rows(self._spec.input_cells, block.count, block.rows)  # at its first slice
         inputs = memoryview(block.rows)[taken * row_bytes :]
         began_s = self._cpu_s()
         count, rows = self.group.advance(inputs, block.count - taken, _SLICE_S)
@@ -225,6 +226,7 @@ class Stepper:
             self._outputs.keep(block.saved_step + 1)
             self._inputs.put(first, count, consumed)
             self._outputs.put(first, count, rows)
+            rows = rows if block.bulk else pack_rows(count, rows)  # the agent takes a fingerprint of those
             self._send(
                 Outputs(
                     self._copy, self._turn, first, count, rows, digest(first, consumed), cpu_s, block.bulk

@@ -51,7 +51,7 @@ def unshuffle(count: int, cells: int, planes: bytes, /) -> bytes: ...
 def common_rows(cells: int, one: bytes, other: bytes, /) -> int:
     """How many leading rows two blocks share."""
 
-def pack_changes(cells: int, rows: bytes, base: bytes, skip: int, /) -> bytes:
+def pack_changes(cells: int, rows: bytes | memoryview, base: bytes, skip: int, /) -> bytes:
     """The rows in few bytes, if they are close to the base's rows after its first `skip`."""
 
 def unpack_changes(cells: int, count: int, packed: bytes, base: bytes, skip: int, /) -> bytes: ...

@@ -1,9 +1,28 @@
-"""A scout's inputs and signals differ little from one round to the next, so only the changes travel."""
+"""Rows differ little from step to step, and a scout's from round to round. So only the changes travel."""
 
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire._native import pack_changes, unpack_changes
 
 CELL_NUMBER_BYTES = 4  # lists of cells travel as Int32s
+
+
+def pack_rows(count: int, rows: bytes) -> bytes:
+    """A block's first row, then the others' changes from that; or all its rows, if those are no longer."""
+    if count < 2 or not rows:
+        return rows
+    first = rows[: len(rows) // count]
+    packed = first + pack_changes(len(first) // CELL_BYTES, memoryview(rows)[len(first) :], first, 0)
+    return packed if len(packed) < len(rows) else rows
+
+
+def unpack_rows(cells: int, count: int, packed: bytes) -> bytes:
+    """Raises ValueError unless it holds so many rows."""
+    if len(packed) == count * cells * CELL_BYTES:
+        return packed
+    first = packed[: cells * CELL_BYTES]
+    if count < 2 or len(first) == len(packed):
+        raise ValueError("the rows have the wrong size")
+    return first + unpack_changes(cells, count - 1, packed[len(first) :], first, 0)
 
 
 class Changes:

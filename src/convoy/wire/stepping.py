@@ -97,7 +97,7 @@ class Inputs(ForCopy):
     turn: int
     first_step: int
     count: int
-    rows: bytes
+    rows: bytes  # see `pack_rows` in changes.py
     saved_step: int  # the copy may forget its rows up to here, and store snapshots up to here
     bulk: bool  # part of a long replay, which waits behind other traffic
 
@@ -170,7 +170,7 @@ class Outputs(ForCopy):
     turn: int
     first_step: int
     count: int
-    rows: bytes
+    rows: bytes  # see `pack_rows` in changes.py
     digest: int
     cpu_s: Amount
     brief: bool  # its Inputs were bulk, so the agent sends the rows' fingerprint in their place

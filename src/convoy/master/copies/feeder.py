@@ -7,6 +7,7 @@ from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import history_steps
 from convoy.master.runlog import Unreadable
 from convoy.scenario.interface import CELL_BYTES
+from convoy.wire.changes import pack_rows, unpack_rows
 from convoy.wire.hosting import Message
 from convoy.wire.stepping import Attached, Inputs, Outputs, fingerprint
 
@@ -61,16 +62,17 @@ class Feeder:
             raise ValueError(f"{copy.name} sent steps {first} to {last}, which were not due")
         if outputs.brief and last > marks.real:
             raise ValueError(f"{copy.name} sent a fingerprint for new rows")
-        if not outputs.brief and len(outputs.rows) != count * marks.group.spec.output_cells * CELL_BYTES:
-            raise ValueError(f"{copy.name} sent rows of the wrong size")
+        rows = (
+            outputs.rows if outputs.brief else unpack_rows(marks.group.spec.output_cells, count, outputs.rows)
+        )
         slot.cpu_s += outputs.cpu_s
         slot.timed_steps += count if outputs.cpu_s else 0
         if first > marks.real:
-            exact.take(marks, count, outputs.rows, outputs.digest, copy.from_snapshot)
+            exact.take(marks, count, rows, outputs.digest, copy.from_snapshot)
         else:
             if not outputs.brief:
-                exact.compare(marks, first, last, outputs.rows, stream.past)
-            elif outputs.rows != fingerprint(exact.given(marks, first, last, stream.past)):
+                exact.compare(marks, first, last, rows, stream.past)
+            elif rows != fingerprint(exact.given(marks, first, last, stream.past)):
                 self._doubted.add(marks.index)
                 raise RowsWanted
             if not copy.from_snapshot:
@@ -104,7 +106,7 @@ class Feeder:
                 except Unreadable:
                     return
             count = last - first + 1
-            self._send(copy, first, count, sheet.inputs(marks.index, first, count))
+            self._send(copy, first, count, pack_rows(count, sheet.inputs(marks.index, first, count)))
             stream.sent = last
 
     def tell_saved(self, copy: Copy) -> None:
