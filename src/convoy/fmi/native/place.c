@@ -58,7 +58,7 @@ void place_free(Place *place) {
     free(place);
 }
 
-static void change_folder(Place *place) {
+static void change_folders(Place *place) {
     int fd = current && current->may_have_moved ? open(".", FOLDER_FLAGS) : -1;
     if (fd >= 0) {
         close(current->work_fd);
@@ -66,16 +66,16 @@ static void change_folder(Place *place) {
         current->may_have_moved = false;
     }
     if (fchdir(place->work_fd)) abort(); /* it must not run in another unit's folder */
+    for (int i = 0; i < VARIABLE_COUNT; i++) {
+        char *value = entries[i] + strlen(VARIABLES[i].name);
+        strcpy(mempcpy(value, place->folder, place->length), VARIABLES[i].folder);
+    }
 }
 
 void place_enter(Place *place, bool stepping) {
     if (!place) return;
     if (place != current) {
-        if (!sealed) change_folder(place);
-        for (int i = 0; i < VARIABLE_COUNT; i++) {
-            char *value = entries[i] + strlen(VARIABLES[i].name);
-            strcpy(mempcpy(value, place->folder, place->length), VARIABLES[i].folder);
-        }
+        if (!sealed) change_folders(place); /* a scout reaches no file, so it may as well name the wrong ones */
         unsigned short *random48 = seed48(place->random48);
         if (current) memcpy(current->random48, random48, sizeof current->random48);
         current = place;

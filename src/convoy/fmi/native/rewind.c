@@ -143,6 +143,8 @@ void rewind_checkpoint(int slot) {
         memcpy(copy_of(slot, i), (void *)tracker->pages[i].start, tracker->page_bytes);
 }
 
+void rewind_promote(int slot) { memcpy(copy_of(0, 0), copy_of(slot, 0), tracker->page_count * tracker->page_bytes); }
+
 /* Protects again the pages that the last window left as they were. Otherwise a model that wanders
  * through a large state would end up copying all of it in every round. */
 static void sweep(void) {

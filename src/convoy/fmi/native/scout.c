@@ -15,7 +15,9 @@ enum {
     NICENESS = 19,
     SPANS = 16, /* checkpoints lie at least this share of a window apart... */
     THRIFT = 20, /* ...and the steps between two take this many times as long as one checkpoint does */
+    MOST_UNTIMED_STEPS = 16,
 };
+static const double TIMED_S = 20e-6; /* cheap steps go on for about this long between two looks at the clock */
 
 /* The step after which each slot's checkpoint was taken, or NONE. Slot 0 outlasts the others, so
  * it is never past the front. */
@@ -67,8 +69,8 @@ static int latest_slot(const Marks *marks, int64_t at_most_row) {
 static int64_t go_back(Marks *marks, const Request *request) {
     int slot = latest_slot(marks, request->valid), base = latest_slot(marks, MIN(request->front, request->valid));
     if (base) { /* slot 0 follows the front, or a scout that lost the others would go back ever further */
-        rewind_back(base);
-        mark(marks, 0, marks->rows[base]);
+        rewind_promote(base);
+        board->base = marks->rows[0] = marks->rows[base];
     }
     rewind_back(slot);
     int64_t row = marks->rows[slot];
@@ -90,12 +92,24 @@ static int spare_slot(const Marks *marks, const Request *request) {
 
 /* The next round's first changed input most likely lies a little past this round's, so slots fill from there. */
 static void mark_if_due(Marks *marks, const Request *request, int64_t row, double now_s) {
-    if (row == request->front && row > marks->rows[0]) mark(marks, 0, row);
     if (row <= request->front || now_s < marks->due_s) return;
     if ((row - marks->rows[latest_slot(marks, row)]) * SPANS < request->last - request->front) return;
     int slot = spare_slot(marks, request);
     if (slot == NONE) marks->due_s = now_s + THRIFT * marks->cost_s;
     else mark(marks, slot, row);
+}
+
+/* The time at the last look, the steps from there to the next, and how many of those are left. */
+typedef struct {
+    double now_s;
+    int steps, left;
+} Watch;
+
+static double time_after_step(Watch *watch) {
+    if (--watch->left) return watch->now_s;
+    double now_s = monotonic_s();
+    watch->left = watch->steps = now_s - watch->now_s < TIMED_S ? MIN(2 * watch->steps, MOST_UNTIMED_STEPS) : MAX(watch->steps / 2, 1);
+    return watch->now_s = now_s;
 }
 
 /* False if a model failed in it. */
@@ -127,15 +141,16 @@ static __attribute__((noinline)) void serve(Scout scout, Probe *probe) {
         }
         echo_begin(&listener, &scout, &request);
         bool probes = probe && request.nudge > 0 && request.probe_blocks > 0;
-        for (double now_s = monotonic_s(); done < request.last;) {
-            if (scout.rewinds) mark_if_due(&marks, &request, done, now_s);
+        for (Watch watch = {monotonic_s(), 1, 1}; done < request.last;) {
+            if (scout.rewinds && done == request.front && done > marks.rows[0]) mark(&marks, 0, done);
+            if (scout.rewinds && watch.left == watch.steps) mark_if_due(&marks, &request, done, watch.now_s);
             if (probes && done % BLOCK_STEPS == 0 && done + BLOCK_STEPS > MAX(request.valid, request.front) &&
                 done + BLOCK_STEPS <= request.last)
                 probe_consider(probe, &scout, &request);
             if ((board->failed = !take_step(&scout, &listener, done + 1))) break;
             done++;
             if (probes) probe_note_step(probe, &scout, &request);
-            if ((now_s = monotonic_s()) >= request.deadline_s) break;
+            if (time_after_step(&watch) >= request.deadline_s) break;
         }
         if (probes) probe_abandon(probe);
         if (write(scout.reply_fd, "", 1) != 1) return;

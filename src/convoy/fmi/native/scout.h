@@ -94,6 +94,7 @@ enum { CHECKPOINTS = 8, BLOCK_START = CHECKPOINTS, BLOCK_END, SLOTS }; /* the la
 bool rewind_begin(const Scout *, void *live_stack);
 int rewind_room(void); /* slots below this keep a checkpoint; it can fall whenever a model runs */
 void rewind_checkpoint(int slot);
+void rewind_promote(int slot); /* its checkpoint becomes slot 0's too */
 void rewind_back(int slot);
 void rewind_forget(int slot);
 

@@ -18,11 +18,13 @@ static __thread struct {
     Status status;
     char text[DETAIL_BYTES];
 } gravest;
+static bool any_has_logged; /* until then, no step need look that up */
 
 static void log3(void *environment, Status status, const char *category, const char *message) {
     if (!message) return;
     fprintf(stderr, "[%s] %s\n", category ? category : "", message);
     if (status < gravest.status) return;
+    any_has_logged = true;
     gravest.status = status;
     snprintf(gravest.text, sizeof gravest.text, "%.*s", DETAIL_BYTES - 1, message);
 }
@@ -42,8 +44,7 @@ void unit_enter(Loop *loop, Unit *unit) {
     loop->progress->calls++;
     loop->progress->unit_index = unit->index;
     place_enter(unit->place, loop->phase == STEPPING);
-    gravest.status = OK;
-    gravest.text[0] = 0;
+    if (any_has_logged) gravest.status = OK, gravest.text[0] = 0;
     if (unit->draws_random) unit->outer_random_state = setstate((char *)unit->own.random_state);
     unit->outer_float_modes = float_modes();
     if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->own.float_modes);
