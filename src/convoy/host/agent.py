@@ -99,6 +99,7 @@ class Agent:
                 self._refuse(broker, place, reason)
         for tenant in list(self.tenants.values()):
             place, master = tenant.place, tenant.master
+            tenant.follow_policy()
             outdated = any(self._is_outdated(unit, before) for unit in place.spec.units)
             if outdated or self._refusal(place, Counter(), Counter()):
                 self.evict(tenant)
@@ -143,11 +144,14 @@ class Agent:
                 self._cancel(place)
 
     def receive(self, broker: str, message: ToHost) -> None:
+        if (
+            type(message) is Guess or type(message) is Inputs or type(message) is Exchange
+        ):  # quicker than a case
+            tenant = self.tenants.get(message.copy)
+            if tenant is not None and tenant.master == broker:
+                tenant.receive(message)
+            return
         match message:
-            case Inputs() | Guess() | Exchange():
-                tenant = self.tenants.get(message.copy)
-                if tenant and tenant.master == broker:
-                    tenant.receive(message)
             case Pulse():
                 first = self._pulses.get(broker) is None
                 self._pulses[broker] = message.sent_s - self.shell.now_s()

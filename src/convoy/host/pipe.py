@@ -92,6 +92,8 @@ class Reader(Generic[M]):
         return not self._held
 
     def feed(self, data: bytes) -> list[M]:
+        if not self._held and len(data) == _LENGTH.size + int.from_bytes(data[: _LENGTH.size], "little"):
+            return [self._decode(data[_LENGTH.size :])]  # as most reads are
         held, messages, at = self._held, [], 0
         held += data
         with memoryview(held) as view:

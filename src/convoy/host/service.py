@@ -74,8 +74,7 @@ class Service:
 
     # What the agent asks of the machine.
 
-    def now_s(self) -> float:
-        return time.monotonic()
+    now_s = staticmethod(time.monotonic)
 
     def send(self, broker: str, message: Message) -> None:
         if link := self._links.get(broker):
@@ -135,15 +134,16 @@ class Service:
         self._ungreeted.add(link.peer.name)
 
     def received(self, link: Link, message: ToHost) -> None:
-        if self._links.get(link.peer.name) is not link:
+        broker, kind = link.peer.name, type(message)
+        if self._links.get(broker) is not link:
             return
         if type(message) is Elsewhere:
-            self._rulebook.hear(link.peer.name, message, self._links)
-        if link.peer.name in self._ungreeted:
-            self._ungreeted.remove(link.peer.name)
-            self._agent.connected(link.peer.name)
-        self._agent.receive(link.peer.name, message)
-        if isinstance(message, Inputs | Guess):
+            self._rulebook.hear(broker, message, self._links)
+        if broker in self._ungreeted:
+            self._ungreeted.remove(broker)
+            self._agent.connected(broker)
+        self._agent.receive(broker, message)
+        if kind is Guess or kind is Inputs:
             return
         self._loop.call_soon(self._agent.review)
         if isinstance(message, Brokers) and message.version > self._brokers_version:

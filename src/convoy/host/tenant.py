@@ -81,6 +81,7 @@ class Tenant:
         self._outlook_s = shell.now_s()  # when its master last heard its cost
         self.burden = Burden(Gauge(start.cores), first=start.beginning is None)
         self._reference: str | None = None
+        self.follow_policy()
         create = Create(start, place.spec, models, self._restoring)
         if self._restoring:
             self._held = []
@@ -88,6 +89,9 @@ class Tenant:
             self.snapshotting.fetch(start.snapshot_step, self._restore)
         else:
             self._ask(create)
+
+    def follow_policy(self) -> None:
+        self._may_scout = all(self._agent.config.may_scout(unit.model) for unit in self.place.spec.units)
 
     def _ask(self, message: ToWorker) -> None:
         self._dues.note_sent(message, self._shell.now_s())
@@ -124,9 +128,8 @@ class Tenant:
         elif type(message) is Guess and message.count:
             self._guessed_s = self._shell.now_s()
             message.share = share = self._agent.meter.scout_share
-            allowed = all(self._agent.config.may_scout(unit.model) for unit in self.place.spec.units)
-            count = message.count - message.exact_count
-            if not allowed or share * count < min(count / 2, _LEAST_WINDOW_STEPS):
+            allowed, count = self._may_scout, message.count - message.exact_count
+            if not allowed or (share < 1 and share * count < min(count / 2, _LEAST_WINDOW_STEPS)):
                 off = "the CPU that it allows scouts is used up" if allowed else "not switched on"
                 self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off, number=message.number))
                 return

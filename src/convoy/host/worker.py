@@ -7,6 +7,7 @@ import socket
 import sys
 import time
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 import msgspec
@@ -31,6 +32,13 @@ def _give_way() -> None:
         with suppress(ProcessLookupError):
             if os.getpriority(os.PRIO_PROCESS, thread) < _LIVE_NICENESS:  # the agent may be nice already
                 os.setpriority(os.PRIO_PROCESS, thread, _LIVE_NICENESS)
+
+
+@cache
+def _stop_interrupting() -> None:
+    """Or each guess would take the core from the agent in mid-pass, and each answer from the scout."""
+    with suppress(OSError):
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
 def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
@@ -86,6 +94,7 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
     with suppress(ConnectionError):
         while True:
             if stepper and reader.is_empty and (routine := stepper.routine):
+                _stop_interrupting()
                 if not routine.windows.guess:
                     send()
                 data = relay(

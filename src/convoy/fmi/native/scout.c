@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <math.h>
+#include <sched.h>
 #include <signal.h>
 #include <sys/param.h>
 #include <sys/prctl.h>
@@ -162,6 +163,7 @@ static __attribute__((noinline, noreturn)) void live(Scout scout, pid_t worker) 
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) || getppid() != worker) scout_end(NOT_SEALED, errno);
     prctl(PR_SET_NAME, "convoy-scout");
     setpriority(PRIO_PROCESS, 0, NICENESS);
+    sched_setscheduler(0, SCHED_BATCH, &(struct sched_param){0}); /* being woken, it interrupts nobody */
     replace_signal_handlers();
     scout.loop->progress = &scout.loop->unshared_progress;
     if (!seal_memory_and_files(&scout)) scout_end(NOT_SEALED, errno);
