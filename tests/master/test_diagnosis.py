@@ -91,8 +91,7 @@ def test_a_signal_that_jumps_is_named_though_the_proof_stands_at_last_bits_behin
 
 def test_a_costly_scout_is_blamed_before_last_bits(monkeypatch):
     def scouted(group):
-        group._answer.cpu_s = 0.1 if group.spec.units[0].name == "u0" else 0.0
-        return group._answer
+        return group._answer._replace(cpu_s=0.1 if group.spec.units[0].name == "u0" else 0.0)
 
     monkeypatch.setattr(toys.ToyGroup, "scouted", scouted)
     limit = loop_after(monkeypatch, ring()).limit

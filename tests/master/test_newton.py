@@ -58,8 +58,7 @@ def fit_by_formula(monkeypatch, spoil):
     def scouted(group):
         gain, block = 1 / group.toys[0].parameters["memory"], group.step // 64
         models = b"".join(model(block + n, 1, max(gain, 0), (gain, gain)) for n in range(5))
-        group._answer.models = spoil(models)
-        return group._answer
+        return group._answer._replace(models=spoil(models))
 
     monkeypatch.setattr(toys.ToyGroup, "scouted", scouted)
 
