@@ -59,11 +59,18 @@ def scheduled_s(pid):
     return [int(each) / 1e9 for each in Path(f"/proc/{pid}/schedstat").read_text().split()[:2]]
 
 
+def threads_s(pid):
+    import numpy as np
+
+    return np.sum([scheduled_s(thread) for thread in os.listdir(f"/proc/{pid}/task")], axis=0)
+
+
 def main():
     import time
 
     sys.path.insert(0, str(Path(__file__).parents[2]))
     from bench import takeover
+    from convoy.fleet import processes
 
     takeover.LOGGED |= {stage: stage for stage in STAGES}
     takeover.STAGES = (*STAGES, "shown", "shown again")
@@ -73,11 +80,17 @@ def main():
         pids = [n.pids[0] for n in nodes.status() if n.role == "broker" and n.name != broker]
         began_s, before = time.monotonic(), [scheduled_s(pid) for pid in pids]
         steps = sum(run.saved_step or 0 for run in client.status(batch))
+        relay = processes.find([nodes.folder / "relay"])[0][0].pid
+        relay_s = threads_s(relay)
         fault = strike(nodes, client, batch, kind, broker)
+        relay_s = threads_s(relay) - relay_s
         steps = sum(run.saved_step or 0 for run in client.status(batch)) - steps
         span_s, now = time.monotonic() - began_s, [scheduled_s(pid) for pid in pids]
-        ran, waited = (sum(b[i] - a[i] for a, b in zip(before, now, strict=True)) / span_s / len(pids) for i in (0, 1))
-        lines.append(f"{kind}: ran {ran:.2f} waited {waited:.2f} {steps / span_s:.0f} steps/s")
+        ran, waited = (
+            sum(b[i] - a[i] for a, b in zip(before, now, strict=True)) / span_s / len(pids) for i in (0, 1)
+        )
+        relayed = "relay {:.1f}+{:.1f}".format(*relay_s / span_s)
+        lines.append(f"{kind}: ran {ran:.2f} waited {waited:.2f} {relayed} {steps / span_s:.0f} steps/s")
         return fault
 
     def brief_report(faults, notes):
@@ -86,7 +99,9 @@ def main():
         print(" " * 8, *(f"{stage:>9}" for stage in STAGES))
         for fault, line in zip(faults, lines, strict=True):
             stages = fault.stages_s(notes)
-            cells = (f"{median(stages[s]):4.2f}/{max(stages[s]):4.2f}" if stages[s] else " " * 9 for s in STAGES)
+            cells = (
+                f"{median(stages[s]):4.2f}/{max(stages[s]):4.2f}" if stages[s] else " " * 9 for s in STAGES
+            )
             print(f"{len(fault.shown):3} runs", *cells, line)
         takeover.STAGES = ("opened", "saved", "shown", "shown again")
         report(faults, notes)
@@ -99,7 +114,7 @@ def main():
     takeover.strike, takeover.report = timed_strike, brief_report
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "sitecustomize.py").write_text(
-            "import sys\nif sys.orig_argv[3:4] == ['broker']:\n    import takeover_trace\n    takeover_trace.trace_broker()\n"
+            "import sys\nif sys.orig_argv[3:4] == ['broker']:\n    __import__('takeover_trace').trace_broker()\n"
         )
         Path(folder, "takeover_trace.py").write_text(Path(__file__).read_text())
         os.environ["PYTHONPATH"] = folder
