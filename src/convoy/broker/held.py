@@ -44,6 +44,7 @@ class Held:
         self.suppliers: dict[str, frozenset[str]] = {}  # of each of those
         self.released = 0  # how many have left `led`
         self.epochs: dict[str, int] = {}  # unended logs that this broker leads
+        self.inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
         self.promised_bytes = 0  # what the runs held here have yet to write
         self.counted_batches = 0
         self.tables = TableStore(cluster)
@@ -69,7 +70,6 @@ class Held:
         self._due: dict[str, None] = {}
         self._unwritten_bytes: dict[str, int] = {}  # of the unended runs held here
         self._undecided_since_s: dict[str, float] = {}  # by batch
-        self._inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
         self._forgotten: set[str] = set()  # batches that hosts run, and the directory does not know
         self._progress = Signal(cluster.tasks)
 
@@ -84,7 +84,7 @@ class Held:
         self.epochs.pop(run, None)
         self._appended.discard(run)
         self._ending.discard(run)
-        self._inherited_steps.pop(run, None)
+        self.inherited_steps.pop(run, None)
         if self.led.pop(run, None) is not None:
             del self.suppliers[run]
             self.released += 1
@@ -92,8 +92,8 @@ class Held:
             self._progress.fire()
 
     def saved(self, run: str, index: int) -> None:
-        if run in self._inherited_steps and self._logs.last_mark(run, Kind.ROWS) > self._inherited_steps[run]:
-            log.info("run saves again", extra={"run": run, "after_step": self._inherited_steps.pop(run)})
+        if run in self.inherited_steps and self._logs.last_mark(run, Kind.ROWS) > self.inherited_steps[run]:
+            log.info("run saves again", extra={"run": run, "after_step": self.inherited_steps.pop(run)})
         if run in self.led:
             # Once the log has stepped down, the index says nothing of what this master has appended.
             if self._logs.leads(run) or self._logs.ended(run):
@@ -234,7 +234,7 @@ class Held:
     def _lead(self, job: Job) -> None:
         run = job.id
         if (step := self._logs.last_mark(run, Kind.ROWS)) >= 0:
-            self._inherited_steps[run] = step
+            self.inherited_steps[run] = step
             log.info("run taken over", extra={"run": run, "step": step})
         self.led[run] = self._tasks.now_s
         self.suppliers[run] = frozenset(group.supplier for group in job.plan.groups)

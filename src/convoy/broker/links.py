@@ -8,14 +8,16 @@ from collections import deque
 from convoy.broker.core import Broker
 from convoy.broker.disk import Damaged
 from convoy.broker.inbox import Inbox
+from convoy.broker.right_of_way import RightOfWay
 from convoy.errors import Refused
 from convoy.log.messages import Envelope
+from convoy.master.copies.roster import run_of
 from convoy.wire.channel import PIECE_BYTES
 from convoy.wire.hosting import Load, Message
 from convoy.wire.link import Link
 from convoy.wire.peers import Beat, PeerMessage, State
 from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, Reply, Rows, SharedTable
-from convoy.wire.stepping import FromHost
+from convoy.wire.stepping import ForCopy, FromHost
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +43,10 @@ class PeerLinks:
         for link, size_bytes in self._received_bytes.items():
             if size_bytes - before.get(link, 0) >= PIECE_BYTES:
                 self.broker.cluster.logs.peer_arriving(link.peer.name)
+
+    def in_touch(self) -> set[str]:
+        """A killed peer's link closes some time before the logs give it up."""
+        return self.broker.cluster.logs.alive().intersection(self._links)
 
     def send(self, peer: str, message: Envelope | PeerMessage, bulk: bool = False) -> None:
         if not (links := self._links.get(peer)):
@@ -91,6 +97,7 @@ class HostLinks:
     def __init__(self) -> None:
         self._links: dict[str, Link] = {}
         self.inbox = Inbox(self._take)
+        self.right_of_way = RightOfWay(self.inbox.put)
 
     def send(self, host: str, message: Message) -> None:
         if link := self._links.get(host):
@@ -114,8 +121,15 @@ class HostLinks:
     def received(self, link: Link, message: FromHost) -> None:
         if type(message) is Load:
             self._take((link, message), time.monotonic())
+        elif self.right_of_way.holding and self._can_wait(message):
+            self.right_of_way.hold((link, message))
         else:
             self.inbox.put((link, message))
+
+    def _can_wait(self, message: FromHost) -> bool:
+        if not isinstance(message, ForCopy):
+            return False
+        return run_of(message.copy) not in self.broker.held.inherited_steps
 
     def _take(self, arrival: tuple[Link, FromHost], now_s: float) -> None:
         link, message = arrival

@@ -25,6 +25,7 @@ from convoy.broker.revocations import Revocations
 from convoy.broker.standing import Standing, dismissal
 from convoy.broker.tasks import Future
 from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.master.placement.host import SHORT_LAG_S
 from convoy.wire.http import Http, Request, Response
 from convoy.wire.identity import Authority, Certificate, Credentials, Identity
 from convoy.wire.link import Dialer, Handler, Route, Server, listen
@@ -145,6 +146,11 @@ class Service:
             except Exception as error:  # were one run able to end a broker, it would end its heirs too
                 self.crashed(error)
             self._peers.tick()
+            busy, inheriting = (
+                self.broker.cluster.masters.lag_s >= SHORT_LAG_S,
+                self.broker.held.inherited_steps,
+            )
+            self._hosts.right_of_way.tick(now_s, self._peers.in_touch(), busy, bool(inheriting))
             self._clients.tick()
             self._review_standing()
             await asyncio.sleep(max(due_s - time.monotonic(), 0.0))

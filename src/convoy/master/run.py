@@ -173,8 +173,8 @@ class Run:
         else:
             self._blame.note_progress(copy)
         self._dataflow.note_rows(marks)
-        if marks.stage.released >= min(saver.written_step + saver.record_steps, self.exact.end_step):
-            self._write(due=False)
+        if marks.stage.released >= saver.awaited_step:
+            self._write(saver.due)
 
     def _take_other(self, copy: Copy, message: FromCopy) -> None:
         marks, stream = copy.slot.marks, copy.stream

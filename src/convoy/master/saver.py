@@ -42,6 +42,12 @@ class Saver:
         return self._clock.now_s - self._written_s >= self._clock.save_gap_s
 
     @property
+    def awaited_step(self) -> int:
+        """Rows up to here are written as soon as they are released. A master's first wait for no others."""
+        steps = self.record_steps if self._written_s > float("-inf") else 1
+        return min(self.written_step + steps, self._exact.end_step)
+
+    @property
     def steps_per_s(self) -> float:
         if len(self._paces) < 2:
             return 0.0

@@ -19,6 +19,11 @@ _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks 
 _NO_SESSION = -1
 
 
+def run_of(copy: str) -> str:
+    """From the name that `Roster.reserve` gave it."""
+    return copy.rpartition(".")[0]
+
+
 class Roster:
     """All the copies of one run."""
 
