@@ -114,7 +114,7 @@ def main():
     takeover.strike, takeover.report = timed_strike, brief_report
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "sitecustomize.py").write_text(
-            "import sys\nif sys.orig_argv[3:4] == ['broker']:\n    __import__('takeover_trace').trace_broker()\n"
+            "import sys\nif 'broker' in sys.orig_argv[3:4]: __import__('takeover_trace').trace_broker()\n"
         )
         Path(folder, "takeover_trace.py").write_text(Path(__file__).read_text())
         os.environ["PYTHONPATH"] = folder
