@@ -199,6 +199,23 @@ def test_finished_runs_stand_in_for_one_that_has_only_just_started(started_at, i
     assert overview(runs, 62.0).remaining_s == pytest.approx(left_s)
 
 
+def test_a_run_that_is_starting_is_not_forecast_by_its_own_pace():
+    starting = running(scouting("abc", 0.1), saved_step=5, steps_per_s=1.0, is_starting=True)
+    sibling = running(expected_steps_per_s=100.0)
+    assert times_left_s([starting, sibling]) == [None, 9]
+    assert overview([starting, sibling], 52.0).remaining_s is None
+    (run,) = forecast([job()], [starting], conditions()).runs
+    assert run.basis == "guess" and run.hoped_s < run.feared_s
+    starting.started_at += 20
+    assert times_left_s([starting, sibling]) == [9.95, 9]
+
+
+@pytest.mark.parametrize(("uncrowded", "least_s", "most_s"), [(50.0, 9, 20), (1.02, 850, 990)])
+def test_a_young_run_catches_up_with_its_crowd_if_it_is_slow_for_lack_of_cpu(uncrowded, least_s, most_s):
+    runs = [crowded(990, 1.0, uncrowded), *[crowded(900, 100.0)] * 20]
+    assert least_s < times_left_s(runs)[0] < most_s
+
+
 def test_a_stalled_run_has_no_forecast():
     whole = forecast([job()], [status_of(state="stalled", waiting_for=["c-co"])], conditions())
     assert (whole.remaining_s, whole.reason) == (None, "stalled, waiting for c-co")

@@ -80,6 +80,15 @@ def test_a_young_run_is_not_misjudged_between_two_saves():
     assert paces == pytest.approx([world.pace(log, 20)] * 10, rel=0.1)
 
 
+def test_a_long_run_counts_as_starting_for_its_first_seconds():
+    world = World()
+    long, short = (world.submit(toys.ring(SUPPLIERS, steps), scouts=False) for steps in (10**6, 200))
+    world.run(5)
+    assert (long.status().is_starting, short.status().is_starting) == (True, False)
+    world.run(7)
+    assert not long.status().is_starting
+
+
 def test_a_stall_does_not_lower_the_expected_pace():
     world, log = lockstep_run()
     before = log.status().expected_steps_per_s

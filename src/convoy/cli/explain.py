@@ -61,7 +61,7 @@ def show_forecast(forecast: Forecast) -> None:
         day = "%a " if forecast.remaining_s > 12 * 3600 else ""
         at = time.strftime(f"{day}%H:%M", time.localtime(min(forecast.finish_at, 2**35)))
         when = f"left, until {at}" if slowest.run else f"if submitted now, until {at}"
-        between = None if slowest.run or forecast.reason else _range(forecast.runs)
+        between = None if forecast.reason or slowest.basis == "measured" else _range(forecast.runs)
         about = f"about {duration(forecast.remaining_s)}" + (f" ({between})" if between else "")
         say(f"{subject}: {about} {when}", bold=True)
     if forecast.reason:

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-_LEVELLING, _MOST_LEVELLING = 0.4, 2.0  # the power, and the bound, of a pace's pull towards the mean
+_TELLING_SHARE = 0.1  # of its steps: once it has made these, a starved run's own pace counts for half
 _STAGES = 24
 
 
@@ -13,25 +13,27 @@ class Crowded(NamedTuple):
     steps: int  # that it has left
     steps_per_s: float
     uncrowded_steps_per_s: float
+    done: float = 0.0  # the share of its steps
 
 
 def ends_s(runs: Sequence[Crowded]) -> list[float]:
     """The time that each run still needs.
 
-    Their paces draw together, as the quick give way to the slow. Then they rise in inverse proportion to the
-    number of runs that are left, each up to its pace without a crowd.
+    Their paces draw together, as the quick give way to the slow: the more so, the younger a run is and the
+    more of its time it waits for CPU. Then they rise in inverse proportion to the number of runs that are
+    left, each up to its pace without a crowd.
     """
     mean = sum(run.steps_per_s for run in runs) / max(len(runs), 1)
-    pulls = ((mean / run.steps_per_s) ** _LEVELLING for run in runs)
-    paces = [
-        run.steps_per_s * min(max(pull, 1 / _MOST_LEVELLING), _MOST_LEVELLING)
-        for run, pull in zip(runs, pulls, strict=True)
-    ]
+    paces, limits = [], []
+    for _, pace, uncrowded, done in runs:
+        pull = (mean / pace) ** (max(1 - pace / uncrowded, 0.0) * _TELLING_SHARE / (_TELLING_SHARE + done))
+        paces.append(pace * pull)
+        limits.append(uncrowded * max(pull, 1.0))  # a starved loop also proves fewer steps a round
     left = {index: float(run.steps) for index, run in enumerate(runs)}
     ends, now_s = [0.0] * len(runs), 0.0
     while left:
         room = len(runs) / len(left)
-        speeds = {index: min(paces[index] * room, runs[index].uncrowded_steps_per_s) for index in left}
+        speeds = {index: min(paces[index] * room, limits[index]) for index in left}
         needs = sorted((steps / speeds[index], index) for index, steps in left.items())
         leaving = needs[: 1 + len(runs) // _STAGES]  # several at a time, so that a large batch is quick
         for need_s, index in leaving:

@@ -173,7 +173,7 @@ def _measured_step_s(run: RunStatus, left_s: float | None) -> float | None:
         return left_s / (run.steps - saved)
     if run.ended_at and run.started_at and saved:
         return (run.ended_at - run.started_at) / saved
-    return 1 / run.steps_per_s if run.steps_per_s else None
+    return 1 / run.steps_per_s if run.steps_per_s and not run.is_starting else None
 
 
 class _Run:
@@ -225,7 +225,8 @@ class _Run:
         guesses_s = [feared_s + cpu_s, hoped_s - (cpu_s + warming_s) / 2]
         if earlier_s := conditions.scouted_step_s.get(self.graph.key(groups)):
             basis, step_s = "earlier runs", earlier_s
-        if live and live.steps_per_round_trip and not (earlier_s and self.status and is_young(self.status)):
+        too_early = self.status and (self.status.is_starting or (earlier_s and is_young(self.status)))
+        if live and live.steps_per_round_trip and not too_early:
             cpu_s = plain.cpu_step_s * (1 + live.scout_steps_per_step)
             ended_s = self.measured_s if self.status and self.status.state in ENDED else None
             basis, step_s = "measured", ended_s or trip_s / live.steps_per_round_trip
@@ -334,7 +335,7 @@ class _Run:
 
     def resolutions(self) -> list[Resolutions]:
         """Each covers every loop that it would help, as the next would otherwise take the limit's place."""
-        if not (self.seen and (live := self._live(self.limit.groups))):
+        if not (self.seen and self.measured_s and (live := self._live(self.limit.groups))):
             return []
         helped = [
             (loop, [c for c, edge in self.graph.crossings.items() if edge.consumer in stage.groups])

@@ -5,6 +5,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from itertools import accumulate
+from math import inf
 from typing import NamedTuple, get_args
 
 from msgspec import Struct
@@ -13,6 +14,7 @@ from convoy.client.crowd import Crowded, ends_s
 from convoy.wire.status import ENDED, RunStatus, State
 
 _YOUNG_SHARE = 0.1
+_AHEAD_S = 5.0  # runs that started so much earlier stand in for one that is only starting
 _REFILL_S = 2.0  # a place that has been empty for less is about to be taken
 
 
@@ -52,19 +54,32 @@ def _forerunners(runs: Sequence[RunStatus]) -> dict[str, _Forerunners]:
     }
 
 
+def _elders(runs: Sequence[RunStatus]) -> dict[str, tuple[float, float]]:
+    """By batch: when the first of its running runs that have a pace started, and their mean pace."""
+    found = defaultdict(list)
+    for run in runs:
+        if run.state == "running" and not run.is_starting and run.started_at and run.expected_steps_per_s:
+            found[run.batch].append((run.started_at, run.expected_steps_per_s))
+    return {batch: (min(own)[0], sum(pace for _, pace in own) / len(own)) for batch, own in found.items()}
+
+
 def times_left_s(runs: Sequence[RunStatus]) -> list[float | None]:
     """What each run still needs, if it is running and has a pace. Give whole batches where possible."""
     times_s: list[float | None] = [None] * len(runs)
     crowded: dict[int, Crowded] = {}
-    forerunners = _forerunners(runs)
+    forerunners, elders = _forerunners(runs), _elders(runs)
     for index, run in enumerate(runs):
         pace = run.expected_steps_per_s or run.steps_per_s
+        if run.is_starting:
+            first_at, mean = elders.get(run.batch, (inf, None))
+            pace = mean if (run.started_at or 0) > first_at + _AHEAD_S else None
         if (earlier := forerunners.get(run.batch)) and is_young(run):
             pace = earlier.steps_per_s if (run.started_at or 0) > earlier.first_ended_at else pace
         if run.state == "running" and run.saved_step is not None and pace:
             times_s[index] = (run.steps - run.saved_step) / pace
             if run.uncrowded_steps_per_s:
-                crowded[index] = Crowded(run.steps - run.saved_step, pace, run.uncrowded_steps_per_s)
+                left, done = run.steps - run.saved_step, max(run.saved_step, 0) / max(run.steps, 1)
+                crowded[index] = Crowded(left, pace, max(pace, run.uncrowded_steps_per_s), done)
     if not any(run.state == "queued" for run in runs):  # or they would take the room of those that end
         for index, end_s in zip(crowded, ends_s(list(crowded.values())), strict=True):
             times_s[index] = end_s
@@ -120,11 +135,9 @@ def overview(runs: Sequence[RunStatus], now_s: float | None = None) -> Overview:
     counts = Counter(run.state for run in runs)
     open_runs = [run for run in runs if run.state not in ENDED]
     queue_s = queue_remaining_s(runs, time.time() if now_s is None else now_s)
-    left_s = [
-        seconds
-        for run, seconds in zip(runs, times_left_s(runs), strict=True)
-        if seconds is not None and (queue_s is None or not is_young(run))
-    ]
+    timed = list(zip(runs, times_left_s(runs), strict=True))
+    left_s = [s for run, s in timed if s is not None and (queue_s is None or not is_young(run))]
+    too_early = queue_s is None and any(run.is_starting and seconds is None for run, seconds in timed)
     if queue_s is not None:
         left_s.append(queue_s)
     return Overview(
@@ -132,5 +145,5 @@ def overview(runs: Sequence[RunStatus], now_s: float | None = None) -> Overview:
         done=1 - _steps_left(runs) / max(sum(run.steps for run in runs), 1),
         waiting_for=dict(Counter(name for run in open_runs for name in run.waiting_for).most_common()),
         recoveries=sum(len(run.recoveries) for run in runs),
-        remaining_s=max(left_s) if left_s and not counts["stalled"] else None,
+        remaining_s=max(left_s) if left_s and not (counts["stalled"] or too_early) else None,
     )

@@ -16,6 +16,7 @@ from convoy.master.surroundings import Clock
 _LOOK_S, _LOOK_SHARE = 0.25, 0.02  # between looks: at least so long, and that share of the span
 _LATE_S = 2.0  # a look that is later than this follows a break
 _SPAN_SHARE, _LONGEST_SPAN_S = 0.4, 120.0  # of a run's age: the latter part, over which its pace is taken
+_STARTING_S, _STARTING_SHARE = 10.0, 0.1  # a run's pace says little until it has passed one of these
 _INHERITED_S = 20.0  # what the mean pace under earlier masters counts for
 
 _LAG_MEMORY_S = 5.0
@@ -73,6 +74,13 @@ class Forecast:
         self._looked_s, self._due_s = clock.now_s, clock.now_s + _LOOK_S
         self._lag_s = 0.0
         self.paces: Paces = None, None
+
+    @property
+    def is_starting(self) -> bool:
+        return (
+            self._trend.age_s < _STARTING_S
+            and self._exact.saved_step < _STARTING_SHARE * self._exact.end_step
+        )
 
     def tick(self) -> None:
         """Not while the run is stalled or queued, so that this time does not count."""

@@ -100,6 +100,7 @@ class Report:
         result.steps_per_s = round(saver.steps_per_s, 2)
         if self._forecast and result.state == "running":
             result.expected_steps_per_s, result.uncrowded_steps_per_s = self._forecast.paces
+            result.is_starting = self._forecast.is_starting
         if not end:
             result.notes += self._waits(opening, lacking)
             if result.state == "running" and result.notes and (opening or self._still_s() >= _STANDSTILL_S):

@@ -92,6 +92,7 @@ class RunStatus(Struct):
     ended_at: float | None = None
     steps_per_s: float | None = None  # lately
     expected_steps_per_s: float | None = None  # over the rest of the run, if its hosts stay as busy
+    is_starting: bool = False  # its pace says little yet
     uncrowded_steps_per_s: float | None = None  # if it waits for CPU: what it might make otherwise
     confirmed_step: int | None = None  # if set, later rows rest on an unconfirmed snapshot and are not served
     submitted_by: str | None = None  # these three come from the directory, and are in no run's log
