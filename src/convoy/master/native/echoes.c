@@ -1,69 +1,157 @@
-/* What comes back to a group, through the models of all the rest of its loop, after a step in one of its signals. */
+/* What comes back to a group, through the models of the rest of its loop, after a step in one of its signals. */
 #include "solver.h"
 
 enum { STRENGTH_STEPS = 128 };
 static const double FAINT = 1e-3; /* an echo that is weaker, against the ranges of its signal and its pin, is left out */
 static const double SLOW = 0.01;  /* as a decay in each step */
 
-static void use_models_ahead(Solver *solver) {
-    for (int s = 0; s < solver->signal_count; s++) solver->current[s] = &solver->signals[s].oldest;
-    Size last = (solver->front + (solver->end - solver->front) / 8) / BLOCK_STEPS;
+#define EACH_TERM(model) for (const Term *term = (model)->terms; term < (model)->terms + (model)->term_count; term++)
+
+/* A step in one signal, and the signals that it reaches. */
+typedef struct {
+    Solver *solver;
+    int pushed;
+    uint64_t *ways; /* by signal: 0 if it is not reached; otherwise bit 0, and one for each group on the ways to it */
+    bool *wanted;   /* by signal */
+    int *order;     /* the signals that are both */
+    double *rows;   /* of changes, for each step from 0 */
+} Push;
+
+static bool begin(Push *push, Solver *solver, Size steps) {
+    Size signals = solver->signal_count, last = (solver->front + (solver->end - solver->front) / 8) / BLOCK_STEPS;
+    for (int s = 0; s < signals; s++) solver->current[s] = &solver->signals[s].oldest;
     for (Size block = solver->front / BLOCK_STEPS; block <= last; block++) use_models_of(solver, block);
+    *push = (Push){solver, 0, PyMem_New(uint64_t, signals), PyMem_New(bool, signals), PyMem_New(int, signals),
+                   PyMem_New(double, (steps + 1) * signals)};
+    return push->ways && push->wanted && push->order && push->rows;
 }
 
-/* What reaches a pin. A sampled one is taken to lag by half its period. */
-static inline double arriving(const Solver *solver, const Pin *pin, const double *rows, Size step) {
-    Size row = step - pin->delay - (pin->sample - 1) / 2;
-    if (row < 0) return 0;
-    double factor = pin->tap && pin->tap->conversion.resolution ? pin->tap->conversion.factor : 1;
-    return factor * rows[row * solver->signal_count + pin->signal];
-}
+static void end(Push *push) { PyMem_Free(push->ways), PyMem_Free(push->wanted), PyMem_Free(push->order), PyMem_Free(push->rows); }
 
 /* A slow state, such as a speed or a temperature. Its inputs' last bits seldom reach its own, and then by chance. */
 static bool is_sticky(const Model *model) {
     bool sticky = model->order == 1 && model->decay[0] < SLOW;
-    for (const Term *term = model->terms; term < model->terms + model->term_count; term++)
-        sticky &= fabs(term->weights[0]) <= 2 * fabs(term->weights[1]);
+    EACH_TERM(model) sticky &= fabs(term->weights[0]) <= 2 * fabs(term->weights[1]);
     return sticky;
 }
 
-/* Most surprises are last bits, which flip no integer and no slow state. An echo of them would be a false one. */
-static bool passes_echo(const Model *model, const Model *pushed) {
-    return !model->is_whole && (pushed->is_whole || !is_sticky(model));
-}
-
-/* Fills a row of changes for each step from 0, at which `pushed` rises by 1. A `deaf` member does not answer. */
-static void push(Solver *solver, int pushed, const Member *deaf, double *rows, Size steps) {
-    memset(solver->states, 0, solver->signal_count * sizeof *solver->states);
-    memset(rows, 0, (steps + 1) * solver->signal_count * sizeof *rows);
-    rows[pushed] = 1;
-    for (Size step = 1; step <= steps; step++) {
-        double *row = rows + step * solver->signal_count;
-        for (int p = 0; p < solver->pin_count; p++) solver->deviations[p] = arriving(solver, solver->pins + p, rows, step);
+/* A `deaf` member does not answer. Most surprises are last bits, which flip no integer and no slow state, so an echo
+ * through those would be false. With `finely`, they do not answer either. */
+static void find_ways(Push *push, int pushed, const Member *deaf, bool finely) {
+    const Solver *solver = push->solver;
+    memset(push->ways, 0, solver->signal_count * sizeof *push->ways);
+    memset(push->wanted, 0, solver->signal_count * sizeof *push->wanted);
+    push->ways[push->pushed = pushed] = 1;
+    for (bool grew = true; grew;) {
+        grew = false;
         for (int s = 0; s < solver->signal_count; s++) {
             const Model *model = solver->current[s];
-            if (!model->term_count || solver->members + solver->signals[s].member == deaf) continue;
-            if (deaf && !passes_echo(model, solver->current[pushed])) continue;
-            row[s] = respond(model, solver->states + s, solver->deviations, step + model->phase + model->period / 2);
+            int member = solver->signals[s].member;
+            uint64_t ways = 0;
+            EACH_TERM(model) ways |= push->ways[solver->pins[term->pin].signal];
+            if (!ways || solver->members + member == deaf) continue;
+            if (finely && (model->is_whole || (is_sticky(model) && !solver->current[pushed]->is_whole))) continue;
+            ways |= push->ways[s] | 2ull << Py_MIN(member, 62);
+            grew |= ways != push->ways[s], push->ways[s] = ways;
         }
-        row[pushed] += 1;
     }
+}
+
+/* What reaches a pin. A sampled one is taken to lag by half its period. */
+static inline double arriving(const Push *push, const Pin *pin, Size step) {
+    Size row = step - pin->delay - (pin->sample - 1) / 2;
+    if (row < 0 || !push->ways[pin->signal]) return 0;
+    double factor = pin->tap && pin->tap->conversion.resolution ? pin->tap->conversion.factor : 1;
+    return factor * push->rows[row * push->solver->signal_count + pin->signal];
+}
+
+/* Fills the rows for the wanted signals, and for those on the ways to them. */
+static void follow(Push *push, Size steps) {
+    Solver *solver = push->solver;
+    int count = 0;
+    for (int s = 0; s < solver->signal_count; s++)
+        if (push->wanted[s]) push->order[count++] = s;
+    for (int i = 0; i < count; i++) {
+        int s = push->order[i];
+        solver->states[s] = (State){0}, push->rows[s] = s == push->pushed;
+        if (push->ways[s] == 1) continue; /* it is pushed, and deaf */
+        EACH_TERM(solver->current[s]) {
+            int from = solver->pins[term->pin].signal;
+            if (push->ways[from] && !push->wanted[from]) push->wanted[from] = true, push->order[count++] = from;
+        }
+    }
+    for (Size step = 1; step <= steps; step++)
+        for (int i = 0; i < count; i++) {
+            int s = push->order[i];
+            const Model *model = solver->current[s];
+            double change = s == push->pushed;
+            if (push->ways[s] != 1) {
+                EACH_TERM(model) solver->deviations[term->pin] = arriving(push, solver->pins + term->pin, step);
+                change += respond(model, solver->states + s, solver->deviations, step + model->phase + model->period / 2);
+            }
+            push->rows[step * solver->signal_count + s] = change;
+        }
 }
 
 double strength_of(Solver *solver, const Member *member) {
-    double *rows = PyMem_Malloc((STRENGTH_STEPS + 1) * solver->signal_count * sizeof *rows), most = 0;
-    use_models_ahead(solver);
-    for (int s = member->first_signal; rows && s < member->first_signal + member->sent_signals; s++) {
-        if (!solver->current[s]->term_count) continue;
-        push(solver, s, NULL, rows, STRENGTH_STEPS);
+    Push push;
+    double most = 0;
+    bool ready = begin(&push, solver, STRENGTH_STEPS);
+    for (int s = member->first_signal; ready && s < member->first_signal + member->sent_signals; s++) {
+        find_ways(&push, s, NULL, false);
+        push.wanted[s] = true;
+        follow(&push, STRENGTH_STEPS);
         for (Size step = 1; step <= STRENGTH_STEPS; step++)
-            most = fmax(most, fabs(rows[step * solver->signal_count + s] - 1));
+            most = fmax(most, fabs(push.rows[step * solver->signal_count + s] - 1));
     }
-    PyMem_Free(rows);
+    end(&push);
     return fmin(most, 1);
 }
 
 static double range_of(const Solver *solver, int s) { return solver->signals[s].high - solver->signals[s].low; }
+
+/* The loudest echoes so far. */
+typedef struct {
+    Echo *echoes;
+    double louds[MOST_ECHOES];
+    int count;
+} Choice;
+
+static void consider(Choice *choice, const Push *push, const Member *member, const Pin *pin) {
+    const Solver *solver = push->solver;
+    int s = push->pushed, faintest = 0;
+    Echo echo = {s - member->first_signal, solver->current[s]->is_whole, pin->number, 2 * range_of(solver, pin->signal)};
+    double most = 0, before = 0;
+    for (int span = 0; span < ECHO_SPANS; span++) {
+        double response = arriving(push, pin, ECHO_LAGS[span + 1]);
+        echo.weights[span] = (response - before) / (ECHO_LAGS[span + 1] - ECHO_LAGS[span]);
+        most = fmax(most, fabs(before = response));
+    }
+    double loud = most * range_of(solver, s) / range_of(solver, pin->signal);
+    if (!(loud > FAINT && isfinite(loud + before))) return;
+    if (choice->count < MOST_ECHOES) choice->louds[choice->count++] = 0;
+    for (int i = 1; i < choice->count; i++) faintest = choice->louds[i] < choice->louds[faintest] ? i : faintest;
+    if (loud > choice->louds[faintest]) choice->echoes[faintest] = echo, choice->louds[faintest] = loud;
+}
+
+/* Considers the pins that are `open`. If the fine ways to one lead through a single group, its echo would be that
+ * supplier's response and nothing else. Such a pin stays open, for an echo by all ways. Gives whether any does. */
+static bool hear(Choice *choice, Push *push, const Member *member, int pushed, char *open, bool finely) {
+    const Pin *pins = push->solver->pins + member->first_pin;
+    enum { SHUT, OPEN, HEARD };
+    bool any_open = false, any_heard = false;
+    find_ways(push, pushed, member, finely);
+    for (int p = 0; p < member->crossing_pins; p++) {
+        uint64_t ways = push->ways[pins[p].signal];
+        if (!open[p] || !ways) open[p] = SHUT;
+        else if (finely && __builtin_popcountll(ways >> 1) < 2) open[p] = OPEN, any_open = true;
+        else open[p] = HEARD, push->wanted[pins[p].signal] = any_heard = true;
+    }
+    if (any_heard) follow(push, LONGEST_ECHO);
+    for (int p = 0; p < member->crossing_pins; p++)
+        if (open[p] == HEARD) consider(choice, push, member, pins + p), open[p] = SHUT;
+    return any_open;
+}
 
 static int by_pin(const void *one, const void *other) {
     const Echo *a = one, *b = other;
@@ -71,36 +159,20 @@ static int by_pin(const void *one, const void *other) {
 }
 
 int find_echoes(Solver *solver, const Member *member, const char *allowed, Echo *echoes) {
-    double *rows = PyMem_Malloc((LONGEST_ECHO + 1) * solver->signal_count * sizeof *rows), louds[MOST_ECHOES];
-    if (!rows) return -1;
-    int count = 0;
-    use_models_ahead(solver);
-    for (int s = member->first_signal; s < member->first_signal + member->sent_signals; s++) {
-        const char *may = allowed + (Size)(s - member->first_signal) * member->crossing_pins;
-        if (solver->signals[s].is_float == solver->current[s]->is_whole || !solver->current[s]->term_count) continue;
-        if (!memchr(may, 1, member->crossing_pins)) continue;
-        push(solver, s, member, rows, LONGEST_ECHO);
-        for (const Pin *pin = solver->pins + member->first_pin;
-             pin < solver->pins + member->first_pin + member->crossing_pins; pin++) {
-            if (!*may++) continue;
-            if (!solver->signals[pin->signal].is_float) continue;
-            if (pin->tap->conversion.resolution) continue; /* the scout knows only its rounded value */
-            Echo echo = {s - member->first_signal, solver->current[s]->is_whole, pin->number, 2 * range_of(solver, pin->signal)};
-            double most = 0, before = 0;
-            for (int span = 0; span < ECHO_SPANS; span++) {
-                double response = arriving(solver, pin, rows, ECHO_LAGS[span + 1]);
-                echo.weights[span] = (response - before) / (ECHO_LAGS[span + 1] - ECHO_LAGS[span]);
-                most = fmax(most, fabs(before = response));
-            }
-            double loud = most * range_of(solver, s) / range_of(solver, pin->signal);
-            if (!(loud > FAINT && isfinite(loud + before))) continue;
-            int faintest = 0;
-            if (count < MOST_ECHOES) louds[count++] = 0;
-            for (int i = 1; i < count; i++) faintest = louds[i] < louds[faintest] ? i : faintest;
-            if (loud > louds[faintest]) echoes[faintest] = echo, louds[faintest] = loud;
+    Push push;
+    Choice choice = {echoes};
+    char *open = PyMem_Malloc(member->crossing_pins);
+    bool ready = begin(&push, solver, LONGEST_ECHO) && open;
+    for (int s = member->first_signal; ready && s < member->first_signal + member->sent_signals; s++) {
+        for (int p = 0; p < member->crossing_pins; p++) {
+            const Pin *pin = solver->pins + member->first_pin + p; /* a scout knows only the rounded value of some */
+            open[p] = *allowed++ && solver->signals[pin->signal].is_float && !pin->tap->conversion.resolution;
         }
+        if (solver->signals[s].is_float == solver->current[s]->is_whole || !solver->current[s]->term_count) continue;
+        if (memchr(open, 1, member->crossing_pins) && hear(&choice, &push, member, s, open, true))
+            hear(&choice, &push, member, s, open, false);
     }
-    PyMem_Free(rows);
-    qsort(echoes, count, sizeof *echoes, by_pin);
-    return count;
+    end(&push), PyMem_Free(open);
+    qsort(echoes, choice.count, sizeof *echoes, by_pin);
+    return ready ? choice.count : -1;
 }
