@@ -1,5 +1,6 @@
 """One group's part in the rounds: the guesses that go to its scout, and the answers that come back."""
 
+from statistics import median
 from typing import NamedTuple
 
 from convoy.master._native import Solver
@@ -16,6 +17,9 @@ from convoy.wire.stepping import Guess, Scouted
 # What an exchange costs whatever its window: the broker's, agent's and worker's CPU, and its frames.
 _EXCHANGE_CPU_S, _EXCHANGE_BYTES = 0.0005, 400
 _CHEAP_STEPS = 2000  # that cheap models take within a round trip
+# A round is timed by the groups in cycles of some strength. It waits for an answer that takes up to so many
+# times their usual one: from one of them, and from any other group.
+_CYCLE_STRENGTH, _PROMPT, _PROMPT_WEAK = 0.01, 1.3, 1.12
 
 
 class Lately(NamedTuple):
@@ -38,6 +42,7 @@ class Member:
         self.asked_s = self.fed_s = 0.0  # the latter: when its real units were last sent steps
         self.number = 0  # of its last guess
         self.awaited = False  # the next round waits for that answer
+        self.idle_rounds = 0  # that have begun since its last answer
         self.lame = False  # its last answer had no rows, so its real units must take the next step
         self.strength = 0.0  # the share of a step in its signals that soon comes back to it
         self.echoes = b""
@@ -72,6 +77,21 @@ class Member:
     def is_costly(self) -> bool:
         return self.lately.cpu_s > self.round_trip_s / 2
 
+    def is_prompt(self, usual_s: float) -> bool:
+        """Whether a round can afford to wait for it."""
+        return self.answer_s <= usual_s * (_PROMPT if self.strength > _CYCLE_STRENGTH else _PROMPT_WEAK)
+
+    def has_answered(self, solver: Solver, sheet: Sheet, last_step: int) -> bool:
+        """Whether its last answer is to the inputs that it would get now, up to this step."""
+        if self._told_echoes is None or self._signals.end_step <= last_step:
+            return False
+        first = self.marks.proven + 1
+        return first > last_step or self._inputs.holds(first, self._guessed(solver, sheet, first, last_step))
+
+    def _guessed(self, solver: Solver, sheet: Sheet, first_step: int, last_step: int) -> bytes:
+        gathered = sheet.inputs(self.marks.index, first_step, last_step + 1 - first_step)
+        return solver.inputs(self.index, first_step, gathered)
+
     def forget(self) -> None:
         """Its scout will not answer, or has lost the thread."""
         self.asked, self.awaited, self._told_echoes = 0, False, None
@@ -80,7 +100,7 @@ class Member:
         """None if its scout has already answered just this."""
         first, inputs = copy.stream.sent + 1, self._inputs
         count, self.first_step = end_step + 1 - first, max(first, self.marks.proven + 1)
-        rows = solver.inputs(self.index, first, sheet.inputs(self.marks.index, first, count))
+        rows = self._guessed(solver, sheet, first, end_step)
         guess = Guess(copy.name, copy.stream.turn, first, count, b"", self.first_step - first)
         if self._told_echoes is None:
             guess.layout = self._layout
@@ -104,7 +124,7 @@ class Member:
         count, first, inputs = scouted.count, self.first_step, self._inputs
         if not 0 <= count <= self.asked:
             raise ValueError("a scout sent more rows than it was asked for")
-        self.asked, self.awaited, self.lame = 0, False, count == 0
+        self.asked, self.awaited, self.idle_rounds, self.lame = 0, False, 0, count == 0
         if not count:
             self.forget()
             return first - 1
@@ -137,6 +157,12 @@ class Member:
             (2 * old.size_bytes + size_bytes) / 3,
         )
         self.answer_s = lately.work_s + self.round_trip_s
+
+
+def usual_answer_s(members: list[Member]) -> float:
+    """By which a round is timed."""
+    cyclic = [member for member in members if member.strength > _CYCLE_STRENGTH] or members
+    return max(median([member.answer_s for member in cyclic]), *[member.round_trip_s for member in cyclic])
 
 
 def slowest_answer(members: list[Member]) -> Answer:

@@ -1,11 +1,9 @@
 """Rounds of scouts in one feedback loop.
 
 In a round the master proves what it can, solves for new guesses, and sends them to every group that is not
-still at work. The next begins once the quick groups have answered. A slow one joins a later round, and its
-model stands in for it meanwhile. Nothing here can change a result: that rests on the package `exact` alone.
+at work or at rest. The next begins once the quick groups have answered. A slow one joins a later round, and
+its model stands in for it meanwhile. Nothing here can change a result: only the package `exact` can.
 """
-
-from statistics import median
 
 from convoy.master._native import Solver
 from convoy.master.copies.copy import Copy, Slot
@@ -16,8 +14,9 @@ from convoy.master.exact.run import ExactRun
 from convoy.master.placement.host import SHORT_LAG_S
 from convoy.master.placement.moves import lot
 from convoy.master.scouts import layout
+from convoy.master.scouts.cadence import Cadence
 from convoy.master.scouts.diagnosis import Diagnosis
-from convoy.master.scouts.member import Member, slowest_answer
+from convoy.master.scouts.member import Member, slowest_answer, usual_answer_s
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.window import Round, Window
 from convoy.master.surroundings import Clock
@@ -34,14 +33,11 @@ _PATIENCE_S = 0.5  # while an answer takes longer than this and a round trip, th
 _KEPT_STEPS = 64  # and the answer can still be proven after so many of those
 _PACE_S = 5.0  # the time over which the pace is averaged
 _SETTLE_S = 2.0  # until then, a new loop's pace says little of when it will end
-# A round is timed by the groups in cycles of some strength. It waits for an answer that takes up to so many
-# times their usual one: from one of them, and from any other group.
-_CYCLE_STRENGTH, _PROMPT, _PROMPT_WEAK = 0.01, 1.3, 1.12
-_OVERDUE = 3.0  # and it waits no longer than so many times what an answer should take
+_OVERDUE = 3.0  # a round waits no longer than so many times what an answer should take
 _ECHO_STRENGTH = 0.1  # a group gets echoes from this strength, or if it is costly
 _STRENGTH_KEPT = 0.7  # from one look to the next, as a vehicle that stands has no strong cycle
 _NUDGE, _NUDGE_WITH_RESOLUTIONS = 1e-3, 1e-2  # of a pin's range
-_RARE_PROBE_BLOCKS = 2  # of a costly group, one block in so many is probed
+_RARE_PROBE_BLOCKS = 4  # of a costly group, one block in so many is probed
 
 
 class Scouting:
@@ -197,11 +193,12 @@ class Scouting:
             newton,
         )
         self._renew_echoes(solver, newton)
-        strong = [member for member in self._all if member.strength > _CYCLE_STRENGTH] or self._all
-        usual_s = max(
-            median([member.answer_s for member in strong]), *[member.round_trip_s for member in strong]
-        )
-        asked = [member for member in self._all if self._ask(member, solver, end, usual_s)]
+        usual_s, steps = usual_answer_s(self._all), range(front + 1, end + 1)
+        cadence = Cadence(solver, exact.sheet, steps, self.window.steps_a_round, usual_s, self._clock.lag_s)
+        resting = [member for member in self._all if cadence.rests(member)]
+        asked = [m for m in self._all if m not in resting and self._ask(m, solver, end, usual_s)]
+        if not any(member.awaited for member in asked):  # then a rest would gain them nothing
+            asked += [member for member in resting if self._ask(member, solver, end, usual_s)]
         if asked:
             self._diagnosis.note_round(solver, front, newton, self.window.gap_s)
             self._note_round(front)
@@ -221,9 +218,8 @@ class Scouting:
             return False
         if not (guess := member.ask(copy, solver, self._exact.sheet, end, self._clock.now_s)):
             return False
-        prompt_s = usual_s * (_PROMPT if member.strength > _CYCLE_STRENGTH else _PROMPT_WEAK)
         # Rounds without a queued group would prove nothing, and lengthen the queues.
-        member.awaited = member.answer_s <= prompt_s or member.is_queued
+        member.awaited = member.is_prompt(usual_s) or member.is_queued
         guess.nudge = self._nudge if self.window.tuning.setting.newton and not self._failed else 0.0
         guess.probe_blocks = _RARE_PROBE_BLOCKS if member.is_costly else 1
         self._feeder.send(copy.host.name, guess)

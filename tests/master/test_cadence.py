@@ -1,0 +1,37 @@
+"""Which groups sit a round out."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from convoy.master.scouts.cadence import Cadence
+from convoy.master.scouts.member import Lately
+
+ROUND_S = 0.06
+
+
+def rounds_at_rest(cpu_s, queue_s=0.0, lag_s=0.0, first_change=500):
+    member = SimpleNamespace(
+        asked=0,
+        idle_rounds=0,
+        lately=Lately(held_s=cpu_s + queue_s, cpu_s=cpu_s),
+        is_costly=cpu_s > ROUND_S / 2,
+        is_prompt=lambda usual_s: cpu_s + queue_s < usual_s / 4,
+        has_answered=lambda solver, sheet, last_step: last_step < first_change,
+    )
+    cadence = Cadence(None, None, range(101, 1101), 40.0, ROUND_S, lag_s)
+    return next(rounds for rounds in range(100) if not cadence.rests(member))
+
+
+def test_a_cheap_group_with_a_free_core_never_rests():
+    assert rounds_at_rest(0.005) == 0
+
+
+def test_a_costly_group_lets_the_others_answer_it_and_longer_where_its_host_is_full():
+    assert [rounds_at_rest(0.3, queue_s, first_change=101) for queue_s in (0, 0.2, 30)] == [1, 3, 4]
+
+
+@pytest.mark.parametrize("wait", [{"queue_s": 0.03}, {"lag_s": 0.03}])
+def test_where_cpu_is_short_a_group_skips_one_round_unless_the_proof_waits_for_it(wait):
+    assert rounds_at_rest(0.005, **wait) == 1
+    assert rounds_at_rest(0.005, **wait, first_change=120) == 0
