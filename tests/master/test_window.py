@@ -18,7 +18,9 @@ SUPPLIERS = ["ash", "birch"]
 # One window, and a loop that is a formula.
 
 
-def window_after(seconds, gain, step_cost_s=3e-6, hang_s=0.0, bytes_per_s=inf, wait_s=0.0, crowded=None):
+def window_after(
+    seconds, gain, step_cost_s=3e-6, hang_s=0.0, bytes_per_s=inf, wait_s=0.0, crowded=None, noisy=False
+):
     """A loop that proves `gain(window, newton)` steps a round. Gives its window, and its steps."""
     window, now_s, total = Window(160, 10_000, 1.0, None), 0.0, 0
     while now_s < seconds:
@@ -33,6 +35,7 @@ def window_after(seconds, gain, step_cost_s=3e-6, hang_s=0.0, bytes_per_s=inf, w
         elif size:
             answer = Answer(TRIP_S + work_s, window_s, size * step_cost_s)
             window.note_round(Round(steps, round_s, size, answer, answer))
+            window.tuning.advise(noisy, window.steps_a_round)
         window.tick(steps, round((seconds - now_s) / round_s * steps), TRIP_S, step_cost_s)
         window.give_way(round_s, *(crowded or (1.0, False)))
         now_s, total = now_s + round_s, total + steps
@@ -50,9 +53,18 @@ def test_a_loop_that_newtons_method_serves_loses_little_to_the_tries():
 
 
 def test_a_noisy_loop_ends_up_with_plain_relaxation_and_a_shallow_window():
-    short, long = (window_after(s, saturating(3, 12, plain_share=1.6))[0].tuning._best for s in (200, 600))
-    assert not short.newton and short.depth < Setting().depth
-    assert not long.newton and long.depth <= 15
+    gain = saturating(3, 12, plain_share=1.6)
+    early, late = (window_after(seconds, gain, noisy=True)[0].tuning._best for seconds in (5, 200))
+    assert not early.newton and not late.newton and late.depth <= 15
+
+
+def test_tries_find_plain_relaxation_where_no_noise_is_seen():
+    assert not window_after(200, saturating(3, 12, plain_share=1.6))[0].tuning._best.newton
+
+
+def test_noise_keeps_no_loop_from_newtons_method_where_that_is_better():
+    assert window_after(20, saturating(40, 25), noisy=True)[0].tuning._best == Setting()
+    assert window_after(200, saturating(10, 12, plain_share=0.5), noisy=True)[0].tuning._best.newton
 
 
 def test_a_slow_loop_whose_rows_need_many_rounds_gets_them():

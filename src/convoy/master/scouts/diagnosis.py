@@ -1,4 +1,4 @@
-"""What holds a scouted loop back. It is only reported: nothing is decided by it.
+"""What holds a scouted loop back. It is reported, and its tuning is told of noise.
 
 The thresholds are from measured vehicles; see journal/why-it-is-slow.md.
 """
@@ -17,7 +17,7 @@ from convoy.scenario import elements
 from convoy.scenario.plan import Plan
 from convoy.wire.status import LoopLimit, ProofStop, StopCause, WaitCause
 
-_LOOK_ROUNDS, _PACE_ROUNDS = 16, 64
+_LOOK_ROUNDS = 16
 _RECENT = 0.75  # what is kept of the recent waits at each look
 _NEAR_ROUNDS = 6  # a jump within so many rounds' worth of steps has the proof waiting behind it
 _OFTEN, _LEAST_ROUNDS = 0.1, 24  # of the rounds, and at least
@@ -46,18 +46,15 @@ class Diagnosis:
     def __init__(self, stage: Stage, members: list[Member], plan: Plan) -> None:
         self._stage, self._members, self._plan = stage, members, plan
         self._signals = [_Signal(*signal) for signal in signals_of(stage)]
-        self._rounds = self._looked_rounds = self._newton_rounds = self._front = 0
-        self._pace = 0.0  # steps a round
+        self._rounds = self._looked_rounds = self._newton_rounds = 0
+        self.is_noisy = False  # as of the last look
         self._awaited = dict.fromkeys(members, 0)  # in so many looks
         self._waits, self._recent_waits, self._recent_looks = _Waits(float), _Waits(float), 0.0
 
-    def note_round(self, solver: Solver, front: int, newton: bool, gap_s: float) -> None:
+    def note_round(self, solver: Solver, steps_a_round: float, newton: bool, gap_s: float) -> None:
         """Call this just after solving. `gap_s` is the least time between rounds, if the run gives way."""
-        if self._rounds:
-            steps = max(front - self._front, 0)  # a rebuilt loop goes back
-            self._pace += (steps - self._pace) / min(self._rounds, _PACE_ROUNDS)
-        self._rounds, self._front = self._rounds + 1, front
-        solver.watch(self._rounds, 1 + round(_NEAR_ROUNDS * self._pace))
+        self._rounds += 1
+        solver.watch(self._rounds, 1 + round(_NEAR_ROUNDS * steps_a_round))
         if self._rounds % _LOOK_ROUNDS:
             return
         self._looked_rounds = self._rounds
@@ -70,6 +67,7 @@ class Diagnosis:
                 signal.noises += noises
                 signal.newton_stops += stops
             signal.size = max(signal.size, size)
+        self.is_noisy = self._stop()[0] == "noise"
         self._recent_looks = _RECENT * self._recent_looks + 1
         for member in self._members:
             self._awaited[member] += member.awaited

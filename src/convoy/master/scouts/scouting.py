@@ -200,7 +200,8 @@ class Scouting:
         if not any(member.awaited for member in asked):  # then a rest would gain them nothing
             asked += [member for member in resting if self._ask(member, solver, end, usual_s)]
         if asked:
-            self._diagnosis.note_round(solver, front, newton, self.window.gap_s)
+            self._diagnosis.note_round(solver, self.window.steps_a_round, newton, self.window.gap_s)
+            self.window.tuning.advise(self._diagnosis.is_noisy, self.window.steps_a_round)
             self._note_round(front)
         if end > self._end_step:
             self._extended_s = now_s

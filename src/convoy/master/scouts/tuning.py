@@ -13,9 +13,7 @@ PRICE = 0.4  # so doubling the scouts' work must make a loop a third faster
 _LEAST_DEPTH, _MOST_DEPTH = 7.5, 60.0
 _SPELL_ROUNDS = 96  # that are measured, after the window has been through once
 _STAKE = 0.03  # the share of its time that a loop may lose to settings that turn out worse
-# A loop that proves fewer steps a round is mostly held back by noise or integers, which no depth helps. So it
-# goes on from a shallower window, and tries the deeper one from there.
-_SLOW_STEPS, _SLOW_DEPTH = 12, 22.0
+_SLOW_STEPS = 16  # a round. Where Newton's method proves more, plain relaxation has never been found better
 _CLEAR = 0.3  # a lead, summed over tries, that is not just the vehicle's doing something else
 
 
@@ -24,6 +22,9 @@ class Setting(NamedTuple):
 
     depth: float = 30.0  # the window, in rounds' worth of steps
     newton: bool = True  # or plain relaxation
+
+
+_FOR_NOISE = Setting(22.0, newton=False)  # models spoil the last bits of guesses that would have been right
 
 
 class _Spell:
@@ -59,13 +60,20 @@ class Tuning:
 
     def __init__(self) -> None:
         self.setting = self._best = Setting()
-        self._changes = deque(["method", "deeper", "shallower"])  # the first is tried next
+        self._changes = deque(["method", "shallower", "deeper"])  # the first is tried next
         self._leads = dict.fromkeys(self._changes, 0.0)
         self._spell = _Spell(self.setting.depth)
         self._before: _Spell | None = None
         self._tried: _Spell | None = None
-        self._is_first = True
+        self._is_slow = self._was_advised = False
         self._debt_s = 0.0  # what tries have lost, over the stake
+
+    def advise(self, is_noisy: bool, steps_a_round: float) -> None:
+        """A loop that noise slows does not wait for tries to find that out. They can still undo it."""
+        self._is_slow = steps_a_round < _SLOW_STEPS
+        if self._is_slow and is_noisy and self._best.newton and not self._was_advised:
+            self._was_advised = True
+            self._adopt(_FOR_NOISE)
 
     def note_round(self, steps: int, seconds: float, work: float, remaining_steps: int) -> None:
         """`work` is the steps that a group's scout took, on average."""
@@ -74,24 +82,23 @@ class Tuning:
         self._debt_s = max(self._debt_s - seconds, 0.0)
         if self.setting != self._best and before:
             self._debt_s += (seconds - steps / before.steps_per_s) / _STAKE
-            hopeless = spell.rounds >= _SPELL_ROUNDS / 8 and spell.steps_per_s < before.steps_per_s / 4
+            hopeless = spell.rounds >= _SPELL_ROUNDS / 4 and spell.steps_per_s < before.steps_per_s / 2
             if hopeless or spell.rounds >= _SPELL_ROUNDS:
                 self._tried = spell
                 self._begin(self._best)
         elif spell.rounds >= _SPELL_ROUNDS:
-            if self._is_first and spell.steps < _SLOW_STEPS * spell.rounds:
-                self._best = Setting(_SLOW_DEPTH)
-                self._begin(self._best)
-            elif before and self._tried:
+            if before and self._tried:
                 self._judge(self._tried.score - (before.score + spell.score) / 2)
-            elif self._debt_s <= 0 and _STAKE * remaining_steps > spell.steps:
+            # A try loses at most half a spell. Only a slow loop is likely to win that back soon.
+            elif self._debt_s <= 0 and _STAKE * remaining_steps > spell.steps / (1 + self._is_slow):
                 self._try_next(spell)
             else:
                 self._spell = _Spell(0)
-            self._is_first = False
 
     def _try_next(self, before: _Spell) -> None:
-        while _changed(self._best, self._changes[0]) == self._best:
+        while _changed(self._best, self._changes[0]) == self._best or (
+            self._changes[0] == "method" and self._best.newton and not self._is_slow
+        ):
             self._changes.rotate(-1)
         self._before = before
         self._begin(_changed(self._best, self._changes[0]))
@@ -100,10 +107,14 @@ class Tuning:
         change, self._before, self._tried = self._changes[0], None, None
         self._leads[change] = max(self._leads[change] + min(lead, _CLEAR * 0.75), -2 * _CLEAR)
         if self._leads[change] > _CLEAR:
-            self._best, self._leads = _changed(self._best, change), dict.fromkeys(self._changes, 0.0)
-            self._begin(self._best)
+            self._adopt(_changed(self._best, change))
         if lead <= 0 or not self._leads[change]:
             self._changes.rotate(-1)
+
+    def _adopt(self, setting: Setting) -> None:
+        self._best, self._leads = setting, dict.fromkeys(self._changes, 0.0)
+        self._before = self._tried = None
+        self._begin(setting)
 
     def _begin(self, setting: Setting) -> None:
         self._spell = _Spell(max(setting.depth, self.setting.depth))
