@@ -84,8 +84,9 @@ class Scouts:
 
     def answer(self, wait: bool) -> Answer | None:
         """For the window that was begun. None while the scout is at work, unless this waits."""
-        answer = Answer()
-        if process := self.process:
+        if (process := self.process) is None:
+            answer = Answer()
+        else:
             window = process.window
             while (fields := process.answer()) is None:
                 if process.has_hung():

@@ -15,9 +15,17 @@ void echo_begin(Listener *listener, const Scout *scout, const Request *request) 
     }
 }
 
-/* The sum of an echo's surprises up to this step. */
-static inline double sum_at(const Listener *listener, int echo, int64_t step) {
-    return step < listener->surprised_step ? 0 : listener->sums[echo][step % HEARD_STEPS];
+enum { LANES = 4 }; /* sums that do not wait for each other */
+
+/* What one echo adds in this step. */
+static double answer(const Echo *echo, const double *sums, uint64_t step) {
+    double lanes[LANES] = {0}, newer = sums[(step - 1) % HEARD_STEPS];
+#pragma GCC unroll 24
+    for (int span = 0; span < ECHO_SPANS; span++) {
+        double older = sums[(step - 1 - ECHO_LAGS[span + 1]) % HEARD_STEPS];
+        lanes[span % LANES] += echo->weights[span] * (newer - older), newer = older;
+    }
+    return (lanes[0] + lanes[1]) + (lanes[2] + lanes[3]);
 }
 
 void echo_adjust(const Listener *listener, int64_t step, Cell *inputs) {
@@ -25,11 +33,7 @@ void echo_adjust(const Listener *listener, int64_t step, Cell *inputs) {
     double heard = 0;
     for (int i = 0; i < listener->count; i++) { /* those of one pin are next to each other */
         const Echo *echo = listener->echoes + i;
-        double newer = sum_at(listener, i, step - 1);
-        for (int span = 0; span < ECHO_SPANS && step - ECHO_LAGS[span] > listener->surprised_step; span++) {
-            double older = sum_at(listener, i, step - 1 - ECHO_LAGS[span + 1]);
-            heard += echo->weights[span] * (newer - older), newer = older;
-        }
+        heard += answer(echo, listener->sums[i], step);
         if (i + 1 < listener->count && echo[1].pin == echo->pin) continue;
         if (heard && fabs(heard) < echo->most) {
             double value;
@@ -46,10 +50,10 @@ void echo_listen(Listener *listener, int64_t step, const Cell *expected, const C
         if (step < listener->surprised_step && expected[signal] == given[signal]) continue;
         if (step < listener->surprised_step) {
             listener->surprised_step = step;
-            for (int earlier = 0; earlier < i; earlier++) listener->sums[earlier][step % HEARD_STEPS] = 0;
+            memset(listener->sums, 0, listener->count * sizeof *listener->sums);
         }
         int is_whole = listener->echoes[i].is_whole;
         double was = value_in(expected[signal], is_whole), is = value_in(given[signal], is_whole);
-        listener->sums[i][step % HEARD_STEPS] = sum_at(listener, i, step - 1) + (is - was);
+        listener->sums[i][step % HEARD_STEPS] = listener->sums[i][(step - 1) % HEARD_STEPS] + (is - was);
     }
 }
