@@ -27,7 +27,7 @@ from convoy.scenario import file
 from convoy.scenario.plan import Group
 from convoy.scenario.resolve import resolve
 from convoy.wire import stepping as st
-from convoy.wire.changes import Changes
+from convoy.wire.changes import Changes, pack_rows
 from convoy.wire.hosting import Offer, Pulse
 from convoy.wire.identity import Authority, Identity
 from convoy.wire.link import Link, listen
@@ -45,6 +45,7 @@ class Copy:
         self.echoes = struct.pack("<iif24f", 0, 0, 1.0, *[1e-9] * 24) * 2 * (self.dice.random() < 0.5)
         self.inputs, self.signals, self.width = Changes(self.cells), Changes(len(signals)), len(signals)
         self.sent = self.front = 0
+        self.ending: st.FromCopy | None = None
         self.fed_s = self.asked_s = 0.0
         link.send(st.Reserve(name, name, 0, 1, "maker", group.spec, (0, 0.0, name), 0.0, 1, True))
         link.send(st.Start(name, 1, False))
@@ -66,7 +67,7 @@ class Copy:
         self.link.send(guess)
         self.asked_s = time.monotonic()
         if self.asked_s > self.fed_s + FEED_S and self.front > self.sent:
-            rows = self.rows(first, self.front)
+            rows = pack_rows(self.front - self.sent, self.rows(first, self.front))
             self.link.send(st.Inputs(self.name, 1, first, self.front - self.sent, rows, self.sent, False))
             self.sent, self.fed_s = self.front, self.asked_s
 
@@ -90,7 +91,7 @@ class Copy:
             case st.Outputs():
                 self.tally["real_us"] += round(1e6 * message.cpu_s)
             case st.Failed() | st.Lost() | st.Declined():
-                print(message)
+                self.ending = message
 
 
 class Brokers:
@@ -171,13 +172,14 @@ async def measure(folder: Path, options: Any) -> None:
                 brokers.copies[scenario.name] = Copy(scenario.name, link, groups[index], sorted(read), tally)
             await asyncio.sleep(options.seconds / 3)
             agent = psutil.Process(host.pid)
-            print(f"the agent is process {host.pid}")
             tally.clear()
             before = used_us(agent)
             await asyncio.sleep(options.seconds)
             used = used_us(agent) - before
         finally:
             host.terminate()
+    if any(copy.ending for copy in brokers.copies.values()) or not tally["exchanges"]:
+        raise SystemExit(f"the host lost copies: {[c.ending for c in brokers.copies.values() if c.ending]}")
     count = tally["exchanges"]
     used["workers"] -= tally["real_us"]
     print(
