@@ -3,11 +3,17 @@
 
 static PyTypeObject *RowsType, *WiringType;
 static const double WILD = 0x1p20; /* times a signal's largest proven size, or 1 */
+enum { RING_GAP = 8 }; /* or one step of all the rings would compete for one place in the cache */
 enum { FIRST_CAPACITY = 512, WILD_MARGIN_STEPS = 32 }; /* the rows just before a wild one are on their way there */
 
 static void free_rings(Solver *solver) {
-    PyMem_Free(solver->guesses), PyMem_Free(solver->answers), PyMem_Free(solver->consumed);
-    PyMem_Free(solver->changes), PyMem_Free(solver->models);
+    PyMem_Free(solver->rings), PyMem_Free(solver->changes), PyMem_Free(solver->models);
+}
+
+/* Moves a ring's window to the next place in the new memory. */
+static void move_ring(const Solver *solver, const Solver *old, Number **ring, Number **place) {
+    for (Size step = old->front + 1; step <= old->end; step++) (*place)[slot_of(solver, step)] = (*ring)[slot_of(old, step)];
+    *ring = *place, *place += solver->capacity + RING_GAP;
 }
 
 /* Makes the rings hold the steps up to `end`, and the blocks that those lie in. */
@@ -17,12 +23,10 @@ static bool make_room(Solver *solver, Size end) {
     Size capacity = FIRST_CAPACITY, signals = solver->signal_count, pins = solver->pin_count;
     while (capacity < end - solver->front + 2 * BLOCK_STEPS) capacity *= 2;
     solver->capacity = capacity;
-    solver->guesses = PyMem_Calloc(capacity * signals, sizeof(Number));
-    solver->answers = PyMem_Calloc(capacity * signals, sizeof(Number));
-    solver->consumed = PyMem_Calloc(capacity * pins, sizeof(Number));
-    solver->changes = PyMem_Calloc(capacity * signals, sizeof(double));
+    Number *place = solver->rings = PyMem_Calloc((capacity + RING_GAP) * (2 * signals + pins), sizeof(Number));
+    solver->changes = PyMem_Calloc(Py_MIN(capacity, solver->lookback) * signals, sizeof(double));
     solver->models = PyMem_Calloc(capacity / BLOCK_STEPS * signals, sizeof(Model));
-    if (!(solver->guesses && solver->answers && solver->consumed && solver->changes && solver->models)) {
+    if (!(solver->rings && solver->changes && solver->models)) {
         free_rings(solver);
         *solver = old;
         return PyErr_NoMemory(), false;
@@ -30,11 +34,16 @@ static bool make_room(Solver *solver, Size end) {
     for (Size i = 0; i < capacity / BLOCK_STEPS * signals; i++) solver->models[i].block = -1;
     for (Size step = old.front + 1; step <= old.end; step++) {
         Size block = (step - 1) / BLOCK_STEPS;
-        memcpy(guesses_at(solver, step), guesses_at(&old, step), signals * sizeof(Number));
-        memcpy(answers_at(solver, step), answers_at(&old, step), signals * sizeof(Number));
-        memcpy(consumed_at(solver, step), consumed_at(&old, step), pins * sizeof(Number));
         if (step == old.end || step % BLOCK_STEPS == 0)
             memcpy(models_at(solver, block), models_at(&old, block), signals * sizeof(Model));
+    }
+    for (const Member *member = solver->members; member < solver->members + solver->member_count; member++) {
+        for (int s = member->first_signal; s < member->first_signal + member->sent_signals; s++) {
+            move_ring(solver, &old, &solver->signals[s].guesses, &place);
+            move_ring(solver, &old, &solver->signals[s].answers, &place);
+        }
+        for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++)
+            move_ring(solver, &old, &solver->pins[p].consumed, &place);
     }
     free_rings(&old);
     return true;
@@ -72,9 +81,12 @@ static bool add_member(Solver *solver, PyObject *fields, PyObject *cells, PyObje
             return false;
         bool crosses = *pin < m.first_pin + m.crossing_pins;
         if (p->number < 0 || (crosses && p->number >= m.wiring->cells) || p->signal < 0 ||
-            p->signal >= solver->signal_count || p->delay < 1 || p->sample < 1)
+            p->signal >= solver->signal_count || p->delay < 1 || p->sample < 1 || (p->delay | p->sample) >= MAX_STEP)
             return refuse(NULL, "no such pin"), false;
         p->tap = crosses ? m.wiring->taps + p->number : NULL;
+        p->member = member - solver->members;
+        p->is_plain = crosses && p->sample == 1 && !p->tap->conversion.resolution;
+        while (!crosses && solver->lookback < p->delay + p->sample) solver->lookback *= 2;
     }
     return true;
 }
@@ -87,7 +99,7 @@ static PyObject *solver_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     Solver *solver = (Solver *)type->tp_alloc(type, 0);
     if (!solver) return NULL;
     Size signals = solver->signal_count = PyList_GET_SIZE(cells);
-    solver->pin_count = PyList_GET_SIZE(pins), solver->front = solver->end = front;
+    solver->pin_count = PyList_GET_SIZE(pins), solver->front = solver->end = front, solver->lookback = 1;
     bool ok = (solver->members = PyMem_Calloc(PyList_GET_SIZE(members), sizeof(Member))) &&
               (solver->signals = PyMem_Calloc(signals, sizeof(Signal))) &&
               (solver->pins = PyMem_Calloc(solver->pin_count, sizeof(Pin))) &&
@@ -101,7 +113,10 @@ static PyObject *solver_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     for (Size m = 0; ok && m < PyList_GET_SIZE(members); m++)
         ok = add_member(solver, PyList_GET_ITEM(members, m), cells, pins, &signal, &pin);
     if (ok && (signal != signals || pin != solver->pin_count)) ok = refuse(NULL, "a signal or a pin has no member");
-    if (!ok || !make_room(solver, front)) Py_CLEAR(solver);
+    ok = ok && make_room(solver, front);
+    for (const Pin *p = solver->pins; ok && p < solver->pins + solver->pin_count; p++)
+        if (p->tap && !solver->signals[p->signal].guesses) ok = refuse(NULL, "a pin reads a signal that is not sent");
+    if (!ok) Py_CLEAR(solver);
     return (PyObject *)solver;
 }
 
@@ -110,10 +125,10 @@ static Member *member_at(Solver *solver, int index) {
 }
 
 /* Integers, Booleans and Float32s read as subnormal numbers or NaNs. */
-static inline void widen(Signal *signal, Number number, double *low, double *high) {
-    if (isnormal(number.value)) signal->is_float = true;
-    else if (signal->is_float ? number.bits != 0 : (int64_t)number.bits != (int32_t)number.bits) return;
-    double value = value_of(signal, number);
+static inline void widen(bool *is_float, Number number, double *low, double *high) {
+    if (isnormal(number.value)) *is_float = true;
+    else if (*is_float ? number.bits != 0 : (int64_t)number.bits != (int32_t)number.bits) return;
+    double value = value_in(number.bits, !*is_float);
     if (value < *low) *low = value;
     if (value > *high) *high = value;
 }
@@ -125,7 +140,8 @@ static void note_proven(Solver *solver, Size first, Size last) {
         for (int s = member->first_signal; s < member->first_signal + member->sent_signals; s++) {
             Signal *signal = solver->signals + s;
             for (Size step = Py_MAX(first, member->rows->first); step <= last; step++)
-                widen(signal, (Number){row_at(member->rows, step)[signal->cell]}, &signal->proven_low, &signal->proven_high);
+                widen(&signal->is_float, (Number){row_at(member->rows, step)[signal->cell]}, &signal->proven_low,
+                      &signal->proven_high);
         }
     }
     for (Size block = first / BLOCK_STEPS; block <= Py_MIN(last, solver->end) / BLOCK_STEPS; block++)
@@ -184,15 +200,20 @@ static PyObject *solver_take(Solver *solver, PyObject *args) {
     count = tame_rows(solver, member, given, count);
     Size from = Py_MAX(first, solver->front + 1), last = Py_MIN(first + count - 1, solver->end);
     watch_noise(solver, member, first, last, taken, given);
-    for (Size step = from; step <= last; step++) {
-        memcpy(answers_at(solver, step) + member->first_signal, given + (step - first) * sent, sent * sizeof(Number));
-        for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++)
-            consumed_at(solver, step)[p] = taken[(step - first) * cells + solver->pins[p].number];
+    const Solver fixed = *solver; /* copies like this one need not be read again after each store */
+    for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++) {
+        const Pin pin = solver->pins[p];
+        for (Size step = from; step <= last; step++)
+            pin.consumed[slot_of(&fixed, step)] = taken[(step - first) * cells + pin.number];
     }
     for (int i = 0; i < sent; i++) {
         Signal *signal = solver->signals + member->first_signal + i;
         double low = signal->proven_low, high = signal->proven_high;
-        for (Size step = from; step <= last; step++) widen(signal, given[(step - first) * sent + i], &low, &high);
+        bool is_float = signal->is_float;
+        Number *answers = signal->answers;
+        for (Size step = from; step <= last; step++)
+            widen(&is_float, answers[slot_of(&fixed, step)] = given[(step - first) * sent + i], &low, &high);
+        signal->is_float = is_float;
         signal->low = low, signal->high = high + 1e-6 * fabs(high); /* rounding alone is no range */
     }
     member->answered = last;
@@ -253,9 +274,12 @@ static PyObject *solver_inputs(Solver *solver, PyObject *args) {
     PyObject *block = PyBytes_FromStringAndSize(NULL, size);
     if (!block) return NULL;
     Number *rows = memcpy(PyBytes_AS_STRING(block), gathered, size);
-    for (const Pin *pin = solver->pins + member->first_pin; pin < solver->pins + member->first_pin + member->crossing_pins; pin++)
-        for (Size step = Py_MAX(first, solver->front + 1); step <= last; step++)
-            rows[(step - first) * cells + pin->number] = guessed_input(solver, pin, step);
+    const Solver fixed = *solver;
+    for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++) {
+        const Pin pin = solver->pins[p];
+        for (Size step = Py_MAX(first, fixed.front + 1); step <= last; step++)
+            rows[(step - first) * cells + pin.number] = guessed_input(&fixed, &pin, step);
+    }
     return block;
 }
 
@@ -267,10 +291,12 @@ static PyObject *solver_expected(Solver *solver, PyObject *args) {
     if (!member) return NULL;
     if (!is_range(first, count) || first <= solver->front || first + count - 1 > solver->end)
         return refuse(NULL, "those steps are not guessed");
-    Size row_bytes = member->sent_signals * sizeof(Number);
-    PyObject *block = PyBytes_FromStringAndSize(NULL, count * row_bytes);
-    for (Size row = 0; block && row < count; row++)
-        memcpy(PyBytes_AS_STRING(block) + row * row_bytes, guesses_at(solver, first + row) + member->first_signal, row_bytes);
+    Size sent = member->sent_signals;
+    PyObject *block = PyBytes_FromStringAndSize(NULL, count * sent * sizeof(Number));
+    for (Size i = 0; block && i < sent; i++) {
+        Number *rows = (Number *)PyBytes_AS_STRING(block), *guesses = solver->signals[member->first_signal + i].guesses;
+        for (Size row = 0; row < count; row++) rows[row * sent + i] = guesses[slot_of(solver, first + row)];
+    }
     return block;
 }
 

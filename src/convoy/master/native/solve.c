@@ -5,6 +5,7 @@
 /* Guesses are calm up to the first block in which one has just moved by this share of its signal's range. */
 static const double CALM = 0.05;
 enum { SLACK_STEPS = 192 }; /* a window is cut only once it reaches so much too far */
+enum { LINE_STEPS = 8 };   /* in a line of the cache */
 enum { MOST_ORDER = 2, SAMPLES = MOST_ORDER + 3, LEAST_STRIDE = 8 };
 
 void use_models_of(Solver *solver, Size block) {
@@ -20,59 +21,63 @@ static inline Number corrected(const Signal *signal, Number answer, double chang
     return signal->is_float ? (Number){.value = sum} : (Number){(int64_t)fmin(fmax(sum, signal->low), signal->high)};
 }
 
-static inline void find_deviations(Solver *solver, const Member *member, Size step) {
-    Number *consumed = consumed_at(solver, step);
-    int p = member->first_pin;
-    for (; p < member->first_pin + member->crossing_pins; p++) {
-        const Signal *signal = solver->signals + solver->pins[p].signal;
-        Number input = guessed_input(solver, solver->pins + p, step);
-        if (step > member->answered) consumed[p] = input;
-        solver->deviations[p] = input.bits != consumed[p].bits ? value_of(signal, input) - value_of(signal, consumed[p]) : 0;
+static inline double deviation_of(const Solver *solver, const Pin *pin, Size step) {
+    if (!pin->tap) {
+        Size row = row_read(pin, step);
+        return row > solver->front ? changes_at(solver, row)[pin->signal] : 0;
     }
-    for (; p < member->first_pin + member->pins; p++) {
-        Size row = row_read(solver->pins + p, step);
-        solver->deviations[p] = row > solver->front ? changes_at(solver, row)[solver->pins[p].signal] : 0;
-    }
+    const Signal *signal = solver->signals + pin->signal;
+    Number input = guessed_input(solver, pin, step), *consumed = pin->consumed + slot_of(solver, step);
+    if (step > solver->members[pin->member].answered) *consumed = input;
+    double deviation = value_of(signal, input) - value_of(signal, *consumed);
+    return isnan(deviation) && input.bits == consumed->bits ? 0 : deviation;
 }
 
 /* Where a group has no answer yet, one is made up that leaves the guess as it is, apart from `offsets`, which joins
  * it to the last true one. From then on, its model stands in for it there too. */
-static inline void guess_signals(Solver *solver, const Member *member, Size step, bool is_new) {
-    Number *guesses = guesses_at(solver, step), *answers = answers_at(solver, step);
-    double *changes = changes_at(solver, step);
-    for (int s = member->first_signal; s < member->first_signal + member->signals; s++) {
-        const Model *model = solver->current[s];
-        double change = 0;
-        if (model->term_count && solver->uses_models) change = respond(model, solver->states + s, solver->deviations, step);
-        if (model->is_whole) change = rint(change);
-        changes[s] = change;
-        const Signal *signal = solver->signals + s;
-        if (s >= member->first_signal + member->sent_signals) continue;
-        Number guess, before = guesses[s];
-        if (step <= member->proven) {
-            guess.bits = row_at(member->rows, step)[signal->cell];
-        } else if (step <= member->answered) {
-            guess = change && signal->is_float != model->is_whole ? corrected(signal, answers[s], change) : answers[s];
-        } else if (signal->is_float) {
-            guess = is_new || !solver->offsets[s] ? before : corrected(signal, before, solver->offsets[s]);
-            answers[s].value = guess.value - change;
-        } else {
-            answers[s] = guess = step - 1 > solver->front ? guesses_at(solver, step - 1)[s] : before;
-        }
-        guesses[s] = guess;
-        if (signal->is_float && !is_new) {
-            solver->offsets[s] = guess.value - before.value;
-            solver->moved[s] += fabs(solver->offsets[s]);
-        }
+static inline void guess_signal(const Solver *solver, int s, Size step, bool is_new) {
+    const Model *model = solver->current[s];
+    double change = 0;
+    if (model->term_count && solver->uses_models) change = respond(model, solver->states + s, solver->deviations, step);
+    if (model->is_whole) change = rint(change);
+    changes_at(solver, step)[s] = change;
+    const Signal *signal = solver->signals + s;
+    if (!signal->guesses) return;
+    const Member *member = solver->members + signal->member;
+    Size slot = slot_of(solver, step);
+    Number guess, before = signal->guesses[slot], *answer = signal->answers + slot;
+    if (step <= member->proven) {
+        guess.bits = row_at(member->rows, step)[signal->cell];
+    } else if (step <= member->answered) {
+        guess = change && signal->is_float != model->is_whole ? corrected(signal, *answer, change) : *answer;
+    } else if (signal->is_float) {
+        guess = is_new || !solver->offsets[s] ? before : corrected(signal, before, solver->offsets[s]);
+        answer->value = guess.value - change;
+    } else {
+        *answer = guess = step - 1 > solver->front ? signal->guesses[slot_of(solver, step - 1)] : before;
+    }
+    signal->guesses[slot] = guess;
+    if (signal->is_float && !is_new) {
+        solver->offsets[s] = guess.value - before.value;
+        solver->moved[s] += fabs(solver->offsets[s]);
     }
 }
 
-static void solve_step(Solver *solver, Size step, bool is_new) {
+/* A processor cannot foresee so many rings by itself. */
+static inline void prefetch(const Solver *solver, Size step) {
+    Size slot = slot_of(solver, step);
+    for (const Pin *pin = solver->pins; pin < solver->pins + solver->pin_count; pin++)
+        if (pin->consumed) __builtin_prefetch(pin->consumed + slot);
+    for (const Signal *signal = solver->signals; signal < solver->signals + solver->signal_count; signal++)
+        if (signal->guesses) __builtin_prefetch(signal->guesses + slot), __builtin_prefetch(signal->answers + slot);
+}
+
+static inline __attribute__((always_inline)) void solve_step(Solver *solver, Size step, bool is_new) {
     if ((step - 1) % BLOCK_STEPS == 0) use_models_of(solver, (step - 1) / BLOCK_STEPS);
-    for (const Member *member = solver->members; member < solver->members + solver->member_count; member++) {
-        find_deviations(solver, member, step);
-        guess_signals(solver, member, step, is_new);
-    }
+    if (step % LINE_STEPS == 0) prefetch(solver, step + 2 * LINE_STEPS);
+    const Solver fixed = *solver;
+    for (int p = 0; p < fixed.pin_count; p++) fixed.deviations[p] = deviation_of(&fixed, fixed.pins + p, step);
+    for (int s = 0; s < fixed.signal_count; s++) guess_signal(&fixed, s, step, is_new);
 }
 
 static bool is_calm(Solver *solver) {
@@ -86,7 +91,7 @@ static bool is_calm(Solver *solver) {
 
 static Number known(const Solver *solver, int s, Size step) {
     const Signal *signal = solver->signals + s;
-    if (step > solver->front) return guesses_at(solver, step)[s];
+    if (step > solver->front) return signal->guesses[slot_of(solver, step)];
     return (Number){row_at(solver->members[signal->member].rows, step)[signal->cell]};
 }
 
@@ -110,7 +115,8 @@ static void extrapolate(Solver *solver, int s, Size last, Size end) {
     for (Size step = last + 1; step <= end; step++) {
         double strides = (double)(step - last) / (best ? stride : 1), change = 0;
         for (int term = best; term > 0; term--) change = (change + differences[term]) * ((strides + term - 1) / term);
-        guesses_at(solver, step)[s] = change && isfinite(change) ? (Number){.value = held.value + change} : held;
+        Number guess = change && isfinite(change) ? (Number){.value = held.value + change} : held;
+        solver->signals[s].guesses[slot_of(solver, step)] = guess;
     }
 }
 

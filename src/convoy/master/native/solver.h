@@ -21,6 +21,7 @@ typedef struct { Count stops, slips, jumps, noises; } Seen;
 typedef struct {
     int member;
     Size cell;
+    Number *guesses, *answers;    /* rings of steps; NULL if only its own group reads it */
     bool is_float;                /* it has had a value that only a Float64 would have */
     double low, high;             /* over its proven rows and its last answer */
     double proven_low, proven_high;
@@ -34,6 +35,9 @@ typedef struct {
     int32_t number; /* as in linear.h */
     const Tap *tap; /* NULL if it is fed from inside its group */
     Size delay, sample;
+    int member;
+    bool is_plain;    /* it crosses, and is neither sampled nor rounded */
+    Number *consumed; /* a ring of steps, if it crosses */
 } Pin;
 
 /* A group. Its signals that others read come before the rest, as do its pins that others feed. */
@@ -55,9 +59,10 @@ typedef struct {
     Pin *pins;
     Size front, end; /* the window is the steps after `front`, up to `end` */
     Size capacity;   /* of the rings, in steps; a power of 2 */
-    Number *guesses, *answers, *consumed; /* a row of signals, of signals, and of pins for each step */
-    double *changes;                      /* by signal: what its model adds to its answer */
-    Model *models;                        /* a row of signals for each block; their terms have indexes of pins */
+    Number *rings;   /* each signal and pin has its own, so that a group's answer touches no other group's memory */
+    Size lookback;   /* no pin inside a group reads so many steps back; a power of 2 */
+    double *changes; /* a row of signals for each of those steps: what its model adds to its answer */
+    Model *models;   /* a row of signals for each block; their terms have indexes of pins */
     /* For one pass, by signal and by pin: */
     const Model **current;
     State *states;
@@ -67,10 +72,10 @@ typedef struct {
 static inline double value_of(const Signal *signal, Number number) { return value_in(number.bits, !signal->is_float); }
 
 static inline Size slot_of(const Solver *solver, Size step) { return step & (solver->capacity - 1); }
-static inline Number *guesses_at(const Solver *s, Size step) { return s->guesses + slot_of(s, step) * s->signal_count; }
-static inline Number *answers_at(const Solver *s, Size step) { return s->answers + slot_of(s, step) * s->signal_count; }
-static inline Number *consumed_at(const Solver *s, Size step) { return s->consumed + slot_of(s, step) * s->pin_count; }
-static inline double *changes_at(const Solver *s, Size step) { return s->changes + slot_of(s, step) * s->signal_count; }
+
+static inline double *changes_at(const Solver *solver, Size step) {
+    return solver->changes + (slot_of(solver, step) & (solver->lookback - 1)) * solver->signal_count;
+}
 
 static inline Model *models_at(const Solver *solver, Size block) {
     return solver->models + (block & (solver->capacity / BLOCK_STEPS - 1)) * solver->signal_count;
@@ -82,9 +87,11 @@ static inline Size row_read(const Pin *pin, Size step) {
 
 /* What a pin gets at this step, by the exact rows and then the guesses. */
 static inline Number guessed_input(const Solver *solver, const Pin *pin, Size step) {
+    const Number *guesses = solver->signals[pin->signal].guesses;
+    if (pin->is_plain && step - pin->delay > solver->front) return guesses[slot_of(solver, step - pin->delay)];
     Size row = row_read(pin, step);
     if (row <= solver->front) return (Number){tapped(pin->tap, step)};
-    return (Number){delivered(pin->tap, guesses_at(solver, row)[pin->signal].bits)};
+    return (Number){delivered(pin->tap, guesses[slot_of(solver, row)].bits)};
 }
 
 /* One step of a model. */

@@ -18,9 +18,13 @@ static inline void count(Count *count, Size round) {
     count->rounds += count->last_round != round, count->last_round = round;
 }
 
+static inline Number consumed_at(const Solver *solver, int p, Size step) {
+    return solver->pins[p].consumed[slot_of(solver, step)];
+}
+
 /* The first step from `step` on at which a pin's guess has, or has not, just changed. */
 static Size first_step(const Solver *solver, int p, Size step, Size last, bool changed) {
-    while (step <= last && (consumed_at(solver, step)[p].bits != guessed_input(solver, solver->pins + p, step).bits) != changed)
+    while (step <= last && (consumed_at(solver, p, step).bits != guessed_input(solver, solver->pins + p, step).bits) != changed)
         step++;
     return step;
 }
@@ -33,7 +37,7 @@ void watch_stops(Solver *solver, Size round, Size near_steps) {
         Signal *signal = solver->signals + pin->signal;
         if (step == solver->front + 1) count(&signal->seen.stops, round);
         if (pin->tap->conversion.resolution) continue;
-        if (change_of(signal, consumed_at(solver, step)[p], guessed_input(solver, pin, step)) < JUMP)
+        if (change_of(signal, consumed_at(solver, p, step), guessed_input(solver, pin, step)) < JUMP)
             count(&signal->seen.slips, round);
         /* What follows from a jump stays changed. A stepped signal soon has an old value again. */
         else if (!signal->is_float || first_step(solver, p, step, last, false) <= last)
@@ -49,13 +53,14 @@ void watch_noise(Solver *solver, Member *member, Size first, Size last, const Nu
     for (Size step = from; step <= end; step++) {
         for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++) {
             Number input = inputs[(step - first) * member->wiring->cells + solver->pins[p].number];
-            double change = change_of(solver->signals + solver->pins[p].signal, consumed_at(solver, step)[p], input);
+            double change = change_of(solver->signals + solver->pins[p].signal, consumed_at(solver, p, step), input);
             if (change > given) given = change;
         }
         if (given > FINE) break;
         for (int i = 0, s = member->first_signal; given && i < member->sent_signals; i++, s++) {
             Signal *signal = solver->signals + s;
-            double change = change_of(signal, answers_at(solver, step)[s], signals[(step - first) * member->sent_signals + i]);
+            Number answer = signals[(step - first) * member->sent_signals + i];
+            double change = change_of(signal, signal->answers[slot_of(solver, step)], answer);
             if (signal->is_float && change > NOISY * fmax(given, LAST_BIT)) count(&signal->seen.noises, member->answers);
         }
     }
