@@ -175,42 +175,46 @@ def test_each_emptier_host_is_dealt_to_one_busier_host_that_shares_a_model_with_
 def test_neither_a_replay_nor_a_pause_changes_what_a_group_counts_as():
     gauge = Gauge(0.1)
     for replay, cpu_s in (True, 0.5), (True, 0.5), (False, 0.4), (False, 0.05):
-        gauge.note_block(replay)
-        gauge.note_answer(cpu_s, 0.0)
+        gauge.note_block(100, cpu_s, replay)
+        gauge.note_answer(cpu_s)
         gauge.tick(0.5)
     gauge.tick(10.0)
     assert gauge.cores == pytest.approx(0.1)
 
 
-@pytest.mark.parametrize(("starved_s", "cores"), [(0.1, 0.2), (0.4, 0.5)])
-def test_a_group_counts_as_what_it_uses_unless_it_cannot_keep_up(starved_s, cores):
-    gauge = Gauge(0.0)
-    for _ in range(3):
-        gauge.note_block(replay=False)
-        gauge.note_answer(0.1, starved_s)
-        gauge.tick(0.5)
-    assert gauge.cores == pytest.approx(cores)
-
-
-def test_a_starved_group_counts_in_full_though_its_answers_are_rare():
-    gauge = Gauge(0.0)
+def counted_cores(steps_per_s, usual_steps_per_s, step_cost_s=1e-3, scout_cores=0.0, ticks_an_answer=1):
+    gauge, steps = Gauge(0.0), round(steps_per_s * ticks_an_answer / 2)
     for tick in range(60):
-        if tick % 3 == 0:
-            gauge.note_block(replay=False)
-            gauge.note_answer(0.2, 1.3)
-        gauge.tick(0.5)
-    assert gauge.cores == pytest.approx(0.5, rel=0.02)
+        if tick % ticks_an_answer == 0:
+            gauge.note_block(steps, steps * step_cost_s, replay=False)
+            gauge.note_answer(steps * step_cost_s + scout_cores * ticks_an_answer / 2)
+        gauge.tick(0.5, usual_steps_per_s)
+    return gauge.cores
 
 
-@pytest.mark.parametrize(("step_cost_s", "cores"), [(2e-4, 0.1), (8e-4, 0.4), (0.1, 0.5)])
-def test_groups_that_cannot_keep_up_count_by_the_cost_of_their_steps(step_cost_s, cores):
-    gauge = Gauge(0.0)
-    gauge.note_step_cost(step_cost_s)
-    for _ in range(3):
-        gauge.note_block(replay=False)
-        gauge.note_answer(0.04, 0.46)
-        gauge.tick(0.5)
-    assert gauge.cores == pytest.approx(cores)
+@pytest.mark.parametrize("step_cost_s", [2e-4, 1e-3])
+@pytest.mark.parametrize(("steps_per_s", "ticks_an_answer"), [(60, 1), (60, 3), (400, 1), (700, 1)])
+def test_real_steps_count_by_their_cost_whether_or_not_they_keep_up(
+    step_cost_s, steps_per_s, ticks_an_answer
+):
+    cores = counted_cores(steps_per_s, 400, step_cost_s, ticks_an_answer=ticks_an_answer)
+    assert cores == pytest.approx(400 * step_cost_s)
+
+
+def test_scouts_count_as_what_they_use():
+    assert counted_cores(100, 400, 1e-4, scout_cores=0.2) == pytest.approx(0.24)
+
+
+def test_a_run_of_quite_another_pace_does_not_count_as_a_usual_one():
+    assert counted_cores(4, 400) < 0.04
+    assert counted_cores(20_000, 400, 5e-5) == pytest.approx(0.5)
+    assert counted_cores(100, 0) == pytest.approx(0.1)
+
+
+def test_a_group_whose_run_starts_late_counts_as_its_probe_says():
+    gauge = Gauge(0.0, reserved_cores=0.1)
+    gauge.tick(0.5, 400)
+    assert gauge.cores == pytest.approx(0.4)
 
 
 def new_burden(cores, move_s=0.0):

@@ -159,6 +159,7 @@ class Agent:
                 self._seats.note_pulse(broker)
                 if not self.unfaithful.issuperset(message.unfaithful):
                     self._distrust_snapshots(message.unfaithful)
+                self._shedding.usual_steps_per_s = message.usual_steps_per_s
                 if message.level:
                     self._shedding.note_level(message.level, self.shell.now_s())
                 if first:
@@ -343,6 +344,7 @@ class Agent:
         )
         load.busy_cores, load.slowdown, load.lag_s = meter.busy_cores, meter.slowdown, meter.lag_s
         load.wanted_cores, load.steady_cores = meter.wanted_cores, self._shedding.steady_cores
+        load.steps_per_s = self._shedding.steps_per_s
         load.units, load.draining, load.disk_failed = self.units, self.draining, self.disk_failed
         load.step_cpu_s, load.scout_cpu_s = meter.step_cpu_s, meter.scout_cpu_s
         self.shell.send(broker, load)

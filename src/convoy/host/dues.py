@@ -31,15 +31,13 @@ class Dues:
         if self._since_s is None:
             self._since_s = now_s
 
-    def note_answers(self, messages: list[FromWorker], cpu_s: float, now_s: float) -> float:
-        """Meters answers that took `cpu_s`. Gives how long a worker that never lacked work lacked a core."""
+    def note_answers(self, messages: list[FromWorker], cpu_s: float, now_s: float) -> None:
+        """Meters answers that took `cpu_s`, or how long a worker that never lacked work lacked a core."""
         if len(messages) == 1 and type(messages[0]) is Initialised:
-            return 0.0  # nobody asked for that
-        starved_s = 0.0
+            return  # nobody asked for that
         if cpu_s and self._since_s is not None:
             if self._behind:
-                starved_s = max(now_s - self._since_s - cpu_s, 0.0)
-                self._meter.starved_s += starved_s
+                self._meter.starved_s += max(now_s - self._since_s - cpu_s, 0.0)
             else:
                 self._meter.note_answer(now_s - self._since_s, cpu_s)
         for message in messages:
@@ -49,7 +47,6 @@ class Dues:
                 self._last_step, self._broke = 0, True
         self._behind = self._last_step > 0
         self._since_s, self._silent_s = now_s if self._behind else None, 0.0
-        return starved_s
 
     def silent_s(self, elapsed_s: float, idle: bool) -> float:
         """Call it at each tick. Gives how long the worker has been idle while it owed an answer."""

@@ -7,12 +7,12 @@ which emptier hosts are its to fill, and it names the fewest groups that make up
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from functools import partial
+from statistics import median
 
-from convoy.host.gauge import Gauge
+from convoy.host.gauge import NEW_S, Gauge
 from convoy.wire.hosting import Level, Taker
 
 _KNOWN_S = 1.4  # a group is measured for so long before it leaves
-_NEW_S = 10.0  # so long a first placement is a guess, and next to free to undo
 _NEW_BUSIER = 1.03  # than the mean, and...
 _DOUBT = 0.5  # ...by this share of what groups with scouts cost, as their windows have not settled
 _BUSIER = 1.1  # for all other groups, which leave only once...
@@ -40,7 +40,8 @@ class Burden:
 
     @property
     def is_new(self) -> bool:
-        return self.first and self.gauge.measured_s < _NEW_S
+        """So long a first placement is a guess, and next to free to undo."""
+        return self.first and self.gauge.measured_s < NEW_S
 
     def is_leaving(self, now_s: float) -> bool:
         return now_s < self.named_s + 2 * (_REST_S + self.move_s)
@@ -56,6 +57,8 @@ class Shedding:
     def __init__(self, cores: float) -> None:
         self._cores = cores
         self.steady_cores = 0.0  # the sum of its copies' gauges
+        self.steps_per_s = 0.0  # their median pace
+        self.usual_steps_per_s = 0.0  # that of all its supplier's hosts, as brokers tell it
         self._level: Level | None = None
         self._level_s = self._rest_until_s = float("-inf")
         self._excess_s = 0.0
@@ -66,7 +69,8 @@ class Shedding:
     def tick(self, burdens: Collection[Burden], elapsed_s: float, now_s: float) -> list[tuple[Burden, str]]:
         """Reads the gauges. Gives the copies that should leave now, each with the host to go to."""
         for burden in burdens:
-            burden.gauge.tick(elapsed_s)
+            burden.gauge.tick(elapsed_s, self.usual_steps_per_s)
+        self.steps_per_s = median([b.gauge.steps_per_s for b in burdens if b.gauge.steps_per_s] or [0.0])
         self.steady_cores = sum(burden.gauge.cores for burden in burdens)
         level = self._level
         if level is None or now_s > self._level_s + _LEVEL_S:
@@ -74,8 +78,10 @@ class Shedding:
             return []
         # While all hosts fill up, each is ahead of the mean of a moment ago.
         share = min(self.steady_cores / self._cores, level.own_share)
-        busier = share > level.mean_share * _BUSIER
-        self._excess_s = self._excess_s + (share - level.mean_share) * elapsed_s if busier else 0.0
+        # It starts afresh only below the mean, which is too high while a moving group counts on two hosts.
+        if share > level.mean_share * _BUSIER:
+            emptiest = min((taker.share for taker in level.takers), default=share)  # such as one that joins
+            self._excess_s += (share - min(level.mean_share, (share + emptiest) / 2)) * elapsed_s
         if self._level_s < self._rest_until_s or any(burden.is_leaving(now_s) for burden in burdens):
             return []
         overdue = self._excess_s >= _PATIENCE_S
@@ -96,9 +102,11 @@ class Shedding:
         """Each time, the move that most lowers the busier of its two hosts, and of equals the least."""
         shares = {taker: taker.share for taker in level.takers}
         replays_s = dict.fromkeys(shares, 0.0)
+        then = share * self._cores / (self.steady_cores or 1.0)  # groups were as much smaller as their sum
+        sizes = {burden: burden.gauge.cores * then for burden in free}
 
         def peak(taker: Taker, burden: Burden) -> tuple[float, float]:
-            cores = burden.gauge.cores
+            cores = sizes[burden]
             return max(
                 share - cores / self._cores, shares[taker] + cores / taker.cores, level.mean_share
             ), cores
@@ -106,11 +114,11 @@ class Shedding:
         while shares and share > enough:
             taker = min(shares, key=shares.__getitem__)
             room_cores = (share - shares[taker]) * taker.cores / _OVERSHOOT
-            if fitting := [burden for burden in free if burden.gauge.cores < room_cores]:
+            if fitting := [burden for burden in free if sizes[burden] < room_cores]:
                 burden = min(fitting, key=partial(peak, taker))
                 free.remove(burden)
-                share -= burden.gauge.cores / self._cores
-                shares[taker] += burden.gauge.cores / taker.cores
+                share -= sizes[burden] / self._cores
+                shares[taker] += sizes[burden] / taker.cores
                 yield burden, taker.name
                 replays_s[taker] += burden.move_s / taker.cores
                 if replays_s[taker] > _REPLAYS_S:

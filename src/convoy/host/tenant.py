@@ -79,7 +79,7 @@ class Tenant:
         self._guessed_s = 0.0  # when the latest guess came
         self._initialising_s = self._step_cpu_s = self._scout_cpu_s = 0.0
         self._outlook_s = shell.now_s()  # when its master last heard its cost
-        self.burden = Burden(Gauge(start.cores), first=start.beginning is None)
+        self.burden = Burden(Gauge(start.cores, place.cores), first=start.beginning is None)
         self._reference: str | None = None
         self.follow_policy()
         create = Create(start, place.spec, models, self._restoring)
@@ -148,12 +148,12 @@ class Tenant:
                 meter.step_cpu_s += message.cpu_s
                 self._step_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
-                self.burden.gauge.note_block(replay=message.first_step <= self._start.held_step)
+                replay = message.first_step <= self._start.held_step
+                self.burden.gauge.note_block(message.count if message.cpu_s else 0, message.cpu_s, replay)
                 if message.brief:
                     message.rows = fingerprint(message.rows)
                 if message.cpu_s:
                     self.snapshotting.cost.note_steps(message.first_step, message.count, message.cpu_s)
-                    self.burden.gauge.note_step_cost(message.cpu_s / max(message.count, 1))
             elif type(message) is Scouted:
                 message.held_s = now_s - self._guessed_s
                 self.burden.has_scouted = True
@@ -175,7 +175,8 @@ class Tenant:
                 self._tell(replace(message.failed, reference=self._reference))
                 continue
             self._tell(message)
-        self.burden.gauge.note_answer(cpu_s + ANSWER_CPU_S, self._dues.note_answers(messages, cpu_s, now_s))
+        self.burden.gauge.note_answer(cpu_s + ANSWER_CPU_S)
+        self._dues.note_answers(messages, cpu_s, now_s)
 
     def _record_failure(self, step: int, detail: str) -> str:
         return self.record("failed", step=step, detail=detail, log=self._worker.output())

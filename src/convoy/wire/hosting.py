@@ -7,6 +7,8 @@ from msgspec import Meta, Struct
 from convoy.scenario.interface import Interface
 from convoy.wire.terms import Shared, Statement
 
+PLACE_STEPS_PER_S = 100  # a place is sized for a run of this pace
+
 # Hosts are other companies' machines, and masters compute with their figures. The decoder enforces these
 # bounds, which also keep NaN out, and a figure beyond them closes the link.
 Amount = Annotated[float, Meta(ge=0, le=1e12)]
@@ -64,6 +66,7 @@ class Load(Message):
     scout_cpu_s: Amount = 0.0
     steady_cores: Amount = 0.0  # what its groups want at their runs' pace, without replays
     disk_failed: bool = False  # it is draining because its audit log cannot be written
+    steps_per_s: Amount = 0.0  # the median of its groups that step
 
 
 class Taker(Struct, array_like=True, frozen=True):
@@ -89,6 +92,7 @@ class Pulse(Message):
     heir_cores: Amount = 0.0  # of the supplier's other hosts, which would take this one's groups
     level: Level | None = None
     unfaithful: Builds = []
+    usual_steps_per_s: Amount = 0.0  # the median of the supplier's hosts
 
 
 class Brokers(Message):

@@ -4,7 +4,7 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from convoy.scenario.plan import Group, UnitSpec
-from convoy.wire.hosting import Load, Offer, Offered
+from convoy.wire.hosting import PLACE_STEPS_PER_S, Load, Offer, Offered
 
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
 DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere
@@ -12,8 +12,6 @@ SHORT_LAG_S = 0.004  # CPU is short wherever work waits this long for it
 _TRIP_SAMPLES = 12  # six seconds
 _STEADY_S = 2.5
 
-# A place is sized for a run that makes this many steps a second.
-_PACE_STEPS_PER_S = 100
 PLACE_CORES = 0.002  # apart from its models
 _WORKER_BYTES = 4 << 20
 
@@ -85,7 +83,7 @@ class Host:
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
         offers = [self.models[_version(unit)] for unit in group.spec.units]
-        cores = PLACE_CORES + _PACE_STEPS_PER_S * sum(offered.step_cost_s for offered in offers)
+        cores = PLACE_CORES + PLACE_STEPS_PER_S * sum(offered.step_cost_s for offered in offers)
         return cores, _WORKER_BYTES + sum(offered.memory_bytes for offered in offers)
 
     def could_hold(self, *groups: Group) -> bool:

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Iterator
 from random import Random
+from statistics import median
 
 from convoy.master.placement import packing
 from convoy.master.placement.host import UNREACHABLE_S, Host
@@ -96,9 +97,10 @@ class Hosts:
         self.by_supplier[host.supplier].remove(host)
 
     def pulse(self, host: Host, now_s: float, level: Level | None = None) -> Pulse:
-        others = (other for other in self.by_supplier[host.supplier] if other is not host)
-        heir_cores = sum(h.offer.cores for h in others if h.reachable and not h.load.draining)
-        return Pulse(now_s, heir_cores, level, sorted(self._unfaithful[host.supplier]))
+        hosts = [each for each in self.by_supplier[host.supplier] if each.reachable]
+        heir_cores = sum(h.offer.cores for h in hosts if h is not host and not h.load.draining)
+        usual_steps_per_s = median([h.load.steps_per_s for h in hosts if h.load.steps_per_s] or [0.0])
+        return Pulse(now_s, heir_cores, level, sorted(self._unfaithful[host.supplier]), usual_steps_per_s)
 
     def candidates(self, group: Group, avoid: Container[str] = ()) -> list[Host]:
         """The hosts that would take the group now."""
