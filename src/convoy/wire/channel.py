@@ -161,7 +161,7 @@ class Link(WSListener):
                     self._loop.call_soon(self.flush)
 
     def send_along(self, message: object) -> None:
-        """Like `send`, but it waits for the next frame, or for TICK_S at most."""
+        """Like `send`, but it waits for the next frame, or for two ticks at most."""
         if not self.closed:
             self._prompt.add(message)
 
@@ -291,7 +291,7 @@ class Link(WSListener):
             self._transport.underlying_transport.abort()
             return
         self._answer_ping()
-        if (self._prompt.count or self._prompt.sealed) and not self._due:
+        if self.sent_bytes == self._sent_by_tick and not self._due:
             self.flush()
         self._idle_ticks = self._idle_ticks + 1 if self.sent_bytes == self._sent_by_tick else 0
         self._sent_by_tick = self.sent_bytes
