@@ -150,8 +150,8 @@ def test_the_solver_refuses_or_survives_any_bytes(seed):
         call, *arguments = random.choice([
             (solver.solve, proven, first, 1000, 200, True), (solver.take, member, first, count, data, data),
             (solver.learn, member, model(first // 64, 1, 0.1, (1, 1)) + data[: random.choice([0, 40])]),
-            (solver.inputs, member, first, data), (solver.expected, member, first, count),
-            (solver.echoes, member, data[:1]),
+            (solver.inputs, member, first, count), (solver.expected, member, first, count),
+            (solver.echoes, member, data[:1]), (solver.take, member, first, count // 2, data, data, first),
         ])  # fmt: skip
         with suppress(ValueError):
             call(*arguments)

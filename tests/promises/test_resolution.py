@@ -97,4 +97,4 @@ def test_a_guess_is_extrapolated_before_it_is_rounded():
         rows.scatter(0, 100, marks.signal_cells, struct.pack("<100d", *(k * 0.3 for k in range(100))))
     solver = layout.new_solver(exact.stages[0], exact.sheet)
     solver.solve([99, 99], 110, 1000, 200, True)
-    assert struct.unpack("<4d", solver.inputs(0, 101, bytes(32))) == (30, 30, 31, 31)
+    assert struct.unpack("<4d", solver.inputs(0, 101, 4)) == (30, 30, 31, 31)

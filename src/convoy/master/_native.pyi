@@ -19,16 +19,16 @@ class Solver:
         """
 
     def take(
-        self, member: int, first: int, count: int, consumed: bytes | memoryview, signals: bytes, /
+        self, member: int, first: int, count: int, inputs: bytes, signals: bytes, skip: int = 0, /
     ) -> int:
-        """A scout's answer. Gives how many of its rows are worth keeping."""
+        """A scout's answer to the inputs after the first `skip`. Gives how many rows are worth keeping."""
 
     def learn(self, member: int, models: bytes, /) -> None: ...
     def solve(self, proven: list[int], wanted_end: int, most_end: int, reach: int, newton: bool, /) -> int:
         """Makes new guesses, and gives the last step that has some: at most `reach` past the calm ones."""
 
-    def inputs(self, member: int, first: int, gathered: bytes, /) -> bytes:
-        """These input rows, with guesses in their pins."""
+    def inputs(self, member: int, first: int, count: int, /) -> bytes:
+        """Its input rows, with guesses in their pins. Call `Sheet.make_tables` first."""
 
     def expected(self, member: int, first: int, count: int, /) -> bytes:
         """The guesses of the member's own signals."""

@@ -39,12 +39,15 @@ class Sheet:
         ]
         self._whole = Wiring([(rows, cell, 0, 1) for rows in self.rows for cell in range(rows.cells)])
 
-    def inputs(self, group: int, first_step: int, count: int) -> bytes:
-        if self._tables and first_step + count > self._tabled_step:
-            self._tabled_step = min(first_step + count + _TABLE_STEPS, self._plan.steps + 1)
+    def make_tables(self, last_step: int) -> None:
+        if self._tables and last_step >= self._tabled_step:
+            self._tabled_step = min(last_step + 1 + _TABLE_STEPS, self._plan.steps + 1)
             for table, rows in zip(self._plan.tables, self._tables, strict=True):
                 if (missing := self._tabled_step + 1 - rows.end) > 0:
                     rows.put(rows.end, missing, table_rows(table, self._plan.step_s, rows.end, missing))
+
+    def inputs(self, group: int, first_step: int, count: int) -> bytes:
+        self.make_tables(first_step + count - 1)
         return self.wirings[group].gather(first_step, count)
 
     def whole(self, first_step: int, count: int) -> bytes:

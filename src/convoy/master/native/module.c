@@ -188,15 +188,16 @@ static PyObject *solver_take(Solver *solver, PyObject *args) {
     int index;
     Size first, count;
     const char *inputs, *signals;
-    Size input_bytes, signal_bytes;
-    if (!PyArg_ParseTuple(args, "inny#y#", &index, &first, &count, &inputs, &input_bytes, &signals, &signal_bytes))
+    Size input_bytes, signal_bytes, skip = 0;
+    if (!PyArg_ParseTuple(args, "inny#y#|n", &index, &first, &count, &inputs, &input_bytes, &signals, &signal_bytes, &skip))
         return NULL;
     Member *member = member_at(solver, index);
     if (!member) return NULL;
     Size cells = member->wiring->cells, sent = member->sent_signals;
-    if (!is_range(first, count) || input_bytes < count * cells * 8 || signal_bytes < count * sent * 8)
+    if (!is_range(first, count) || !is_range(0, skip) || input_bytes < (skip + count) * cells * 8 ||
+        signal_bytes < count * sent * 8)
         return refuse(NULL, "the block has the wrong size");
-    const Number *given = (const Number *)signals, *taken = (const Number *)inputs;
+    const Number *given = (const Number *)signals, *taken = (const Number *)inputs + skip * cells;
     count = tame_rows(solver, member, given, count);
     Size from = Py_MAX(first, solver->front + 1), last = Py_MIN(first + count - 1, solver->end);
     watch_noise(solver, member, first, last, taken, given);
@@ -264,16 +265,23 @@ static PyObject *solver_learn(Solver *solver, PyObject *args) {
 
 static PyObject *solver_inputs(Solver *solver, PyObject *args) {
     int index;
-    Size first, size;
-    const char *gathered;
-    if (!PyArg_ParseTuple(args, "iny#", &index, &first, &gathered, &size)) return NULL;
+    Size first, count;
+    if (!PyArg_ParseTuple(args, "inn", &index, &first, &count)) return NULL;
     const Member *member = member_at(solver, index);
     if (!member) return NULL;
-    Size cells = member->wiring->cells, last = first + size / 8 / Py_MAX(cells, 1) - 1;
-    if (first < 0 || last > solver->end) return refuse(NULL, "those steps are not guessed");
-    PyObject *block = PyBytes_FromStringAndSize(NULL, size);
+    if (!can_tap(member->wiring, first, count)) return refuse(NULL, "those rows are not held");
+    Size cells = member->wiring->cells, last = first + count - 1;
+    if (last > solver->end) return refuse(NULL, "those steps are not guessed");
+    PyObject *block = PyBytes_FromStringAndSize(NULL, count * cells * sizeof(Number));
     if (!block) return NULL;
-    Number *rows = memcpy(PyBytes_AS_STRING(block), gathered, size);
+    Number *rows = (Number *)PyBytes_AS_STRING(block);
+    Size exact_count = Py_MAX(Py_MIN(solver->front, last) + 1 - first, 0);
+    const Pin *next = solver->pins + member->first_pin, *end = next + member->crossing_pins;
+    for (Size cell = 0; cell < cells; cell++) {
+        bool is_pin = next < end && next->number == cell;
+        gather_column(member->wiring->taps + cell, first, is_pin ? exact_count : count, &rows[cell].bits, cells);
+        next += is_pin;
+    }
     const Solver fixed = *solver;
     for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++) {
         const Pin pin = solver->pins[p];

@@ -89,8 +89,8 @@ class Member:
         return first > last_step or self._inputs.holds(first, self._guessed(solver, sheet, first, last_step))
 
     def _guessed(self, solver: Solver, sheet: Sheet, first_step: int, last_step: int) -> bytes:
-        gathered = sheet.inputs(self.marks.index, first_step, last_step + 1 - first_step)
-        return solver.inputs(self.index, first_step, gathered)
+        sheet.make_tables(last_step)
+        return solver.inputs(self.index, first_step, last_step + 1 - first_step)
 
     def forget(self) -> None:
         """Its scout will not answer, or has lost the thread."""
@@ -131,12 +131,11 @@ class Member:
         signals, skipped = self._signals.unpack(first, count, scouted.changes), first - inputs.first_step
         if self._told_echoes:
             inputs.unpack(inputs.first_step, skipped + count, scouted.consumed)
-        row_bytes = self._row_bytes
-        consumed = inputs.rows[skipped * row_bytes :]
-        tame = solver.take(self.index, first, count, consumed, signals)
+        tame = solver.take(self.index, first, count, inputs.rows, signals, skipped)
         solver.learn(self.index, scouted.models)
         if tame:
-            proof.take(self.marks, Trial(first, tame, memoryview(consumed)[: tame * row_bytes]), signals)
+            consumed = memoryview(inputs.rows)[skipped * self._row_bytes : (skipped + tame) * self._row_bytes]
+            proof.take(self.marks, Trial(first, tame, consumed), signals)
         if tame < count:
             self._told_echoes, self.lame = None, tame == 0
         return first - 1 + tame

@@ -149,31 +149,6 @@ static PyObject *wiring_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     return (PyObject *)wiring;
 }
 
-static int can_tap(const Wiring *wiring, Size first, Size count) {
-    if (!is_range(first, count)) return 0;
-    for (Size i = 0; i < wiring->cells; i++)
-        if (tapped_step(&wiring->taps[i], first) < wiring->taps[i].rows->first) return 0;
-    return 1;
-}
-
-/* Most of a range of steps reads consecutive rows as they are. Gives the first such step, and sets the end. */
-static Size plain_steps(const Tap *tap, Size first, Size *end) {
-    Size from = Py_MIN(Py_MAX(first, tap->delay), *end);
-    int plain = tap->sample == 1 && !tap->conversion.resolution;
-    *end = plain ? Py_MAX(Py_MIN(*end, tap->rows->end + tap->delay), from) : from;
-    return from;
-}
-
-/* Writes what one tap gives for these steps, `stride` cells apart. */
-static void gather_column(const Tap *tap, Size first, Size count, Cell *restrict to, Size stride) {
-    Size end = first + count, step = first, from = plain_steps(tap, first, &end), cells = tap->rows->cells;
-    for (; step < from; step++, to += stride) *to = tapped(tap, step);
-    if (step < end)
-        for (const Cell *cell = row_at(tap->rows, step - tap->delay) + tap->cell; step < end; step++)
-            *to = *cell, to += stride, cell += cells;
-    for (; step < first + count; step++, to += stride) *to = tapped(tap, step);
-}
-
 /* So many steps at a time stay in the processor's nearest cache, while each tap takes its turn. */
 static Size strip_steps(const Wiring *wiring) { return Py_MAX(2048 / (wiring->cells + 1), 16); }
 
