@@ -7,9 +7,10 @@ import pytest
 from support import stepping, toys
 
 from convoy.master.scouts import scouting
+from convoy.master.scouts.account import Timing
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.tuning import Setting
-from convoy.master.scouts.window import Answer, Round, Window
+from convoy.master.scouts.window import Round, Window
 
 TRIP_S = 0.05
 STEP_BYTES = 400
@@ -33,7 +34,7 @@ def window_after(
             window.note_failure(hang_s)
             round_s += 4 * TRIP_S
         elif size:
-            answer = Answer(TRIP_S + work_s, window_s, size * step_cost_s)
+            answer = Timing(TRIP_S + work_s, window_s, size * step_cost_s)
             window.note_round(Round(steps, round_s, size, answer, answer))
             window.tuning.advise(noisy, window.steps_a_round)
         window.tick(steps, round((seconds - now_s) / round_s * steps), TRIP_S, step_cost_s)
@@ -103,10 +104,10 @@ def test_scouts_stop_on_a_link_that_plain_steps_use_better():
 
 @pytest.mark.parametrize("rounds_a_pass", [1, 10])
 def test_a_loop_keeps_its_scouts_while_its_first_window_waits_behind_those_of_other_runs(rounds_a_pass):
-    window, quick = Window(160, 10_000, 1.0, None), Answer(TRIP_S, 1e-3, 1e-3)
+    window, quick = Window(160, 10_000, 1.0, None), Timing(TRIP_S, 1e-3, 1e-3)
     window.tick(0, 2000, TRIP_S, 3e-6)
     for number in range(100 * rounds_a_pass):
-        jammed = Answer(10 * TRIP_S, 9 * TRIP_S * window.steps / (window.steps + 20), 1e-3)
+        jammed = Timing(10 * TRIP_S, 9 * TRIP_S * window.steps / (window.steps + 20), 1e-3)
         steps = 0 if number % rounds_a_pass else 1 if number < 25 * rounds_a_pass else 30
         awaited = jammed if rounds_a_pass == 1 else quick
         window.note_round(Round(steps, jammed.seconds / rounds_a_pass, window.steps, awaited, jammed))
@@ -115,7 +116,7 @@ def test_a_loop_keeps_its_scouts_while_its_first_window_waits_behind_those_of_ot
 
 def test_a_try_that_cost_little_is_soon_repeated_and_a_dear_one_is_not():
     def rests(cpu_s):
-        window, answer, found = Window(160, 10_000, 1.0, None), Answer(TRIP_S + cpu_s, cpu_s, cpu_s), []
+        window, answer, found = Window(160, 10_000, 1.0, None), Timing(TRIP_S + cpu_s, cpu_s, cpu_s), []
         while len(found) < 4:
             found.append(0)
             while not window.steps:
@@ -127,6 +128,17 @@ def test_a_try_that_cost_little_is_soon_repeated_and_a_dear_one_is_not():
 
     cheap, dear = rests(1e-6), rests(TRIP_S)
     assert cheap[0] < 150 and cheap[2] > 3 * cheap[1] > 9 * cheap[0] and dear[0] > 5000
+
+
+def test_scouts_that_waited_too_long_for_a_core_are_soon_tried_again():
+    window, crowded = Window(160, 10_000, 1.0, None), Timing(3 * TRIP_S, 2 * TRIP_S, TRIP_S / 2)
+    window.tick(0, 10**5, TRIP_S, 1e-3)
+    for _ in range(1000):
+        if window.steps:
+            window.note_round(Round(2, crowded.seconds, window.steps, crowded, crowded))
+    assert window.off
+    window.tick(150, 10**5, TRIP_S, 1e-3)
+    assert window.steps
 
 
 def test_a_slow_network_that_is_not_short_keeps_its_scouts():

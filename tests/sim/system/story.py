@@ -32,7 +32,7 @@ SMALL_LIMITS = {
     "convoy.master.exact.sheet._TABLE_STEPS": 4,
     "convoy.master.exact.sheet._READ_BYTES": 1,
     "convoy.master.scouts.window._FIRST_STEPS": 16,
-    "convoy.master.scouts.window._LEAST_REST": 4,
+    "convoy.master.scouts.account._LEAST_REST": 4,
     "convoy.master.copies.crew._MOVE_S": 3.0,
     "convoy.master.copies.crew._STANDBY_FROM_S": 0.0,
     "convoy.wire.packing._SHARED_FROM_BYTES": 0,

@@ -8,8 +8,8 @@ from convoy.master.copies.copy import Copy, Slot
 from convoy.master.exact.proof import Proof, Trial
 from convoy.master.exact.sheet import Sheet
 from convoy.master.scouts import discretion
+from convoy.master.scouts.account import Timing
 from convoy.master.scouts.layout import layout_of
-from convoy.master.scouts.window import Answer
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.changes import CELL_NUMBER_BYTES, Changes
 from convoy.wire.stepping import Guess, Scouted
@@ -164,11 +164,11 @@ def usual_answer_s(members: list[Member]) -> float:
     return max(median([member.answer_s for member in cyclic]), *[member.round_trip_s for member in cyclic])
 
 
-def slowest_answer(members: list[Member]) -> Answer:
+def slowest_timing(members: list[Member]) -> Timing:
     """What does not grow with the window is the round trip and the exchanges."""
     slowest = max(members, key=lambda member: member.answer_s)
     cpu_s, lately = sum([member.lately.cpu_s for member in members]), slowest.lately
     cpu_share = cpu_s / (cpu_s + _EXCHANGE_CPU_S * len(members))
     link_share = lately.size_bytes / (lately.size_bytes + _EXCHANGE_BYTES)
     window_s = lately.held_s * cpu_share + lately.link_s * link_share
-    return Answer(max(slowest.answer_s, 1e-6), window_s, min(lately.cpu_s, window_s))
+    return Timing(max(slowest.answer_s, 1e-6), window_s, min(lately.cpu_s, window_s))

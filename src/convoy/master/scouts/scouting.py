@@ -16,7 +16,7 @@ from convoy.master.placement.moves import lot
 from convoy.master.scouts import layout
 from convoy.master.scouts.cadence import Cadence
 from convoy.master.scouts.diagnosis import Diagnosis
-from convoy.master.scouts.member import Member, slowest_answer, usual_answer_s
+from convoy.master.scouts.member import Member, slowest_timing, usual_answer_s
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.window import Round, Window
 from convoy.master.surroundings import Clock
@@ -189,7 +189,7 @@ class Scouting:
             proven,
             wanted,
             min(supply, max(self._most_end, front + 1), front + 2 * self.window.steps),
-            self.window.reach,
+            self.window.reach(max([member.strength for member in self._all])),
             newton,
         )
         self._renew_echoes(solver, newton)
@@ -245,7 +245,7 @@ class Scouting:
             awaited = [member for member in self._all if member.awaited] or self._all
             since = front - self._round_front, now_s - self._round_s, scout_steps - self._round_scout_steps
             cut_to = self._window_steps() if self._starved else None
-            self.window.note_round(Round(*since, slowest_answer(awaited), slowest_answer(self._all), cut_to))
+            self.window.note_round(Round(*since, slowest_timing(awaited), slowest_timing(self._all), cut_to))
         self._round_scout_steps = scout_steps
         self._held_s += (now_s - self._round_s) * self._starved
         self._rounds, self._round_s, self._round_front = self._rounds + 1, now_s, front

@@ -12,7 +12,7 @@ from typing import NamedTuple
 PRICE = 0.4  # so doubling the scouts' work must make a loop a third faster
 _LEAST_DEPTH, _MOST_DEPTH = 7.5, 60.0
 _SPELL_ROUNDS = 96  # that are measured, after the window has been through once
-_STAKE = 0.03  # the share of its time that a loop may lose to settings that turn out worse
+STAKE = 0.04  # the share of its time that a loop may lose to a setting, or to scouts, that turn out worse
 _SLOW_STEPS = 16  # a round. Where Newton's method proves more, plain relaxation has never been found better
 _CLEAR = 0.3  # a lead, summed over tries, that is not just the vehicle's doing something else
 
@@ -81,7 +81,7 @@ class Tuning:
         spell.note(steps, seconds, work)
         self._debt_s = max(self._debt_s - seconds, 0.0)
         if self.setting != self._best and before:
-            self._debt_s += (seconds - steps / before.steps_per_s) / _STAKE
+            self._debt_s += (seconds - steps / before.steps_per_s) / STAKE
             hopeless = spell.rounds >= _SPELL_ROUNDS / 4 and spell.steps_per_s < before.steps_per_s / 2
             if hopeless or spell.rounds >= _SPELL_ROUNDS:
                 self._tried = spell
@@ -90,7 +90,7 @@ class Tuning:
             if before and self._tried:
                 self._judge(self._tried.score - (before.score + spell.score) / 2)
             # A try loses at most half a spell. Only a slow loop is likely to win that back soon.
-            elif self._debt_s <= 0 and _STAKE * remaining_steps > spell.steps / (1 + self._is_slow):
+            elif self._debt_s <= 0 and STAKE * remaining_steps > spell.steps / (1 + self._is_slow):
                 self._try_next(spell)
             else:
                 self._spell = _Spell(0)
