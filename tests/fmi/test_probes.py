@@ -1,4 +1,4 @@
-"""The models that a scout fits to integer signals, and to units with a slower task of their own."""
+"""The models that a scout fits to stepped signals, and to units with a slower task of their own."""
 
 import math
 import struct
@@ -24,12 +24,20 @@ def last_model(bench, model, code, passes):
         answer = group._scouts.answer(wait=True)
     group.close()
     assert not answer.failed
-    models, head = answer.models, struct.Struct("<iiBBhHH2f")
+    models, head = answer.models, struct.Struct("<ii4BHH3f")
     while models:
-        _, _, order, is_whole, terms, period, phase, decay, _ = head.unpack_from(models)
+        _, _, order, terms, is_whole, is_clean, period, phase, quantum, decay, _ = head.unpack_from(models)
         gain = struct.unpack_from("<if", models, head.size)[1] if terms else None
         models = models[head.size + 16 * terms :]
-    return SimpleNamespace(order=order, is_whole=is_whole, beat=(period, phase), decay=decay, gain=gain)
+    return SimpleNamespace(
+        order=order,
+        is_whole=is_whole,
+        is_clean=is_clean,
+        quantum=quantum,
+        beat=(period, phase),
+        decay=decay,
+        gain=gain,
+    )
 
 
 def twice(values, shift):
@@ -40,6 +48,20 @@ def test_nudges_grow_until_they_show_the_gain_under_an_integer_output(bench, lab
     sensor = lab.model("m", [U, WHOLE_Y], step="V[2] = (int)(100 * V[1] + 500)")
     model = last_model(bench, sensor, "d", twice(WAVE, 0.01))
     assert (model.is_whole, model.order) == (1, 0) and model.gain == pytest.approx(100, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("output", "quantum"), [("(int)(100 * V[1] + 500) / 7.0", 1 / 7), ("100 * V[1] / 7", 0)]
+)
+def test_a_stepped_float_is_told_from_a_smooth_one(bench, lab, output, quantum):
+    model = last_model(bench, lab.model("m", [U, Y], step=f"V[2] = {output}"), "d", twice(WAVE, 0.01))
+    assert model.quantum == pytest.approx(quantum)
+    assert model.is_clean and model.gain == pytest.approx(100 / 7, rel=0.05)
+
+
+def test_an_output_that_is_a_mode_gets_no_model(bench, lab):
+    switch = lab.model("m", [U, WHOLE_Y], step="V[2] = V[1] > 0.5")
+    assert last_model(bench, switch, "d", twice([0.5 + value / 1e6 for value in WAVE], 1e-7)).gain is None
 
 
 @pytest.mark.parametrize("version", [2, 3])

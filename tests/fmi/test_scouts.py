@@ -253,7 +253,7 @@ def test_a_probe_finds_a_linear_models_coefficients(bench, tmp_path, step, order
         group.begin_scouting(window_of([shift + math.sin(k / 20) for k in range(64)], nudge=1e-3))
         models = answer_of(group).models
         assert bool(models) == bool(shift)
-    block, cell, found_order, terms, *decay, pin, w0, w1, w2 = struct.unpack("<iihh4x2fi3f", models)
+    block, cell, found_order, terms, *decay, pin, w0, w1, w2 = struct.unpack("<iibb10x2fi3f", models)
     assert (block, cell, found_order, terms, pin) == (0, 0, order, 1, 0)
     assert (*decay, w0, w1, w2) == pytest.approx(numbers, abs=1e-5)
     group.close()

@@ -20,10 +20,9 @@ SUPPLIERS = ["ash", "birch", "cedar"]
 SIDE_WIRES = [("x", "b"), ("switch", "c")]
 
 
-def model(block, order, decay, weights, cell=0, pin=0, is_whole=False, beat=(1, 0)):
-    return struct.pack(
-        "<iibbhHH2fi3f", block, cell, order, is_whole, 1, *beat, decay, 0.0, pin, *weights, 0.0
-    )
+def model(block, order, decay, weights, cell=0, pin=0, is_whole=False, beat=(1, 0), quantum=0):
+    head = struct.pack("<ii4bHHf", block, cell, order, 1, is_whole, True, *beat, quantum or is_whole)
+    return head + struct.pack("<2fi3f", decay, 0.0, pin, *weights, 0.0)
 
 
 class FloatToy(toys.Toy):
@@ -84,7 +83,7 @@ def test_a_wrong_or_hostile_model_costs_no_bit_and_leaves_the_pace_of_lockstep(s
     def hostile(models):
         cell, pin = random.choices([0, 0, 0, -1, 2**30], k=2)
         decay, *weights = random.choices(numbers, k=3)
-        kind = random.choice([0, 0, 1, -1]), random.choices([0, 1, 1, 3, 65535], k=2)
+        kind = random.choice([0, 0, 1, -1]), random.choices([0, 1, 1, 3, 65535], k=2), random.choice(numbers)
         return model(random.randrange(-2, 30), random.randrange(-1, 4), decay, weights, cell, pin, *kind)
 
     assert seconds_for_a_servo(monkeypatch, hostile) < 1.1 * 1500 * 0.08
@@ -114,13 +113,13 @@ def test_an_echo_is_given_only_where_it_is_allowed():
     assert solver.echoes(0, b"\1") and not solver.echoes(0, b"\0")
 
 
-def after_a_surprise(values, code, **kind):
+def after_a_surprise(values, code, then=b"", **kind):
     """The first group answers 3 too low. Gives the guesses of the second, whose gain is 2.4."""
     solver, proven = solver_after(values, code)
     solver.solve(proven, 127, 1000, 200, True)
     for member, answer in enumerate([47, 50, 50]):
         solver.take(member, 64, 64, array(code, [50] * 64).tobytes(), array(code, [answer] * 64).tobytes())
-    solver.learn(1, model(0, 0, 0, (2.4, 0), **kind))
+    solver.learn(1, model(0, 0, 0, (2.4, 0), **kind) + then)
     solver.solve(proven, 127, 1000, 200, True)
     return list(array(code, solver.expected(1, 64, 8)))
 
@@ -128,6 +127,16 @@ def after_a_surprise(values, code, **kind):
 def test_an_integer_is_corrected_by_whole_numbers_within_its_range():
     assert after_a_surprise([0, 99] + [50] * 62, "q", is_whole=True) == [50] + [43] * 7
     assert after_a_surprise([45, 99] + [50] * 62, "q", is_whole=True) == [50] + [45] * 7
+
+
+def test_a_stepped_float_is_corrected_by_its_steps():
+    assert after_a_surprise([0, 99] + [50] * 62, "d", quantum=0.5) == [50] + [43] * 7
+
+
+def test_an_output_at_a_limit_follows_its_last_clean_model_only_if_its_pin_moves_far():
+    at_a_limit = bytes(28)
+    assert after_a_surprise([0, 99] + [50] * 62, "d", at_a_limit) == [50] * 8
+    assert after_a_surprise([40, 60] + [50] * 62, "d", at_a_limit) == pytest.approx([50] + [47.6] * 7)
 
 
 def test_a_slower_task_is_corrected_only_on_its_beat():

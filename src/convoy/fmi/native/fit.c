@@ -7,7 +7,9 @@
 #include <math.h>
 #include <string.h>
 
-enum { MOST_CHOSEN = 3 * MODEL_TERMS + 2, SPARE_TRIES = 4, LEAST_BEATS = 5 };
+enum { MOST_CHOSEN = 3 * MODEL_TERMS + 2, SPARE_TRIES = 4, LEAST_CHANGES = 5 };
+static const double FINEST_QUANTUM = 1e-7; /* of an output's size */
+static const double CLEAN = 0.03;          /* the share of a response's squares that a clean model may leave */
 
 static double dot(const double *a, const double *b) {
     double lanes[4] = {0};
@@ -37,7 +39,20 @@ Beat beat_of(const double *response) {
         for (int gap = changes++ ? k - last : 0, rest; gap; gap = rest) rest = period % gap, period = gap; /* Euclid */
         last = k;
     }
-    return changes < LEAST_BEATS ? (Beat){0, 1} : (Beat){last % period, period};
+    return changes < LEAST_CHANGES ? (Beat){0, 1} : (Beat){last % period, period};
+}
+
+double quantum_of(const double *response, double size, double known) {
+    double quantum = 0, finest = FINEST_QUANTUM * size;
+    int changes = 0;
+    for (int k = 0; k < BLOCK_STEPS; k++) {
+        double change = fabs(response[k] - (k ? response[k - 1] : 0));
+        if (!(change > finest * 1e-7)) continue;
+        for (double rest; change > finest / 100; change = rest) rest = fabs(remainder(quantum, change)), quantum = change;
+        if (!(quantum > finest)) return 0;
+        changes++;
+    }
+    return changes < LEAST_CHANGES ? known : quantum;
 }
 
 void fit_begin(Fit *fit, Beat beat) {
@@ -122,4 +137,5 @@ void fit_output(Fit *fit, const double *response, double size, Model *model) {
         if (residual < least * (order == 2 ? 0.05 : 0.5) && describe(fit, order, weights, &other))
             *model = other, least = residual;
     }
+    model->is_clean = least < CLEAN * fit->gram[inputs + 2][inputs + 2];
 }

@@ -14,6 +14,7 @@ static const double DITHER_LEVELS = 4, MOST_DITHER = 0.03;
 /* The values of a pin or an output over a block: in the plain pass, and then what the nudged one added to them. */
 typedef struct {
     bool is_whole;
+    double quantum;   /* as in linear.h */
     double low, high; /* over all blocks */
     double values[BLOCK_STEPS];
 } Trace;
@@ -57,7 +58,7 @@ struct Probe {
 
 static bool is_whole(Type type) { return type >= INT8 && type <= UINT64; }
 static bool is_modelled(Type type) { return type == FLOAT64 || is_whole(type); }
-static Trace new_trace(Type type) { return (Trace){is_whole(type), INFINITY, -INFINITY}; }
+static Trace new_trace(Type type) { return (Trace){is_whole(type), is_whole(type), INFINITY, -INFINITY}; }
 
 static bool is_among(const int32_t *cells, size_t count, size_t cell) {
     for (size_t i = 0; i < count; i++)
@@ -137,7 +138,8 @@ void probe_abandon(Probe *probe) {
     rewind_forget(BLOCK_START), rewind_forget(BLOCK_END);
 }
 
-/* Whether an integer looks like a measured value. A model may take offence if a mode, a counter or a checksum is nudged. */
+/* Whether it looks like a measured value that was rounded. A model may take offence if a mode, a counter or a
+ * checksum is nudged. */
 static bool is_measured(const Trace *trace) {
     double range = trace->high - trace->low;
     int changes = 0, last = 0, gap = 0;
@@ -149,7 +151,7 @@ static bool is_measured(const Trace *trace) {
         counts_up &= jump == 1 && (changes < 2 || k - last == gap);
         gap = k - last, last = k, changes++;
     }
-    return trace->is_whole && range >= LEAST_LEVELS && !(counts_up && changes > 3);
+    return range >= LEAST_LEVELS * trace->quantum && !(counts_up && changes > 3);
 }
 
 static void widen(Trace *trace) {
@@ -157,11 +159,11 @@ static void widen(Trace *trace) {
         trace->low = fmin(trace->low, trace->values[k]), trace->high = fmax(trace->high, trace->values[k]);
 }
 
-/* Nudges that move an integer by less than a few levels show only its rounding. */
+/* Nudges that move an output by less than a few levels show only its rounding. */
 static void adjust_dither(Output *output, double share) {
     double squares = 0;
     for (int k = 0; k < BLOCK_STEPS; k++) squares += output->trace.values[k] * output->trace.values[k];
-    double wanted = fmax(output->dither, share) * fmin(DITHER_LEVELS / sqrt(squares / BLOCK_STEPS + 1e-9), 2);
+    double wanted = fmax(output->dither, share) * fmin(DITHER_LEVELS * output->trace.quantum / sqrt(squares / BLOCK_STEPS), 2);
     output->dither = fmin(wanted, MOST_DITHER);
 }
 
@@ -187,8 +189,10 @@ static int64_t whole_nudge(const Trace *trace, int k, double nudge) {
 static bool take_nudged_block(Probe *probe, const Scout *scout, double share) {
     Loop *loop = scout->loop;
     double sizes[MOST_PINS];
-    for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
-        if (output->trace.is_whole) widen(&output->trace), output->is_measured = is_measured(&output->trace);
+    for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
+        if (output->trace.quantum) widen(&output->trace);
+        output->is_measured = output->trace.quantum && is_measured(&output->trace);
+    }
     for (size_t i = 0; i < probe->pin_count; i++)
         widen(&probe->pins[i].trace), sizes[i] = nudge_size(probe, probe->pins + i, share);
     loop->nudges = probe->nudges, loop->nudge_count = probe->pin_count; /* until the next rewind */
@@ -210,8 +214,11 @@ static bool take_nudged_block(Probe *probe, const Scout *scout, double share) {
             output->trace.values[k] = value_in(loop->reading[output->cell], output->trace.is_whole) - output->trace.values[k];
         }
     }
-    for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
+    for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
+        Trace *trace = &output->trace;
         if (output->is_measured) adjust_dither(output, share);
+        if (!trace->is_whole) trace->quantum = quantum_of(trace->values, output->size, trace->quantum);
+    }
     return true;
 }
 
@@ -233,9 +240,10 @@ static void send_models(Probe *probe, const Scout *scout) {
                     fit_add_pin(&probe->fit, pin->number, pin->feed->converts ? pin->feed->conversion.factor : 1,
                                 pin->trace.values);
         }
-        Model model = {probe->block, output->cell, .is_whole = output->trace.is_whole, .period = beat.period,
+        Model model = {probe->block, output->cell, .is_whole = output->trace.is_whole, .quantum = output->trace.quantum,
+                       .period = beat.period,
                        .phase = (probe->block * BLOCK_STEPS + 1 + beat.first) % beat.period};
-        fit_output(&probe->fit, output->trace.values, output->size, &model);
+        if (!output->trace.is_whole || output->is_measured) fit_output(&probe->fit, output->trace.values, output->size, &model);
         memcpy(scout->models + scout->board->model_bytes, &model, MODEL_BYTES(model.term_count));
         scout->board->model_bytes += MODEL_BYTES(model.term_count);
     }

@@ -35,13 +35,14 @@ static bool is_sticky(const Model *model) {
     return sticky;
 }
 
-/* A `deaf` member does not answer. Most surprises are last bits, which flip no integer and no slow state, so an echo
- * through those would be false. With `finely`, they do not answer either. */
+/* A `deaf` member does not answer. Most surprises are last bits, which flip no stepped signal and no slow state, so an
+ * echo through those would be false. With `finely`, they do not answer either, unless the pushed signal is stepped. */
 static void find_ways(Push *push, int pushed, const Member *deaf, bool finely) {
     const Solver *solver = push->solver;
     memset(push->ways, 0, solver->signal_count * sizeof *push->ways);
     memset(push->wanted, 0, solver->signal_count * sizeof *push->wanted);
     push->ways[push->pushed = pushed] = 1;
+    finely &= !solver->current[pushed]->quantum;
     for (bool grew = true; grew;) {
         grew = false;
         for (int s = 0; s < solver->signal_count; s++) {
@@ -50,7 +51,7 @@ static void find_ways(Push *push, int pushed, const Member *deaf, bool finely) {
             uint64_t ways = 0;
             EACH_TERM(model) ways |= push->ways[solver->pins[term->pin].signal];
             if (!ways || solver->members + member == deaf) continue;
-            if (finely && (model->is_whole || (is_sticky(model) && !solver->current[pushed]->is_whole))) continue;
+            if (finely && (model->quantum || is_sticky(model))) continue;
             ways |= push->ways[s] | 2ull << Py_MIN(member, 62);
             grew |= ways != push->ways[s], push->ways[s] = ways;
         }
@@ -166,7 +167,8 @@ int find_echoes(Solver *solver, const Member *member, const char *allowed, Echo 
     for (int s = member->first_signal; ready && s < member->first_signal + member->sent_signals; s++) {
         for (int p = 0; p < member->crossing_pins; p++) {
             const Pin *pin = solver->pins + member->first_pin + p; /* a scout knows only the rounded value of some */
-            open[p] = *allowed++ && solver->signals[pin->signal].is_float && !pin->tap->conversion.resolution;
+            open[p] = *allowed++ && solver->signals[pin->signal].is_float && !solver->current[pin->signal]->quantum &&
+                      !pin->tap->conversion.resolution;
         }
         if (solver->signals[s].is_float == solver->current[s]->is_whole || !solver->current[s]->term_count) continue;
         if (memchr(open, 1, member->crossing_pins) && hear(&choice, &push, member, s, open, true))

@@ -224,7 +224,7 @@ static PyObject *solver_take(Solver *solver, PyObject *args) {
 /* Puts the indexes of pins in place of their numbers, and leaves out terms that have none. False if it is unsound. */
 static bool adopt(const Solver *solver, const Member *member, Model *model) {
     int kept = 0;
-    bool sound = isfinite(model->decay[0] + model->decay[1]);
+    bool sound = isfinite(model->decay[0] + model->decay[1] + model->quantum);
     for (Term *term = model->terms; term < model->terms + model->term_count; term++) {
         sound &= isfinite(term->weights[0] + term->weights[1] + term->weights[2]);
         for (int p = member->first_pin; p < member->first_pin + member->pins; p++)
@@ -247,12 +247,13 @@ static PyObject *solver_learn(Solver *solver, PyObject *args) {
     while (left) {
         Model model = {0};
         memcpy(&model, from, Py_MIN((size_t)left, sizeof model));
-        if (model.term_count < 0 || model.term_count > MODEL_TERMS || (size_t)left < MODEL_BYTES(model.term_count))
+        if (model.term_count > MODEL_TERMS || (size_t)left < MODEL_BYTES(model.term_count))
             return refuse(NULL, "the models are damaged");
         from += MODEL_BYTES(model.term_count), left -= MODEL_BYTES(model.term_count);
         if (!adopt(solver, member, &model) || (Size)model.block * BLOCK_STEPS >= solver->end) continue;
         for (int s = member->first_signal; s < member->first_signal + member->signals; s++)
             if (solver->signals[s].cell == model.cell) {
+                if (model.is_clean && model.term_count) keep_as_spare(solver->signals + s, &model);
                 /* A new loop's first block is never whole, so it borrows the model of the next one that has one. */
                 Model *oldest = &solver->signals[s].oldest;
                 Size front_block = solver->front / BLOCK_STEPS;

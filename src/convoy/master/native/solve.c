@@ -4,6 +4,7 @@
 
 /* Guesses are calm up to the first block in which one has just moved by this share of its signal's range. */
 static const double CALM = 0.05;
+static const double FAR = 0.05, SPARE_SHARE = 0.5; /* see change_at_limit; the first is a share of a range */
 enum { SLACK_STEPS = 192 }; /* a window is cut only once it reaches so much too far */
 enum { LINE_STEPS = 8 };   /* in a line of the cache */
 enum { MOST_ORDER = 2, SAMPLES = MOST_ORDER + 3, LEAST_STRIDE = 8 };
@@ -33,15 +34,38 @@ static inline double deviation_of(const Solver *solver, const Pin *pin, Size ste
     return isnan(deviation) && input.bits == consumed->bits ? 0 : deviation;
 }
 
+void keep_as_spare(Signal *signal, const Model *model) {
+    Spare *spare = &signal->spare;
+    spare->model = *model;
+    for (int i = 0; i < model->term_count; i++) spare->pins[i] = model->terms[i].pin, spare->model.terms[i].pin = i;
+}
+
+/* An output at a limit has a model without terms. Guesses that have run far off put many there, and then only creep
+ * back. So it is taken to leave the limit once its pins move far, and to follow its spare model in part. */
+static double change_at_limit(const Solver *solver, Signal *signal, Size step) {
+    Spare *spare = &signal->spare;
+    double deviations[MODEL_TERMS];
+    for (int i = 0; i < spare->model.term_count; i++) {
+        const Signal *from = solver->signals + solver->pins[spare->pins[i]].signal;
+        double deviation = solver->deviations[spare->pins[i]], far = FAR * (from->high - from->low);
+        deviations[i] = far > 0 && fabs(deviation) > far ? SPARE_SHARE * (deviation - copysign(far, deviation)) : 0;
+    }
+    double change = respond(&spare->model, &spare->state, deviations, step);
+    if (!change || !signal->answers || step > solver->members[signal->member].answered) return change;
+    double answer = value_of(signal, signal->answers[slot_of(solver, step)]);
+    return fmax(fmin(change, fmax(signal->high - answer, 0)), fmin(signal->low - answer, 0));
+}
+
 /* Where a group has no answer yet, one is made up that leaves the guess as it is, apart from `offsets`, which joins
  * it to the last true one. From then on, its model stands in for it there too. */
 static inline void guess_signal(const Solver *solver, int s, Size step, bool is_new) {
     const Model *model = solver->current[s];
     double change = 0;
-    if (model->term_count && solver->uses_models) change = respond(model, solver->states + s, solver->deviations, step);
-    if (model->is_whole) change = rint(change);
+    Signal *signal = solver->signals + s;
+    if (solver->uses_models && model->term_count) change = respond(model, solver->states + s, solver->deviations, step);
+    else if (solver->uses_models && signal->spare.model.term_count) change = change_at_limit(solver, signal, step);
+    if (model->quantum) change = rint(change / model->quantum) * model->quantum;
     changes_at(solver, step)[s] = change;
-    const Signal *signal = solver->signals + s;
     if (!signal->guesses) return;
     const Member *member = solver->members + signal->member;
     Size slot = slot_of(solver, step);
@@ -120,10 +144,15 @@ static void extrapolate(Solver *solver, int s, Size last, Size end) {
     }
 }
 
+/* A state that decays would become subnormal, and slow. */
+static void flush(State *state) {
+    if (!(fabs(state->x0) + fabs(state->x1) + fabs(state->y) > 1e-60)) *state = (State){0};
+}
+
 void solve(Solver *solver, Size wanted_end, Size reach) {
     for (int s = 0; s < solver->signal_count; s++) {
         solver->current[s] = &solver->signals[s].oldest;
-        solver->states[s] = (State){0}, solver->moved[s] = solver->offsets[s] = 0;
+        solver->states[s] = solver->signals[s].spare.state = (State){0}, solver->moved[s] = solver->offsets[s] = 0;
     }
     use_models_of(solver, solver->front / BLOCK_STEPS);
     Size calm_end = -1;
@@ -133,10 +162,8 @@ void solve(Solver *solver, Size wanted_end, Size reach) {
             calm_end = Py_MAX(solver->front, (step - 1) / BLOCK_STEPS * BLOCK_STEPS);
             solver->end = Py_MIN(solver->end, calm_end + reach + SLACK_STEPS);
         }
-        if (step % BLOCK_STEPS == 0) /* a state that decays would become subnormal, and slow */
-            for (int s = 0; s < solver->signal_count; s++)
-                if (!(fabs(solver->states[s].x0) + fabs(solver->states[s].x1) + fabs(solver->states[s].y) > 1e-60))
-                    solver->states[s] = (State){0};
+        if (step % BLOCK_STEPS == 0)
+            for (int s = 0; s < solver->signal_count; s++) flush(solver->states + s), flush(&solver->signals[s].spare.state);
     }
     Size old_end = solver->end;
     solver->end = Py_MAX(old_end, Py_MIN(wanted_end, (calm_end < 0 ? old_end : calm_end) + reach));

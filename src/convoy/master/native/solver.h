@@ -13,6 +13,13 @@ typedef union { Cell bits; double value; } Number;
 /* A model's, as in linear.h, and its last output. */
 typedef struct { double x0, x1, y; } State;
 
+/* A signal's last clean model. Its terms have their own indexes, and `pins` those of their pins. */
+typedef struct {
+    Model model;
+    int pins[MODEL_TERMS];
+    State state;
+} Spare;
+
 /* What stops.c has seen of a signal. */
 typedef struct { Size rounds, last_round; } Count;
 typedef struct { Count stops, slips, jumps, noises; } Seen;
@@ -26,6 +33,7 @@ typedef struct {
     double low, high;             /* over its proven rows and its last answer */
     double proven_low, proven_high;
     Model oldest;                 /* serves the blocks that have none of their own, until one has */
+    Spare spare;
     Seen seen;
 } Signal;
 
@@ -108,6 +116,7 @@ static inline double respond(const Model *model, State *state, const double *dev
 }
 
 /* solve.c */
+void keep_as_spare(Signal *, const Model *);
 void use_models_of(Solver *, Size block);
 void solve(Solver *, Size wanted_end, Size reach);
 

@@ -27,9 +27,11 @@ typedef struct {
 typedef struct {
     int32_t block; /* its steps are block * BLOCK_STEPS + 1 and on */
     int32_t cell;  /* in the group's output row */
-    uint8_t order, is_whole; /* the latter: the output is an integer */
-    int16_t term_count;
+    uint8_t order, term_count;
+    uint8_t is_whole;       /* the output is an integer */
+    uint8_t is_clean;       /* the model explained nearly all of its response */
     uint16_t period, phase; /* it takes the steps that leave this remainder, or all if the period is below 2 */
+    float quantum;          /* the output changes only by multiples of this; 0 if it is smooth */
     float decay[MODEL_ORDER];
     Term terms[MODEL_TERMS];
 } Model;
