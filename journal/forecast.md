@@ -31,7 +31,7 @@ too. It is capped at twice the latest, so that a run that has really slowed down
 flattered for long.
 
 On another seed, not used in choosing, it gave a median of 16% (worst +34%) for three thermal runs and 6% (worst -11%)
-for three with a driver; the mean alone gave 76% and 22%. So one run of those six missed the aim. `bench/forecast_score.py`
+for three with a driver; the mean alone gave 76% and 22%. So one run of those six missed the aim. `experiments/forecast_score.py`
 still scores both plainer ways.
 
 **Faster scouts broke it.** Once a thermal run took 105 s, its first tenth ended at 19 s, with the window at 3,300 steps
@@ -98,11 +98,11 @@ such batches it turned out far worse: the finish of a quarter night on 58 machin
 now will have the hosts to itself later, and a forecast of each run alone cannot know that. And the client saw one instant of a run,
 so it had to infer the window's history from one mean, and knew nothing of the window's limits.
 
-**The design** has two halves. `master/prospect.py` has the run's history and the window's headroom, and reports two paces.
+**The design** has two halves. The master (today `master/forecast.py`) has the run's history, and reports two paces. It then also knew the window's headroom.
 `client/crowd.py` plays a batch's crowded runs forward together. [The manual](../docs/forecast.md#how-it-forecasts) has the rules.
 
-**The method.** A forecast changes nothing in a run, so one recording serves every design: `bench/forecast_trace.py` records
-statuses, and `bench/forecast_score.py` scores them. For tuning, the master also wrote its headroom and lag into the status, and a
+**The method.** A forecast changes nothing in a run, so one recording serves every design: `experiments/forecast_trace.py` records
+statuses, and `experiments/forecast_score.py` scores them. For tuning, the master also wrote its headroom and lag into the status, and a
 throwaway copy of its rule, with every constant free, was replayed on that. The traces were of seeds 101 to 115 (fleets on 4 cores of a
 busy machine, whose stalls are in some of them) and 201 to 204 (fake clock), and one quarter night. That one had no such extras, so its headroom and lag were rebuilt from
 the statuses, and its column is approximate. Two traces were left out: one from a quarter of an hour in which the machine hung, and one

@@ -248,7 +248,7 @@ def test_resolutions_follow_the_signals_sizes_and_coarser_ones_save_more():
     assert (fine.values["b.from_a"], fine.unrounded) == (1e-7, ["c.y"])
     assert 0 < fine.saved_s < coarse.saved_s == pytest.approx(run.total_s - coarse.total_s)
     assert all(each.hoped_s < each.total_s < each.feared_s < run.total_s for each in run.resolutions)
-    assert coarse.feared_s == fine.feared_s  # c.y may be an integer, which no resolution helps
+    assert coarse.feared_s == pytest.approx(1000 * advice.BEHIND_INTEGERS.step_s(0.08 / 3, 0.08))  # c.y
 
 
 @pytest.mark.parametrize(

@@ -32,12 +32,12 @@ class Rounding(NamedTuple):
 ROUNDINGS: dict[StopCause | None, list[Rounding]] = {
     "last bits": [Rounding(32, Outcome(0.25, 1 / 250), Outcome(0.45, 1 / 70))],
     "noise": [
-        Rounding(32, Outcome(0.05, 1 / 50), Outcome(0.25, 1 / 20)),
+        Rounding(32, Outcome(0.01, 1 / 30), Outcome(0.12, 1 / 16)),
         Rounding(16, Outcome(0.005, 1 / 250), Outcome(0.05, 1 / 70)),
     ],
     "resolution": [Rounding(16, Outcome(0.03, 1 / 250), Outcome(0.25, 1 / 70))],
 }
-BEHIND_INTEGERS = Outcome(0.25, 1 / 20)  # at worst, if noise hides a signal that cannot be rounded
+BEHIND_INTEGERS = Outcome(0.1, 1 / 35)  # at worst, if noise hides a signal that cannot be rounded
 _COARSER = 16  # a declared resolution is replaced only by one that is so many times as large
 
 _CAUSES: dict[StopCause | WaitCause, str] = {
