@@ -14,7 +14,7 @@ it among many steps.
 A profile showed nothing to cut out. The interpreter's own loop was the largest entry, and no kernel function at work
 passed 2%. In a broker, the largest were socket writes and SQLite's commit, both of which include waiting for a core.
 So the exchange's code was left as it is. A large gain would need the worker's and the agent's loops in C, or fewer
-processes on the path. Neither was tried.
+processes on the path. The worker's loop was [later moved to C](host-path.md).
 
 ## Tried: brokers before hosts
 

@@ -189,6 +189,19 @@ def test_a_check_looks_only_at_those_of_many_files_that_were_opened_for_writing(
             instance_files.check()
 
 
+@pytest.mark.parametrize("harm", [flip, Path.unlink, lambda path: os.truncate(path, 1)])
+def test_a_glance_vouches_only_for_files_that_a_check_has_passed_and_that_have_not_changed(tmp_path, harm):
+    model = built(tmp_path, files={"resources/large": bytes(2 << 20)})
+    instance_files.lay_out(model, tmp_path / "instance")
+    assert not instance_files.glance()
+    instance_files.check()
+    assert instance_files.glance()
+    harm(Path(model.folder, "resources/large"))
+    assert not instance_files.glance()
+    with pytest.raises(instance_files.Disturbed):
+        instance_files.check()
+
+
 def write_to_a_mapping(path):
     """It stays open, and then inotify tells nothing."""
     with path.open("r+b") as file:

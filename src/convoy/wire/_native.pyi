@@ -48,9 +48,6 @@ class Wiring:
 
 def shuffle(count: int, cells: int, rows: bytes, /) -> bytes: ...
 def unshuffle(count: int, cells: int, planes: bytes, /) -> bytes: ...
-def common_rows(cells: int, one: bytes, other: bytes, /) -> int:
-    """How many leading rows two blocks share."""
-
 def pack_changes(cells: int, rows: bytes | memoryview, base: bytes, skip: int, /) -> bytes:
     """The rows in few bytes, if they are close to the base's rows after its first `skip`."""
 

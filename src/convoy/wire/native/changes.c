@@ -142,13 +142,3 @@ PyObject *unpack_changes(PyObject *module, PyObject *args) {
     PyBuffer_Release(&packed), PyBuffer_Release(&base);
     return rows;
 }
-
-PyObject *common_rows(PyObject *module, PyObject *args) {
-    Size cells, same = 0;
-    Py_buffer one, other;
-    if (!PyArg_ParseTuple(args, "ny*y*", &cells, &one, &other)) return NULL;
-    for (Size most = Py_MIN(one.len, other.len) / (Size)sizeof(Cell); same < most; same++)
-        if (load((char *)one.buf + same * sizeof(Cell)) != load((char *)other.buf + same * sizeof(Cell))) break;
-    PyBuffer_Release(&one), PyBuffer_Release(&other);
-    return cells > 0 ? PyLong_FromSsize_t(same / cells) : refuse(NULL, "no such rows");
-}

@@ -237,7 +237,6 @@ static PyObject *unshuffle(PyObject *module, PyObject *args) { return reshuffle(
 static PyMethodDef functions[] = {
     {"shuffle", shuffle, METH_VARARGS},
     {"unshuffle", unshuffle, METH_VARARGS},
-    {"common_rows", common_rows, METH_VARARGS},
     {"pack_changes", pack_changes, METH_VARARGS},
     {"unpack_changes", unpack_changes, METH_VARARGS},
     {NULL},

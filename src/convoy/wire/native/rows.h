@@ -96,6 +96,5 @@ static inline void gather_column(const Tap *tap, Size first, Size count, Cell *r
     for (; step < first + count; step++, to += stride) *to = tapped(tap, step);
 }
 
-PyObject *common_rows(PyObject *module, PyObject *args);
 PyObject *pack_changes(PyObject *module, PyObject *args);
 PyObject *unpack_changes(PyObject *module, PyObject *args);
