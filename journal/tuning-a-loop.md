@@ -48,6 +48,22 @@ on the fake clock over 30,000 steps:
 Going on with plain relaxation was not chosen, as it would cost a `hard` vehicle that starts slowly seven eighths of its pace until the next try.
 Smaller steps in depth give smaller leads, so the tuner takes longer to decide.
 
+**Noise now decides it.** The [diagnosis](why-it-is-slow.md) names noise after 32 to 96 rounds in all three CVODE vehicles, and named it in none of 16 `hard` ones.
+A loop that is noisy and proves under 16 steps a round turns to plain relaxation at once, and the rule of 12 steps is gone. The shaft, which is better off with
+Newton's method, finds its way back by tries within 700 rounds. A fast loop no longer tries plain relaxation, which never won.
+
+We had thought that models fitted to noise were the harm. They are not. Over 6,000 steps, at a depth of 22:
+
+| | All together | CVODE | Shaft |
+| --- | --- | --- | --- |
+| Plain | 9.5 (21) | 5.3 (23) | 1.9 (21) |
+| Newton | 3.2 (25) | 3.2 (25) | 3.2 (28) |
+| No model for the noisy signals | 2.7 (26) | 3.1 (26) | 3.2 (28) |
+| No echoes, and no correction under 1e-5 of a signal's range | 10.3 (24) | 5.2 (26) | 1.9 (27) |
+| The same, with 1e-12 | 7.6 (25) | 5.8 (28) | 1.9 (28) |
+
+It is the corrections of last bits, which an adaptive solver would often have rounded away. Leaving those out only equals plain relaxation, for more work.
+
 Short CPU and short links no longer have rules of their own. A round's time is split into what grows with the window and what does not, and the
 first part is held to three quarters. So a long route need not be told from a queue, and a round trip is just the least of six seconds' heartbeats.
 The old rule had taken a new route for a short link for up to an hour.
@@ -86,11 +102,63 @@ group whose answers mostly queue. With 16 night runs and two suppliers on one co
 | They keep their credit and window while any group does | 100, and 100 on seed 5521 |
 | That, and rounds wait for a cheap group that queues for its link | 29, but over 110 on seed 5521 |
 
-So the link can carry the batch in 30 s, and the loss is that driver loops give their scouts up early and rest for 1,024 round trips. We had blamed the small
-windows. Our guess now is that rounds which go on without the jammed group prove nothing, and each is charged as a failure. Judging by time, not by rounds,
-is untried. Nothing was kept: a blanket grace would slow loops that cannot gain, and the narrower rules did not hold on both seeds.
+So the link can carry the batch in 30 s, and driver loops gave their scouts up early. We had blamed the small windows. A trace of each round, on the fake
+clock with a capped link (156 s), showed three causes:
+
+- The jammed pack was taken for a costly group. Rounds went on without it, ten to each of its answers, and each was charged as a failure.
+- All first windows queue at once, and prove about one step a pass for 15 to 30 passes. That wait was charged to each as its own cost.
+- The rest after that was half the run.
+
+| Option, on the fake clock | Seconds, for seeds 48618, 5521 and 77 |
+| --- | --- |
+| Judge by time, charge no waits in the first 60 rounds, and wait for a cheap group that queues for its link | 128, 93, 105 |
+| Count the slowest group's passes in place of rounds | 23, 25, 29 |
+| **That, and wait for any group that queues for its link** | 24, 25, 24; with a sixth fewer bytes |
+
+A fleet then took 27 and 33 s on the first two. Time alone was our guess, and is not enough: while a window fills, scouts really are slower than plain steps.
+A rest is now 25 times what the try lost by its own work, and at least 128 round trips. Waits count as its own only once the window is at its least; without
+that, a link too short for any window cost 22%. Eight costly runs with one core for their packs kept their scouts, the 1 ms pack at 11 steps a second until the core came free.
+
+## Short runs that cannot gain
+
+A scout that hung or crashed cost 0.2 to 0.4 s, which is 20% of a run of 30 steps. Not scouting such runs would cost those that can gain far more.
+So a run whose stake is under 8 round trips takes plain steps beside its scouts, until they have gained that much. The loss fell to 1% or less.
+
+## How far to reach
+
+`thermal` was held back by the window's end, and not by its depth. On the fake clock, over 20,000 steps:
+
+| Rounds' worth past the calm guesses | `thermal` | `driver` | `hard`, six |
+| --- | --- | --- | --- |
+| 2.5 | 120 (12) | 118 (14) | 60 (18) |
+| 4 | 152 (13) | 96 (14) | 59 (22) |
+| 7 | 165 (15) | 78 (22) | 53 (26) |
+| No limit | 166 (18) | 63 (37) | 48 (39) |
+
+We expected cuts of the window to tell the kinds apart, but all have under 4% of them. The strength of the strongest cycle does: 0.04 against 0.8 to 1.
+So the reach goes from 4 to 2.5 with that, or with the scouts' waits, as the extra steps would slow a batch that is short of CPU.
+No window gave `thermal` 10 scout steps a step at a useful pace: a reach of 1.5 gave 112 (11.3), and a depth of 12 gave 70 (9.6).
+
+## The first seconds
+
+A single vehicle's first round begins after 0.5 s. The next ten prove a step each, while the window fills, and `thermal`, `driver` and `hard` are at
+80% of their pace after 3 to 6 s. Twelve night runs on four cores were there after 5 s. On separate machines, the rest of a batch's start is its units':
+one core took 10 s to start 186 of them.
 
 ## What remains
 
-There are still about 25 constants in `window.py` and `tuning.py`, though the objective is stated. A group's cadence follows from its measured time, and is not searched.
-Loops do not count what they cost each other on a shared link. A run too short for a try keeps Newton's method, even where plain relaxation is faster.
+The objective is stated, but the constants have not given way to it: there are 26 in `window.py`, `account.py` and `tuning.py`. We switched off those that
+looked idle, on the fake clock, with two or three vehicles each. Steps a round trip:
+
+| | 50 µs pack | 1 ms pack |
+| --- | --- | --- |
+| As it is; twice | 49.5, 51.8 | 6.4, 6.2 |
+| The window does not grow for a slow group's passes | 49.1 | 6.0 |
+| It may be too short to hold a block | 50.7 | 6.4 |
+| Both | 49.5 | **4.1** |
+| A slow group's pass may take any time | 50.1 | **1.4** |
+| The window may take 99% of a round | 47.8 | 6.1 |
+
+Each of the first two looked useless alone, and covers for the other. The last is for short links. So all stayed.
+The status keeps its own average of pace, in seconds, as it must go on while a loop has no rounds.
+Loops do not count what they cost each other on a shared link. A run of under 2,400 rounds makes no tries, or of 1,200 if it is slow.

@@ -73,6 +73,17 @@ def test_a_slow_loop_whose_rows_need_many_rounds_gets_them():
     assert window.tuning._best.depth == 60
 
 
+def test_only_a_loop_with_weak_cycles_and_free_cores_reaches_far():
+    def reach(strength, wait_s):
+        window, timing = Window(160, 10_000, 1.0, None), Timing(TRIP_S + wait_s, wait_s, 0.0)
+        window.tick(0, 10**5, TRIP_S, 3e-6)
+        for _ in range(100):
+            window.note_round(Round(100, timing.seconds, window.steps, timing, timing))
+        return window.reach(strength)
+
+    assert reach(0.04, 0.0) > 1.4 * reach(1.0, 0.0) and reach(1.0, 0.0) == reach(0.04, 2 * TRIP_S)
+
+
 def test_a_costly_model_keeps_the_window_to_a_few_round_trips():
     window, _ = window_after(60, lambda size, newton: size**0.8 / 4, step_cost_s=1e-3)
     assert 0 < window.steps * 1e-3 < 3.5 * TRIP_S

@@ -8,8 +8,7 @@ from convoy.master.scouts.tuning import Tuning
 
 _FIRST_STEPS, _LEAST_STEPS = 1024, 8
 _MOST_SHARE = 0.75  # of a round, that may grow with the window; past that, a longer one only takes longer
-_REACH_STEPS = 64
-_REACH_ROUNDS, _STRONG_REACH_ROUNDS = 4.0, 2.5  # the latter: in a loop that gives all of a change back
+_REACH_STEPS, _SHORT_REACH, _LONG_REACH = 64, 2.5, 4.0  # the last two in rounds' worth of steps
 # A group that rounds do not wait for must still go over each row this often, as a share of the depth.
 _PASSES = 0.5
 _COSTLY_TRIPS = 12  # but its pass gains nothing by taking more round trips than this...
@@ -49,6 +48,7 @@ class Window:
         self._plain_round_s = 1.0
         self._round_s = self._pass_rounds = 1.0  # the latter: between the answers of its slowest group
         self._costly_steps = 0.0
+        self._crowding = 0.0  # its slowest answers' waits for cores and links, over the rest of their time
         self._pace = 0.0  # steps a round
         self._rounds = self._resumed_steps = self._remaining_steps = 0
         self._own_pace_s = inf  # since it last gave way
@@ -66,8 +66,12 @@ class Window:
         return self._pace
 
     def reach(self, strength: float) -> int:
-        """The window ends this far past the calm guesses. Beyond them, the strongest cycle soon runs wild."""
-        rounds = _REACH_ROUNDS + (_STRONG_REACH_ROUNDS - _REACH_ROUNDS) * min(strength, 1.0)
+        """The window ends this far past the calm guesses.
+
+        Beyond them a strong cycle soon runs wild. In a weak one, a longer reach buys pace with scout steps,
+        which is no gain where scouts wait for cores or links.
+        """
+        rounds = _LONG_REACH + (_SHORT_REACH - _LONG_REACH) * min(max(strength, self._crowding), 1.0)
         return round(_REACH_STEPS + rounds * self._pace)
 
     @property
@@ -147,6 +151,8 @@ class Window:
             self._pace += (last.steps - self._pace) / min(max(self._rounds, _PACE_ROUNDS) / 4, _PACE_ROUNDS)
         if not self.gap_s and last.cut_to is None:
             self.tuning.note_round(last.steps, last.seconds, last.scout_steps, self._remaining_steps)
+        waits_s = last.slowest.window_s - last.slowest.cpu_s
+        self._crowding = waits_s / max(last.slowest.seconds - waits_s, 1e-6)
         # The window at which its share of a round would be the most allowed, approached over a few rounds.
         answer_s, window_s, _ = last.awaited
         room = _MOST_SHARE / (1 - _MOST_SHARE) * (answer_s - window_s) / max(window_s, 1e-9)
