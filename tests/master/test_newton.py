@@ -143,6 +143,17 @@ def test_a_slower_task_is_corrected_only_on_its_beat():
     assert after_a_surprise([0, 99] + [50] * 62, "d", beat=(5, 3)) == pytest.approx([50] * 4 + [42.8] * 4)
 
 
+def test_guesses_that_keep_leaving_a_signal_at_rest_by_last_bits_are_brought_back():
+    (solver, _), lure = solver_after([2.0] * 64, "d"), array("d", [2 + 1e-15] * 20).tobytes()
+    solver.solve([0] * 3, 100, 1000, 200, True)
+    guesses = []
+    for front in range(1, 10):
+        solver.take(0, front + 2, 20, bytes(8 * 3 * 20), lure)
+        solver.solve([front] * 3, 100, 1000, 200, True)
+        guesses.append(array("d", solver.expected(0, front + 10, 1))[0])
+    assert guesses == [2 + 1e-15] * 8 + [2.0]
+
+
 def test_a_smooth_signal_is_extrapolated_and_others_are_held():
     smooth = [5 + math.sin(step / 300) for step in range(220)]
     assert guesses_after(smooth[:200], "d") == pytest.approx(smooth[200:], abs=1e-3)

@@ -165,6 +165,7 @@ void solve(Solver *solver, Size wanted_end, Size reach) {
         if (step % BLOCK_STEPS == 0)
             for (int s = 0; s < solver->signal_count; s++) flush(solver->states + s), flush(&solver->signals[s].spare.state);
     }
+    for (int s = 0; s < solver->signal_count; s++) hold_at_rest(solver, solver->signals + s);
     Size old_end = solver->end;
     solver->end = Py_MAX(old_end, Py_MIN(wanted_end, (calm_end < 0 ? old_end : calm_end) + reach));
     for (Member *member = solver->members; member < solver->members + solver->member_count; member++) {

@@ -20,6 +20,13 @@ typedef struct {
     State state;
 } Spare;
 
+/* A signal's last proven row, and for how many rounds that has stayed the same although its next guesses did not. */
+typedef struct {
+    Size step;
+    Number value;
+    int rounds;
+} Rest;
+
 /* What stops.c has seen of a signal. */
 typedef struct { Size rounds, last_round; } Count;
 typedef struct { Count stops, slips, jumps, noises; } Seen;
@@ -34,6 +41,7 @@ typedef struct {
     double proven_low, proven_high;
     Model oldest;                 /* serves the blocks that have none of their own, until one has */
     Spare spare;
+    Rest rest;
     Seen seen;
 } Signal;
 
@@ -119,6 +127,9 @@ static inline double respond(const Model *model, State *state, const double *dev
 void keep_as_spare(Signal *, const Model *);
 void use_models_of(Solver *, Size block);
 void solve(Solver *, Size wanted_end, Size reach);
+
+/* rest.c */
+void hold_at_rest(Solver *, Signal *);
 
 /* stops.c */
 void watch_stops(Solver *, Size round, Size near_steps);
