@@ -1,15 +1,26 @@
-"""The log of a broker or a host, on standard error."""
+"""The log of a broker or a host, on standard error.
 
+A thread writes it. A write can block for as long as the disk does, and would stop the heartbeats with it.
+"""
+
+import atexit
 import datetime
 import logging
+from logging.handlers import QueueHandler, QueueListener
+from queue import SimpleQueue
 
 import msgspec
 
 _STANDARD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
+_MOST_WAITING_LINES = 100_000
 
 
 def start_logging(*, plain: bool = False) -> None:
-    handler = logging.StreamHandler()
+    lines: SimpleQueue[logging.LogRecord] = SimpleQueue()
+    writer, handler = QueueListener(lines, logging.StreamHandler()), QueueHandler(lines)
+    writer.start()
+    atexit.register(writer.stop)
+    handler.addFilter(lambda _: lines.qsize() < _MOST_WAITING_LINES)
     handler.setFormatter(
         logging.Formatter("%(asctime)s %(levelname)s %(message)s") if plain else _JsonLines()
     )
