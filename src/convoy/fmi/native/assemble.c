@@ -126,6 +126,8 @@ static Batch *parse_batch(PyObject *fields, size_t row_cells) {
         batch_free(batch);
         return (Batch *)invalid("a variable lies outside its row");
     }
+    for (size_t i = value_count; i--;)
+        batch->runs[i] = 1 + (batch->cells[i + 1] == batch->cells[i] + 1 ? batch->runs[i + 1] : 0);
     return batch;
 }
 

@@ -24,11 +24,12 @@ Batch *batch_new(Type type, size_t reference_count, size_t value_count, size_t v
         .value_cells = value_cells,
         .references = calloc(reference_count + 1, sizeof(uint32_t)),
         .cells = calloc(value_count + 1, sizeof(uint32_t)),
+        .runs = calloc(value_count + 1, sizeof(uint32_t)),
         .values = calloc(value_count + 1, sizeof(Cell)),
         .sizes = calloc(type == BINARY ? value_count + 1 : 1, sizeof(size_t)),
         .texts = calloc(type == STRING ? value_count * value_cells + 1 : 1, sizeof(Cell)),
     };
-    if (batch->references && batch->cells && batch->values && batch->sizes && batch->texts) return batch;
+    if (batch->references && batch->cells && batch->runs && batch->values && batch->sizes && batch->texts) return batch;
     batch_free(batch);
     return NULL;
 }
@@ -38,6 +39,7 @@ void batch_free(Batch *batch) {
         next = batch->next;
         free(batch->references);
         free(batch->cells);
+        free(batch->runs);
         free(batch->values);
         free(batch->sizes);
         free(batch->texts);
@@ -133,13 +135,25 @@ bool batch_set(Loop *loop, Unit *unit, Batch *batch, const Cell *row) {
     return call(loop, unit, batch);
 }
 
+/* A model may have hundreds, so they move a run at a time, in vectors. True if one is NaN. */
+static bool doubles_to_cells(const Batch *batch, Cell *row) {
+    uint64_t carries = 0; /* only what lies above infinity carries into the sign */
+    for (size_t i = 0, count = batch->value_count, run; i < count; i += run) {
+        const Cell *restrict from = (const Cell *)batch->values + i;
+        Cell *restrict to = row + batch->cells[i];
+        run = batch->runs[i];
+        for (size_t k = 0; k < run; k++) carries |= ((to[k] = from[k]) & INT64_MAX) + 0x000fffffffffffff;
+    }
+    return carries >> 63;
+}
+
 bool batch_get(Loop *loop, Unit *unit, Batch *batch, Cell *row, bool refuse_nan) {
     size_t count = batch->value_count;
     bool nan = false;
     if (batch->type >= STRING) memset(batch->values, 0, count * sizeof(char *));
     if (!call(loop, unit, batch)) return false;
     switch (batch->type) {
-    case FLOAT64: EACH nan |= ((CELL = VALUE(uint64_t)) & INT64_MAX) > 0x7ff0000000000000; break;
+    case FLOAT64: nan = doubles_to_cells(batch, row); break;
     case FLOAT32: EACH nan |= ((CELL = VALUE(uint32_t)) & INT32_MAX) > 0x7f800000; break;
     case INT8: EACH CELL = (Cell)VALUE(int8_t); break;
     case INT16: EACH CELL = (Cell)VALUE(int16_t); break;

@@ -37,6 +37,7 @@ typedef struct Batch {
     size_t value_cells; /* more than 1 only for a String or Binary */
     uint32_t *references;
     uint32_t *cells; /* each value's place in the row */
+    uint32_t *runs;  /* for each value, how many from it on lie side by side there */
     bool kept;       /* its outputs are in the output row, so they must fit */
     bool guarded;    /* its String inputs may not name a path */
     bool discrete;   /* its inputs are set only when they change */
