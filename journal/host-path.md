@@ -66,6 +66,16 @@ and from 113 to 72 with two echoes. A scout now reads the clock about every 20 �
 On the real runs, what is not the models' fell only from 11% to 8.5% of the scouts' CPU. The rest is waking with cold caches, and checkpoints, which
 save more steps than they cost. Link-time optimisation gained about 10 µs a window with echoes and nothing without, and was left out.
 
+## Models with 200 outputs
+
+A scout reads all of a model's outputs in each step, though the loop needs two or three. In `production`, moving them into the row took 7.7% of the
+scouts' CPU. They now move a run of cells at a time, which saved 3 to 7% of a scout in `bench exchange` with such models.
+
+Reading only what the loop needs ([the patch](experiments/scouts-read-few-outputs.patch)) saved a further quarter: 1,123 µs against 1,490. It was left out.
+The scout would miss a NaN in another output, so other units would step past a step that fails in lockstep. And a model that computes an output only
+when asked could differ from its real unit, which the probe would not show, as it reads all. Part of the gain is also the stand-ins' own: they
+make up those outputs in the get call.
+
 ## Wrong guesses
 
 - That moving a third of the worker's Python to C would save a third. It saved under a tenth. The first lines after a wake-up cost the most, so
