@@ -10,7 +10,7 @@ from convoy.master.scouts.member import Lately
 ROUND_S = 0.06
 
 
-def rounds_at_rest(cpu_s, queue_s=0.0, lag_s=0.0, first_change=500):
+def rounds_at_rest(cpu_s, queue_s=0.0, lag_s=0.0, first_change=500, is_weak=False, is_urgent=False):
     member = SimpleNamespace(
         asked=0,
         idle_rounds=0,
@@ -19,7 +19,7 @@ def rounds_at_rest(cpu_s, queue_s=0.0, lag_s=0.0, first_change=500):
         is_prompt=lambda usual_s: cpu_s + queue_s < usual_s / 4,
         has_answered=lambda solver, sheet, last_step: last_step < first_change,
     )
-    cadence = Cadence(None, None, range(101, 1101), 40.0, ROUND_S, lag_s)
+    cadence = Cadence(None, None, range(101, 1101), 40.0, ROUND_S, lag_s, is_weak, is_urgent)
     return next(rounds for rounds in range(100) if not cadence.rests(member))
 
 
@@ -35,3 +35,8 @@ def test_a_costly_group_lets_the_others_answer_it_and_longer_where_its_host_is_f
 def test_where_cpu_is_short_a_group_skips_one_round_unless_the_proof_waits_for_it(wait):
     assert rounds_at_rest(0.005, **wait) == 1
     assert rounds_at_rest(0.005, **wait, first_change=120) == 0
+    assert rounds_at_rest(0.005, **wait, is_urgent=True) == 0
+
+
+def test_in_a_weak_loop_a_group_skips_one_round_unless_the_proof_will_soon_need_it():
+    assert [rounds_at_rest(0.005, is_weak=True, first_change=step) for step in (200, 300)] == [0, 1]

@@ -37,7 +37,7 @@ _OVERDUE = 3.0  # a round waits no longer than so many times what an answer shou
 _ECHO_STRENGTH = 0.1  # a group gets echoes from this strength, or if it is costly
 _STRENGTH_KEPT = 0.7  # from one look to the next, as a vehicle that stands has no strong cycle
 _NUDGE, _NUDGE_WITH_RESOLUTIONS = 1e-3, 1e-2  # of a pin's range
-_RARE_PROBE_BLOCKS = 4  # of a costly group, one block in so many is probed
+_RARE_PROBE_BLOCKS = 4  # of a costly group or a weak loop, one block in so many is probed
 
 
 class Scouting:
@@ -67,6 +67,7 @@ class Scouting:
         rounds = any(source.resolution for marks in stage.groups for source in marks.group.sources)
         self._nudge = _NUDGE_WITH_RESOLUTIONS if rounds else _NUDGE
         self._news = self._starved = self._failed = False  # since the last round
+        self._was_strong = False
         self._rounds, self._end_step, self._most_end = 0, 0, exact.plan.steps
         self._round_s, self._round_front = clock.now_s, stage.released  # of the last round
         self._extended_s = float("-inf")  # when its window's end last moved on
@@ -84,6 +85,11 @@ class Scouting:
         """Of its time, that in which an earlier stage, the log or the run's end has cut its window short."""
         held_s = self._held_s + (self._clock.now_s - self._round_s) * (self._starved and self.active)
         return min(held_s / max(self._clock.now_s - self._first_s, 1e-3), 1.0)
+
+    @property
+    def _is_weak(self) -> bool:
+        """Whether each group's strength has been looked at twice, and none has been high."""
+        return not self._was_strong and self._rounds > 4 * len(self._all)
 
     def _front(self) -> int:
         return min([marks.proven for marks in self._stage.groups])
@@ -194,7 +200,10 @@ class Scouting:
         )
         self._renew_echoes(solver, newton)
         usual_s, steps = usual_answer_s(self._all), range(front + 1, end + 1)
-        cadence = Cadence(solver, exact.sheet, steps, self.window.steps_a_round, usual_s, self._clock.lag_s)
+        pace, is_urgent = self.window.steps_a_round, self._standings.keeps_its_cpu(self._job)
+        cadence = Cadence(
+            solver, exact.sheet, steps, pace, usual_s, self._clock.lag_s, self._is_weak, is_urgent
+        )
         resting = [member for member in self._all if cadence.rests(member)]
         asked = [m for m in self._all if m not in resting and self._ask(m, solver, end, usual_s)]
         if not any(member.awaited for member in asked):  # then a rest would gain them nothing
@@ -222,7 +231,7 @@ class Scouting:
         # Rounds without a queued group would prove nothing, and lengthen the queues.
         member.awaited = member.is_prompt(usual_s) or member.is_queued
         guess.nudge = self._nudge if self.window.tuning.setting.newton and not self._failed else 0.0
-        guess.probe_blocks = _RARE_PROBE_BLOCKS if member.is_costly else 1
+        guess.probe_blocks = _RARE_PROBE_BLOCKS if member.is_costly or self._is_weak else 1
         self._feeder.send(copy.host.name, guess)
         return True
 
@@ -238,6 +247,7 @@ class Scouting:
         else:
             member = self._all[self._rounds // 2 % len(self._all)]
             member.strength = max(solver.strength(member.index), member.strength * _STRENGTH_KEPT)
+            self._was_strong |= member.strength > _ECHO_STRENGTH
 
     def _note_round(self, front: int) -> None:
         now_s, scout_steps = self._clock.now_s, sum([member.steps for member in self._all]) / len(self._all)
