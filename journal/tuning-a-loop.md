@@ -62,7 +62,17 @@ We had thought that models fitted to noise were the harm. They are not. Over 6,0
 | No echoes, and no correction under 1e-5 of a signal's range | 10.3 (24) | 5.2 (26) | 1.9 (27) |
 | The same, with 1e-12 | 7.6 (25) | 5.8 (28) | 1.9 (28) |
 
-It is the corrections of last bits, which an adaptive solver would often have rounded away. Leaving those out only equals plain relaxation, for more work.
+It is the corrections of last bits, which an adaptive solver would often have rounded away. Leaving out only those did as well as
+using no models, and keeps the models of integers and of the window's far rows. So that is now what plain relaxation means. Over 30,000 steps, with every fourth block probed:
+
+| Depth | All together | CVODE |
+| --- | --- | --- |
+| 13 | 8.7 (14) | 4.2 (14) |
+| 17 | 9.7 (16) | 4.5 (18) |
+| 21 | 9.7 (22) | 4.6 (22) |
+
+Limits of 1e-4 and 1e-6 did as well. On a fleet the tuner had taken CVODE down to a depth of 13, for 4.0 (18), which scores better but is slower than the last release.
+The least depth is now 15.
 
 Short CPU and short links no longer have rules of their own. A round's time is split into what grows with the window and what does not, and the
 first part is held to three quarters. So a long route need not be told from a queue, and a round trip is just the least of six seconds' heartbeats.
@@ -143,7 +153,7 @@ No window gave `thermal` 10 scout steps a step at a useful pace: a reach of 1.5 
 
 A single vehicle's first round begins after 0.5 s. The next ten prove a step each, while the window fills, and `thermal`, `driver` and `hard` are at
 80% of their pace after 3 to 6 s. Twelve night runs on four cores were there after 5 s. On separate machines, the rest of a batch's start is its units':
-one core took 10 s to start 186 of them.
+one core took 10 s to start 186 of them. A profile of that is flat: of a worker's first 15 ms, 3 go to its fork, 4 to its folders and files, and 2 to its scout's fork.
 
 ## What remains
 

@@ -129,6 +129,19 @@ def test_an_integer_is_corrected_by_whole_numbers_within_its_range():
     assert after_a_surprise([45, 99] + [50] * 62, "q", is_whole=True) == [50] + [45] * 7
 
 
+@pytest.mark.parametrize(
+    ("newton", "surprise", "corrected"), [(True, 1e-9, 1), (False, 1e-9, 0), (False, 1, 1)]
+)
+def test_plain_relaxation_makes_only_the_coarse_corrections(newton, surprise, corrected):
+    solver, proven = solver_after([0, 99] + [50] * 62, "d")
+    solver.solve(proven, 127, 1000, 200, newton)
+    for member, answer in enumerate([50 + surprise, 50, 50]):
+        solver.take(member, 64, 64, array("d", [50] * 64).tobytes(), array("d", [answer] * 64).tobytes())
+    solver.learn(1, model(0, 0, 0, (2.0, 0)))
+    solver.solve(proven, 127, 1000, 200, newton)
+    assert array("d", solver.expected(1, 70, 1))[0] - 50 == pytest.approx(2 * surprise * corrected, rel=1e-3)
+
+
 def test_a_stepped_float_is_corrected_by_its_steps():
     assert after_a_surprise([0, 99] + [50] * 62, "d", quantum=0.5) == [50] + [43] * 7
 

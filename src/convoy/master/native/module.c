@@ -152,7 +152,7 @@ static void note_proven(Solver *solver, Size first, Size last) {
 static PyObject *solver_solve(Solver *solver, PyObject *args) {
     PyObject *proven;
     Size wanted_end, most_end, reach, front = MAX_STEP;
-    if (!PyArg_ParseTuple(args, "O!nnnp", &PyList_Type, &proven, &wanted_end, &most_end, &reach, &solver->uses_models)) return NULL;
+    if (!PyArg_ParseTuple(args, "O!nnnp", &PyList_Type, &proven, &wanted_end, &most_end, &reach, &solver->is_newton)) return NULL;
     if (PyList_GET_SIZE(proven) != solver->member_count) return refuse(NULL, "each member needs a proven step");
     for (int m = 0; m < solver->member_count; m++) {
         Member *member = solver->members + m;

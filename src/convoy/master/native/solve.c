@@ -4,6 +4,8 @@
 
 /* Guesses are calm up to the first block in which one has just moved by this share of its signal's range. */
 static const double CALM = 0.05;
+/* In plain relaxation, a smaller correction is left out: a solver with a tolerance would often round it away. */
+static const double COARSE = 1e-5;
 static const double FAR = 0.05, SPARE_SHARE = 0.5; /* see change_at_limit; the first is a share of a range */
 enum { SLACK_STEPS = 192 }; /* a window is cut only once it reaches so much too far */
 enum { LINE_STEPS = 8 };   /* in a line of the cache */
@@ -62,9 +64,10 @@ static inline void guess_signal(const Solver *solver, int s, Size step, bool is_
     const Model *model = solver->current[s];
     double change = 0;
     Signal *signal = solver->signals + s;
-    if (solver->uses_models && model->term_count) change = respond(model, solver->states + s, solver->deviations, step);
-    else if (solver->uses_models && signal->spare.model.term_count) change = change_at_limit(solver, signal, step);
+    if (model->term_count) change = respond(model, solver->states + s, solver->deviations, step);
+    else if (signal->spare.model.term_count) change = change_at_limit(solver, signal, step);
     if (model->quantum) change = rint(change / model->quantum) * model->quantum;
+    if (!solver->is_newton && signal->is_float && fabs(change) < COARSE * (signal->high - signal->low)) change = 0;
     changes_at(solver, step)[s] = change;
     if (!signal->guesses) return;
     const Member *member = solver->members + signal->member;

@@ -68,7 +68,7 @@ typedef struct {
 
 typedef struct {
     PyObject_HEAD
-    int uses_models; /* or plain relaxation */
+    int is_newton; /* or plain relaxation, which makes only the coarse corrections */
     int member_count, signal_count, pin_count;
     Member *members;
     Signal *signals;

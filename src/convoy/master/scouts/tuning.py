@@ -10,7 +10,7 @@ from math import log
 from typing import NamedTuple
 
 PRICE = 0.4  # so doubling the scouts' work must make a loop a third faster
-_LEAST_DEPTH, _MOST_DEPTH = 7.5, 60.0
+_LEAST_DEPTH, _MOST_DEPTH = 15.0, 60.0
 _SPELL_ROUNDS = 96  # that are measured, after the window has been through once
 STAKE = 0.04  # the share of its time that a loop may lose to a setting, or to scouts, that turn out worse
 _SLOW_STEPS = 16  # a round. Where Newton's method proves more, plain relaxation has never been found better
@@ -21,10 +21,10 @@ class Setting(NamedTuple):
     """How a loop is scouted."""
 
     depth: float = 30.0  # the window, in rounds' worth of steps
-    newton: bool = True  # or plain relaxation
+    newton: bool = True  # or plain relaxation, with only the coarse corrections
 
 
-_FOR_NOISE = Setting(22.0, newton=False)  # models spoil the last bits of guesses that would have been right
+_FOR_NOISE = Setting(20.0, newton=False)  # models spoil the last bits of guesses that would have been right
 
 
 class _Spell:
