@@ -37,11 +37,7 @@ _OVERDUE = 3.0  # a round waits no longer than so many times what an answer shou
 _ECHO_STRENGTH = 0.1  # a group gets echoes from this strength, or if it is costly
 _STRENGTH_KEPT = 0.7  # from one look to the next, as a vehicle that stands has no strong cycle
 _NUDGE, _NUDGE_WITH_RESOLUTIONS = 1e-3, 1e-2  # of a pin's range
-<<<<<<< Updated upstream
-_RARE_PROBE_BLOCKS = 4  # of a costly group or a weak loop, one block in so many is probed
-=======
-_RARE_PROBE_BLOCKS = 4  # of a costly group, or in plain relaxation, one block in so many is probed
->>>>>>> Stashed changes
+_RARE_PROBE_BLOCKS = 4  # one block in so many is probed where models matter less, or cost more
 
 
 class Scouting:
@@ -234,14 +230,9 @@ class Scouting:
             return False
         # Rounds without a queued group would prove nothing, and lengthen the queues.
         member.awaited = member.is_prompt(usual_s) or member.is_queued
-<<<<<<< Updated upstream
-        guess.nudge = self._nudge if self.window.tuning.setting.newton and not self._failed else 0.0
-        guess.probe_blocks = _RARE_PROBE_BLOCKS if member.is_costly or self._is_weak else 1
-=======
         guess.nudge = 0.0 if self._failed else self._nudge
-        is_rare = member.is_costly or not self.window.tuning.setting.newton
+        is_rare = member.is_costly or self._is_weak or not self.window.tuning.setting.newton
         guess.probe_blocks = _RARE_PROBE_BLOCKS if is_rare else 1
->>>>>>> Stashed changes
         self._feeder.send(copy.host.name, guess)
         return True
 
