@@ -8,8 +8,7 @@
 #include <string.h>
 
 enum { MOST_CHOSEN = 3 * MODEL_TERMS + 2, SPARE_TRIES = 4, LEAST_CHANGES = 5 };
-static const double FINEST_QUANTUM = 1e-7; /* of an output's size */
-static const double CLEAN = 0.03;          /* the share of a response's squares that a clean model may leave */
+static const double CLEAN = 0.03; /* the share of a response's squares that a clean model may leave */
 
 static double dot(const double *a, const double *b) {
     double lanes[4] = {0};
@@ -40,19 +39,6 @@ Beat beat_of(const double *response) {
         last = k;
     }
     return changes < LEAST_CHANGES ? (Beat){0, 1} : (Beat){last % period, period};
-}
-
-double quantum_of(const double *response, double size, double known) {
-    double quantum = 0, finest = FINEST_QUANTUM * size;
-    int changes = 0;
-    for (int k = 0; k < BLOCK_STEPS; k++) {
-        double change = fabs(response[k] - (k ? response[k - 1] : 0));
-        if (!(change > finest * 1e-7)) continue;
-        for (double rest; change > finest / 100; change = rest) rest = fabs(remainder(quantum, change)), quantum = change;
-        if (!(quantum > finest)) return 0;
-        changes++;
-    }
-    return changes < LEAST_CHANGES ? known : quantum;
 }
 
 void fit_begin(Fit *fit, Beat beat) {
@@ -120,14 +106,14 @@ static bool describe(const Fit *fit, int order, const double *weights, Model *mo
     return true;
 }
 
-void fit_output(Fit *fit, const double *response, double size, Model *model) {
+double fit_output(Fit *fit, const double *response, double size, Model *model) {
     int inputs = 3 * fit->pin_count;
     model->order = model->term_count = 0, model->decay[0] = model->decay[1] = 0;
     take_beats(fit, response, fit->columns[inputs + 2]);
     response = fit->columns[inputs + 2];
     double least = dot(response, response), rounding = size * 0x1p-50;
     double floor = fmax(least * 1e-10, BLOCK_STEPS * rounding * rounding), weights[FIT_COLUMNS];
-    if (!(least > floor)) return;
+    if (!(least > floor)) return 0;
     running_sum(fit, response, fit->columns[inputs], -1);
     running_sum(fit, fit->columns[inputs], fit->columns[inputs + 1], 1);
     fill_gram(fit, inputs, inputs + 3);
@@ -138,4 +124,5 @@ void fit_output(Fit *fit, const double *response, double size, Model *model) {
             *model = other, least = residual;
     }
     model->is_clean = least < CLEAN * fit->gram[inputs + 2][inputs + 2];
+    return sqrt(fmax(least, floor) / fit->rows);
 }

@@ -20,12 +20,11 @@ typedef struct {
 } Fit;
 
 Beat beat_of(const double *response);
-/* What an output's changes are all multiples of, or 0. With too few of them to tell, it gives `known`. */
-double quantum_of(const double *response, double size, double known);
 void fit_begin(Fit *, Beat);
 /* The unit gets `scale` times the change that the master knows of. */
 void fit_add_pin(Fit *, int32_t pin, double scale, const double *nudges);
-/* `size` is the output's largest. An output that no model explains gets one without terms. */
-void fit_output(Fit *, const double *response, double size, Model *);
+/* `size` is the output's largest. An output that no model explains gets one without terms.
+ * Gives the root mean square of what the model leaves unexplained. */
+double fit_output(Fit *, const double *response, double size, Model *);
 
 #endif

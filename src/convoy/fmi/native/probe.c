@@ -10,6 +10,9 @@
 enum { MOST_PINS = 256, MOST_OUTPUTS = 256, NOTED_BLOCKS = 256, WATCHED_PINS = 8, LEAST_LEVELS = 8 };
 static const double MOVED = 0.002; /* of its range: a block whose pin has moved further is probed again */
 static const double DITHER_LEVELS = 4, MOST_DITHER = 0.03;
+/* A Float64 is stepped if it follows nudges, but not ones that are so much finer, in so many tests in a row. */
+static const double FINER = 1e-5;
+enum { DEAF_TESTS = 3, TEST_PROBES = 16 }; /* the latter: between tests, unless a result wants confirming */
 
 /* The values of a pin or an output over a block: in the plain pass, and then what the nudged one added to them. */
 typedef struct {
@@ -25,6 +28,7 @@ typedef struct {
     size_t staged_cell;
     const Feed *feed;
     Trace trace;
+    double nudge; /* the largest in this block */
 } Pin;
 
 typedef struct {
@@ -34,6 +38,8 @@ typedef struct {
     double size;
     bool is_measured; /* in this block, and then its unit's pins are nudged by `dither` of their ranges */
     double dither;
+    bool is_moving, heard_finely; /* in this block */
+    int deaf_tests;
 } Output;
 
 typedef struct {
@@ -48,6 +54,7 @@ struct Probe {
     size_t pin_count, output_count;
     int64_t block; /* whose plain pass is being recorded, or -1 */
     uint64_t dice;
+    int untested_probes; /* until the next test */
     Note notes[NOTED_BLOCKS];
     Nudge nudges[MOST_PINS];
     Fit fit;
@@ -154,6 +161,18 @@ static bool is_measured(const Trace *trace) {
     return range >= LEAST_LEVELS * trace->quantum && !(counts_up && changes > 3);
 }
 
+static double largest(const Trace *trace) {
+    double most = 0;
+    for (int k = 0; k < BLOCK_STEPS; k++) most = fmax(most, fabs(trace->values[k]));
+    return most;
+}
+
+static bool is_moving(const Trace *trace) {
+    int changes = 0;
+    for (int k = 1; k < BLOCK_STEPS; k++) changes += trace->values[k] != trace->values[k - 1];
+    return changes >= 2;
+}
+
 static void widen(Trace *trace) {
     for (int k = 0; k < BLOCK_STEPS; k++)
         trace->low = fmin(trace->low, trace->values[k]), trace->high = fmax(trace->high, trace->values[k]);
@@ -170,15 +189,12 @@ static void adjust_dither(Output *output, double share) {
 /* A Float64 that stands still is left alone: it is a setting, or lies at a limit, where a nudge would mislead. */
 static double nudge_size(const Probe *probe, const Pin *pin, double share) {
     const Trace *trace = &pin->trace;
-    double most = 0, range = trace->high - trace->low;
+    double most = largest(trace), range = trace->high - trace->low;
     if (trace->is_whole) return !pin->feed->inside && is_measured(trace) ? fmax(share * range, 1.5) : 0;
-    int changes = 0;
-    for (int k = 0; k < BLOCK_STEPS; k++)
-        most = fmax(most, fabs(trace->values[k])), changes += k && trace->values[k] != trace->values[k - 1];
     double size = share * fmax(fmin(range, most), 1e-4 * most);
     for (const Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
         if (output->unit == pin->unit && output->is_measured) size = fmax(size, output->dither * range);
-    return changes < 2 ? 0 : size;
+    return is_moving(trace) ? size : 0;
 }
 
 /* An integer keeps within the values that it has had. */
@@ -186,64 +202,78 @@ static int64_t whole_nudge(const Trace *trace, int k, double nudge) {
     return fmin(fmax(rint(nudge), trace->low - trace->values[k]), trace->high - trace->values[k]);
 }
 
-static bool take_nudged_block(Probe *probe, const Scout *scout, double share) {
-    Loop *loop = scout->loop;
-    double sizes[MOST_PINS];
+static void prepare(Probe *probe, double share) {
     for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
-        if (output->trace.quantum) widen(&output->trace);
+        widen(&output->trace);
+        output->size = largest(&output->trace), output->is_moving = is_moving(&output->trace), output->heard_finely = false;
         output->is_measured = output->trace.quantum && is_measured(&output->trace);
     }
-    for (size_t i = 0; i < probe->pin_count; i++)
-        widen(&probe->pins[i].trace), sizes[i] = nudge_size(probe, probe->pins + i, share);
+    for (Pin *pin = probe->pins; pin < probe->pins + probe->pin_count; pin++)
+        widen(&pin->trace), pin->nudge = nudge_size(probe, pin, share);
+}
+
+/* Takes the block again from its start. A test only notes which outputs heard its fine nudges. */
+static bool take_nudged_block(Probe *probe, const Scout *scout, bool is_test) {
+    Loop *loop = scout->loop;
+    rewind_back(BLOCK_START);
     loop->nudges = probe->nudges, loop->nudge_count = probe->pin_count; /* until the next rewind */
     for (int k = 0; k < BLOCK_STEPS; k++) {
         memcpy(probe->inputs, scout_inputs(scout, loop->step + 1), loop->input_cells * sizeof(Cell));
         for (size_t i = 0; i < probe->pin_count; i++) {
             const Pin *pin = probe->pins + i;
             probe->dice ^= probe->dice << 13, probe->dice ^= probe->dice >> 7, probe->dice ^= probe->dice << 17;
-            double nudge = sizes[i] * ((probe->dice >> 11) * 0x1p-52 - 1);
+            double nudge = pin->nudge * (is_test ? FINER : 1) * ((probe->dice >> 11) * 0x1p-52 - 1);
             probe->nudges[i] = (Nudge){pin->staged_cell, pin->trace.is_whole ? 0 : nudge};
             if (pin->trace.is_whole && nudge) probe->inputs[pin->number] += whole_nudge(&pin->trace, k, nudge);
         }
         scout->board->steps++;
         if (!loop_step(loop, (const char *)probe->inputs, NULL)) return false;
-        for (Pin *pin = probe->pins; pin < probe->pins + probe->pin_count; pin++)
+        for (Pin *pin = probe->pins; pin < probe->pins + probe->pin_count && !is_test; pin++)
             pin->trace.values[k] = value_in(loop->staged[pin->staged_cell], pin->trace.is_whole) - pin->trace.values[k];
         for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
-            output->size = fmax(k ? output->size : 0, fabs(output->trace.values[k]));
-            output->trace.values[k] = value_in(loop->reading[output->cell], output->trace.is_whole) - output->trace.values[k];
+            double change = value_in(loop->reading[output->cell], output->trace.is_whole) - output->trace.values[k];
+            if (is_test) output->heard_finely |= change != 0;
+            else output->trace.values[k] = change;
         }
-    }
-    for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
-        Trace *trace = &output->trace;
-        if (output->is_measured) adjust_dither(output, share);
-        if (!trace->is_whole) trace->quantum = quantum_of(trace->values, output->size, trace->quantum);
     }
     return true;
 }
 
-static bool was_nudged(const Pin *pin) {
-    for (int k = 0; k < BLOCK_STEPS; k++)
-        if (pin->trace.values[k]) return true;
-    return false;
+/* A test says nothing of an output that stands at a limit, or whose answer to it would be lost in its last bits. */
+static void judge_test(Probe *probe) {
+    probe->untested_probes = TEST_PROBES;
+    for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
+        if (output->trace.is_whole) continue;
+        if (output->heard_finely) output->deaf_tests = 0, output->trace.quantum = 0;
+        else if (output->is_moving && FINER * largest(&output->trace) > 1e-13 * output->size && ++output->deaf_tests < DEAF_TESTS)
+            probe->untested_probes = 0;
+    }
 }
 
-static void send_models(Probe *probe, const Scout *scout) {
+/* Rounding twice leaves a noise of a quantum over the root of 6. */
+static void note_noise(Output *output, double noise, double share) {
+    Trace *trace = &output->trace;
+    if (output->deaf_tests >= DEAF_TESTS && noise) trace->quantum = fmin(sqrt(6) * noise, trace->quantum ? 2 * trace->quantum : INFINITY);
+    if (output->is_measured) adjust_dither(output, share);
+}
+
+static void send_models(Probe *probe, const Scout *scout, double share) {
     int unit = -1;
-    for (const Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
+    for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
         Beat beat = beat_of(output->trace.values);
         if (output->unit != unit || beat.period != probe->fit.beat.period || beat.first != probe->fit.beat.first) {
             unit = output->unit;
             fit_begin(&probe->fit, beat);
             for (const Pin *pin = probe->pins; pin < probe->pins + probe->pin_count; pin++)
-                if (pin->unit == unit && was_nudged(pin))
+                if (pin->unit == unit && largest(&pin->trace))
                     fit_add_pin(&probe->fit, pin->number, pin->feed->converts ? pin->feed->conversion.factor : 1,
                                 pin->trace.values);
         }
-        Model model = {probe->block, output->cell, .is_whole = output->trace.is_whole, .quantum = output->trace.quantum,
-                       .period = beat.period,
+        Model model = {probe->block, output->cell, .is_whole = output->trace.is_whole, .period = beat.period,
                        .phase = (probe->block * BLOCK_STEPS + 1 + beat.first) % beat.period};
-        if (!output->trace.is_whole || output->is_measured) fit_output(&probe->fit, output->trace.values, output->size, &model);
+        if (!output->trace.is_whole || output->is_measured) /* a mode gets no terms */
+            note_noise(output, fit_output(&probe->fit, output->trace.values, output->size, &model), share);
+        model.quantum = output->trace.quantum;
         memcpy(scout->models + scout->board->model_bytes, &model, MODEL_BYTES(model.term_count));
         scout->board->model_bytes += MODEL_BYTES(model.term_count);
     }
@@ -259,9 +289,11 @@ void probe_note_step(Probe *probe, const Scout *scout, const Request *request) {
         output->trace.values[k] = value_in(loop->reading[output->cell], output->trace.is_whole);
     if (k < BLOCK_STEPS - 1) return;
     rewind_checkpoint(BLOCK_END);
-    rewind_back(BLOCK_START);
-    bool whole = take_nudged_block(probe, scout, request->nudge);
+    prepare(probe, request->nudge);
+    bool tests = probe->untested_probes-- <= 0;
+    bool whole = (!tests || take_nudged_block(probe, scout, true)) && take_nudged_block(probe, scout, false);
     rewind_back(BLOCK_END);
-    if (whole) send_models(probe, scout);
+    if (whole && tests) judge_test(probe);
+    if (whole) send_models(probe, scout, request->nudge);
     probe_abandon(probe);
 }
