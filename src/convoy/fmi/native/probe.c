@@ -126,13 +126,13 @@ static bool has_moved(const Probe *probe, const Scout *scout, const Note *note, 
     return moved;
 }
 
-/* A block's first guesses are far off, so it is probed on its second pass, unless passes are rare. */
+/* A block's first guesses are far off, so it is probed on its second pass. */
 void probe_consider(Probe *probe, const Scout *scout, const Request *request) {
     int64_t block = scout->loop->step / BLOCK_STEPS;
     Note *note = probe->notes + block % NOTED_BLOCKS;
     if (note->block != block) *note = (Note){block};
     bool room = scout->board->model_bytes + probe->output_count * sizeof(Model) <= MODELS_BYTES;
-    if ((note->visits += request->probe_blocks) < 2 || block % request->probe_blocks || !room) return;
+    if (++note->visits < 2 || block % request->probe_blocks || !room) return;
     double middles[WATCHED_PINS] = {0};
     if (!probe->pin_count || !probe->output_count || !(has_moved(probe, scout, note, middles) || !note->probed)) return;
     memcpy(note->middles, middles, sizeof middles);
