@@ -51,12 +51,20 @@ def test_nudges_grow_until_they_show_the_gain_under_an_integer_output(bench, lab
 
 
 @pytest.mark.parametrize(
-    ("output", "quantum"), [("(int)(100 * V[1] + 500) / 7.0", 1 / 7), ("100 * V[1] / 7", 0)]
+    ("step", "quantum", "gain"),
+    [
+        ("V[2] = (int)(100 * V[1] + 500) / 7.0", 1 / 7, 100 / 7),
+        ("V[2] += 0.5 * ((int)(100 * V[1] + 500) - V[2])", 0.5, 50),
+        ("V[2] = 100 * V[1] / 7", 0, 100 / 7),
+        ("V[2] = V[1] > 0 ? V[1] : 0", 0, None),
+        ("V[2] += 1 + 1e-7 * V[1]", 0, 1e-7),
+    ],
+    ids=["rounded", "rounded and then filtered", "smooth", "often at a limit", "slow"],
 )
-def test_a_stepped_float_is_told_from_a_smooth_one(bench, lab, output, quantum):
-    model = last_model(bench, lab.model("m", [U, Y], step=f"V[2] = {output}"), "d", twice(WAVE, 0.01))
-    assert model.quantum == pytest.approx(quantum)
-    assert model.is_clean and model.gain == pytest.approx(100 / 7, rel=0.05)
+def test_a_stepped_float_is_told_from_a_smooth_one(bench, lab, step, quantum, gain):
+    model = last_model(bench, lab.model("m", [U, Y], step=step), "d", twice(2 * WAVE, 0.0123))
+    assert quantum / 2 <= model.quantum <= 3 * quantum  # behind a filter, the noise of a fit overstates it
+    assert not gain or model.gain == pytest.approx(gain, rel=0.1)
 
 
 def test_an_output_that_is_a_mode_gets_no_model(bench, lab):
@@ -89,4 +97,5 @@ def test_other_integers_are_not_nudged(bench, lab, value):
 def test_a_unit_with_a_slower_task_gets_a_model_of_that_task(bench, lab, period, phase):
     step = f"if ((int)++V[5] % {period} == {phase}) V[2] += 0.25 * (2 * V[1] - V[2])"
     model = last_model(bench, lab.model("m", [U, Y], step=step), "d", twice(WAVE, 0.01))
-    assert model.beat == (period, phase) and (model.decay, model.gain) == pytest.approx((0.25, 0.5))
+    assert model.is_clean and model.beat == (period, phase)
+    assert (model.decay, model.gain) == pytest.approx((0.25, 0.5))

@@ -31,7 +31,7 @@ typedef struct {
     uint8_t is_whole;       /* the output is an integer */
     uint8_t is_clean;       /* the model explained nearly all of its response */
     uint16_t period, phase; /* it takes the steps that leave this remainder, or all if the period is below 2 */
-    float quantum;          /* the output changes only by multiples of this; 0 if it is smooth */
+    float quantum;          /* the output moves in steps of about this size; 0 if it is smooth */
     float decay[MODEL_ORDER];
     Term terms[MODEL_TERMS];
 } Model;
