@@ -68,6 +68,11 @@ It gains nothing for twice the work and five times the master's CPU. A group tha
 
 That suggested that models only disturb last bits. They do not: ignoring corrections of under 1.5, 4 and 16 units in the last place gave 47.3, 44.6 and 34.9, against 47.6.
 
+## Fewer passes
+
+A `thermal` row gains only about one digit a pass, and we blamed blocks too short to show slow responses. Blocks of 256 steps gave 135 (10.9), and nudges of 1e-5 and
+1e-7 gave 154 (10.6) and 151 (10.7), against 154 (10.6).
+
 ## Not tried
 
 A costly scout that sends its first rows while it computes the rest would be idle for one round trip a pass, not two and a half. Several scouts of one group
