@@ -39,4 +39,4 @@ def test_where_cpu_is_short_a_group_skips_one_round_unless_the_proof_waits_for_i
 
 
 def test_in_a_weak_loop_a_group_skips_one_round_unless_the_proof_will_soon_need_it():
-    assert [rounds_at_rest(0.005, is_weak=True, first_change=step) for step in (200, 300)] == [0, 1]
+    assert [rounds_at_rest(0.005, is_weak=True, first_change=step) for step in (170, 200)] == [0, 1]

@@ -6,7 +6,7 @@ from convoy.master.exact.run import ExactRun
 
 
 def test_its_scouts_begin_again(monkeypatch):
-    world, scenario, rewound = stepping.World(), toys.ring(["ash", "birch"], 1500), []
+    world, scenario, rewound = stepping.World(), toys.ring(["ash", "birch"], 4500), []
 
     def overshoots(_, stage):
         """As after a failure that a new master meets in mid-block."""

@@ -17,6 +17,7 @@ from convoy.master.scouts import layout
 from convoy.master.scouts.cadence import Cadence
 from convoy.master.scouts.diagnosis import Diagnosis
 from convoy.master.scouts.member import Member, slowest_timing, usual_answer_s
+from convoy.master.scouts.progress import Progress
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.window import Round, Window
 from convoy.master.surroundings import Clock
@@ -31,8 +32,6 @@ _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for ha
 _STUCK_S = 3.0
 _PATIENCE_S = 0.5  # while an answer takes longer than this and a round trip, the loop takes plain steps too
 _KEPT_STEPS = 64  # and the answer can still be proven after so many of those
-_PACE_S = 5.0  # the time over which the pace is averaged
-_SETTLE_S = 2.0  # until then, a new loop's pace says little of when it will end
 _OVERDUE = 3.0  # a round waits no longer than so many times what an answer should take
 _ECHO_STRENGTH = 0.1  # a group gets echoes from this strength, or if it is costly
 _STRENGTH_KEPT = 0.7  # from one look to the next, as a vehicle that stands has no strong cycle
@@ -51,7 +50,7 @@ class Scouting:
         self._exact = exact
         self._feeder = feeder
         self._clock = clock
-        self._standings = standings
+        self._progress = Progress(standings, job, stage.released, clock.now_s)
         self._job = job
         self._proof = Proof(stage.groups, exact.sheet)
         self._solver: Solver | None = None  # while the scouts are out
@@ -72,9 +71,6 @@ class Scouting:
         self._round_s, self._round_front = clock.now_s, stage.released  # of the last round
         self._extended_s = float("-inf")  # when its window's end last moved on
         self._round_scout_steps, self._failed_windows = 0.0, 0
-        self._tick_s, self._tick_front = clock.now_s, stage.released
-        self._steps_per_s = self._held_s = self._mean_window_steps = 0.0
-        self._first_s, self._first_step = clock.now_s, stage.released  # the totals count from here
 
     @property
     def active(self) -> bool:
@@ -83,8 +79,8 @@ class Scouting:
     @property
     def held_share(self) -> float:
         """Of its time, that in which an earlier stage, the log or the run's end has cut its window short."""
-        held_s = self._held_s + (self._clock.now_s - self._round_s) * (self._starved and self.active)
-        return min(held_s / max(self._clock.now_s - self._first_s, 1e-3), 1.0)
+        held_s = self._progress.held_s + (self._clock.now_s - self._round_s) * (self._starved and self.active)
+        return min(held_s / self._progress.age_s(self._clock.now_s), 1.0)
 
     @property
     def _is_weak(self) -> bool:
@@ -200,7 +196,7 @@ class Scouting:
         )
         self._renew_echoes(solver, newton)
         usual_s, steps = usual_answer_s(self._all), range(front + 1, end + 1)
-        pace, is_urgent = self.window.steps_a_round, self._standings.keeps_its_cpu(self._job)
+        pace, is_urgent = self.window.steps_a_round, self._progress.is_urgent
         cadence = Cadence(
             solver, exact.sheet, steps, pace, usual_s, self._clock.lag_s, self._is_weak, is_urgent
         )
@@ -258,7 +254,7 @@ class Scouting:
             cut_to = self._window_steps() if self._starved else None
             self.window.note_round(Round(*since, slowest_timing(awaited), slowest_timing(self._all), cut_to))
         self._round_scout_steps = scout_steps
-        self._held_s += (now_s - self._round_s) * self._starved
+        self._progress.held_s += (now_s - self._round_s) * self._starved
         self._rounds, self._round_s, self._round_front = self._rounds + 1, now_s, front
         self._starved = self._failed = False
 
@@ -293,22 +289,18 @@ class Scouting:
     def tick(self) -> None:
         for member in self._all:
             member.note_trip()
-        now_s, front, copies = self._clock.now_s, self._front(), self._copies()
-        elapsed_s, steps = now_s - self._tick_s, max(front - self._tick_front, 0)
-        if elapsed_s <= 0 or len(copies) < len(self._all):
+        now_s, front, copies, progress = self._clock.now_s, self._front(), self._copies(), self._progress
+        if now_s <= progress.tick_s or len(copies) < len(self._all):
             return
-        self._tick_s, self._tick_front, age_s = now_s, front, max(now_s - self._first_s, elapsed_s)
-        self._steps_per_s += (steps / elapsed_s - self._steps_per_s) * min(
-            elapsed_s / min(age_s, _PACE_S), 1.0
-        )
-        self._mean_window_steps += (self._window_steps() - self._mean_window_steps) * elapsed_s / age_s
+        steps, elapsed_s = progress.tick(front, self._window_steps(), now_s)
         remaining_steps = self._exact.end_step - front
         trip_s = sum(copy.host.round_trip_s for copy in copies) / len(copies)
         step_cost_s = max(member.slot.step_cost_s for member in self._all)
         self.window.tick(steps, remaining_steps, trip_s, step_cost_s)
-        self.window.give_way(elapsed_s, self._urgency(remaining_steps), self._is_crowded(copies))
+        urgency = progress.urgency(remaining_steps, self.window.at_own_pace and not self._starved)
+        self.window.give_way(elapsed_s, urgency, self._is_crowded(copies))
         # After a change of master, scouts would only hold up the first save of each run it took over.
-        if self.window.steps and not self._solver and not 0 < self._first_step == self._stage.released:
+        if self.window.steps and not self._solver and not 0 < progress.first_step == self._stage.released:
             self._solver = layout.new_solver(self._stage, self._exact.sheet)
             self._exact.kept_steps = _KEPT_STEPS
             self._rounds, self._end_step, self._news = 0, front, True
@@ -316,23 +308,6 @@ class Scouting:
 
     def _window_steps(self) -> int:
         return max(self._end_step - self._round_front, 1) if self._solver else 0
-
-    def _mean_steps_per_s(self) -> float:
-        return (self._front() - self._first_step) / max(self._clock.now_s - self._first_s, 1e-3)
-
-    def _urgency(self, remaining_steps: int) -> float:
-        """The time that it still needs, over that of its batch's last run."""
-        standings, job, now_s = self._standings, self._job, self._clock.now_s
-        if now_s - self._first_s > _SETTLE_S:
-            # Others give way only to what even a hopeful forecast says: the worst of many paces is noise.
-            hopeful_s = remaining_steps / max(self._steps_per_s, self._mean_steps_per_s(), 1.0)
-            standings.report(job, hopeful_s, self.window.at_own_pace and not self._starved, now_s)
-        remaining_s = remaining_steps / max(self._steps_per_s, 1.0)
-        return (
-            1.0
-            if standings.keeps_its_cpu(job)
-            else remaining_s / max(standings.longest_s(job), remaining_s, 1e-3)
-        )
 
     def _is_crowded(self, copies: list[Copy]) -> bool:
         """Whether CPU is short where it would serve other runs too."""
@@ -342,19 +317,20 @@ class Scouting:
         )
 
     def status(self, lately: bool) -> LoopStatus:
-        stage, members, copies = self._stage, self._all, self._copies()
-        steps = max(stage.released - self._first_step, 1)
+        stage, members, copies, progress = self._stage, self._all, self._copies(), self._progress
+        steps = max(stage.released - progress.first_step, 1)
+        pace = progress.steps_per_s if lately else progress.mean_steps_per_s(self._front(), self._clock.now_s)
         return LoopStatus(
             stage.units,
             {copy.host.supplier: round(copy.host.round_trip_s, 4) for copy in copies},
-            round((self._steps_per_s if lately else self._mean_steps_per_s()) * self._longest_trip_s(), 2),
+            round(pace * self._longest_trip_s(), 2),
             self._window_steps(),
             round(sum(member.steps for member in members) / len(members) / steps, 2),
             round(sum(member.cpu_s for member in members), 3),
             sum(member.size_bytes for member in members),
             self.window.off,
             round(self.held_share, 2),
-            round(self._mean_window_steps),
+            round(progress.mean_window_steps),
             self._failed_windows,
             "newton" if self.window.tuning.setting.newton else "plain",
             self._diagnosis.limit(lately),
