@@ -142,8 +142,9 @@ def test_plain_relaxation_makes_only_the_coarse_corrections(newton, surprise, co
     assert array("d", solver.expected(1, 70, 1))[0] - 50 == pytest.approx(2 * surprise * corrected, rel=1e-3)
 
 
-def test_a_stepped_float_is_corrected_by_its_steps():
-    assert after_a_surprise([0, 99] + [50] * 62, "d", quantum=0.5) == [50] + [43] * 7
+def test_a_stepped_float_is_not_corrected_by_less_than_half_a_step():
+    assert after_a_surprise([0, 99] + [50] * 62, "d", quantum=15) == [50] * 8
+    assert after_a_surprise([0, 99] + [50] * 62, "d", quantum=14) == pytest.approx([50] + [42.8] * 7)
 
 
 def test_an_output_at_a_limit_follows_its_last_clean_model_only_if_its_pin_moves_far():

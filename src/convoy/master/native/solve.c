@@ -66,7 +66,7 @@ static inline void guess_signal(const Solver *solver, int s, Size step, bool is_
     Signal *signal = solver->signals + s;
     if (model->term_count) change = respond(model, solver->states + s, solver->deviations, step);
     else if (signal->spare.model.term_count) change = change_at_limit(solver, signal, step);
-    if (model->quantum) change = rint(change / model->quantum) * model->quantum;
+    if (model->quantum) change = model->is_whole ? rint(change) : fabs(change) < model->quantum / 2 ? 0 : change;
     if (!solver->is_newton && signal->is_float && fabs(change) < COARSE * (signal->high - signal->low)) change = 0;
     changes_at(solver, step)[s] = change;
     if (!signal->guesses) return;
