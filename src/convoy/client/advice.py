@@ -30,7 +30,7 @@ class Rounding(NamedTuple):
 
 # See journal/why-it-is-slow.md. No resolution helped a loop that waits for an integer.
 ROUNDINGS: dict[StopCause | None, list[Rounding]] = {
-    "last bits": [Rounding(32, Outcome(0.25, 1 / 250), Outcome(0.45, 1 / 70))],
+    "last bits": [Rounding(32, Outcome(0.1, 1 / 250), Outcome(0.4, 1 / 140))],
     "noise": [
         Rounding(32, Outcome(0.01, 1 / 30), Outcome(0.12, 1 / 16)),
         Rounding(16, Outcome(0.005, 1 / 250), Outcome(0.05, 1 / 70)),
