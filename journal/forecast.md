@@ -211,3 +211,27 @@ for drivers, and -72% to +14% off for `hard`. For CVODE vehicles it is over ten 
 
 Short runs remain poor: at 20,000 steps the median at a tenth was 31% before the change, and the OpenModelica vehicles, which
 stand still at first, were off by -45% to +114% at 12,000 steps after it.
+
+## The first seconds, and starved runs
+
+Six batches were recorded on five cores (`night` and `hard`, 2 to 40 runs, seeds 9101 to 9105, and twelve quick OpenModelica vehicles beside a
+slow one), and every sample was scored, not only those at a tenth. In the first seconds the finish was 15 to 2,000 times too late. In a crowd it
+stayed up to eight times too late for longer, always through one starved run: it made 3 steps a second among runs that made 100, and its pace
+without the crowd, taken from its own steps a round, was as starved.
+
+| Way | Worst error after 10 s, in the two largest batches | The slow vehicle's batch, halfway |
+| --- | --- | --- |
+| Paces draw together by the power 0.4, at most twofold, as before | +722%, +405% | -2% |
+| Fully at first and less as a run goes on; the pace without the crowd stays | +700%, +340% | |
+| That pace is drawn too | +17%, +32% | -71% |
+| **The same, in proportion to the share of its time that a run waits for CPU** | +65%, +49% | -12% |
+| In proportion to the square of that share | +167%, +75% | -3% |
+
+The third row looked finished until the mixed batch was added: a vehicle that is slow by nature was expected to catch up. It has no
+headroom, and a starved one has threefold or more, which is what tells them apart.
+
+No rule made anything of the first seconds. Waiting until the latest pace is within 1.5 or 1.7 times the mean was expected to beat a fixed
+time, but a batch whose scouts have not yet started is steady too, and came out 36 to 41 times too late. So a run has no pace of its own for
+10 s, or until its tenth. `explain` gives its guess meanwhile, and `status` nothing.
+
+FRESH

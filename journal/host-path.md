@@ -71,10 +71,12 @@ save more steps than they cost. Link-time optimisation gained about 10 µs a win
 A scout reads all of a model's outputs in each step, though the loop needs two or three. In `production`, moving them into the row took 7.7% of the
 scouts' CPU. They now move a run of cells at a time, which saved 3 to 7% of a scout in `bench exchange` with such models.
 
-Reading only what the loop needs ([the patch](experiments/scouts-read-few-outputs.patch)) saved a further quarter: 1,123 µs against 1,490. It was left out.
-The scout would miss a NaN in another output, so other units would step past a step that fails in lockstep. And a model that computes an output only
-when asked could differ from its real unit, which the probe would not show, as it reads all. Part of the gain is also the stand-ins' own: they
-make up those outputs in the get call.
+Reading only what is kept or connected saves a further quarter: 1,123 µs against 1,490. On a fleet, four `production` runs took 25 to 38% less
+CPU a scout step, most with the Python model, whose runs had been the batch's tail. It was first left out, for two risks, and taken once both had been
+tried on a fleet. A scout misses a NaN in a skipped output, so other units step past the failure; but those rows are never released, and the run fails
+at the same step with the same rows. A model that changes when such an output is read differs from its scout, which the probe does not show, as it reads
+all; its loop is rebuilt once and goes on without scouts, with the right bits. Part of the gain is the stand-ins' own: they make up those
+outputs in the get call.
 
 ## Wrong guesses
 

@@ -62,12 +62,20 @@ The OpenModelica rows were used to refit, and the `hard` row was not. Other advi
 | A continuous signal past the ECU | 67 | 7 |
 | A delay of 100 or 200 steps on all loops of a `costly` and a `hard` vehicle, promising 15 and 7 | 32, 26 | 14, 7 |
 
+**Misses of that fit.** A resolution slowed two fast loops, and an integer hidden behind noise took three times the promise. Worse, a loop
+with a resolution counted no slips, so it had no cause: `explain` then blamed the coolant supplier's round trip again, and proposed half a
+second's delay in the drive loop. That cause is now `resolution`, and its advice a coarser one.
+
+## A range in place of a figure
+
+The same 32 bits left 14% of the shaft's time and 38% of the CVODE motor's, and nothing in the two runs told them apart. Having `explain`
+submit trial runs would measure it, but spends suppliers' CPU and seats on a question, and changes what `last` means. So it gives the
+best and the worst that were seen, each as a share of the run's own time plus some round trips, and offers nothing whose worst is a loss.
+
+TABLE
+
 **Misses.**
 
-- Behind noise, an integer signal cannot be seen, and takes over once the noise is gone. `explain` lists the loop's signals that it
-  cannot round, but does not lower its promise.
-- A resolution can slow a fast loop. Rounded inputs get no echoes, which may be why. None is offered above about 80 steps a round trip
-  now, but the CVODE vehicle with an Euler motor, at 50, still went from 19 s to 32 where 13 was promised.
-- Noise behind a resolution is not seen, as inputs then never differ finely. Such a loop says `delay`, and no coarser value is suggested.
+- The ranges are wide, up to fivefold, and tenfold where an integer may hide behind noise. They are fitted to a few kinds of vehicle.
 - The unit named is the one that gives the signal. The noise may come from another of its group.
 - A new master starts counting afresh.

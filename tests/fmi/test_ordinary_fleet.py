@@ -29,6 +29,8 @@ def lab(tmp_path_factory):
     lab.model("inverter", [U, Y], 2, get="if (!V[1]) abort(); V[2] = 1000 / V[1]", step="usleep(2000)")
     lab.model("divides", [U, Y], get="if (!V[1]) return ERROR; V[2] = 1000 / V[1]")
     lab.model("unread", [U, Y], set="V[9] = 1", get="if (!V[9]) return ERROR; V[2] = 400 - V[1]")
+    spoils = "V[2] += h * (1 - V[1] / 1000); if (++V[9] == 150) V[3] = NAN"
+    lab.model("spoils", [U, Y, var("z", 3, "output")], new="V[2] = 1", step=spoils)
     lab.model("counts", [Y], step="V[2]++")
     lab.model("cycle", sized, step="V[10] = V[11] = t; m->ends = t + h > 2 - 1e-9")
     (lab.folder / "models" / "t").mkdir()
@@ -63,6 +65,12 @@ def test_a_loop_that_needs_care_is_rebuilt_the_same_way_and_stops_at_its_limit(l
     assert (run.stopped_by, result.manifest().partial) == ("empty: pack.y was below 250", False)
     assert len(run.notes) == 2 and run.recoveries
     assert "finished early: empty" in night.convoy("status", run.id).stdout
+
+
+def test_a_nan_in_an_output_that_scouts_skip_fails_the_run_at_its_step(lab, night):
+    units = {"inverter": "inverter", "pack": "spoils"}
+    (run,) = night.client.wait(submit(lab, night, units, *LOOP, stop=3, more='keep = ["*.y"]'))
+    assert (run.state, run.saved_step) == ("failed", 149) and "NaN at step 150" in run.error
 
 
 def test_late_units_in_one_group_start_as_they_do_apart(lab, night):
