@@ -234,4 +234,6 @@ No rule made anything of the first seconds. Waiting until the latest pace is wit
 time, but a batch whose scouts have not yet started is steady too, and came out 36 to 41 times too late. So a run has no pace of its own for
 10 s, or until its tenth. `explain` gives its guess meanwhile, and `status` nothing.
 
-FRESH
+On three unused seeds the batch's finish at a tenth was +9%, +53% and not yet given (+3% a second later); the old rule gave +10%, +94% and +9%.
+So a crowded batch can still miss. In `production` one vehicle fell from 400 to 10 steps a second for 1,100 steps, halfway: its batch was forecast
+54% too early before, and 200% too late during.

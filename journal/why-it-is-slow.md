@@ -72,7 +72,15 @@ The same 32 bits left 14% of the shaft's time and 38% of the CVODE motor's, and 
 submit trial runs would measure it, but spends suppliers' CPU and seats on a question, and changes what `last` means. So it gives the
 best and the worst that were seen, each as a share of the run's own time plus some round trips, and offers nothing whose worst is a loss.
 
-TABLE
+On a fleet at 80 ms, 12,000 steps, in seconds. The ranges against noise were narrowed after this, and the last row then fitted:
+
+| Vehicle | Named | Without | Bits | Promised | Took |
+| --- | --- | --- | --- | --- | --- |
+| CVODE | noise, `motor.i` | 214 | 32; 16 | 30-103; 5-25 | 79; 17 |
+| CVODE shaft | noise, `body.w` | 294 | 32; 16 | 34-123; 5-29 | 43; 8 |
+| CVODE and ECU | noise, `body.w` | 304 | 32; 16 | 35-125; 5-125 | 78; 30 |
+| CVODE, with the named motor exported anew | noise, `pack.Q` | 19 | 16 | 4-15 | 14 |
+| `hard`, 20,000 steps, seed 9301 | last bits | 15, 27, 24, 22, 35, 25, 25 | 32 | none offered | 9, 16, 15, 17, 11, 18, 17 |
 
 **Misses.**
 
