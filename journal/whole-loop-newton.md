@@ -69,5 +69,5 @@ With only the loop's signals travelling, a `hard` step takes 1.9 kB of scout tra
 
 ## Not tried
 
-Models for integer signals: the master would need the value before rounding to foretell a flip. Sending guesses with fewer bits where they are far off.
+[Models for integer signals](stepped-signals.md) came later. Sending guesses with fewer bits where they are far off.
 Splitting a costly group's window, so that its first rows travel while it computes the rest.
