@@ -1,8 +1,8 @@
 # Runs at commit 24dd8d6, where it is not in the tree.
 """Two ways to take a broker's answers in batches, each switched on and off every second of one run.
 
-Call `nap()` or `defer()` before `convoy broker` starts, as from a `.pth` file, and run a batch on a fleet with
-one broker. It prints the main thread's CPU for each answer of a scout, by setting.
+Call `nap()` or `defer()` before `convoy broker` starts, as from a `.pth` file, and run a batch on a fleet
+with one broker. It prints the main thread's CPU for each answer of a scout, by setting.
 """
 
 import time
@@ -56,7 +56,8 @@ def defer():
 
     def drain(loop):
         now_s = loop._clock.now_s
-        for marks, scouted, loop._clock.now_s in held.pop(loop, ()):
+        for marks, scouted, arrived_s in held.pop(loop, ()):
+            loop._clock.now_s = arrived_s
             take(loop, marks, scouted)
         loop._clock.now_s = now_s
 
