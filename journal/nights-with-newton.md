@@ -58,7 +58,31 @@ its tail the night would take 9.5 minutes: `finwerk`'s hosts were full at the pe
 - We expected a quarter night of 60,000 steps to predict the whole. It did for `hard`, within 6%. We ran none of `night`.
 - We expected brokers to be the limit, from a profile on one overloaded machine. Suppliers filled first.
 
-## Not measured
+## Cores in proportion to work
 
-There was no time for `hard` at full length, for a batch with faults, for `costly` or for `production`. For `costly` there is only the old figure to beat: `572dd92` took 332 s
-for 60 runs of 6,000 steps (seed 5101) on 65 cores, 20 of them at the packs' supplier. Its median run took 114 s, and the 1 ms packs made the tail.
+The targets give 256 cores in all. The example's own fleet was sized for other scouts: it gives `aeroclima` 40 cores, a fifth busy in `hard`, and `durasim` 10 for work that needs 25.
+So we did as an operator would: we measured each party's CPU in one batch, and shared out the next one's cores in proportion. A full supplier's figure is too low, so that took two or three turns.
+Suppliers fill 8-core machines from the nearest to the farthest, and a machine is as far away as its farthest. Measured round trips were 39 to 87 ms.
+
+These are quarters: 100 runs on 64 cores of 11 machines, 12 of them the brokers'. Each row is one run, and every result equalled the reference. The code improved between rows, and two sets of machines
+were used (A and B; the 1 ms model took 1.05 ms on A, and 1.1 to 1.4 on B).
+
+| Batch; steps; seed | Commit; machines | Hosts' cores | Batch; median run | Steady steps a second | What held it back |
+| --- | --- | --- | --- | --- | --- |
+| `night`; 180,000; 7301 | `cc700f4`; A | 1 | 416; 350 s | 55,000 | `finwerk` was full, and [two 1 ms units shared a core](placement-and-moves.md#real-steps-count-at-the-usual-pace). |
+| The same | `9dbc168`; B | 1 | 364; 283 s | 64,000 | `durasim`'s six cores were 91% busy from start to end. |
+| `night`; 180,000; 7304 | `0907a6a`; B | up to 4 | 366; 282 s | 66,000 | One driver with a 50 µs pack. The other 99 had ended by 313 s. |
+| `hard`; 30,000; 7302 | `78b96db`; A | 1 | 110; 97 s | 34,000 | `finwerk`, with 9 cores. |
+| The same | The same | up to 4 | 90; 76 s | 43,000 | No one supplier. `finwerk` had 13. |
+| `hard`; 60,000; 7303 | `523cf74`; A | up to 2 | 170; 147 s | 45,000 | The same |
+| The same, with faults after 65 s | The same | up to 2 | 192; 171 s | 44,000, then 33,000 | `voltcell`, which had lost a quarter of its cores. |
+| `production`; 30,000; 7302 | `78b96db`; B | 1 | 172; 129 s | 25,000 | On `hard`'s layout, the Python model filled `cellguard`. |
+| `production`; 60,000; 7303 | `0907a6a`; A | up to 2 | 212; 185 s | 35,000 | No one supplier. Links were scaled to a quarter. |
+| `costly`, 60 runs; 6,000; 5101 | `cc700f4`; B | up to 4 at `voltcell` | 153; 40 s | | Three 1 ms packs lost their scouts in the first crowd, for 90 s. |
+| The same | `c69487d`; A | up to 4 | 81; 28 s | | One 1 ms pack. `572dd92` had taken 332 s. |
+
+The faults took one broker machine of three, and two hosts of 39. The longest pause was 7.4 s, and the median run's 4.6, as half the runs had a unit on a dead host.
+A layout with no idle cores has no slack for a loss: the batch then goes at the pace of the supplier that lost most.
+
+Hosts of several cores help twice. The kernel evens out what placement cannot, and a scout waits less at the same load: `finwerk`'s lag fell from 80 to 25 ms, though it also had more cores.
+Half a `hard` batch (200 runs, 126 cores, `522a36d`) made 90,000 steps a second, so the pace grew with the cores.

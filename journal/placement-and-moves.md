@@ -103,10 +103,43 @@ their core with a live unit, and gain slowly.
 That did not mend the night. In the next one the 1 ms units again sat six to a core, and all their supplier's hosts were full. With faster loops, every such
 unit is always hungry, and each counted as half a core, whatever it cost. We infer that shedding then evened out the number of units, and undid a placement by cost. A hungry
 group now counts as what it would take at 500 steps a second, up to half a core. With four 1 ms units and eight of 0.28 ms on two cores, their paces showed three costly ones on one
-core and all the rest on the other, which is the best split. No full night has run with this.
+core and all the rest on the other, which is the best split. The next two sections replace that rule.
+
+## A batch is dealt out at once
+
+Thirty-three masters place 400 runs within a second, from reports that are half a second old. Each master has about twelve runs, and one or none with a 1 ms
+unit, so each puts its own on an empty host, and the outcome is a lottery. A loop waits for the fullest of about ten hosts, so the cheap groups' lottery costs too.
+
+| Option | |
+| --- | --- |
+| Leave it to moves | What we had. A whole night moved 1,040 units, and still ended with six 1 ms units on a core. |
+| A host tells a master who came before it, and the master chooses again | Needs no leader, but takes several round trips, and cheap groups that came first stay under the costly ones. Not built. |
+| Each run takes the host that its number gives | Even in count, blind to cost, and one run in forty meets ten hosts badly. Not built. |
+| **The broker that accepts a batch deals its groups, the costliest first, each to the emptiest host** | Chosen. It alone sees every run, and adds no round trip. |
+
+The deal is advice, stored in the job. A master follows it once, within a minute, unless that host is full, slow or gone. It is worked out for each kind of group, not for
+each group, with a heap. A model's cost is the median of its hosts' probes, and twelve times that in a loop with scouts. A cost that comes from a parameter is unseen, as in `costly`.
+
+In a quarter night (`cc700f4`) a supplier's hosts then had the same number of units to within one or two, and each 1 ms unit started on a core of its own. It moved 70 units, a quarter of the
+earlier rate. With hosts of up to four cores, a quarter of `hard` moved none.
+
+## Real steps count at the usual pace
+
+Within a minute, moves had undone that deal: two of the five 1 ms units shared a core, and ended the batch at 416 s, when 92 runs of 100 had ended by 367 s. Their runs had started late,
+so their hosts read as empty, and were filled. **The CPU that a group uses says how fast its run goes just now, not how much work is left.** Counting hungry groups by cost had mended only full hosts.
+
+So a group's real steps now count as their cost times the median pace of its supplier's groups, which brokers pass round. A group that has not been measured yet counts by its probe.
+That replaces the three constants of hunger. A run that is over 8 times slower or twice as fast is taken to be of another kind, and is scaled no further. Scouts count as what they use.
+The same night (`9dbc168`) kept one 1 ms unit to a core from start to end.
+
+Two tests on the fake clock then failed, and both showed real faults. A host weighed today's groups against the mean of a second ago, and sent nine small groups for one large one.
+And a host's excess started afresh whenever a moving group, counted on two hosts, lifted the mean. The old code had filled a host that joins in exactly the 30 s allowed; it now takes 24.
+
+We suspected that a host full of low-priority scouts would not report a lag, since real steps answer first. It does: `finwerk`'s hosts reported 70 to 100 ms, and idle ones 1 to 3.
 
 ## What is still poor
 
+- Groups only move, and never swap. Hosts with two heavy groups, one heavy group and six light ones stay so, a third above the best.
 - An agent of 0.2.0 names no groups, so until it is upgraded it loses them only by being slow or drained.
 - A host that is found slow gets nothing for two minutes, even if that overloads its supplier's only other one.
 - The deadline makes a wrong verdict dearer: 6 s of lag now empty a host. One of eleven new seeds (59106) moved 49 groups at its
