@@ -1,7 +1,7 @@
 """What a scenario means, as a plain loop over FMPy calls, written from docs/scenarios.md.
 
 It knows numeric and Boolean scalars, parameters without units, `delay_steps`, `sample_steps`, `factor`,
-`offset`, `map`, resolutions, and stops on plain numbers. `read` turns anything else away.
+`offset`, `map`, resolutions, `keep`, plain tables, and stops on plain numbers. `read` refuses all else.
 """
 
 import math
@@ -12,12 +12,15 @@ from typing import Any
 
 import numpy as np
 
+from convoy.checker import tables
 from convoy.checker.starting import started
+from convoy.checker.system import fits
 
 Columns = dict[str, np.typing.NDArray[Any]]
 
 _KEYS = {
-    "scenario": {"step", "stop", "units", "connections", "resolutions", "stops"},
+    "scenario": {"step", "stop", "units", "connections", "resolutions", "stops", "keep", "tables"},
+    "table": {"file"},
     "unit": {"model", "parameters", "start", "tolerance", "may_end"},
     "stop": {"signal", "min", "max", "from", "to", "longer_than"},
     "connection": {"from", "to", "delay_steps", "sample_steps", "factor", "offset", "resolution", "map"},
@@ -28,9 +31,10 @@ _DTYPES = {"Real": "float64", "Integer": "int32", "Boolean": "bool", "Enumeratio
 def read(path: Path) -> dict[str, Any]:
     scenario = tomllib.loads(path.read_text())
     units = scenario.get("units", {}).values()
-    tables = {"scenario": [scenario], "unit": units, "connection": scenario.get("connections", [])}
-    tables["stop"] = stops = scenario.get("stops", {}).values()
-    for kind, listed in tables.items():
+    parts = {"scenario": [scenario], "unit": units, "connection": scenario.get("connections", [])}
+    parts["stop"] = stops = scenario.get("stops", {}).values()
+    parts["table"] = scenario.get("tables", {}).values()
+    for kind, listed in parts.items():
         if unknown := sorted({key for table in listed for key in table} - _KEYS[kind]):
             raise ValueError(f"{path}: the checker does not know the {kind} key {unknown[0]}")
     if any(not isinstance(v, int | float) for unit in units for v in unit.get("parameters", {}).values()):
@@ -39,6 +43,8 @@ def read(path: Path) -> dict[str, Any]:
         raise ValueError(f"{path}: the checker knows only quoted patterns in [resolutions]")
     if any(isinstance(value, str) for stop in stops for key, value in stop.items() if key != "signal"):
         raise ValueError(f"{path}: the checker knows only plain numbers in stops")
+    if any(pattern.partition(".")[0] in scenario.get("tables", {}) for pattern in scenario.get("keep", ())):
+        raise ValueError(f"{path}: the checker knows only outputs in keep")
     return scenario
 
 
@@ -60,6 +66,7 @@ def _is_met(stop: dict[str, Any], column: int, rows: list[list[Any]], step_s: fl
 def run(path: Path, models: Path, count: int) -> Columns:
     """Up to `count` rows of the result. It loads the models, so call it in a process of its own."""
     scenario = read(path)
+    scenario["table_columns"] = tables.columns(scenario, path.parent)
     step_s = float(scenario["step"])
     with tempfile.TemporaryDirectory() as scratch:
         system, row = started(scenario, models, Path(scratch))
@@ -77,5 +84,6 @@ def run(path: Path, models: Path, count: int) -> Columns:
 
     columns: Columns = {"time": np.array([k * step_s for k in range(len(rows))])}
     for (name, (_, variable)), values in zip(outputs.items(), zip(*rows, strict=True), strict=True):
-        columns[name] = np.array(values, _DTYPES.get(variable.type, variable.type.lower()))
+        if any(fits(name, pattern) for pattern in scenario.get("keep", "*")):
+            columns[name] = np.array(values, _DTYPES.get(variable.type, variable.type.lower()))
     return columns

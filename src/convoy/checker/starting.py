@@ -28,7 +28,7 @@ class _Search:
         self._upstream = {name: {name} for name in scenario["units"]}
         for _ in self._upstream:
             for producer, consumer in ends:
-                self._upstream[consumer] |= self._upstream[producer]
+                self._upstream[consumer] |= self._upstream.get(producer, set())  # a table has none
 
     def attempt(self, system: System) -> Row:
         self._moment, self._unsound = "setup", []

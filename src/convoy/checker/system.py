@@ -13,6 +13,10 @@ from convoy.checker.instance import Instance
 Row = list[Any]
 
 
+def fits(name: str, pattern: str) -> bool:
+    return fnmatch.fnmatchcase(name, pattern.replace("[", "[[]"))
+
+
 class System:
     """`busy` names the unit that was called last."""
 
@@ -31,15 +35,18 @@ class System:
         self._getters = [(n, v.name, *self.units[n].access("get", v)) for n, v in self.outputs.values()]
         self._wires = [self._wire(dict(wire)) for wire in scenario.get("connections", [])]
 
-    def _wire(self, wire: dict[str, Any]) -> tuple[dict[str, Any], int, str, str]:
+    def _wire(self, wire: dict[str, Any]) -> tuple[dict[str, Any], int | list[float], str, str]:
+        """With the source's place in a row, or a table's values."""
         name, _, variable = wire["to"].partition(".")
-        producer, output = self.outputs[wire["from"]]
         if self.units[name].variables[variable].type in ("Real", "Float64", "Float32"):
             for pattern, resolution in reversed(self._scenario.get("resolutions", {}).items()):
-                if fnmatch.fnmatchcase(wire["to"], pattern.replace("[", "[[]")):
+                if fits(wire["to"], pattern):
                     wire.setdefault("resolution", resolution)
         else:
             wire.pop("factor", None)  # it only says that the numbers mean the same
+        if values := self._scenario["table_columns"].get(wire["from"]):
+            return wire | {"map": {}}, values, name, variable
+        producer, output = self.outputs[wire["from"]]
         wire["map"] = {
             self.units[producer].number(output.name, old): self.units[name].number(variable, new)
             for old, new in wire.get("map", ())
@@ -64,7 +71,8 @@ class System:
         inputs: dict[str, dict[str, Any]] = {name: {} for name in self.units}
         for wire, column, name, variable in self._wires:
             period = wire.get("sample_steps", 1)
-            value = rows[max(k - wire.get("delay_steps", 1), 0) // period * period][column]
+            source = max(k - wire.get("delay_steps", 1), 0) // period * period
+            value = rows[source][column] if isinstance(column, int) else column[source]
             if value is None:
                 inputs[name][variable] = self._start_value(name, variable) or 0
                 continue

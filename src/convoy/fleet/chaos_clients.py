@@ -22,7 +22,7 @@ import msgspec
 import tomli_w
 from msgspec.structs import replace
 
-from convoy.checker import lockstep
+from convoy.checker import lockstep, tables
 from convoy.checker.events import (
     ENDED,
     Call,
@@ -72,9 +72,10 @@ class Customers:
         for index, file in enumerate(files):
             self._scenarios[f"{index}-{file.name}"] = load_scenarios(file)[0]
             try:
-                needed = {f"{unit['model']}.fmu" for unit in lockstep.read(file)["units"].values()}
+                tables.columns(scenario := lockstep.read(file), file.parent)
             except ValueError as error:
                 raise Refused(str(error)) from None
+            needed = {f"{unit['model']}.fmu" for unit in scenario["units"].values()}
             if missing := sorted(name for name in needed if not (models / name).is_file()):
                 raise Refused(f"{file}: the checker needs {models / missing[0]}")
         with Client(profile) as client:
@@ -83,7 +84,7 @@ class Customers:
         shutil.copytree(models, folder / "models")
         (folder / "scenarios").mkdir()
         for name, file in zip(self._scenarios, files, strict=True):
-            shutil.copy(file, folder / "scenarios" / name)
+            _copy_with_tables(file, folder / "scenarios" / name)
         self._profiles: dict[str | None, Path] = {None: profile}
         self._profiles.update(_one_for_each_broker(profile, folder).items())
         self._workload, self._seed, self._tag = workload, workload.seed, f"chaos{secrets.token_hex(3)}"
@@ -333,6 +334,14 @@ class Customers:
         for broker, client in alone.items():
             self._call(Status, partial(self._everything, client), broker=broker, targets=[], alone=True)
             self._call(Hosts, partial(hosts, client), broker=broker)
+
+
+def _copy_with_tables(file: Path, copy: Path) -> None:
+    scenario = lockstep.read(file)
+    for index, table in enumerate(scenario.get("tables", {}).values()):
+        source, table["file"] = file.parent / table["file"], f"{copy.stem}-{index}.csv"
+        shutil.copy(source, copy.parent / table["file"])
+    copy.write_text(tomli_w.dumps(scenario))
 
 
 def _send_copy(client: Client, request: requests.Delete) -> dict[str, Any]:
