@@ -24,6 +24,22 @@ a loop, scouts would multiply that cost. Merging a supplier's neighbours in a ch
 left out: it can save at most the 1.4 groups between the last two rows, and separate groups can be placed and
 moved by their own cost.
 
+## Costly units on their own
+
+The slowest `hard` vehicles all had a drive shaft, whose supplier also makes the radiator. The shaft is in a strong cycle, so its scout passes over each
+row 33 times, and took the radiator with it: ten times as costly, and content with 9 passes. Units that are not wired to each other can part without
+adding a hop. Eight vehicles, six with a shaft, in `experiments/newton_world.py`:
+
+| A supplier's units in a loop | Steps a round trip | Scouts' CPU a step | Exchanges a step |
+| --- | --- | --- | --- |
+| Stay together | 38.5 | 700 µs | 0.244 |
+| **Part where they are costly and not wired** | **42.9** | 595 µs | 0.245 |
+| Part wherever they are not wired | 41.4 | 589 µs | 0.338 |
+
+The line is at 4 µs a step, as probed: over a window of 1,000 rows, that is a few times what an exchange costs. It also gives each module of a pack a core.
+The probe knows only default parameters, and is noisy, so a model near the line may be grouped otherwise another night. That changes no result, but
+`compare` must then fetch rows where it would have compared digests.
+
 ## Smaller choices
 
 - **A delayed connection is an edge like any other.** Leaving it out would split a delayed loop into stages that

@@ -135,7 +135,7 @@ def test_check_gives_whole_jobs_of_more_than_one_reply_could_hold(monkeypatch):
 def test_the_work_stops_when_its_caller_has_gone(kind, monkeypatch):
     cluster, resolved, resolve_all = Cluster(), [], submission.resolve_all
     monkeypatch.setattr(
-        submission, "resolve_all", lambda some, models: resolved.extend(some) or resolve_all(some, models)
+        submission, "resolve_all", lambda some, *rest: resolved.extend(some) or resolve_all(some, *rest)
     )
     packed = packing.pack_scenarios([case(number) for number in range(200)])
     ticket = cluster.demand(rq.GetTicket()).ticket

@@ -11,12 +11,12 @@ import pytest
 from support.scenario import MODELS, floats, interface, vehicle, wire
 
 from convoy.errors import Refused
-from convoy.scenario import graph
+from convoy.scenario import graph, grouping
 from convoy.scenario.definition import Scenario, Series, Unit, Wire
 from convoy.scenario.file import load
 from convoy.scenario.interface import Variable
 from convoy.scenario.render import pinned
-from convoy.scenario.resolve import resolve
+from convoy.scenario.resolve import resolve, resolve_all
 from convoy.scenario.tables import table_rows
 
 STEPS = 12
@@ -147,6 +147,36 @@ def test_a_plan_means_the_plain_loop(seed):
             assert (groups[a].stage == groups[b].stage) == in_one_loop
             assert (groups[a] is groups[b]) == (in_one_loop and first.model == second.model)
     assert resolve(pinned(plan), OFFERED) == plan
+
+
+@pytest.mark.parametrize("seed", range(150))
+def test_costs_change_no_value_and_part_no_units_that_are_wired_to_each_other(seed):
+    scenario = random_scenario(random.Random(seed))
+    cheap, [costly] = (
+        resolve(scenario, OFFERED),
+        resolve_all([scenario], OFFERED, {m.model: 1.0 for m in OFFERED}),
+    )
+    values = [
+        [[row[c.cell : c.cell + c.variable.cells] for c in plan.columns] for row in by_plan(plan)]
+        for plan in (cheap, costly)
+    ]
+    assert values[0] == values[1]
+    crossing = [
+        sum(not feed.inside for group in plan.groups for unit in group.spec.units for feed in unit.feeds)
+        for plan in (cheap, costly)
+    ]
+    assert crossing[0] == crossing[1]
+
+
+def test_costly_modules_around_a_hub_get_up_to_eight_groups_and_cheap_ones_share_one():
+    def sizes(costs_s):
+        producers = [list(range(1, len(costs_s) + 1)), *[[0] for _ in costs_s]]
+        groups = grouping.groups(producers, ["hub", *["cells"] * len(costs_s)], [0, *costs_s])
+        return sorted(len(units) for _, units in groups if 0 not in units)
+
+    assert sizes([1e-6] * 20) == [20]
+    assert sizes([1e-6, 1e-4, 1e-6, 1e-4]) == [1, 1, 2]
+    assert sizes([1e-4] * 20) == [2] * 4 + [3] * 4
 
 
 def test_a_long_chain_meets_no_recursion_limit():

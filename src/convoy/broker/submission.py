@@ -179,6 +179,8 @@ class Submissions:
         cluster = self._cluster
         visible = cluster.catalogue.visible(customer)
         models = [version for versions in visible.values() for version in versions]
+        offers = reversed(cluster.masters.hosts.offers())  # so that current versions count
+        costs_s = {offered.interface.model: offered.step_cost_s for offered in offers}
         submitted_at, size_bytes = cluster.unix_s(), 0
         runs: list[_Run] = []
         said: Counter[str] = Counter()
@@ -191,7 +193,7 @@ class Submissions:
         ]
         async for part in self._in_slices(work_bytes, gone):
             scenarios = [parcel.scenario(index) for index in part]
-            for scenario, plan in zip(scenarios, resolve_all(scenarios, models), strict=True):
+            for scenario, plan in zip(scenarios, resolve_all(scenarios, models, costs_s), strict=True):
                 run_id = batch and batches.run_id(batch, len(runs))
                 with at(scenario.origin):
                     self._require_fit(plan)

@@ -1,13 +1,13 @@
 """Dividing checked units into groups, and giving every signal its cells."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from convoy.scenario import fitting, graph, limits
+from convoy.scenario import fitting, grouping, limits
 from convoy.scenario.definition import Unit
 from convoy.scenario.interface import Interface, Value
 from convoy.scenario.plan import Column, Feed, Group, GroupSpec, Source, Table, UnitSpec, plain_name
@@ -33,13 +33,14 @@ class Layout:
         couplings: dict[str, Coupling],
         tables: Sequence[Table],
         kept: set[str] | None,
+        step_costs_s: Mapping[str, float],
     ) -> None:
         self._feeding = by_input(couplings)
         self._places: dict[str, tuple[int, int]] = {}  # signal: its producer, and its cell in that one's row
         self._outputs: dict[str, tuple[str, ...]] = {}
         self._namesakes = _namesakes(members)
         self.ended_cells: dict[str, int] = {}  # in the saved row, by unit
-        partition = _partition(members, couplings)
+        partition = _partition(members, couplings, step_costs_s)
         in_rows = None if kept is None else kept | {each.signal for each in couplings.values()}
         columns: dict[str, list[Column]] = {member.name: [] for member in members}
         widths: list[int] = []
@@ -133,18 +134,19 @@ def _namesakes(members: Sequence[Member]) -> dict[str, int]:
     return earlier
 
 
-def _partition(members: Sequence[Member], couplings: dict[str, Coupling]) -> list[tuple[int, list[Member]]]:
+def _partition(
+    members: Sequence[Member], couplings: dict[str, Coupling], step_costs_s: Mapping[str, float]
+) -> list[tuple[int, list[Member]]]:
     """Each group's stage and members. A delayed connection closes a loop like any other."""
     numbers = {member.name: number for number, member in enumerate(members)}
     producers: list[list[int]] = [[] for _ in members]
     for coupling in couplings.values():
         if coupling.producer in numbers:
             producers[numbers[coupling.consumer]].append(numbers[coupling.producer])
-    groups: dict[tuple[int, str], list[Member]] = {}
-    for stage, component in enumerate(graph.stages(producers)):
-        for number in component:
-            groups.setdefault((stage, members[number].interface.supplier), []).append(members[number])
-    return [(stage, group) for (stage, _), group in groups.items()]
+    suppliers = [member.interface.supplier for member in members]
+    costs_s = [step_costs_s.get(member.interface.model, 0.0) for member in members]
+    groups = grouping.groups(producers, suppliers, costs_s)
+    return [(stage, [members[number] for number in group]) for stage, group in groups]
 
 
 def _check_size(couplings: dict[str, Coupling], row_cells: int) -> None:

@@ -91,7 +91,7 @@ def last_fed_step(row: int, delay_steps: int, sample_steps: int) -> int:
 
 
 class Group(Struct, frozen=True):
-    """One supplier's units that lie in the same feedback loop, or a unit that lies in none."""
+    """Units of one supplier that lie in the same feedback loop, or a unit that lies in none."""
 
     supplier: str
     stage: int  # groups of one loop share it, and no group reads from a later stage

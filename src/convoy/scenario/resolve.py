@@ -1,6 +1,6 @@
 """From a scenario and the models on offer to a plan. Nothing about the scenario is trusted."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -33,14 +33,21 @@ def resolve(scenario: Scenario, models: Sequence[Interface]) -> Plan:
     return resolve_all([scenario], models)[0]
 
 
-def resolve_all(scenarios: Sequence[Scenario], models: Sequence[Interface]) -> list[Plan]:
-    """A plan for each scenario of a batch, or Refused for the first that has a fault."""
+def resolve_all(
+    scenarios: Sequence[Scenario],
+    models: Sequence[Interface],
+    step_costs_s: Mapping[str, float] | None = None,
+) -> list[Plan]:
+    """A plan for each scenario of a batch, or Refused for the first that has a fault.
+
+    The costs, by model, decide only which units share a group.
+    """
     limits.require(len(scenarios), limits.SCENARIOS, "scenarios in a batch")
     catalogue = Catalogue(models)
     plans = []
     for scenario in scenarios:
         with at(scenario.origin):
-            plans.append(_resolve(scenario, catalogue))
+            plans.append(_resolve(scenario, catalogue, step_costs_s or {}))
     return plans
 
 
@@ -69,7 +76,7 @@ def notes(plan: Plan) -> list[str]:
     return said
 
 
-def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
+def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str, float]) -> Plan:
     steps = form.check(scenario)
     entries: dict[str, Entry] = {}
     members, quantities = [], {}
@@ -93,7 +100,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue) -> Plan:
     with at("resolutions"):
         couplings = resolutions.applied(scenario.resolutions, couplings)
     tables = _tables(scenario, couplings, steps)
-    layout = Layout(scenario.step_s, members, couplings, tables, _kept(scenario, members))
+    layout = Layout(scenario.step_s, members, couplings, tables, _kept(scenario, members), step_costs_s)
     connections = tuple(
         Connection(
             wire.source,
