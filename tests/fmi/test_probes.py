@@ -82,7 +82,7 @@ def test_a_measured_integer_input_is_nudged_within_the_values_that_it_has_had(be
 
 @pytest.mark.parametrize(
     "value",
-    [lambda k: k % 16, lambda k: k // 2, lambda k: k * k * 37 % 256, lambda k: k // 40 % 4],
+    [lambda k: k % 16, lambda k: k // 2, lambda k: k * k * 37 % 256, lambda k: k // 64 % 4 * 10],
     ids=["rolling counter", "slow counter", "checksum", "mode"],
 )
 def test_other_integers_are_not_nudged(bench, lab, value):
@@ -91,6 +91,12 @@ def test_other_integers_are_not_nudged(bench, lab, value):
         last_model(bench, lab.model("m", [WHOLE_U, Y], step="V[2] = V[1]"), "q", twice(values, 2)).gain
         is None
     )
+
+
+def test_a_model_that_refuses_a_nudged_integer_is_then_probed_without(bench, lab):
+    picky = lab.model("m", [WHOLE_U, Y], step="if ((int)V[1] % 2) return ERROR; V[2] = V[1]")
+    even = [2 * round(50 * value) for value in WAVE]
+    assert last_model(bench, picky, "q", twice(even, 4)).gain is None
 
 
 @pytest.mark.parametrize(("period", "phase"), [(2, 0), (5, 3), (10, 1)])

@@ -89,9 +89,12 @@ def test_a_wrong_or_hostile_model_costs_no_bit_and_leaves_the_pace_of_lockstep(s
     assert seconds_for_a_servo(monkeypatch, hostile) < 1.1 * 1500 * 0.08
 
 
-def solver_after(values, code):
+def solver_after(values, code, *wires):
     """Of a ring in which every group's signal has had these values."""
-    plan = resolve(toys.ring(SUPPLIERS, 1000), [toys.interface(name) for name in SUPPLIERS])
+    ring = toys.ring(SUPPLIERS, 1000)
+    plan = resolve(
+        replace(ring, connections=(*ring.connections, *wires)), [toys.interface(name) for name in SUPPLIERS]
+    )
     exact = ExactRun(plan, None, -1, {})
     for marks, rows in zip(exact.groups, exact.sheet.rows, strict=True):
         rows.scatter(0, len(values), marks.signal_cells, array(code, values).tobytes())
@@ -111,6 +114,33 @@ def test_an_echo_is_given_only_where_it_is_allowed():
         solver.take(member, 64, 64, bytes(8 * 3 * 64), solver.expected(member, 64, 64))
         solver.learn(member, model(0, 1, 0.1, (0.1, 0.1)) + model(1, 1, 0.1, (0.1, 0.1)))
     assert solver.echoes(0, b"\1") and not solver.echoes(0, b"\0")
+
+
+def echoes_with(models, allowed, *wires):
+    """The first group's, where the groups have these models."""
+    solver, proven = solver_after([5 + math.sin(step / 9) for step in range(64)], "d", *wires)
+    solver.solve(proven, 127, 1000, 200, True)
+    for member, own in enumerate(models):
+        solver.take(member, 64, 64, bytes(8 * 3 * 64), solver.expected(member, 64, 64))
+        solver.learn(member, own)
+    return solver.echoes(0, allowed)
+
+
+def test_only_a_stepped_signal_echoes_through_a_slow_state_or_another_stepped_one():
+    lag, slow = model(0, 1, 0.1, (0.1, 0.1)), model(0, 1, 0.001, (0.001, 0.001))
+    stepped = model(0, 0, 0, (1, 0), quantum=0.1)
+    assert not echoes_with([lag, lag, slow], b"\1") and not echoes_with([lag, stepped, lag], b"\1")
+    assert echoes_with([stepped, stepped, slow], b"\1") and echoes_with([slow, lag, lag], b"\1")
+
+
+def test_an_echo_is_never_cut_down_to_one_suppliers_response():
+    """The second group answers the first at once, and also by way of the third's slow state."""
+    lag, wires = model(0, 1, 0.1, (0.1, 0.1)), [Wire("u1.x", "u0.b"), Wire("u2.x", "u1.b")]
+    both = lag[:9] + b"\2" + lag[10:] + struct.pack("<i3f", 1, 0.1, 0.1, 0)
+    weak, strong = (
+        echoes_with([lag, both, model(0, 1, 0.001, (gain, gain))], b"\0\1", *wires) for gain in (1e-4, 1e-3)
+    )
+    assert weak and strong and weak != strong
 
 
 def after_a_surprise(values, code, then=b"", **kind):

@@ -19,6 +19,7 @@ typedef struct {
     bool is_whole;
     double quantum;   /* as in linear.h */
     double low, high; /* over all blocks */
+    uint64_t levels;  /* of an integer: a bit for each remainder by a prime that it has had */
     double values[BLOCK_STEPS];
 } Trace;
 
@@ -54,6 +55,7 @@ struct Probe {
     size_t pin_count, output_count;
     int64_t block; /* whose plain pass is being recorded, or -1 */
     uint64_t dice;
+    bool spares_integers; /* a model has refused a block in which one was nudged */
     int untested_probes; /* until the next test */
     Note notes[NOTED_BLOCKS];
     Nudge nudges[MOST_PINS];
@@ -158,7 +160,8 @@ static bool is_measured(const Trace *trace) {
         counts_up &= jump == 1 && (changes < 2 || k - last == gap);
         gap = k - last, last = k, changes++;
     }
-    return range >= LEAST_LEVELS * trace->quantum && !(counts_up && changes > 3);
+    double levels = trace->is_whole ? __builtin_popcountll(trace->levels) : range / trace->quantum;
+    return levels >= LEAST_LEVELS && !(counts_up && changes > 3);
 }
 
 static double largest(const Trace *trace) {
@@ -176,6 +179,7 @@ static bool is_moving(const Trace *trace) {
 static void widen(Trace *trace) {
     for (int k = 0; k < BLOCK_STEPS; k++)
         trace->low = fmin(trace->low, trace->values[k]), trace->high = fmax(trace->high, trace->values[k]);
+    for (int k = 0; k < BLOCK_STEPS && trace->is_whole; k++) trace->levels |= 1ull << (uint64_t)fabs(trace->values[k]) % 61;
 }
 
 /* Nudges that move an output by less than a few levels show only its rounding. */
@@ -190,7 +194,7 @@ static void adjust_dither(Output *output, double share) {
 static double nudge_size(const Probe *probe, const Pin *pin, double share) {
     const Trace *trace = &pin->trace;
     double most = largest(trace), range = trace->high - trace->low;
-    if (trace->is_whole) return !pin->feed->inside && is_measured(trace) ? fmax(share * range, 1.5) : 0;
+    if (trace->is_whole) return !probe->spares_integers && !pin->feed->inside && is_measured(trace) ? fmax(share * range, 1.5) : 0;
     double size = share * fmax(fmin(range, most), 1e-4 * most);
     for (const Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
         if (output->unit == pin->unit && output->is_measured) size = fmax(size, output->dither * range);
@@ -215,10 +219,12 @@ static void prepare(Probe *probe, double share) {
 /* Takes the block again from its start. A test only notes which outputs heard its fine nudges. */
 static bool take_nudged_block(Probe *probe, const Scout *scout, bool is_test) {
     Loop *loop = scout->loop;
+    size_t row_bytes = loop->input_cells * sizeof(Cell);
     rewind_back(BLOCK_START);
     loop->nudges = probe->nudges, loop->nudge_count = probe->pin_count; /* until the next rewind */
     for (int k = 0; k < BLOCK_STEPS; k++) {
-        memcpy(probe->inputs, scout_inputs(scout, loop->step + 1), loop->input_cells * sizeof(Cell));
+        const Cell *plain = scout_inputs(scout, loop->step + 1);
+        memcpy(probe->inputs, plain, row_bytes);
         for (size_t i = 0; i < probe->pin_count; i++) {
             const Pin *pin = probe->pins + i;
             probe->dice ^= probe->dice << 13, probe->dice ^= probe->dice >> 7, probe->dice ^= probe->dice << 17;
@@ -227,7 +233,10 @@ static bool take_nudged_block(Probe *probe, const Scout *scout, bool is_test) {
             if (pin->trace.is_whole && nudge) probe->inputs[pin->number] += whole_nudge(&pin->trace, k, nudge);
         }
         scout->board->steps++;
-        if (!loop_step(loop, (const char *)probe->inputs, NULL)) return false;
+        if (!loop_step(loop, (const char *)probe->inputs, NULL)) {
+            probe->spares_integers |= memcmp(probe->inputs, plain, row_bytes) != 0;
+            return false;
+        }
         for (Pin *pin = probe->pins; pin < probe->pins + probe->pin_count && !is_test; pin++)
             pin->trace.values[k] = value_in(loop->staged[pin->staged_cell], pin->trace.is_whole) - pin->trace.values[k];
         for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
