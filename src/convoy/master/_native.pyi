@@ -7,7 +7,7 @@ class Solver:
 
     def __init__(
         self,
-        members: list[tuple[Wiring, Rows, int, int, int, int]],
+        members: list[tuple[Wiring, Rows, int, int, int, int, int]],
         signal_cells: list[int],
         pins: list[tuple[int, int, int, int]],
         front: int,
@@ -15,6 +15,7 @@ class Solver:
     ) -> None:
         """A member gives how many of its signals others read, how many it has, and the same for its pins.
 
+        Last comes a byte that only groups of one supplier share.
         A pin has its number (see wire/native/linear.h), its signal's index, its delay and its sampling.
         """
 

@@ -11,7 +11,7 @@ static const double SLOW = 0.01;  /* as a decay in each step */
 typedef struct {
     Solver *solver;
     int pushed;
-    uint64_t *ways; /* by signal: 0 if it is not reached; otherwise bit 0, and one for each group on the ways to it */
+    uint64_t *ways; /* by signal: 0 if it is not reached; otherwise bit 0, and one for each supplier on the ways to it */
     bool *wanted;   /* by signal */
     int *order;     /* the signals that are both */
     double *rows;   /* of changes, for each step from 0 */
@@ -35,6 +35,8 @@ static bool is_sticky(const Model *model) {
     return sticky;
 }
 
+static uint64_t supplier_bit(const Member *member) { return 2ull << Py_MIN(member->supplier, 62); }
+
 /* A `deaf` member does not answer. Most surprises are last bits, which flip no stepped signal and no slow state, so an
  * echo through those would be false. With `finely`, they do not answer either, unless the pushed signal is stepped. */
 static void find_ways(Push *push, int pushed, const Member *deaf, bool finely) {
@@ -52,7 +54,7 @@ static void find_ways(Push *push, int pushed, const Member *deaf, bool finely) {
             EACH_TERM(model) ways |= push->ways[solver->pins[term->pin].signal];
             if (!ways || solver->members + member == deaf) continue;
             if (finely && (model->quantum || is_sticky(model))) continue;
-            ways |= push->ways[s] | 2ull << Py_MIN(member, 62);
+            ways |= push->ways[s] | supplier_bit(solver->members + member);
             grew |= ways != push->ways[s], push->ways[s] = ways;
         }
     }
@@ -135,8 +137,8 @@ static void consider(Choice *choice, const Push *push, const Member *member, con
     if (loud > choice->louds[faintest]) choice->echoes[faintest] = echo, choice->louds[faintest] = loud;
 }
 
-/* Considers the pins that are `open`. If the fine ways to one lead through a single group, its echo would be that
- * supplier's response and nothing else. Such a pin stays open, for an echo by all ways. Gives whether any does. */
+/* Considers the pins that are `open`. If the fine ways to one lead through a single other supplier, its echo would be
+ * that one's response and nothing else. Such a pin stays open, for an echo by all ways. Gives whether any does. */
 static bool hear(Choice *choice, Push *push, const Member *member, int pushed, char *open, bool finely) {
     const Pin *pins = push->solver->pins + member->first_pin;
     enum { SHUT, OPEN, HEARD };
@@ -145,7 +147,7 @@ static bool hear(Choice *choice, Push *push, const Member *member, int pushed, c
     for (int p = 0; p < member->crossing_pins; p++) {
         uint64_t ways = push->ways[pins[p].signal];
         if (!open[p] || !ways) open[p] = SHUT;
-        else if (finely && __builtin_popcountll(ways >> 1) < 2) open[p] = OPEN, any_open = true;
+        else if (finely && __builtin_popcountll((ways & ~supplier_bit(member)) >> 1) < 2) open[p] = OPEN, any_open = true;
         else open[p] = HEARD, push->wanted[pins[p].signal] = any_heard = true;
     }
     if (any_heard) follow(push, LONGEST_ECHO);

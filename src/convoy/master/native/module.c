@@ -60,8 +60,8 @@ static void solver_free(Solver *solver) {
 
 static bool add_member(Solver *solver, PyObject *fields, PyObject *cells, PyObject *pins, int *signal, int *pin) {
     Member *member = solver->members + solver->member_count, m = {.first_signal = *signal, .first_pin = *pin};
-    if (!PyArg_ParseTuple(fields, "O!O!iiii", WiringType, &m.wiring, RowsType, &m.rows, &m.sent_signals, &m.signals,
-                          &m.crossing_pins, &m.pins))
+    if (!PyArg_ParseTuple(fields, "O!O!iiiib", WiringType, &m.wiring, RowsType, &m.rows, &m.sent_signals, &m.signals,
+                          &m.crossing_pins, &m.pins, &m.supplier))
         return false;
     if (m.sent_signals < 0 || m.signals < m.sent_signals || m.signals > solver->signal_count - *signal ||
         m.crossing_pins < 0 || m.pins < m.crossing_pins || m.pins > solver->pin_count - *pin)

@@ -61,6 +61,7 @@ typedef struct {
     Wiring *wiring;
     Rows *rows;
     int first_signal, sent_signals, signals, first_pin, crossing_pins, pins;
+    unsigned char supplier; /* the same for groups of one supplier */
     Size proven;
     Size answered; /* it has an answer, true or made up, for the steps up to here */
     Size truly_answered, answers;

@@ -46,6 +46,7 @@ def signals_of(stage: Stage) -> list[tuple[Marks, int]]:
 def new_solver(stage: Stage, sheet: Sheet) -> Solver:
     signals, inside = signals_of(stage), {marks.index for marks in stage.groups}
     index_of = {(marks.index, cell): index for index, (marks, cell) in enumerate(signals)}
+    suppliers = list(dict.fromkeys(marks.group.supplier for marks in stage.groups))
     members, pins = [], list[tuple[int, int, int, int]]()
     for marks in stage.groups:
         crossing = [(cell, marks.group.sources[cell]) for cell in _pins(marks, inside)]
@@ -60,6 +61,7 @@ def new_solver(stage: Stage, sheet: Sheet) -> Solver:
                 *counts,
                 len(crossing),
                 len(crossing) + len(own),
+                min(suppliers.index(marks.group.supplier), 255),
             )
         )
     return Solver(members, [cell for _, cell in signals], pins, min(marks.proven for marks in stage.groups))
