@@ -137,8 +137,8 @@ static void consider(Choice *choice, const Push *push, const Member *member, con
     if (loud > choice->louds[faintest]) choice->echoes[faintest] = echo, choice->louds[faintest] = loud;
 }
 
-/* Considers the pins that are `open`. If the fine ways to one lead through a single other supplier, its echo would be
- * that one's response and nothing else. Such a pin stays open, for an echo by all ways. Gives whether any does. */
+/* Considers the pins that are `open`. If the ways to one lead through a single other supplier, its echo would be that
+ * one's response and nothing else. If only the fine ways do, it stays open, for all ways. Gives whether any does. */
 static bool hear(Choice *choice, Push *push, const Member *member, int pushed, char *open, bool finely) {
     const Pin *pins = push->solver->pins + member->first_pin;
     enum { SHUT, OPEN, HEARD };
@@ -146,8 +146,9 @@ static bool hear(Choice *choice, Push *push, const Member *member, int pushed, c
     find_ways(push, pushed, member, finely);
     for (int p = 0; p < member->crossing_pins; p++) {
         uint64_t ways = push->ways[pins[p].signal];
-        if (!open[p] || !ways) open[p] = SHUT;
-        else if (finely && __builtin_popcountll((ways & ~supplier_bit(member)) >> 1) < 2) open[p] = OPEN, any_open = true;
+        bool is_blended = __builtin_popcountll((ways & ~supplier_bit(member)) >> 1) >= 2;
+        if (!open[p] || !ways || (!is_blended && !finely)) open[p] = SHUT;
+        else if (!is_blended) open[p] = OPEN, any_open = true;
         else open[p] = HEARD, push->wanted[pins[p].signal] = any_heard = true;
     }
     if (any_heard) follow(push, LONGEST_ECHO);
