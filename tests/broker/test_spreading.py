@@ -7,6 +7,7 @@ from support.front import Cluster, ring
 
 from convoy.broker import balance
 from convoy.wire import requests as rq
+from convoy.wire.stepping import Reading
 
 
 @pytest.fixture
@@ -85,3 +86,20 @@ def test_a_returning_broker_is_not_swamped_while_elections_are_slow(another_dies
         counts.append(cluster.masters()["b1"])
     share = 96 / len(cluster.live())
     assert share / 2 < counts[-1] and max(counts) < 1.5 * share, counts
+
+
+def test_a_run_keeps_its_master_while_its_models_start():
+    """A new master would start them afresh, which takes some models minutes."""
+    cluster, slow = Cluster(), []
+    host = cluster.hosts["ash-1"]
+    send = host.send
+    host.send = lambda *sent: slow.append(sent) if isinstance(sent[1], Reading) else send(*sent)
+    cluster["b2"].kill()
+    runs = cluster.submit([ring(10_000)] * 9)
+    cluster["b2"].boot()
+    cluster.run(10)
+    assert len(slow) == len(runs) and cluster.masters()["b2"] == 0
+    host.send = send
+    for sent in slow:
+        send(*sent)
+    cluster.until(lambda: cluster.masters()["b2"] >= 2, 5)

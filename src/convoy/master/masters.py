@@ -153,6 +153,11 @@ class Masters:
         if run := self._runs.get(run_id):
             run.end("cancelled")
 
+    def is_initialising(self, run_id: str) -> bool:
+        """Another master would have to start its models afresh."""
+        run = self._runs.get(run_id)
+        return bool(run and run.opening and not run.opening.is_queued)
+
     def status(self, run_id: str, brief: bool = False) -> RunStatus | None:
         if run_id in self._unreadable:
             return report.outline(self._unreadable[run_id][0], self._around.broker)
