@@ -72,7 +72,7 @@ using no models, and keeps the models of integers and of the window's far rows. 
 | 21 | 9.7 (22) | 4.6 (22) |
 
 Limits of 1e-4 and 1e-6 did as well. On a fleet the tuner had taken CVODE down to a depth of 13, for 4.0 (18), which scores better but is slower than the last release.
-The least depth is now 15.
+The least depth is now 15. A fleet on four shared cores then made 4.4 (20) with CVODE, 2.8 (19) with the shaft, 114 (16) with the ECU and 9.0 (18) with all together.
 
 Short CPU and short links no longer have rules of their own. A round's time is split into what grows with the window and what does not, and the
 first part is held to three quarters. So a long route need not be told from a queue, and a round trip is just the least of six seconds' heartbeats.
@@ -148,6 +148,7 @@ So a run whose stake is under 8 round trips takes plain steps beside its scouts,
 We expected cuts of the window to tell the kinds apart, but all have under 4% of them. The strength of the strongest cycle does: 0.04 against 0.8 to 1.
 So the reach goes from 4 to 2.5 with that, or with the scouts' waits, as the extra steps would slow a batch that is short of CPU.
 No window gave `thermal` 10 scout steps a step at a useful pace: a reach of 1.5 gave 112 (11.3), and a depth of 12 gave 70 (9.6).
+With [fewer probes](who-goes-when.md) too, a fleet on four cores made 128 (10.3).
 
 ## The first seconds
 
