@@ -67,7 +67,7 @@ model multiplies that by hundreds, and the scout consumes an input that never ha
 | **No echo through a slow state** | 32.3 | 45.3 | 105 |
 
 The first cure was on `main` for four minutes before we ran the Euler car. If the remaining ways lead through only one supplier, the echo would be that supplier's
-response alone, so there it is still taken through all ways. Following only the signals that carry an echo took its CPU from 147 to 28 ms a run.
+response alone, so there it is taken through all ways, and dropped if those too have only one. Following only the signals that carry an echo took its CPU from 147 to 28 ms a run.
 
 What is left looks inherent. The rotor's rounding noise flips the speed every 100 to 200 steps, and at low speeds every few. The exact torque then needs seven
 hops to come round. So shafts are the slowest kind still, and a [resolution](resolutions.md) is their cure.
@@ -84,6 +84,22 @@ hops to come round. So shafts are the slowest kind still, and a [resolution](res
 
 Two lags that had settled made 2 steps a round trip, for good. Their true steps round to nothing, but guesses that go on by two last bits are just as consistent, and
 the proof pushed that error ahead of it. If a signal's proven value stands for eight rounds while its next guesses leave it, those are now set back. The run went from 13 to 630.
+
+## Windows that failed
+
+On separate machines, 39 of 200 runs had a window in which a scout failed or ran wild, where 1 to 7% had before. The fake clock gave none until we made answers late at random, and then 2 in 50 runs.
+We suspected the new rule for [outputs at a limit](resolutions.md), but guesses were wilder without it. A late group gets a made-up answer, the guess less its model's change, and that
+alone had no bound: we saw 1e37 for a value of 24. Once the model was replaced, it became the guess. It is now bounded like any correction, and 30 runs had no such window. That is too few to be sure.
+
+## On a fleet
+
+`python -m bench vehicles` at `522a36d`, 30,000 steps at 60 ms, on five cores. Other parts of the scouts had changed too. Every result equalled the reference.
+
+| | `e3516c4` | After |
+| --- | --- | --- |
+| 16 `hard` vehicles, of seeds 9201 and then 58213 | 39.5 (21) | 50.2 (20) |
+| `rough`; `counts` without a shaft; all with a shaft | 26 to 29; 27 to 31; 23 to 27 | 57 to 60; 63; **29 to 31** |
+| The ECU car; the car with CVODE, a shaft and the ECU | 12.5; 7.3 | 133; 9.5 |
 
 ## Not tried
 

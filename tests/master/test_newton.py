@@ -187,6 +187,18 @@ def test_a_slower_task_is_corrected_only_on_its_beat():
     assert after_a_surprise([0, 99] + [50] * 62, "d", beat=(5, 3)) == pytest.approx([50] * 4 + [42.8] * 4)
 
 
+def test_a_wild_model_leaves_nothing_behind_in_the_answers_that_are_made_up_for_a_slow_group():
+    solver, proven = solver_after([0, 99] + [50] * 62, "d")
+    solver.solve(proven, 127, 1000, 200, True)
+    for member, count, answer in (0, 64, 47), (1, 8, 50):
+        solver.take(member, 64, count, array("d", [50] * 64).tobytes(), array("d", [answer] * 64).tobytes())
+    solver.learn(1, model(0, 1, 0, (1e30, 1e30)))
+    solver.solve(proven, 127, 1000, 200, True)
+    solver.learn(1, model(0, 0, 0, (0.1, 0)))
+    solver.solve(proven, 127, 1000, 200, True)
+    assert max(map(abs, array("d", solver.expected(1, 64, 64)))) < 300
+
+
 def test_guesses_that_keep_leaving_a_signal_at_rest_by_last_bits_are_brought_back():
     (solver, _), lure = solver_after([2.0] * 64, "d"), array("d", [2 + 1e-15] * 20).tobytes()
     solver.solve([0] * 3, 100, 1000, 200, True)

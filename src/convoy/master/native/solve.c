@@ -79,7 +79,7 @@ static inline void guess_signal(const Solver *solver, int s, Size step, bool is_
         guess = change && signal->is_float != model->is_whole ? corrected(signal, *answer, change) : *answer;
     } else if (signal->is_float) {
         guess = is_new || !solver->offsets[s] ? before : corrected(signal, before, solver->offsets[s]);
-        answer->value = guess.value - change;
+        *answer = corrected(signal, guess, -change);
     } else {
         *answer = guess = step - 1 > solver->front ? signal->guesses[slot_of(solver, step - 1)] : before;
     }
