@@ -66,6 +66,17 @@ def test_an_excess_that_passes_moves_nothing_and_one_that_lasts_does():
     assert world.until(lambda: world.moves() > before) - replay_s(logs, 0.008) < 25
 
 
+def test_excesses_that_pass_do_not_add_up():
+    world = loaded()
+    before, logs = world.moves(), runs_on(world, world.ash[0])
+    for _ in range(5):
+        set_costs(world, logs, 0.008)
+        world.run(4)
+        set_costs(world, logs, 0.001)
+        world.run(20)
+    assert world.moves() == before
+
+
 def test_groups_that_take_all_the_cpu_they_get_soon_have_a_core_each():
     world = Loaded(hosts=1)
     hungry = [world.reader(3000, 0.02, "elm") for _ in range(3)]

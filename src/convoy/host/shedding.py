@@ -40,7 +40,7 @@ class Burden:
 
     @property
     def is_new(self) -> bool:
-        """So long a first placement is a guess, and next to free to undo."""
+        """Whether its first placement is still only a guess, and next to free to undo."""
         return self.first and self.gauge.measured_s < NEW_S
 
     def is_leaving(self, now_s: float) -> bool:
@@ -78,10 +78,11 @@ class Shedding:
             return []
         # While all hosts fill up, each is ahead of the mean of a moment ago.
         share = min(self.steady_cores / self._cores, level.own_share)
-        # It starts afresh only below the mean, which is too high while a moving group counts on two hosts.
         if share > level.mean_share * _BUSIER:
             emptiest = min((taker.share for taker in level.takers), default=share)  # such as one that joins
             self._excess_s += (share - min(level.mean_share, (share + emptiest) / 2)) * elapsed_s
+        elif share <= level.mean_share:  # not sooner: a moving group counts on two hosts, and lifts the mean
+            self._excess_s = 0.0
         if self._level_s < self._rest_until_s or any(burden.is_leaving(now_s) for burden in burdens):
             return []
         overdue = self._excess_s >= _PATIENCE_S
@@ -102,8 +103,9 @@ class Shedding:
         """Each time, the move that most lowers the busier of its two hosts, and of equals the least."""
         shares = {taker: taker.share for taker in level.takers}
         replays_s = dict.fromkeys(shares, 0.0)
-        then = share * self._cores / (self.steady_cores or 1.0)  # groups were as much smaller as their sum
-        sizes = {burden: burden.gauge.cores * then for burden in free}
+        # The level is a moment old, so the groups are scaled to what their sum was then.
+        scale = share * self._cores / (self.steady_cores or 1.0)
+        sizes = {burden: burden.gauge.cores * scale for burden in free}
 
         def peak(taker: Taker, burden: Burden) -> tuple[float, float]:
             cores = sizes[burden]
