@@ -23,3 +23,10 @@ def test_a_log_that_blocks_holds_up_nothing_and_is_whole_at_exit():
         *lines, last = map(json.loads, service.stderr)
     assert [line["number"] for line in lines] == list(range(5000))
     assert last["traceback"] == "ValueError: why"
+
+
+def test_a_flush_keeps_the_lines_that_an_exec_would_lose():
+    program = PROGRAM.replace("start_logging()", "flush = start_logging()")
+    program += "flush(); import os; os.execvp('true', ['true'])"
+    service = subprocess.run([sys.executable, "-c", program], capture_output=True, check=True)
+    assert len(service.stderr.splitlines()) == 5001

@@ -60,7 +60,7 @@ def host(
     path = context.obj = path or Path("host.toml")
     if context.invoked_subcommand:
         return
-    start_logging(plain=sys.stderr.isatty())
+    flush_log = start_logging(plain=sys.stderr.isatty())
     if invitation is not None:
         from convoy.fleet import systemd
         from convoy.host import joining
@@ -77,6 +77,7 @@ def host(
             logging.getLogger(__name__).info(advice, shlex.quote(str(unit)))
         # Others may still join with it, so the invitation must leave the process list, and reach no model.
         os.environ.pop("CONVOY_INVITATION", None)
+        flush_log()
         os.execv(sys.executable, [sys.executable, "-m", "convoy", "host", "--config", str(path)])
     elif any(answer is not None for answer in (models, customers, scouts, name, vault, proxy, ca_file)):
         raise Refused(f"these options go with --invitation; a host that has joined is changed in {path}")

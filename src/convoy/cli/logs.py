@@ -6,6 +6,7 @@ A thread writes it. A write can block for as long as the disk does, and would st
 import atexit
 import datetime
 import logging
+from collections.abc import Callable
 from logging.handlers import QueueHandler, QueueListener
 from queue import SimpleQueue
 
@@ -15,7 +16,8 @@ _STANDARD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
 _MOST_WAITING_LINES = 100_000
 
 
-def start_logging(*, plain: bool = False) -> None:
+def start_logging(*, plain: bool = False) -> Callable[[], None]:
+    """Gives a call that waits until all lines are written. An exit makes it too, but an exec does not."""
     lines: SimpleQueue[logging.LogRecord] = SimpleQueue()
     writer, handler = QueueListener(lines, logging.StreamHandler()), QueueHandler(lines)
     writer.start()
@@ -25,6 +27,12 @@ def start_logging(*, plain: bool = False) -> None:
         logging.Formatter("%(asctime)s %(levelname)s %(message)s") if plain else _JsonLines()
     )
     logging.basicConfig(level=logging.INFO, handlers=[handler])
+
+    def flush() -> None:
+        writer.stop()
+        writer.start()
+
+    return flush
 
 
 class _JsonLines(logging.Formatter):
