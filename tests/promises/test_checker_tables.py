@@ -2,6 +2,7 @@
 
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -32,3 +33,11 @@ def test_the_table_drives_a_vehicle_and_only_kept_signals_are_given(tmp_path):
         parked = pool.submit(lockstep.run, file, tmp_path / "models", 51).result()
     assert set(driven) == {"time", *lockstep.read(file)["keep"]}
     assert driven["driver.pedal"][-1] > parked["driver.pedal"][-1]
+
+
+def test_a_model_leaves_no_log_where_the_checker_was_started(tmp_path, monkeypatch):
+    (file,) = write("production", tmp_path, runs=1, steps=150)
+    monkeypatch.chdir(tmp_path)
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        pool.submit(lockstep.run, file, Path("models"), 151).result()
+    assert not list(tmp_path.glob("*.log"))

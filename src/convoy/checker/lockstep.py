@@ -7,6 +7,7 @@ It knows numeric and Boolean scalars, parameters without units, `delay_steps`, `
 import math
 import tempfile
 import tomllib
+from contextlib import chdir
 from pathlib import Path
 from typing import Any
 
@@ -67,8 +68,8 @@ def run(path: Path, models: Path, count: int) -> Columns:
     """Up to `count` rows of the result. It loads the models, so call it in a process of its own."""
     scenario = read(path)
     scenario["table_columns"] = tables.columns(scenario, path.parent)
-    step_s = float(scenario["step"])
-    with tempfile.TemporaryDirectory() as scratch:
+    step_s, models = float(scenario["step"]), models.absolute()
+    with tempfile.TemporaryDirectory() as scratch, chdir(scratch):  # a model may write a log where it is
         system, row = started(scenario, models, Path(scratch))
         units, outputs, rows = system.units, system.outputs, [row]
         stops = [(stop, list(outputs).index(stop["signal"])) for stop in scenario.get("stops", {}).values()]
