@@ -146,11 +146,9 @@ class Service:
             except Exception as error:  # were one run able to end a broker, it would end its heirs too
                 self.crashed(error)
             self._peers.tick()
-            busy, inheriting = (
-                self.broker.cluster.masters.lag_s >= SHORT_LAG_S,
-                self.broker.held.inherited_steps,
-            )
-            self._hosts.right_of_way.tick(now_s, self._peers.in_touch(), busy, bool(inheriting))
+            busy = self.broker.cluster.masters.lag_s >= SHORT_LAG_S
+            inheriting = bool(self.broker.held.inherited_steps)
+            self._hosts.right_of_way.tick(now_s, self._peers.in_touch(), busy, inheriting)
             self._clients.tick()
             self._review_standing()
             await asyncio.sleep(max(due_s - time.monotonic(), 0.0))

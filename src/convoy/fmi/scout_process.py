@@ -42,7 +42,7 @@ class Window(NamedTuple):
 
 
 class ScoutProcess(Line):
-    """What is seldom needed: waiting for it, and ending it."""
+    """A sealed fork of this process. `Line` gives it windows; this adds waiting for it, and ending it."""
 
     def wait(self) -> None:
         """Until it has replied or ended, or is due."""

@@ -144,9 +144,8 @@ class Agent:
                 self._cancel(place)
 
     def receive(self, broker: str, message: ToHost) -> None:
-        if (
-            type(message) is Guess or type(message) is Inputs or type(message) is Exchange
-        ):  # quicker than a case
+        # Nearly all messages are of these types, and a `case` would take longer to tell.
+        if type(message) is Guess or type(message) is Inputs or type(message) is Exchange:
             tenant = self.tenants.get(message.copy)
             if tenant is not None and tenant.master == broker:
                 tenant.receive(message)

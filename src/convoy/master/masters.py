@@ -20,7 +20,7 @@ from convoy.wire.seating import Ledger
 from convoy.wire.status import RunStatus
 from convoy.wire.stepping import ForCopy, FromHost, Release, Strays
 
-_SHIFTS = 4  # each run is tended at every fourth tick, which makes crew.TEND_S
+_SHIFTS = 4  # each run is tended at every fourth tick, so five times a second
 _SHIFT_RUNS = 128  # at most, or tending would hold up the event loop and crowd out steps
 _PUNCTUAL_S, _LATE_S = 0.054, 0.1  # gaps between ticks: the longest that is no lag, and that is no pause
 _LONGEST_WAIT_S = 1.0

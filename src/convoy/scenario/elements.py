@@ -27,7 +27,8 @@ class Part(NamedTuple):
     @property
     def cell(self) -> int:
         """Its first, within the whole."""
-        return int(self.elements.start * self.whole.cells // math.prod(self.whole.shape)) if self.at else 0
+        first: int = self.elements.start
+        return first and first * self.whole.cells // math.prod(self.whole.shape)
 
 
 def split(name: str) -> tuple[str, Index]:

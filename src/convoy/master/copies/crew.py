@@ -18,7 +18,6 @@ from convoy.master.surroundings import Surroundings
 from convoy.wire.status import Recovery
 from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS, Outlook, Start
 
-TEND_S = 0.2  # between ticks
 _SUSPECT_S = 1.2  # of silence: two heartbeats are missing
 _HEARD_S = 0.7  # a host that has spoken so long after another fell silent does not share its outage
 _STANDBY_FROM_S = 2.0  # a group that is rebuilt sooner than this gets no standby

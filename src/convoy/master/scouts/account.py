@@ -26,7 +26,7 @@ class Timing(NamedTuple):
 
 
 class Account:
-    """One loop's."""
+    """What one loop's scouts have gained and lost, in plain rounds."""
 
     def __init__(self) -> None:
         self.rest = 0.0  # until the next try

@@ -16,7 +16,7 @@ _DEAR_SHARE, _DEAR_NEAR_ROUNDS = 0.25, 1.0
 
 
 class Cadence(NamedTuple):
-    """One round's."""
+    """What one round knows of its loop, to decide who rests."""
 
     solver: Solver
     sheet: Sheet

@@ -171,9 +171,8 @@ class _Draft:
             given = [f"{element!r} {unit}" for element in given]
         value = given if is_array else given[0]
         if kind == "parameter" or (kind == "input" and not is_number):
-            self.units[self._matches[end.element].unit].setdefault("parameters", {})[
-                name.partition(".")[2]
-            ] = value
+            owner, _, parameter = name.partition(".")
+            self.units[owner].setdefault("parameters", {})[parameter] = value
         elif kind == "input":
             self.constants[name] = value
             self.connections.append({"from": f"{CONSTANTS}.{name}", "to": name})
