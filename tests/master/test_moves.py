@@ -66,17 +66,6 @@ def test_an_excess_that_passes_moves_nothing_and_one_that_lasts_does():
     assert world.until(lambda: world.moves() > before) - replay_s(logs, 0.008) < 25
 
 
-def test_excesses_that_pass_do_not_add_up():
-    world = loaded()
-    before, logs = world.moves(), runs_on(world, world.ash[0])
-    for _ in range(5):
-        set_costs(world, logs, 0.008)
-        world.run(4)
-        set_costs(world, logs, 0.001)
-        world.run(20)
-    assert world.moves() == before
-
-
 def test_groups_that_take_all_the_cpu_they_get_soon_have_a_core_each():
     world = Loaded(hosts=1)
     hungry = [world.reader(3000, 0.02, "elm") for _ in range(3)]
@@ -254,6 +243,16 @@ def test_a_dear_group_leaves_once_the_excess_has_cost_as_much_as_its_replay():
         if leavers := shedding.tick(burdens, 1.0, now_s):
             break
     assert len(leavers) == 1 and now_s == 50 / (3.5 - 1.0)
+
+
+@pytest.mark.parametrize(("mean_between", "leaves"), [(3.4, True), (3.6, False)])
+def test_an_excess_starts_afresh_below_the_mean_and_no_sooner(mean_between, leaves):
+    burdens, shedding, leavers = [new_burden(0.5, move_s=50.0) for _ in range(7)], Shedding(1.0), []
+    for now_s in range(35):
+        mean = mean_between if now_s == 15 else 1.0
+        shedding.note_level(Level(mean, 3.5, [Taker("b", 1.0, 0.0)]), now_s)
+        leavers += shedding.tick(burdens, 1.0, now_s)
+    assert bool(leavers) == leaves
 
 
 @pytest.mark.parametrize(("has_scouted", "leavers"), [(False, 1), (True, 0)])
