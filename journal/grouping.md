@@ -36,7 +36,8 @@ adding a hop. Eight vehicles, six with a shaft, in `experiments/newton_world.py`
 | **Part where they are costly and not wired** | **42.9** | 595 µs | 0.245 |
 | Part wherever they are not wired | 41.4 | 589 µs | 0.338 |
 
-The line is at 4 µs a step, as probed: over a window of 1,000 rows, that is a few times what an exchange costs. It also gives each module of a pack a core.
+The line is at 4 µs a step, as probed: over a window of 1,000 rows, that is a few times what an exchange costs. It also gives each module of a pack a core:
+three `driver` vehicles with three modules of 50 µs went from 40 steps a round trip to 60.
 The probe knows only default parameters, and is noisy, so a model near the line may be grouped otherwise another night. That changes no result, but
 `compare` must then fetch rows where it would have compared digests.
 
