@@ -84,6 +84,8 @@ static inline void guess_signal(const Solver *solver, int s, Size step, bool is_
         *answer = guess = step - 1 > solver->front ? signal->guesses[slot_of(solver, step - 1)] : before;
     }
     signal->guesses[slot] = guess;
+    /* Its own group's pins see what is left of the change after rounding, as those of other groups do. */
+    if (change && signal->is_float) changes_at(solver, step)[s] = guess.value - answer->value;
     if (signal->is_float && !is_new) {
         solver->offsets[s] = guess.value - before.value;
         solver->moved[s] += fabs(solver->offsets[s]);
