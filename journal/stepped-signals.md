@@ -69,7 +69,11 @@ model multiplies that by hundreds, and the scout consumes an input that never ha
 The first cure was on `main` for four minutes before we ran the Euler car. If the remaining ways lead through only one supplier, the echo would be that supplier's
 response alone, so there it is taken through all ways, and dropped if those too have only one. Following only the signals that carry an echo took its CPU from 147 to 28 ms a run.
 
-What is left looks inherent. The rotor's rounding noise flips the speed every 100 to 200 steps, and at low speeds every few. The exact torque then needs seven
+Dropping those took the Euler car from 126 to 42: its best echo had in effect been one supplier's response. We left it dropped, and looked at what it had hidden. The master gave a pin inside a group
+the unrounded change of its signal, so a fraction of a last bit in the speed became false bits of the pedal. With the rounded change the car makes 82 to 94, and other vehicles are as before.
+The fleet's figures below are from before both changes.
+
+What is left of the shaft looks inherent. The rotor's rounding noise flips the speed every 100 to 200 steps, and at low speeds every few. The exact torque then needs seven
 hops to come round. So shafts are the slowest kind still, and a [resolution](resolutions.md) is their cure.
 
 ## What failed
