@@ -245,12 +245,12 @@ def test_a_dear_group_leaves_once_the_excess_has_cost_as_much_as_its_replay():
     assert len(leavers) == 1 and now_s == 50 / (3.5 - 1.0)
 
 
-@pytest.mark.parametrize(("mean_between", "leaves"), [(3.4, True), (3.6, False)])
+@pytest.mark.parametrize(("mean_between", "leaves"), [(3.4, True), (None, False)])
 def test_an_excess_starts_afresh_below_the_mean_and_no_sooner(mean_between, leaves):
     burdens, shedding, leavers = [new_burden(0.5, move_s=50.0) for _ in range(7)], Shedding(1.0), []
     for now_s in range(35):
-        mean = mean_between if now_s == 15 else 1.0
-        shedding.note_level(Level(mean, 3.5, [Taker("b", 1.0, 0.0)]), now_s)
+        if mean := mean_between if now_s in (15, 16) else 1.0:  # below the mean, it is told no level
+            shedding.note_level(Level(mean, 3.5, [Taker("b", 1.0, 0.0)]), now_s)
         leavers += shedding.tick(burdens, 1.0, now_s)
     assert bool(leavers) == leaves
 

@@ -74,6 +74,8 @@ class Shedding:
         self.steady_cores = sum(burden.gauge.cores for burden in burdens)
         level = self._level
         if level is None or now_s > self._level_s + _LEVEL_S:
+            # Brokers send levels only to hosts above the mean. The excess starts afresh no sooner, because a
+            # moving group counts on two hosts, and lifts the mean for a while.
             self._excess_s = 0.0
             return []
         # While all hosts fill up, each is ahead of the mean of a moment ago.
@@ -81,8 +83,6 @@ class Shedding:
         if share > level.mean_share * _BUSIER:
             emptiest = min((taker.share for taker in level.takers), default=share)  # such as one that joins
             self._excess_s += (share - min(level.mean_share, (share + emptiest) / 2)) * elapsed_s
-        elif share <= level.mean_share:  # not sooner: a moving group counts on two hosts, and lifts the mean
-            self._excess_s = 0.0
         if self._level_s < self._rest_until_s or any(burden.is_leaving(now_s) for burden in burdens):
             return []
         overdue = self._excess_s >= _PATIENCE_S
