@@ -1,3 +1,4 @@
+# Runs at commit 222231f.
 """`bench recovery`, with where each replay's time went: on a core, waiting for one, or asleep.
 
 python journal/experiments/replay_trace.py heavy --no-scouts

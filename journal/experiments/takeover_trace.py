@@ -1,3 +1,4 @@
+# Runs at commit 13832c7.
 """`bench takeover`, with the stages between a broker's death and a run's next save.
 
 python journal/experiments/takeover_trace.py --steps 6000 --seed 80505 [--stop]
