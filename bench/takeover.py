@@ -66,7 +66,7 @@ class Fault:
                     inherited_steps.setdefault(note.fields["run"], note.fields["after_step"])
         for run, answers in self.shown.items():
             first_s["shown again", run] = answers[-1][0]
-            if run in inherited_steps:
+            if run in inherited_steps and answers[-1][1] > inherited_steps[run]:  # or it only had to end
                 first_s["shown", run] = next(at_s for at_s, step in answers if step > inherited_steps[run])
         return {
             stage: [first_s[stage, run] - self.began_s for run in self.shown if (stage, run) in first_s]
