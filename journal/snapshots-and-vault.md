@@ -129,6 +129,22 @@ only when a worker crashes and is rebuilt in place. Prefetching to a standby hos
 link a second time, halving the snapshots that the share allows, and needs to know the successor beforehand. Sharing chunks between runs
 of one model would help only where their constant parts are equal, and would give up per-group clean-up.
 
+### When no snapshot is there
+
+`heavy --no-scouts` with 24 runs took 17.8 s. We suspected that replays wait behind other hosts, since niceness counts only within a session.
+`experiments/replay_trace.py` gives each replay's time, in seconds. Every replay began 1.3 to 1.5 s after the death, and went from step 0.
+
+| Machine | A step | On a core | Waiting for one | Worst pause | Status expected |
+| --- | --- | --- | --- | --- | --- |
+| 16 quiet cores, `46659de` | 87 µs | 12.2 to 13.3 | 0.5 to 0.7 | 15.7 | 15.4 |
+| The same while other tenants contended, `45662ba` | 96 µs | 14.5 to 14.8 | 7.0 to 9.4 | 27.9 | 16.4 |
+| 8 runs on 5 cores, with one heir | 72 µs | 6.9 to 9.7 | 4.3 to 6.5 | 18.0 | 13.2 |
+| That with [nice hosts](takeover.md), which lost elsewhere | 74 µs | 6.7 to 8.5 | 4.0 to 4.5 | 15.1 | 13.5 |
+
+So the guess holds only where cores are short. Otherwise it is the model's own 150,000 steps, and only a snapshot would help. These runs reach that step in
+100 s, in which the share carries five of the 24 packs. Leaving out the origin's chunks would make that about 14, and the worst pause would stay.
+This is the case in which the share wins, and nothing was changed.
+
 ## The S3 client
 
 | | CPU to import and make a client | Memory |

@@ -130,6 +130,45 @@ The mended balance was first timed on 32 cores of its own together with the new 
 | `0a3a48a` | 1.5, 5.3; 1.8, 2.9; 1.3, 2.7 | 3.4, 6.1; 2.8, 5.2; 2.2, 3.6 | 10 | 69 s |
 | `d58b229`, whose new masters take a plain step first | 1.4, 2.2; 1.7, 3.1; 4.9, 5.4 | 3.2, 5.3; 3.3, 6.1; 5.8, 6.5 | 151 | 1,153 s |
 
-So the medians are a second or two worse than before, and **the target is missed**. The second run had a contended host, and does not show whether the plain
-step helps. The cause was not traced. We suspect the machine: scouts now fill it, and their niceness counts only within their own host's
-[autogroup](exchange-cost.md), so brokers wait for cores behind them. The same benchmark with brokers on cores of their own would tell.
+So the medians were a second or two worse than before, and the target was missed. The second run had a contended host, and does not show whether the plain
+step helps. We had two suspects: that brokers wait for cores behind scouts, whose niceness counts only within their own host's
+[autogroup](exchange-cost.md); and that forks and first windows hold up the first save.
+
+## Where the time went, and what gave it back
+
+`experiments/takeover_trace.py --steps 6000 --seed 80505 --faults 3 --stop` has each broker note the stages. Each design ran three
+times on 32 cores that had no other work, the first two in turn and then the last two. The fleets were stopped after the faults, so
+**results were not compared**. Times are the medians of the kill in the middle run, in seconds from the death.
+
+| Design | Noticed | Elected | Opened | Attached | Written | Saved | All nine faults: medians; worst | Steps a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `46659de` | 0.48 | 1.20 | 1.44 | 2.43 | 2.63 | 3.04 | 1.8 to 3.3; 4.2 | 26,000 to 34,000 |
+| With all nodes in one session | 0.45 | 0.93 | 1.10 | 1.58 | 1.75 | 1.92 | 1.9 to 2.9; 5.4 | 18,000 to 21,000 |
+| **Other runs' steps are held** (`f1acc91`) | 0.47 | 0.59 | 0.66 | 0.79 | 0.80 | 0.91 | 0.9 to 1.6; 2.6, and once **8.0** | 27,000 to 33,000 |
+| That, and hosts' sessions at niceness 7 | 0.34 | 0.40 | 0.45 | 0.56 | 0.56 | 0.66 | 0.7 to 1.3; 1.9 | 25,000 to 31,000 |
+
+The last column is the pace of all runs around the kill. The last two rows also have a quarter of an hour's other changes, which made
+exchanges cheaper, so not all of their gain is the hold's.
+
+**Forks and first windows were not it.** From the last attachment to the first released row took 0.14 s or less in every fault's median. No single
+stage was slow. A takeover is about ten messages in a row, and each waited for a broker that ran for a third of the time and waited for a core for the rest.
+The relay's threads waited too.
+
+**The hold** (`broker/right_of_way.py`). A second inbox had failed, since the loop's passes stay as long. But a run whose answers are held asks for
+nothing more, so within a round trip the brokers and the hosts have little else to do. Voters hold too, as they are on the path. The price is a
+pause of about a second in all other runs, so only a broker that lags does it, and never for more than half the time. A new master also
+writes its first rows at once, where it used to wait 0.1 to 0.2 s for a tick.
+
+**Giving brokers more CPU lost twice.**
+
+- With one session for the fleet (`experiments/one_session.patch`), niceness counts across nodes. Brokers still waited 60% of the time, as
+  some twenty runnable workers and scouts on each core weigh about as much as one broker. And the runs lost 40% of their pace. A container with its own CPU group has no
+  autogroups, and may behave like this.
+- Nice hosts (`experiments/nice_hosts.patch`) gave the quickest takeovers. But in the chaos run of seed 96400, on five cores, 400 runs fell to 570 steps a
+  second between them. When we set the sessions back to 0 in that running fleet, they made 2,070 within half a minute.
+
+We do not know why the pace falls so far. One guess is that late scouts bring plain steps, which cost an exchange each and make scouts later still.
+
+**The 8 s.** In one cut, rows were written by 2.1 s and the last were saved at 8.0 s. Brokers slept for half of that fault's time, and 29 runs changed master
+with no fault. One run of `46659de` had 53 such changes. It looks like a stalled disk, but we did not catch it. Brokers wrote their own log from the
+event loop, so such a stall would silence just those that had a takeover to report. A thread now writes it. That this was the cause is unproven.
