@@ -82,6 +82,11 @@ On a fleet at 80 ms, 12,000 steps, in seconds. The ranges against noise were nar
 | CVODE, with the named motor exported anew | noise, `pack.Q` | 19 | 16 | 4-15 | 14 |
 | `hard`, 20,000 steps, seed 9301 | last bits | 15, 27, 24, 22, 35, 25, 25 | 32 | none offered | 9, 16, 15, 17, 11, 18, 17 |
 
+A second pass, after the scouts had changed again, put 10 of 12 tables in range, and all 8 of 16 bits. One miss was the vehicle with the new
+motor, now on the other side of the line between noise and last bits: 32 bits took it from 19 s to 32, 24 bits to 25 and 16 to 12. The
+same 32 bits take a third off a `hard` vehicle, and the two runs look alike. Coarse values were safe in both, so only a slow loop is now offered 32 bits.
+And now that scouts model measured integers, two `hard` vehicles that waited for one gained 17 and 40%. So they too get a table, which is not sure to save anything.
+
 **Misses.**
 
 - The ranges are wide, up to fivefold, and tenfold where an integer may hide behind noise. They are fitted to a few kinds of vehicle.

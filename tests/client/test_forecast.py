@@ -128,7 +128,7 @@ def crowded(steps_left, steps_per_s=10.0, uncrowded=1000.0):
     )
 
 
-@pytest.mark.parametrize(("uncrowded", "last_s"), [(1000.0, 30), (20.0, 50), (None, 90)])
+@pytest.mark.parametrize(("uncrowded", "last_s"), [(1000.0, 30), (20.0, 42), (None, 90)])
 def test_the_last_run_gets_the_cpu_that_the_others_leave_as_far_as_it_can_use_it(uncrowded, last_s):
     last, others = crowded(900, uncrowded=uncrowded), [crowded(100)] * 3
     assert times_left_s([last, *others]) == pytest.approx([last_s, 10, 10, 10])
@@ -256,13 +256,19 @@ def test_resolutions_follow_the_signals_sizes_and_coarser_ones_save_more():
     [
         ("last bits", 30.0, 1),
         ("last bits", 100.0, 0),
-        ("integer", 9.0, 0),
+        ("integer", 9.0, 1),
+        ("integer", 200.0, 0),
         ("resolution", 9.0, 1),
         ("resolution", 70.0, 0),
     ],
 )
 def test_no_resolution_is_suggested_that_would_gain_little(cause, steps_per_trip, offers):
     assert len(limited(cause, steps_per_trip).resolutions) == offers
+
+
+def test_a_loop_that_waits_for_an_integer_is_not_sure_to_gain():
+    run = limited("integer", 9.0)
+    assert run.resolutions[0].feared_s == pytest.approx(run.total_s)
 
 
 def test_a_suggested_resolution_is_in_the_inputs_unit_and_replaces_only_a_far_finer_one():

@@ -28,11 +28,15 @@ class Rounding(NamedTuple):
     worst: Outcome
 
 
-# See journal/why-it-is-slow.md. No resolution helped a loop that waits for an integer.
+# See journal/why-it-is-slow.md.
 ROUNDINGS: dict[StopCause | None, list[Rounding]] = {
-    "last bits": [Rounding(32, Outcome(0.1, 1 / 250), Outcome(0.4, 1 / 140))],
+    "last bits": [
+        Rounding(32, Outcome(0.1, 1 / 250), Outcome(0.3, 1 / 36)),  # faint noise makes that worst
+        Rounding(16, Outcome(0.1, 1 / 250), Outcome(0.4, 1 / 140)),
+    ],
+    "integer": [Rounding(16, Outcome(0.2, 1 / 250), Outcome(1.0, 0.0))],
     "noise": [
-        Rounding(32, Outcome(0.01, 1 / 30), Outcome(0.12, 1 / 16)),
+        Rounding(32, Outcome(0.01, 1 / 30), Outcome(0.05, 1 / 12)),
         Rounding(16, Outcome(0.005, 1 / 250), Outcome(0.05, 1 / 70)),
     ],
     "resolution": [Rounding(16, Outcome(0.03, 1 / 250), Outcome(0.25, 1 / 70))],
@@ -42,7 +46,7 @@ _COARSER = 16  # a declared resolution is replaced only by one that is so many t
 
 _CAUSES: dict[StopCause | WaitCause, str] = {
     "noise": "solver noise in {units} at {supplier}, which amplifies last bits a thousandfold or more",
-    "integer": "an integer or stepped signal of {units} at {supplier}, whose changes cannot be foretold",
+    "integer": "an integer or stepped signal of {units} at {supplier}, whose changes are hard to foretell",
     "last bits": "the last bits of a signal of {units} at {supplier}",
     "resolution": "a resolution that is finer than the guesses for {units} at {supplier} get right",
     "cpu": "CPU at {supplier}, where the scout of {units} computes for {wait} a round",
@@ -52,7 +56,7 @@ _CAUSES: dict[StopCause | WaitCause, str] = {
 }
 _REMEDIES: dict[StopCause | WaitCause, str] = {
     "noise": "Ask {supplier} for an export with a fixed-step solver. `convoy qualify` shows them the noise.",
-    "integer": "A resolution elsewhere gains little. Connect a continuous value instead, if there is one.",
+    "integer": "Connect a continuous value instead, if there is one.",
     "cpu": "Ask {supplier} for a cheaper model or faster cores.",
     "link": "Ask {supplier} for more bandwidth, or run fewer at once.",
     "crowd": "Run fewer at once, or add cores at {supplier} or at the brokers.",

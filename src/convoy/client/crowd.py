@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 _TELLING_SHARE = 0.1  # of its steps: once it has made these, a starved run's own pace counts for half
+_HEADROOM = 1.5  # times what its master expects, as a starved loop also proves fewer steps a round
 _STAGES = 24
 
 
@@ -28,7 +29,7 @@ def ends_s(runs: Sequence[Crowded]) -> list[float]:
     for _, pace, uncrowded, done in runs:
         pull = (mean / pace) ** (max(1 - pace / uncrowded, 0.0) * _TELLING_SHARE / (_TELLING_SHARE + done))
         paces.append(pace * pull)
-        limits.append(uncrowded * max(pull, 1.0))  # a starved loop also proves fewer steps a round
+        limits.append((pace + _HEADROOM * (uncrowded - pace)) * max(pull, 1.0))
     left = {index: float(run.steps) for index, run in enumerate(runs)}
     ends, now_s = [0.0] * len(runs), 0.0
     while left:
