@@ -18,6 +18,36 @@ order to drive them, and the rest only to explain failures and to plant bugs.
 | Keep rows in pieces named by hash | Digests | A wrong value can be shown, and repeated fetches take no room. |
 | Timing rules only from 10 s after the last change | The 5 s targets | The machine was often saturated. Benchmarks measure the targets. |
 
+## The rules
+
+| Rule | Broken if |
+| --- | --- |
+| saved_step never falls | An answer shows less than an earlier one. |
+| statuses make sense | A status contradicts itself or its scenario. |
+| rows are exact | A fetched row differs in a bit, a type or a column. |
+| ends are final | An ended run changes its state or step. |
+| batches are whole and single | A batch is seen in part, twice, or although it had to be refused. |
+| acknowledgements hold | An accepted batch is gone, a sound one refused, or a cancelled run still going. |
+| refusals hold | A refused submission or deletion takes effect. |
+| runs finish | A run fails, or after healing makes no progress for 120 s. |
+| results say what they are | A whole result lacks rows, or a manifest or digest is wrong. |
+| snapshots are confirmed | Rows are withheld with no restore, or a restored unit's run finishes with no replay from step 0. |
+| changes name their makers | A run does not say who submitted or cancelled it. |
+| scouts keep in bounds | A run has scouts against its will, or one disagrees with its unit. |
+| deletions hold | A deleted batch goes on, or is listed in the end. |
+| brokers agree in the end | 30 s after the last run, their lists differ. |
+| hosts end empty | By then a host holds a unit, or lacks a link to a broker. |
+| minorities show null | A step is shown without a majority, or after 10 s no missing broker is named. |
+| lost suppliers stall | After 10 s, one of their runs saves a step or does not name them. |
+| others go on | 10 s after the last change, a run that lacks nothing stalls, or saves nothing for 5 s. |
+| sound brokers answer | Likewise, a broker without a fault answers no status for 5 s. |
+| only lost units are rebuilt | A unit has more recoveries than its hosts had faults. |
+| seats are kept | A model has more instances than `--seats`. |
+| the queue keeps its order | A run starts 5 s before a like one that outranks it. |
+| brokers hold no secrets | Their disks hold 95 bytes in a row from the first 64 KiB of an FMU, a file in it, or a snapshot. |
+| hosts do not listen | A host's process has a listening socket. |
+| nodes log no bugs, nodes stay up | A log has a traceback, or a node with a sound disk exits. |
+
 ## Does it catch anything?
 
 The tests doctor a true record in 20 ways. Six bugs were also planted in copies of the product:
