@@ -150,7 +150,7 @@ times on 32 cores that had no other work, the first two in turn and then the las
 The last column is the pace of all runs around the kill. The last two rows also have a quarter of an hour's other changes, which made
 exchanges cheaper, so not all of their gain is the hold's.
 
-**Forks and first windows were not it.** From the last attachment to the first released row took 0.14 s or less in every fault's median. No single
+**Forks and first windows were not it.** From the last attachment to the first released row took under 0.2 s in every fault's median. No single
 stage was slow. A takeover is about ten messages in a row, and each waited for a broker that ran for a third of the time and waited for a core for the rest.
 The relay's threads waited too.
 
