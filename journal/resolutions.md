@@ -59,3 +59,5 @@ Nothing came of a reach twice as long (67 for 70, with half as much work again),
 
 The shaft's rows converge in three rounds, to the solver's noise of 1e-8. That mispredicts a flip about every 100 steps, whatever the models. The rest of its window only costs CPU,
 which lengthens its rounds: on the fake clock, a window of 10 rounds' worth made 73 (9) for 61 (21). One of 12 cost the ECU car a third, so it cannot be the default.
+But that car had no resolutions. With them, 15 rounds' worth against 30 gave the shaft 71 (14) for 57 (27), CVODE 33 (15) for 34 (27), and eight `hard` vehicles 82 (10.0) for 87 (10.5).
+So a loop starts from 16 if most of its pins have a resolution.

@@ -67,6 +67,13 @@ def new_solver(stage: Stage, sheet: Sheet) -> Solver:
     return Solver(members, [cell for _, cell in signals], pins, min(marks.proven for marks in stage.groups))
 
 
+def rounded_share(stage: Stage) -> float:
+    """Of the loop's pins, those that have a resolution."""
+    inside = {marks.index for marks in stage.groups}
+    sources = [marks.group.sources[cell] for marks in stage.groups for cell in _pins(marks, inside)]
+    return sum(bool(source.resolution) for source in sources) / len(sources)
+
+
 def plain_steps(stage: Stage, rounds: int = 64) -> float:
     """The steps a round that the loop's delays and sampling give it without scouts."""
     steps = dict.fromkeys(stage.groups, 0)

@@ -63,8 +63,10 @@ class Scouting:
         )
         if stage.released > 0:
             self.window.inherit(lot(job.id))
-        rounds = any(source.resolution for marks in stage.groups for source in marks.group.sources)
-        self._nudge = _NUDGE_WITH_RESOLUTIONS if rounds else _NUDGE
+        rounded_share = layout.rounded_share(stage)
+        self._nudge = _NUDGE_WITH_RESOLUTIONS if rounded_share else _NUDGE
+        if rounded_share > 0.5:
+            self.window.tuning.expect_resolutions()
         self._news = self._starved = self._failed = False  # since the last round
         self._was_strong = False
         self._rounds, self._end_step, self._most_end = 0, 0, exact.plan.steps

@@ -25,6 +25,7 @@ class Setting(NamedTuple):
 
 
 _FOR_NOISE = Setting(20.0, newton=False)  # models spoil the last bits of guesses that would have been right
+_FOR_RESOLUTIONS = Setting(16.0)  # rounded signals have no last bits to wait for
 
 
 class _Spell:
@@ -67,6 +68,9 @@ class Tuning:
         self._tried: _Spell | None = None
         self._is_slow = self._was_advised = False
         self._debt_s = 0.0  # what tries have lost, over the stake
+
+    def expect_resolutions(self) -> None:
+        self._adopt(_FOR_RESOLUTIONS)
 
     def advise(self, is_noisy: bool, steps_a_round: float) -> None:
         """A loop that noise slows does not wait for tries to find that out. They can still undo it."""
