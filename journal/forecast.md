@@ -237,3 +237,7 @@ time, but a batch whose scouts have not yet started is steady too, and came out 
 On three unused seeds the batch's finish at a tenth was +9%, +53% and not yet given (+3% a second later); the old rule gave +10%, +94% and +9%.
 So a crowded batch can still miss. In `production` one vehicle fell from 400 to 10 steps a second for 1,100 steps, halfway: its batch was forecast
 54% too early before, and 200% too late during.
+
+Over all nine recordings the crowded batches were still late in the median, by up to 27%: their last runs, with costly packs, sped up more than their masters
+expected. Counting that headroom 1.5 times brought the worst median to 17%; twice or three times cost the mixed batch -12 and -18%. On three more unused seeds
+the finish was within 20% from a quarter on. One sample at a tenth, 13 s into its batch, was still +102%.
