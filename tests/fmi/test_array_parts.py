@@ -158,3 +158,14 @@ def test_ssp_values_may_lie_inside_a_component(lab):
     (lab.folder / "echo.fmu").write_bytes(package({"extra/cold.ssv": ssv({"k": real("5 6")})}))
     binding = bound(attributes='source="extra/cold.ssv" sourceBase="component"')
     assert list(imported(lab, system(ECHO % binding))["e.y"][3:]) == [5, 6]
+
+
+@pytest.mark.parametrize("start", ["7 8", "7 8 9 10"])
+@pytest.mark.parametrize(
+    ("wires", "more"), [([("constants.c", "e.u[3]")], ""), ([], 'parameters."u[3]" = 1')]
+)
+def test_start_values_that_do_not_fit_their_array_count_as_none(tmp_path, start, wires, more):
+    lab = Lab(tmp_path)
+    lab.model("echo", [var("u", 1, "input", inside=sized(3), start=start), var("y", 10, "output")])
+    with pytest.raises(Refused, match="has no start value"):
+        lab.plan({"e": f"echo\n{more}"}, wires, more="[constants]\nc = 5")

@@ -50,11 +50,16 @@ def span(name: str, shape: tuple[int, ...], index: Index) -> slice:
     return slice(first, first + math.prod(shape[len(index) :]))
 
 
+def has_start(array: Variable) -> bool:
+    """Whether each element has a start value. A model's description may list too few, or too many."""
+    return isinstance(array.start, list | tuple) and len(array.start) == math.prod(array.shape)
+
+
 def part(whole: Variable, index: Index = ()) -> Part:
     if not index:
         return Part(whole, (), whole, slice(0, None))
     elements, shape = span(whole.name, whole.shape, index), whole.shape[len(index) :]
-    start = whole.start and (whole.start[elements] if shape else whole.start[elements.start])
+    start = whole.start[elements if shape else elements.start] if has_start(whole) else None
     cells = whole.cells // math.prod(whole.shape[: len(index)])
     variable = replace(
         whole, name=named(whole.name, index), shape=shape, cells=cells, start=start, sized_by=()

@@ -180,7 +180,7 @@ def _parameters(name: str, unit: Unit, entry: Entry) -> tuple[dict[str, Value], 
             typed = parameters.typed(value, variable, unit.spelled.get(key))
             if not index:
                 values[whole.name] = typed
-            elif whole.name in values or whole.start is not None:
+            elif whole.name in values or elements.has_start(whole):
                 if whole.name not in values:
                     values[whole.name] = parameters.typed(list(whole.start), whole)
                 values[whole.name][span] = typed if variable.shape else [typed]

@@ -88,7 +88,7 @@ def check_parts(couplings: dict[str, Coupling], given: dict[str, dict[str, Value
         if both := elements.clash(indices):
             larger, smaller = (elements.named(f"{unit}.{name}", index) for index in both)
             raise Refused(f"{smaller} is wired twice: {couplings[larger].wire.source} feeds all of {larger}")
-        if not elements.fill(whole.shape, indices) and whole.start is None and name not in given[unit]:
+        if not (elements.fill(whole.shape, indices) or elements.has_start(whole) or name in given[unit]):
             raise Refused(
                 f"{unit}.{name} is only partly connected, and has no start value for the rest; "
                 f"give one in units.{unit}.parameters"
