@@ -169,3 +169,14 @@ def test_start_values_that_do_not_fit_their_array_count_as_none(tmp_path, start,
     lab.model("echo", [var("u", 1, "input", inside=sized(3), start=start), var("y", 10, "output")])
     with pytest.raises(Refused, match="has no start value"):
         lab.plan({"e": f"echo\n{more}"}, wires, more="[constants]\nc = 5")
+
+
+def test_an_empty_array_closes_no_loop(tmp_path):
+    """A master cannot scout a loop in which some group reads nothing."""
+    lab, length = Lab(tmp_path), '<Dimension valueReference="9"/>'
+    arrays = [var("u", 1, "input", inside=length), var("y", 10, "output", inside=length)]
+    lab.model("m", [var("n", 9, "structuralParameter", "UInt64", start=1), *arrays, var("z", 20, "output")])
+    for size, stages in (1, {0}), (0, {0, 1}):
+        plan = lab.plan(dict.fromkeys("ab", f"m\nparameters.n = {size}"), [("a.y", "b.u"), ("b.y", "a.u")])
+        assert {group.stage for group in plan.groups} == stages
+        assert last_row(lab, plan)["b.z"] == 0

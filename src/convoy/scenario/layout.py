@@ -141,7 +141,7 @@ def _partition(
     numbers = {member.name: number for number, member in enumerate(members)}
     producers: list[list[int]] = [[] for _ in members]
     for coupling in couplings.values():
-        if coupling.producer in numbers:
+        if coupling.producer in numbers and coupling.input.cells:  # an empty array carries nothing
             producers[numbers[coupling.consumer]].append(numbers[coupling.producer])
     suppliers = [member.interface.supplier for member in members]
     costs_s = [step_costs_s.get(member.interface.model, 0.0) for member in members]
