@@ -60,3 +60,10 @@ def test_no_more_instances_live_than_it_has_seats(model, tmp_path):
     found = probe(model(f"arrive(); long n = born(); usleep(700000); {company}"), seats=1)
     assert not (tmp_path / "company").exists()
     assert (found.problem, found.restores) == (None, True)
+
+
+def test_a_fork_that_is_kept_waiting_does_not_hide_that_a_model_can_have_no_scouts(tmp_path):
+    top = "#include <pthread.h>\nstatic void dawdle(void) { usleep(300000); }"
+    start, step = "pthread_atfork(dawdle, 0, 0);", "char c; y += read(-1, &c, 1);"
+    found = probe(unpack(snippets.build(tmp_path / "m.fmu", top, start, step), tmp_path / "unpacked"))
+    assert found.scouts_problem.startswith("a model uses files")

@@ -138,10 +138,15 @@ class Group:
         """None while that copy is at work. One that fails, hangs or runs out of time gives fewer steps."""
         return self._scouts.answer(wait=False)
 
-    def scout(self, inputs: Rows, count: int, timeout_s: float) -> Answer:
-        """Waits for what `advance` would give for these input rows, from a sealed copy."""
+    def scout(self, inputs: Rows, count: int, timeout_s: float, insist: bool = False) -> Answer:
+        """Waits for what `advance` would give for these input rows, from a sealed copy.
+
+        On a machine whose forks queue there may be no copy, and so no rows, unless this `insist`s.
+        """
         if count < 1 or self.failure:
             return Answer()
+        if insist:
+            self._scouts.end_rest()
         signals = array("i", range(self._spec.output_cells)).tobytes()
         self._scouts.begin(Window(self._first_rows(inputs, count), count, timeout_s, signals))
         return self._scouts.answer(wait=True) or Answer()

@@ -109,6 +109,10 @@ class Scouts:
             self._forking_s = 0.0
         return answer
 
+    def end_rest(self) -> None:
+        """The next window forks a scout, however long the last fork was kept waiting."""
+        self._next_fork_s = 0.0
+
     def drop(self) -> None:
         """Ends the scout, if there is one. The next window forks another."""
         if self.process:

@@ -183,7 +183,7 @@ class _Life:
         """As in a run, the model itself takes the step at which a window ended before the next one begins."""
         first = self._group.step + 1
         inputs = b"".join(self._input_row(first + ahead) for ahead in range(count))
-        answer = self._group.scout(inputs, count, 1 + 10 * count * step_cost_s)
+        answer = self._group.scout(inputs, count, 1 + 10 * count * step_cost_s, insist=True)
         done, rows = answer.count, answer.signals
         size = len(rows) // max(done, 1)
         self._scouted = {first + n: zlib.crc32(rows[n * size : (n + 1) * size]) for n in range(done)}
