@@ -100,3 +100,17 @@ One run each, side by side on a loaded machine, with seed 1:
 
 The last was a wrong guess: that a nice scout holds the mappings' locks while it is set up. Two more runs of the chosen build had 8 and 9 runs over 5 s, the
 worst 6.6 s. Forks still wait up to 2.7 s in that crowd, and costly runs still go slower with scouts than without.
+
+## The plain steps made it worse
+
+Giving brokers more CPU than hosts had twice cut a fleet's pace, which made no sense until we pinned the hosts to one core. Late scouts brought plain steps, each
+with an exchange for every group, and at a higher priority. Those made scouts later still. `bench night --runs 24 --steps 5000 --host-cores 1 --brokers 3 --seed 772`:
+
+| Plain steps beside a late scout | The batch | Agents' CPU |
+| --- | --- | --- |
+| At every round trip | 319 and 373 s | 172 and 207 s |
+| Only after 5 s | 110 and 116 s | 38 and 40 s |
+| Once a second, if the scout usually waits that long for a core | 103 s | 35 s |
+| **Every 0.4 s, likewise** | 112 s | 42 s |
+
+Once a second left seconds in which a run saved nothing. An answer that is three times later than usual still brings full lockstep.

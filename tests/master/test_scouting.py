@@ -11,7 +11,7 @@ from convoy.master.copies.feeder import Feeder
 from convoy.master.exact.proof import Trial
 from convoy.master.scouts import scouting
 from convoy.scenario.definition import Wire
-from convoy.wire.stepping import Guess
+from convoy.wire.stepping import Guess, Inputs
 
 SUPPLIERS = ["ash", "birch", "cedar", "douglas"]
 
@@ -194,3 +194,20 @@ def test_a_new_master_takes_a_plain_step_before_it_sends_out_scouts(short_window
         world.run(2)
         assert world.traffic["Guess"] == guesses
     world.until(lambda: log.status().loops[0].window_steps, limit_s=0.5)
+
+
+def test_plain_steps_do_not_crowd_hosts_on_which_scouts_already_queue(short_windows, monkeypatch):
+    world, fed, carry = world_of([0.06] * 4), Counter(), Host.carry
+    log = world.submit(toys.ring(SUPPLIERS, 10**6))
+    world.run(3)
+    delay_scouts(monkeypatch, world, world.hosts.values(), 1.5)
+    world.run(8)
+
+    def counting(host, message, deliver):
+        fed[host.name] += type(message) is Inputs
+        carry(host, message, deliver)
+
+    monkeypatch.setattr(Host, "carry", counting)
+    world.run(6)
+    assert log.status().loops[0].window_steps
+    assert 6 <= max(fed.values()) <= 20  # at every round trip, there would be 60

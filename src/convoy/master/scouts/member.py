@@ -74,6 +74,11 @@ class Member:
         return self.lately.link_s + cheap * (self.lately.held_s - self.lately.cpu_s) > self.answer_s / 2
 
     @property
+    def waits_for_a_core(self) -> bool:
+        """For longer than its answers compute or travel."""
+        return self.lately.held_s - self.lately.cpu_s > max(self.lately.cpu_s, self.round_trip_s)
+
+    @property
     def is_costly(self) -> bool:
         return self.lately.cpu_s > self.round_trip_s / 2
 

@@ -31,6 +31,7 @@ _FEED_S = 0.4  # real steps go with a guess this often, or alone a little later
 _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
 _STUCK_S = 3.0
 _PATIENCE_S = 0.5  # while an answer takes longer than this and a round trip, the loop takes plain steps too
+_CROWD_GAP_S = 0.4  # but only this often if it is queued as usual, since they would lengthen that queue
 _KEPT_STEPS = 64  # and the answer can still be proven after so many of those
 _OVERDUE = 3.0  # a round waits no longer than so many times what an answer should take
 _ECHO_STRENGTH = 0.1  # a group gets echoes from this strength, or if it is costly
@@ -159,20 +160,23 @@ class Scouting:
 
     def advance(self) -> None:
         """Begin a round if one is due, and feed the real units that must not wait."""
-        now_s, waits, late = self._clock.now_s, False, self.window.is_wary
+        now_s, waits, late, crowded = self._clock.now_s, False, self.window.is_wary, False
         for member in self._all:
             if member.asked:
                 waited_s = now_s - member.asked_s
-                waits = waits or (member.awaited and waited_s < _OVERDUE * member.answer_s)
-                late = late or (waited_s > _PATIENCE_S and waited_s > _PATIENCE_S + member.round_trip_s)
-        if waits and not late:
+                in_time = waited_s < _OVERDUE * member.answer_s
+                waits = waits or (member.awaited and in_time)
+                if waited_s > _PATIENCE_S + member.round_trip_s:
+                    crowded = crowded or (in_time and member.waits_for_a_core)
+                    late = late or not (in_time and member.waits_for_a_core)
+        if waits and not (late or crowded):
             return
         if self._solver and not waits and now_s >= self._round_s + self.window.gap_s:
             self._proof.extend()
             self._round(self._solver)
         ceiling = self._feeder.ceiling
         for member in self._all:
-            self._feed(member, late, ceiling)
+            self._feed(member, late or (crowded and now_s > member.fed_s + _CROWD_GAP_S), ceiling)
 
     def _round(self, solver: Solver) -> None:
         exact, now_s, front = self._exact, self._clock.now_s, self._front()
