@@ -25,7 +25,7 @@ A trivial change moves one vehicle by 20%, and the mean by about 4%.
   comes, the made-up rows are shifted to join it.
 - **Echoes change what a scout consumes,** so it sends those inputs back, and the proof compares them. The proof itself did not change.
 - **An echo is a lumped response,** in 24 spans of lags up to 384 steps, and never another unit's coefficients. At first only a loop of two
-  groups got none. A reviewer saw that in a star, the hub's echo is each leaf's own step response. Now each pair of a signal and a pin needs two
+  groups got none. Then we saw that in a star, the hub's echo is each leaf's own step response. Now each pair of a signal and a pin needs two
   other suppliers on the ways between them. That took `hard` from 43.7 to 42.9, the Euler vehicle from 130 to 118, and nothing from the others.
 - **The scout works beside its worker.** The worker used to wait for it, so a scout with no core stopped real steps. Its rows now lie in a ring,
   so it is forked once a run, not every 16,384 steps, and it is not killed for having had no core.
