@@ -382,3 +382,53 @@ row. A scout cannot rewind under AddressSanitizer, so its side had UBSan alone, 
 **A short link is left unmended.** Twenty runs behind 1 Mbit/s took 122 s, against 37 s at `572dd92`. In the slowest loops the mean window was 20 to 35 steps,
 and a round trip gave about one step. Six quick changes, one run each, did not help: a first window of 16 KiB (117 s), a mild judge for the first 16 rounds (116 s), both
 (139 s), plain relaxation (128 s), a window of at least 128 steps (157 s), and at most half a round growing with the window (132 s). The cause was not traced.
+
+## A seventh check, after the work on speed
+
+By a model that had written none of it. **It was made on one machine only**: no other machines could be had, so real power loss
+and one-way cuts were left to the simulator. Their last record on separate machines is in [the figures](figures/promises.md).
+
+| Promises | Checked by |
+| --- | --- |
+| The four, and the tables of the guarantees, but for the rows below | [The rules](#the-rules) |
+| A failing model ends its run alike with scouts, which skip unused outputs | `tests/promises/test_unread_outputs.py`: a NaN, an error, a crash, and a model that changes when it is read |
+| Elements of arrays, integers' extremes, infinities and -0 keep their bits, also where a supplier has two groups in a loop | A script, against arithmetic of its own: 12 runs of 30,000 steps through 34 kills, pauses and cuts. All were exact. |
+| No echo is one supplier's response | Reading, and `tests/master/test_discretion.py` |
+| Each release's data opens | `tests/releases` |
+| Full disks, overrides, halts, policies, the audit log, proxies, S3, formats, and all times | Not here; the tests and benchmarks have them. |
+
+### What it found
+
+| Fault | How it showed | Mended by |
+| --- | --- | --- |
+| The chaos refused `production`, so that example had never met a fault in it. | Trying | The checker now knows `keep`, and tables with a row for each step. |
+| Levelling handed over runs whose models were starting, and each new master began again. A 30 s start took 82 s. | Seed 170106 | Such a run keeps its master. |
+| An echo was given if two suppliers lay on its wires, although the second acted only through signals with no model. It was then the first one's response and nothing else. | Reading, then a test | Counting the suppliers on the modelled ways too. Hard vehicles lost no speed. |
+| A loop that an array of size 0 closed stalled for ever, with a traceback at each tick. | Reading a new division, which was never reached | An empty array closes no loop. |
+
+These are left:
+
+- **"Others go on" was broken in all three records of `production`,** 7 times, each by a run whose 30 s model was starting. The
+  rule allows 5 s, and was not loosened. Any fault of that run's master or hosts starts all its models again.
+- A scout does not see a NaN in an output that it skips, so the loop's other real units may step past the failure. If reading
+  that output changes the model, they get wrong inputs until the loop is rebuilt. No such row is saved.
+
+### Counts
+
+Nine records from `c69487d` to `546d72f` had 186 faults, 556 finished runs and 6.8 million rows. These are of `63b9106`:
+
+| Seed | Example and steps | Open runs | Faults | Runs finished | Rows compared | Recoveries (from snapshots) | Moves |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 170401 | `hard`, 3,000 | 10 | 53 | 23 | 0.7 million | 88 (2) | 47 |
+| 170402 | `night`, 3,000, 5 replicas, no witness | 20 | 57 | 32 | 0.5 million | 220 (0) | 8 |
+| 170403 | `production`, 2,000 | 6 | 35 | 27 | 0.2 million | 34 (2) | 5 |
+| 170404 | `hard`, 1,500, 10 seats, no witness | 14 | 47 | 31 | 0.3 million | 47 (0) | 22 |
+| 170405 | `costly`, 1,500 | 6 | 52 | 25 | 0.2 million | 154 (3) | 19 |
+| 170406 | `demo`, 5,000, 5 seats | 6 | 53 | 10 | 0.3 million | 99 (4) | 10 |
+| 170407 | `night`, 1,500, 6 brokers, on 12 cores | 400 | 16 | 626 | 1.5 million | 278 (6) | 212 |
+| 170408 | `heavy`, 8,000 | 6 | 38 | 18 | 0.7 million | 37 (4) | 21 |
+| 170409 | `demo`, 12,000, 5 replicas | 6 | 29 | 29 | 1.8 million | 72 (27) | 46 |
+| All | | | 380 | 821 | 6.2 million | 1,029 (48) | 390 |
+
+Each had 100 or 120 s of faults, and all but one had 4 cores. Only 170403 broke a rule, once, as above. The system simulator
+passed 1,000 seeds from 17,100,000.
