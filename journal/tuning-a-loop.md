@@ -173,3 +173,9 @@ looked idle, on the fake clock, with two or three vehicles each. Steps a round t
 Each of the first two looked useless alone, and covers for the other. The last is for short links. So all stayed.
 The status keeps its own average of pace, in seconds, as it must go on while a loop has no rounds.
 Loops do not count what they cost each other on a shared link. A run of under 2,400 rounds makes no tries, or of 1,200 if it is slow.
+
+## Tries in a loop with a costly group
+
+On separate machines, one 1 ms pack of four ended on plain relaxation, and took 160 s where the others took 67 to 95. Such a loop proves six steps a round, so it
+counted as slow and tried the other method. But its pack answers every tenth round, so a spell of 96 rounds was about one window's passage, and scores were noise.
+Spells and slowness are now counted in passes of the slowest group. The fake clock never made that wrong choice, so this cause is inferred from the code.

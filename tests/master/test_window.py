@@ -36,7 +36,7 @@ def window_after(
         elif size:
             answer = Timing(TRIP_S + work_s, window_s, size * step_cost_s)
             window.note_round(Round(steps, round_s, size, answer, answer))
-            window.tuning.advise(noisy, window.steps_a_round)
+            window.tuning.advise(noisy, window.steps_a_pass)
         window.tick(steps, round((seconds - now_s) / round_s * steps), TRIP_S, step_cost_s)
         window.give_way(round_s, *(crowded or (1.0, False)))
         now_s, total = now_s + round_s, total + steps
@@ -51,6 +51,15 @@ def saturating(most_steps, rounds, plain_share=0.15):
 def test_a_loop_that_newtons_method_serves_loses_little_to_the_tries():
     window, steps = window_after(400, saturating(40, 25))
     assert window.tuning._best == Setting(30, True) and steps > 0.93 * 40 * 400 / (TRIP_S + 1200 * 3e-6)
+
+
+def test_a_loop_that_only_its_costly_group_slows_never_turns_to_plain_relaxation():
+    window, quick, costly = Window(160, 10_000, 1.0, None), Timing(0.06, 0.01, 0.01), Timing(0.6, 0.5, 0.5)
+    for _ in range(3000):
+        window.tick(6, 10**5, TRIP_S, 1e-3)
+        window.note_round(Round(6, 0.06, 200, quick, costly))
+        window.tuning.advise(False, window.steps_a_pass)
+        assert window.steps and window.tuning.setting.newton
 
 
 def test_a_noisy_loop_ends_up_with_plain_relaxation_and_a_shallow_window():

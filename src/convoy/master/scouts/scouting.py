@@ -212,7 +212,7 @@ class Scouting:
             asked += [member for member in resting if self._ask(member, solver, end, usual_s)]
         if asked:
             self._diagnosis.note_round(solver, self.window.steps_a_round, newton, self.window.gap_s)
-            self.window.tuning.advise(self._diagnosis.is_noisy, self.window.steps_a_round)
+            self.window.tuning.advise(self._diagnosis.is_noisy, self.window.steps_a_pass)
             self._note_round(front)
         if end > self._end_step:
             self._extended_s = now_s

@@ -13,7 +13,7 @@ PRICE = 0.4  # so doubling the scouts' work must make a loop a third faster
 _LEAST_DEPTH, _MOST_DEPTH = 15.0, 60.0
 _SPELL_ROUNDS = 96  # that are measured, after the window has been through once
 STAKE = 0.04  # the share of its time that a loop may lose to a setting, or to scouts, that turn out worse
-_SLOW_STEPS = 16  # a round. Where Newton's method proves more, plain relaxation has never been found better
+_SLOW_STEPS = 16  # a pass. Where Newton's method proves more, plain relaxation has never been found better
 _CLEAR = 0.3  # a lead, summed over tries, that is not just the vehicle's doing something else
 
 
@@ -35,8 +35,8 @@ class _Spell:
         self.rounds = -settling_rounds
         self.steps = self.seconds = self.work = 0.0
 
-    def note(self, steps: int, seconds: float, work: float) -> None:
-        self.rounds += 1
+    def note(self, steps: int, seconds: float, work: float, passes: float) -> None:
+        self.rounds += passes
         if self.rounds > 0:
             self.steps, self.seconds, self.work = self.steps + steps, self.seconds + seconds, self.work + work
 
@@ -72,17 +72,21 @@ class Tuning:
     def expect_resolutions(self) -> None:
         self._adopt(_FOR_RESOLUTIONS)
 
-    def advise(self, is_noisy: bool, steps_a_round: float) -> None:
+    def advise(self, is_noisy: bool, steps_a_pass: float) -> None:
         """A loop that noise slows does not wait for tries to find that out. They can still undo it."""
-        self._is_slow = steps_a_round < _SLOW_STEPS
+        self._is_slow = steps_a_pass < _SLOW_STEPS
         if self._is_slow and is_noisy and self._best.newton and not self._was_advised:
             self._was_advised = True
             self._adopt(_FOR_NOISE)
 
-    def note_round(self, steps: int, seconds: float, work: float, remaining_steps: int) -> None:
-        """`work` is the steps that a group's scout took, on average."""
+    def note_round(
+        self, steps: int, seconds: float, work: float, passes: float, remaining_steps: int
+    ) -> None:
+        """`work` is the steps that a group's scout took, on average. `passes` is the share of an answer that
+        the slowest group gives in a round, and a round counts only for that much.
+        """
         spell, before = self._spell, self._before
-        spell.note(steps, seconds, work)
+        spell.note(steps, seconds, work, passes)
         self._debt_s = max(self._debt_s - seconds, 0.0)
         if self.setting != self._best and before:
             self._debt_s += (seconds - steps / before.steps_per_s) / STAKE

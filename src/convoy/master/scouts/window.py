@@ -65,6 +65,11 @@ class Window:
     def steps_a_round(self) -> float:
         return self._pace
 
+    @property
+    def steps_a_pass(self) -> float:
+        """For each answer of its slowest group."""
+        return self._pace * self._pass_rounds
+
     def reach(self, strength: float) -> int:
         """The window ends this far past the calm guesses.
 
@@ -150,7 +155,8 @@ class Window:
         if last.steps > self._pace or (self._rounds > self.tuning.setting.depth and last.cut_to is None):
             self._pace += (last.steps - self._pace) / min(max(self._rounds, _PACE_ROUNDS) / 4, _PACE_ROUNDS)
         if not self.gap_s and last.cut_to is None:
-            self.tuning.note_round(last.steps, last.seconds, last.scout_steps, self._remaining_steps)
+            passes = 1 / self._pass_rounds
+            self.tuning.note_round(last.steps, last.seconds, last.scout_steps, passes, self._remaining_steps)
         waits_s = last.slowest.window_s - last.slowest.cpu_s
         self._crowding = waits_s / max(last.slowest.seconds - waits_s, 1e-6)
         # The window at which its share of a round would be the most allowed, approached over a few rounds.
