@@ -172,3 +172,6 @@ We do not know why the pace falls so far. One guess is that late scouts bring pl
 **The 8 s.** In one cut, rows were written by 2.1 s and the last were saved at 8.0 s. Brokers slept for half of that fault's time, and 29 runs changed master
 with no fault. One run of `46659de` had 53 such changes. It looks like a stalled disk, but we did not catch it. Brokers wrote their own log from the
 event loop, so such a stall would silence just those that had a takeover to report. A thread now writes it. That this was the cause is unproven.
+
+At `80361f2`, with every result checked, six more faults under 400 runs had medians of 0.95 to 1.57 s and a worst of 2.62. Seed 80505 had no needless takeover, and seed 160511 had three.
+A client saw the new steps about a second later.
