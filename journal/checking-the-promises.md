@@ -408,7 +408,7 @@ and one-way cuts were left to the simulator. Their last record on separate machi
 
 These are left:
 
-- **"Others go on" was broken in all three records of `production`,** 7 times, each by a run whose 30 s model was starting. The
+- **"Others go on" was broken in all four records of `production`,** 10 times, each by a run whose 30 s model was starting. The
   rule allows 5 s, and was not loosened. Any fault of that run's master or hosts starts all its models again.
 - A scout does not see a NaN in an output that it skips, so the loop's other real units may step past the failure. If reading
   that output changes the model, they get wrong inputs until the loop is rebuilt. No such row is saved.
@@ -432,3 +432,6 @@ Nine records from `c69487d` to `546d72f` had 186 faults, 556 finished runs and 6
 
 Each had 100 or 120 s of faults, and all but one had 4 cores. Only 170403 broke a rule, once, as above. The system simulator
 passed 1,000 seeds from 17,100,000.
+
+`80361f2` then changed how loops are tuned. Seeds 170501 to 170506 repeated the lines above, but for 170406 to 170408: 217 faults,
+289 finished runs, 4.9 million rows, 310 recoveries (11 from snapshots) and 189 moves. Only `production` broke a rule, three times, as above.
