@@ -391,7 +391,7 @@ and one-way cuts were left to the simulator. Their last record on separate machi
 | Promises | Checked by |
 | --- | --- |
 | The four, and the tables of the guarantees, but for the rows below | [The rules](#the-rules) |
-| A failing model ends its run alike with scouts, which skip unused outputs | `tests/promises/test_unread_outputs.py`: a NaN, an error, a crash, and a model that changes when it is read |
+| A failing model ends its run alike with scouts, if the fault is in an unused output | `tests/promises/test_unread_outputs.py`: a NaN, an error, a crash, and a model that changes when it is read |
 | Elements of arrays, integers' extremes, infinities and -0 keep their bits, also where a supplier has two groups in a loop | A script, against arithmetic of its own: 12 runs of 30,000 steps through 34 kills, pauses and cuts. All were exact. |
 | No echo is one supplier's response | Reading, and `tests/master/test_discretion.py` |
 | Each release's data opens | `tests/releases` |

@@ -78,6 +78,9 @@ at the same step with the same rows. A model that changes when such an output is
 all; its loop is rebuilt once and goes on without scouts, with the right bits. Part of the gain is the stand-ins' own: they make up those
 outputs in the get call.
 
+**It was then taken out again** (it is commit `9d6154b`). The independent check pointed out that until such a loop is rebuilt, other suppliers' real units step on wrong inputs.
+That breaks the third promise for a model that repeats itself perfectly, and `production` had met its target without it.
+
 ## Wrong guesses
 
 - That moving a third of the worker's Python to C would save a third. It saved under a tenth. The first lines after a wake-up cost the most, so

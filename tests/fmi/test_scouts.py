@@ -15,7 +15,7 @@ from types import SimpleNamespace
 import psutil
 import pytest
 from msgspec.structs import replace
-from support import snippets, tiny
+from support import snippets
 from support.fmi import floats, lag, pack, started, take, unit
 
 from convoy.fmi import scouts
@@ -370,17 +370,6 @@ def test_what_a_scout_does_to_a_file_that_its_unit_holds_open_reaches_neither(be
     assert take(group, [2.0, 3.0]) == [3, 6]
     group.close()
     assert Path("data").read_text() == "1,2,3," and not Path("other").exists()
-
-
-@pytest.mark.usefixtures("either_way")
-def test_a_scout_leaves_unread_the_outputs_that_nothing_uses(bench, lab):
-    """Reading `z` after a step on the input 9 ends the process."""
-    variables = [tiny.U, tiny.var("z", 3, "output"), tiny.Y]
-    model = lab.model("m", variables, step="V[2] += V[1]", get="if (ref == 3 && V[1] == 9) _exit(1)")
-    group = started(bench.group(unit(model)))
-    assert scouted(group, [1.0, 9.0, 2.0]) == [1, 10, 12]
-    assert scouted(group, [1.0, 2.0]) == take(group, [1.0, 2.0]) == [1, 3]
-    group.close()
 
 
 def test_a_model_that_keeps_a_thread_gets_no_scouts(bench):

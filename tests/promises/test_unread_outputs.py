@@ -1,4 +1,4 @@
-"""Scouts skip the outputs that nothing uses. A model that minds must end as it does without scouts."""
+"""Scouts read even the outputs that nothing uses, as reading one may change or fail a model."""
 
 import pytest
 from support.tiny import Lab, U, Y, var
@@ -52,6 +52,7 @@ def test_a_run_ends_alike_with_and_without_scouts(folder):
         batches = [client.submit(files, scouts=scouts) for scouts in (True, False)]
         for scouted, plain in zip(*map(client.wait, batches), strict=True):
             assert scouted.loops[0].scout_steps_per_step
+            assert "disagreed" not in (scouted.loops[0].scouts_off or "")
             assert ending(scouted) == ending(plain)
             assert (
                 client.result(scouted, partial=True)

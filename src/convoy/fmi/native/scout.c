@@ -158,18 +158,6 @@ static __attribute__((noinline)) void serve(Scout scout, Probe *probe) {
     }
 }
 
-/* A scout has no use for outputs that are not in the row, and a model may have hundreds. They come last in a batch.
- * It still makes every call, with one variable at least, since a model may catch up on its work when it is read. */
-static void read_less(Loop *loop) {
-    for (size_t unit = 0; unit < loop->unit_count; unit++)
-        for (Batch *batch = loop->units[unit]->outputs; batch; batch = batch->next) {
-            if (batch->reference_count != batch->value_count) continue; /* it has an array */
-            while (batch->value_count > 1 && batch->cells[batch->value_count - 1] >= loop->output_cells)
-                batch->reference_count = --batch->value_count;
-            for (size_t i = 0; i < batch->value_count; i++) batch->runs[i] = MIN(batch->runs[i], batch->value_count - i);
-        }
-}
-
 static __attribute__((noinline, noreturn)) void live(Scout scout, pid_t worker) {
     board = scout.board;
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) || getppid() != worker) scout_end(NOT_SEALED, errno);
@@ -178,7 +166,6 @@ static __attribute__((noinline, noreturn)) void live(Scout scout, pid_t worker) 
     sched_setscheduler(0, SCHED_BATCH, &(struct sched_param){0}); /* being woken, it interrupts nobody */
     replace_signal_handlers();
     scout.loop->progress = &scout.loop->unshared_progress;
-    read_less(scout.loop);
     if (!seal_memory_and_files(&scout)) scout_end(NOT_SEALED, errno);
     Probe *probe = scout.rewinds ? probe_new(&scout) : NULL;
     if ((scout.rewinds && !rewind_begin(&scout, __builtin_frame_address(0))) || !seal_calls(&scout))
