@@ -179,3 +179,6 @@ Loops do not count what they cost each other on a shared link. A run of under 2,
 On separate machines, one 1 ms pack of four ended on plain relaxation, and took 160 s where the others took 67 to 95. Such a loop proves six steps a round, so it
 counted as slow and tried the other method. But its pack answers every tenth round, so a spell of 96 rounds was about one window's passage, and scores were noise.
 Spells and slowness are now counted in passes of the slowest group. The fake clock never made that wrong choice, so this cause is inferred from the code.
+
+A few `hard` runs in each large batch had a failed window in their first seconds, turned to plain relaxation, and ended last. Wild rows look like noise, and a
+cut window is slow. So noise now counts only 96 rounds after a failure. That too is inferred, from status samples, and no large batch has tried it.

@@ -62,6 +62,16 @@ def test_a_loop_that_only_its_costly_group_slows_never_turns_to_plain_relaxation
         assert window.steps and window.tuning.setting.newton
 
 
+def test_the_noise_of_a_failed_window_turns_no_loop_to_plain_relaxation():
+    window, methods = Window(160, 10_000, 1.0, None), []
+    window.tick(0, 10**5, TRIP_S, 3e-6)
+    window.note_failure(0.0)
+    for _ in range(200):
+        window.tuning.advise(True, 3.0)
+        methods.append(window.tuning.setting.newton)
+    assert all(methods[:60]) and not methods[-1]
+
+
 def test_a_noisy_loop_ends_up_with_plain_relaxation_and_a_shallow_window():
     gain = saturating(3, 12, plain_share=1.6)
     early, late = (window_after(seconds, gain, noisy=True)[0].tuning._best for seconds in (5, 200))

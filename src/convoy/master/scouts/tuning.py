@@ -67,14 +67,20 @@ class Tuning:
         self._before: _Spell | None = None
         self._tried: _Spell | None = None
         self._is_slow = self._was_advised = False
+        self._shaken_rounds = 0  # until a failed window no longer explains a slow and noisy loop
         self._debt_s = 0.0  # what tries have lost, over the stake
 
     def expect_resolutions(self) -> None:
         self._adopt(_FOR_RESOLUTIONS)
 
+    def note_failure(self) -> None:
+        self._shaken_rounds = _SPELL_ROUNDS
+
     def advise(self, is_noisy: bool, steps_a_pass: float) -> None:
         """A loop that noise slows does not wait for tries to find that out. They can still undo it."""
         self._is_slow = steps_a_pass < _SLOW_STEPS
+        self._shaken_rounds = max(self._shaken_rounds - 1, 0)
+        is_noisy = is_noisy and not self._shaken_rounds
         if self._is_slow and is_noisy and self._best.newton and not self._was_advised:
             self._was_advised = True
             self._adopt(_FOR_NOISE)

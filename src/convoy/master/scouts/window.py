@@ -167,6 +167,7 @@ class Window:
 
     def note_failure(self, cpu_s: float) -> None:
         """A scout has failed or hung. Its CPU counts and not its time, as it may only have been starved."""
+        self.tuning.note_failure()
         self._account.note_failure(cpu_s / self._plain_round_s)
         if self._account.is_spent:
             self.back_off(_NO_GAIN)
