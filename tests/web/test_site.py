@@ -144,16 +144,23 @@ def test_bad_questions_get_a_reason(morning, visitor, query, words):
     assert words in visitor.get("series", 400, **query)["error"]
 
 
+def analysts_of(broker):
+    """Its judge may be running too, and it has no other child."""
+    modules = {child: child.cmdline()[child.cmdline().index("-m") + 1] for child in broker.children()}
+    assert set(modules.values()) <= {"convoy.web.analyst", "convoy.judge"}
+    return [child for child, module in modules.items() if module == "convoy.web.analyst"]
+
+
 def test_the_broker_stays_lean_and_outlives_its_analyst(morning, visitor):
     question = {"id": morning.steady.id, "signals": '["east.x"]'}
     before = visitor.get("series", **question)
     broker = psutil.Process(morning.night.fleet.status("broker-1")[0].pids[0])
-    (analyst,) = broker.children()
+    (analyst,) = analysts_of(broker)
     analyst.kill()
-    while broker.children():
+    while analyst in broker.children():
         time.sleep(0.05)
     assert visitor.get("series", **question) == before
-    (analyst,) = broker.children()
+    (analyst,) = analysts_of(broker)
     broker.kill()  # and it alone
     while analyst.is_running() and analyst.status() != psutil.STATUS_ZOMBIE:
         time.sleep(0.05)
