@@ -24,6 +24,7 @@ We first timed 600 steps of the baseline against 5,000 of the new code. That fla
 spends about 9 s of its 66 on starting. Now each commit runs two lengths, and the difference gives its pace without
 start-up: 10.3 and 10.5 steps a second for the baseline, in the two undisturbed turns, and 53 to 67 for `393829d`.
 The quoted ratio is the plainer one, of two batches that each last 98 to 155 s. [The record](figures/one-machine.md) has all of them.
+The [closing timings of 0.4.0](figures/closing-timings.md#against-the-baseline) use the plainer ratio too.
 
 ## A wrong guess
 

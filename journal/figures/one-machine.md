@@ -1,6 +1,6 @@
 # Figures: fleets on one machine
 
-A record up to release 0.3.0, and of the closing comparisons for 0.4.0. It is not kept current. Scripts are named as they are today. [Today's figures](../../docs/performance.md).
+A record up to release 0.3.0, and of comparisons on the way to 0.4.0, whose [closing timings](closing-timings.md) stand apart. It is not kept current. Scripts are named as they are today. [Today's figures](../../docs/performance.md).
 
 Each figure comes from a fleet, whose relay adds the suppliers' delays, and names its commit. Rows are saved on
 three brokers. Unless it says otherwise, a figure is from one run, and every result was compared with
