@@ -406,12 +406,15 @@ and one-way cuts were left to the simulator. Their last record on separate machi
 | An echo was given if two suppliers lay on its wires, although the second acted only through signals with no model. It was then the first one's response and nothing else. | Reading, then a test | Counting the suppliers on the modelled ways too. Hard vehicles lost no speed. |
 | A loop that an array of size 0 closed stalled for ever, with a traceback at each tick. | Reading a new division, which was never reached | An empty array closes no loop. |
 
-These are left:
+This is left:
 
-- **"Others go on" was broken in all four records of `production`,** 10 times, each by a run whose 30 s model was starting. The
+- **"Others go on" was broken in the first four records of `production`,** 10 times, each by a run whose 30 s model was starting. The
   rule allows 5 s, and was not loosened. Any fault of that run's master or hosts starts all its models again.
-- A scout does not see a NaN in an output that it skips, so the loop's other real units may step past the failure. If reading
-  that output changes the model, they get wrong inputs until the loop is rebuilt. No such row is saved.
+
+One more was mended afterwards. Scouts skipped unused outputs, so a loop's other real units could step past a NaN in one. If reading
+that output changed the model, they got wrong inputs until the loop was rebuilt. No such row was saved. Since `f5f8758` scouts read
+every output again, and `test_unread_outputs.py` requires that none disagrees with its unit. With `9d6154b`'s change to `scout.c`
+put back, that assertion fails.
 
 ### Counts
 
@@ -435,3 +438,26 @@ passed 1,000 seeds from 17,100,000.
 
 `80361f2` then changed how loops are tuned. Seeds 170501 to 170506 repeated the lines above, but for 170406 to 170408: 217 faults,
 289 finished runs, 4.9 million rows, 310 recoveries (11 from snapshots) and 189 moves. Only `production` broke a rule, three times, as above.
+
+### After the last two fixes
+
+`f5f8758` let scouts read every output, and `910dcce` changed a rule of tuning. Another model, which had written none of the code,
+made these records of `910dcce`. Each had 100 s of faults and 4 cores.
+
+| Seed | Example and steps | Open runs | Faults | Runs finished | Rows compared | Recoveries (from snapshots) | Moves |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 170601 | `hard`, 3,000 | 10 | 15 | 39 | 0.9 million | 57 (3) | 12 |
+| 170602 | `night`, 3,000, 5 replicas, no witness | 20 | 26 | 70 | 0.8 million | 100 (16) | 41 |
+| 170603 | `production`, 2,000 | 6 | 35 | 29 | 0.3 million | 22 (2) | 28 |
+| 170604 | `costly`, 1,500 | 6 | 19 | 35 | 0.4 million | 14 (0) | 24 |
+| 170605 | `heavy`, 8,000 | 6 | 21 | 12 | 5.0 million | 116 (0) | 18 |
+| 170606 | `hard`, 3,000 | 10 | 39 | 26 | 1.0 million | 203 (0) | 30 |
+| 170607 | `production`, 2,000 | 6 | 35 | 26 | 0.4 million | 14 (0) | 20 |
+| 170608 | `costly`, 1,500 | 6 | 30 | 15 | 0.3 million | 169 (1) | 1 |
+| All | | | 220 | 252 | 9.1 million | 695 (22) | 174 |
+
+The first five had the default 4 scenarios and 2 s between faults, which is milder than before. So the last three were added, with the
+earlier `--gap 1 --scoutless 0.05` and 8 or 10 scenarios. No record had `--seats`, so that rule was not checked.
+
+Only 170607 broke a rule: "others go on", four times, by three runs that had the 30 s model and no saved step yet. One was then cancelled.
+The other two saved their first steps 31 s after the last fault, and finished.
