@@ -67,7 +67,7 @@ def test_a_loop_that_needs_care_is_rebuilt_the_same_way_and_stops_at_its_limit(l
     assert "finished early: empty" in night.convoy("status", run.id).stdout
 
 
-def test_a_nan_in_an_output_that_scouts_skip_fails_the_run_at_its_step(lab, night):
+def test_a_nan_in_an_unused_output_fails_the_run_at_its_step(lab, night):
     units = {"inverter": "inverter", "pack": "spoils"}
     (run,) = night.client.wait(submit(lab, night, units, *LOOP, stop=3, more='keep = ["*.y"]'))
     assert (run.state, run.saved_step) == ("failed", 149) and "NaN at step 150" in run.error
