@@ -86,3 +86,33 @@ A layout with no idle cores has no slack for a loss: the batch then goes at the 
 
 Hosts of several cores help twice. The kernel evens out what placement cannot, and a scout waits less at the same load: `finwerk`'s lag fell from 80 to 25 ms, though it also had more cores.
 Half a `hard` batch (200 runs, 126 cores, `522a36d`) made 90,000 steps a second, so the pace grew with the cores.
+
+## The whole batches
+
+We asked for 256 cores, and got 184 and later 240. The first rows keep the target's ratio of runs to cores. All are at `63b9106`, unless they say otherwise.
+
+| Batch; runs; steps; seed | Cores | Batch; median run; slowest 1% | Steady steps a second | Checked |
+| --- | --- | --- | --- | --- |
+| `hard`; 288; 60,000; 552913 | 184 | 165; 128; 155 s | 155,000 | All equal |
+| The same, with faults after 60 s | 184 | 191; 136; 166 s | 155,000, then 140,000 | All equal |
+| `night`; 288; 180,000; 810427 | 184 | 340; 276; 309 s | 196,000 | None: more machines had come |
+| `night`; 400; 180,000; 810428 | 240 | 339; 265; 310 s | 280,000 | All equal |
+| `hard`; 400; 180,000; 552914 | 240 | 491; 398; 463 s | 200,000 | All equal |
+| `costly`; 60; 6,000; 5101 | 62 | 160; 33; 122 s | | 54, all equal. Checks began too early, and shared its cores |
+| The same at `80361f2` | 62 | 93; 34; 84 s | | All equal |
+
+| Cores, of 240 | Brokers | `finwerk` | `voltcell` | `durasim` | `rotorwerk` | `aeroclima` | `driveline` | Eight others | The customer and vault |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The example's fleet, of 256 | 44 | 26 | 20 | 10 | 22 | 40 | 14 | 78 | 2 |
+| `night` | 30 | 40 | 36 | 36 | 18 | 18 | 13 | 47 | 2 |
+| `hard` | 38 | 53 | 22 | 4 | 24 | 13 | 19 | 65 | 2 |
+
+**Batches now end with a few runs, and not with a full supplier.** Of the night's 400, 355 had ended by 291 s and 395 by 307. Three of the last four were drivers with a 50 µs pack. In a quarter night one such run
+made only 550 to 800 steps a second even on idle hosts, with passes of 200 ms. So it must have a whole core from the start, and it gets an equal share. Scouts of unequal priority are untried.
+`hard`'s last four all had a drive shaft, and made 32 steps a round trip for the median run's 40.
+
+The faults took one of four broker machines (6 of their 30 cores) and five hosts, and 267 units were rebuilt in 5.1 s at the median and 6.3 at worst. Without one run the batch would have been 5% longer.
+That run was slow before the faults: it had a failed window, went to plain relaxation in its first 20 s, and then kept half the usual window. We saw that only in samples of its status, and have not mended it.
+`costly`'s last run at `63b9106` had also settled on plain relaxation, at 30 steps a second, which `80361f2` forbids for costly loops.
+
+`production` has not been run at more than a quarter of its runs and a third of its length, nor `costly` at more than a thirtieth of its length.
