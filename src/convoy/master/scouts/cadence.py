@@ -32,7 +32,7 @@ class Cadence(NamedTuple):
         if member.asked:
             return False
         member.idle_rounds += 1
-        queue_s = max(member.lately.held_s - member.lately.cpu_s, 0.0)
+        queue_s = max(member.lately.queue_s, 0.0)
         if member.is_costly and not member.is_prompt(self.round_s):
             # Only the others' true answers to its last pass give it exact inputs for the next.
             rest_s = _REST_SHARE * member.lately.cpu_s + _QUEUE_REST_SHARE * queue_s

@@ -31,6 +31,11 @@ class Lately(NamedTuple):
     cpu_s: float = 0.0
     size_bytes: float = 0.0
 
+    @property
+    def queue_s(self) -> float:
+        """Their wait for a core."""
+        return self.held_s - self.cpu_s
+
 
 class Member:
     """At most one of its guesses is out at a time."""
@@ -71,12 +76,12 @@ class Member:
     def is_queued(self) -> bool:
         """Whether its answers mostly wait for a link, or its models are cheap and they wait for a core."""
         cheap = self.slot.step_cost_s * _CHEAP_STEPS < self.round_trip_s
-        return self.lately.link_s + cheap * (self.lately.held_s - self.lately.cpu_s) > self.answer_s / 2
+        return self.lately.link_s + cheap * self.lately.queue_s > self.answer_s / 2
 
     @property
     def waits_for_a_core(self) -> bool:
         """For longer than its answers compute or travel."""
-        return self.lately.held_s - self.lately.cpu_s > max(self.lately.cpu_s, self.round_trip_s)
+        return self.lately.queue_s > max(self.lately.cpu_s, self.round_trip_s)
 
     @property
     def is_costly(self) -> bool:

@@ -167,8 +167,10 @@ class Scouting:
                 in_time = waited_s < _OVERDUE * member.answer_s
                 waits = waits or (member.awaited and in_time)
                 if waited_s > _PATIENCE_S + member.round_trip_s:
-                    crowded = crowded or (in_time and member.waits_for_a_core)
-                    late = late or not (in_time and member.waits_for_a_core)
+                    if in_time and member.waits_for_a_core:
+                        crowded = True
+                    else:
+                        late = True
         if waits and not (late or crowded):
             return
         if self._solver and not waits and now_s >= self._round_s + self.window.gap_s:
