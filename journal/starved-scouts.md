@@ -114,3 +114,5 @@ with an exchange for every group, and at a higher priority. Those made scouts la
 | **Every 0.4 s, likewise** | 112 s | 42 s |
 
 Once a second left seconds in which a run saved nothing. An answer that is three times later than usual still brings full lockstep.
+
+Seed 96400, on six cores with its usual options, kept every rule that it checks with this change too (`5c403aa`).
