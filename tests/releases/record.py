@@ -3,18 +3,23 @@
     PYTHONPATH=tests python tests/releases/record.py tests/releases/VERSION.tar.xz
 
 The archive holds a fleet that lost power in mid-run, and what a client got from it before. It has no private
-key and no compiled code: the model is C source, so its hash does not depend on a compiler.
+key and no compiled code: the keys are the numbers from 1 up, so a test can make them again, and the model
+is C source, so its hash does not depend on a compiler.
 """
 
 import asyncio
 import io
+import itertools
 import json
+import os
+import re
 import sys
 import tarfile
 import tempfile
 import time
 from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 from support import fmus
 from support.fleets import Night, convoy
@@ -22,7 +27,7 @@ from support.fleets import Night, convoy
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
 from convoy.fmi.platform import platform_id
-from convoy.wire import joining, requests
+from convoy.wire import identity, joining, requests
 from convoy.wire.handshake import token_sha256
 from convoy.wire.identity import Authority
 from convoy.wire.route import Route
@@ -52,11 +57,17 @@ tables.cycle = {{ file = "cycle.csv", extend = true }}
 units.first = {{ model = "ash/lag", parameters = {{ y0 = 1.5, gain = -0.5 }} }}
 units.second = {{ model = "birch/{model}", parameters = {{ gain = 0.25 }} }}
 units.third = {{ model = "birch/lag" }}
+checks.low = {{ signal = "first.y", max = 1 }}
 connections = [
     {{ from = "first.y", to = "second.u", delay_steps = 3 }},
     {{ from = "second.y", to = "first.u", sample_steps = 2, factor = 2, offset = 0.1 }},
     {{ from = "cycle.load", to = "third.u" }},
 ]
+"""
+LASTING_CERTIFICATES = """\
+from convoy.wire import identity
+build = identity._builder
+identity._builder = lambda subject, issuer, key, _: build(subject, issuer, key, 30 * identity.LIFETIME_S)
 """
 LEFT_OUT = ("*key.pem", "log.txt", "process.json", "ready", "*-shm", "prepared-*", "*.claim")
 
@@ -87,8 +98,7 @@ def invite(fleet: Fleet, operator: Client, company: str, name: str | None) -> st
     ca_der = Authority.load(fleet.folder / "authority").ca.public_bytes(Encoding.DER)
     invitation = joining.Invitation("customer", company, token, expires_unix_s, fleet.layout.brokers, ca_der)
     if name:
-        with tempfile.TemporaryDirectory() as keys:
-            asyncio.run(joining.join(invitation, name, Path(keys), Route("")))
+        asyncio.run(joining.join(invitation, name, fleet.folder.parent / "members" / name, Route("")))
     return invitation.text()
 
 
@@ -124,7 +134,7 @@ def pack(folder: Path, archive: Path) -> None:
     with tarfile.open(archive, "w:xz") as tar:
         for path in sorted(folder.rglob("*")):
             name = path.relative_to(folder)
-            left_out = any(map(path.match, LEFT_OUT)) or "/unpacked-" in str(name) or "broker-4" in name.parts
+            left_out = any(map(path.match, LEFT_OUT)) or re.search("/unpacked-|/work/|/broker-4/", str(name))
             if path.is_file() and not left_out:
                 data = path.read_bytes()
                 if path.suffix in (".toml", ".jsonl"):
@@ -133,6 +143,15 @@ def pack(folder: Path, archive: Path) -> None:
                 entry = tarfile.TarInfo(str(name))
                 entry.size = len(data)
                 tar.addfile(entry, io.BytesIO(data))
+
+
+def make_credentials_last(site: Path) -> None:
+    """Keys that a test can make again, and certificates that do not expire under it."""
+    numbers = itertools.count(1)
+    identity.new_key = joining.new_key = lambda: ec.derive_private_key(next(numbers), ec.SECP256R1())
+    exec(LASTING_CERTIFICATES, {})
+    (site / "sitecustomize.py").write_text(LASTING_CERTIFICATES)
+    os.environ["PYTHONPATH"] = str(site)
 
 
 def record(folder: Path) -> None:
@@ -147,6 +166,7 @@ def record(folder: Path) -> None:
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as scratch:
+    with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryDirectory() as site:
+        make_credentials_last(Path(site))
         record(Path(scratch))
         pack(Path(scratch), Path(sys.argv[1]))

@@ -17,6 +17,7 @@ import msgspec
 import pyarrow.parquet
 import pytest
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 from support import fmus
 from support.fleets import Night
@@ -26,14 +27,14 @@ from convoy.client import profile
 from convoy.client.api import Client
 from convoy.client.manifest import MANIFEST_KEY, Manifest
 from convoy.errors import Refused
-from convoy.fleet import description, provision
+from convoy.fleet import configs, description, provision
 from convoy.fleet.fleet import Fleet
 from convoy.fleet.layout import read_layout
 from convoy.fmi.platform import platform_id
 from convoy.host import audit
 from convoy.host import config as host_config
 from convoy.wire import joining, requests
-from convoy.wire.identity import Authority, Certificate, Identity
+from convoy.wire.identity import Authority, Certificate, Credentials, Identity, write_key
 from convoy.wire.route import Route
 
 pytestmark = pytest.mark.xdist_group("releases")
@@ -54,15 +55,27 @@ def facts(stored):
     return json.loads((stored / "facts.json").read_text())
 
 
+def with_keys(stored):
+    """The stored folders of credentials, with their keys made again. Before 0.4.0 those were random."""
+    keys = [ec.derive_private_key(number, ec.SECP256R1()) for number in range(1, 30)]
+    certificates = dict.fromkeys(stored.rglob("certificate.pem"), "key.pem")
+    for path, name in (certificates | {stored / "fleet/authority/ca.pem": "ca-key.pem"}).items():
+        public = x509.load_pem_x509_certificate(path.read_bytes()).public_key()
+        for key in filter(lambda key: key.public_key() == public, keys):
+            write_key(path.with_name(name), key)
+            yield path.parent
+
+
 @pytest.fixture(scope="module")
 def night(stored, facts):
-    """The stored fleet, with new keys and addresses, once its runs have ended.
+    """The stored fleet, at new addresses, once its runs have ended.
 
     The owners have replaced their models since. The version that the runs pin is left only in ash's vault
     and in the data of birch's host.
     """
     folder, path = stored / "upgraded", stored / "fleet.toml"
-    for kept in [*stored.glob("fleet/nodes/b*/data"), stored / "fleet/vaults"]:
+    credentials = [each for each in with_keys(stored) if each.is_relative_to(stored / "fleet")]
+    for kept in [*stored.glob("fleet/nodes/b*/data"), stored / "fleet/vaults", *credentials]:
         shutil.copytree(kept, folder / kept.relative_to(stored / "fleet"))
     for fmu in stored.glob("models/*/lag.fmu"):
         fmus.pack(fmu, fmus.content_of(fmu) | {"resources/quirk": "nan"})
@@ -139,6 +152,25 @@ def test_invitations_are_still_open_used_or_revoked(night, facts, tmp_path):
     for state in "used", "revoked":
         with pytest.raises(Refused, match=state):
             join(state)
+
+
+def test_credentials_still_work_unless_they_were_revoked(night, stored):
+    if not (stored / "members").exists():
+        pytest.skip("this release's keys were not kept")
+    for name in "profile-credentials", "operator-credentials", "nodes/ash-1/credentials":
+        used, kept = (Credentials.load(fleet / name) for fleet in (night.fleet.folder, stored / "fleet"))
+        assert used.certificate.der == kept.certificate.der
+
+    def batches(member):
+        path = stored / f"{member}.toml"
+        shutil.copytree(stored / "members" / member, configs.credentials_of(path))
+        configs.write_profile(path, night.fleet.layout.brokers, {"proxy": ""})
+        with Client(path) as client:
+            return client.batches()
+
+    assert batches("ann") == []
+    with pytest.raises(Refused, match="revoked"):
+        batches("bob")
 
 
 def test_the_removed_broker_and_the_metrics_token_are_remembered(night, facts):
