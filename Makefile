@@ -4,7 +4,7 @@ BIN := $(VENV)/bin
 NATIVE := $(wildcard src/convoy/*/native/*)
 PIP_INSTALL := pip install --quiet --disable-pip-version-check
 
-.PHONY: demo install test lint wheel-demo bench-smoke
+.PHONY: demo install test test-heavy lint wheel-demo bench-smoke
 
 demo: $(VENV)/.installed
 	$(BIN)/convoy demo
@@ -12,8 +12,14 @@ demo: $(VENV)/.installed
 install: $(VENV)/.installed
 
 # Fleets in tests are many processes each, so there is one test process for every four cores, and one more.
+PYTEST := $(BIN)/pytest -q -ra -n $$(( ($$(nproc) + 3) / 4 + 1 )) --dist loadgroup
+
 test: $(VENV)/.developing
-	$(BIN)/pytest -q -ra -n $$(( ($$(nproc) + 3) / 4 + 1 )) --dist loadgroup
+	$(PYTEST) -m "not heavy"
+
+# Fault tests that take long, or gigabytes.
+test-heavy: $(VENV)/.developing
+	$(PYTEST) -m heavy
 
 # A moment of each benchmark, to show that it still runs. Its figures mean nothing.
 bench-smoke: $(VENV)/.developing

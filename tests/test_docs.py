@@ -40,5 +40,6 @@ def test_the_readme_lists_every_page():
 def test_the_journal_lists_every_page():
     journal = ROOT / "journal"
     index = prose(journal / "README.md")
-    pages = {str(page.relative_to(journal)) for page in journal.glob("**/*.md")} - {"README.md"}
+    listed = (page for page in journal.glob("**/*.md") if page.parent.name != "bugs")  # those go by number
+    pages = {str(page.relative_to(journal)) for page in listed} - {"README.md"}
     assert [page for page in pages if f"({page})" not in index] == []

@@ -1,0 +1,32 @@
+"""What tests of every package share: the `lab` fixture and the `own_mounts` mark."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from support.lab import Lab
+
+UNSHARE = ["unshare", "--user", "--map-root-user", "--mount"]
+
+
+@pytest.fixture
+def lab(tmp_path):
+    lab = Lab(tmp_path)
+    yield lab
+    lab.down()
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem):
+    """Runs a test marked `own_mounts` in a mount namespace of its own, where it may make file systems."""
+    if not pyfuncitem.get_closest_marker("own_mounts") or "OWN_MOUNTS" in os.environ:
+        return None
+    if subprocess.run([*UNSHARE, "true"], capture_output=True).returncode:
+        pytest.skip("user namespaces are refused here")
+    scratch = pyfuncitem.config._tmp_path_factory.mktemp("mounts")
+    test = f"{pyfuncitem.path}::{pyfuncitem.name}"
+    command = [*UNSHARE, sys.executable, "-m", "pytest", "-q", "--runxfail", f"--basetemp={scratch}", test]
+    done = subprocess.run(command, env=os.environ | {"OWN_MOUNTS": "1"}, capture_output=True, text=True)
+    assert not done.returncode, done.stdout + done.stderr
+    return True
