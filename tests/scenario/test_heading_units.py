@@ -64,6 +64,27 @@ def test_a_word_is_read_as_a_unit_of_the_inputs_quantity(heading, wanted, read):
     assert headings.unit(heading, Variable("u", unit=wanted)) == read
 
 
+@pytest.mark.parametrize(
+    ("heading", "wanted", "read"),
+    [("PowerkW", "W", "kW"), ("VoltagemV", "V", "mV"), ("packCurrentmA", "A", "mA"), ("PackV", "V", "V"),
+     ("PressurehPa", "Pa", "hPa"), ("PowerkWAvg", "W", "kW"), ("PowerW", "W", "W"), ("StromA", "A", "A"),
+     ("TorqueNm", "N.m", "N.m"), ("TimemS", "s", "ms"), ("StackV", "V", "V")],
+)  # fmt: skip
+def test_a_prefix_stays_with_its_unit(heading, wanted, read):
+    assert headings.unit(heading, Variable("u", unit=wanted)) == read
+
+
+@pytest.mark.parametrize(
+    ("heading", "wanted"),
+    [("hp", "W"), ("HP", "W"), ("bhp_engine", "W"), ("PS", "W"), ("PkW", "W"), ("PwrkW", "W"), ("GW", "W"),
+     ("PowermW", "W"), ("kWPower", "W"), ("powerhp", "W"), ("UmV", "V"), ("TorquekNm", "N.m"),
+     ("lbft", "N.m"), ("CurrentuA", "A"), ("F", "K"), ("inHg", "Pa"), ("fps", "m/s")],
+)  # fmt: skip
+def test_a_unit_that_is_joined_or_cannot_be_converted_is_refused(heading, wanted):
+    with pytest.raises(Refused, match="may be a unit"):
+        headings.unit(heading, Variable("u", unit=wanted))
+
+
 @pytest.mark.parametrize("heading", ["P_mW", "P_mw", "P m W", "power_hp", "P_kilo_W"])
 def test_no_prefix_is_guessed(heading):
     with pytest.raises(Refused):

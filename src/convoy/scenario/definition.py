@@ -44,6 +44,14 @@ class Wire(Struct, frozen=True, omit_defaults=True):
     map: tuple[tuple[Value, Value], ...] = ()  # an output's value, and what the input gets for it
 
 
+class Mention(Struct, frozen=True):
+    """A unit that a sheet's title or comment names, and that may be a column's."""
+
+    unit: str
+    line: int
+    by_name: bool = False  # the text names the column too
+
+
 class Series(Struct, frozen=True):
     """The connected columns of an input table."""
 
@@ -54,6 +62,8 @@ class Series(Struct, frozen=True):
     interpolation: Literal["linear", "hold"] = "linear"
     extend: bool = False  # the first and last values hold outside the table's times
     headings: tuple[str, ...] = ()  # as the file has them; their words may hold a unit
+    mentions: tuple[tuple[Mention, ...], ...] = ()  # by column
+    lengths: tuple[int, ...] = ()  # if each column has its own times; see `plan.Table`
 
 
 class Scenario(Struct, frozen=True, omit_defaults=True):

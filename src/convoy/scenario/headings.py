@@ -6,9 +6,12 @@ known to be something else.
 
 import re
 import unicodedata
+from collections.abc import Sequence
+from contextlib import suppress
 
 from convoy.errors import Refused
-from convoy.scenario import measures
+from convoy.scenario import measures, unit_words
+from convoy.scenario.definition import Mention
 from convoy.scenario.interface import Variable
 from convoy.scenario.wording import quoted
 
@@ -17,8 +20,10 @@ SECONDS = Variable("time", unit="s")
 _LONGEST_UNIT_WORDS = 4  # as in "metres per second squared"
 _WORD = re.compile(r"\d+[.,]\d+|[^\W_]+|[%°‰]")
 _CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")  # leaves kW and mAh whole
+_PREFIXED = "|".join(name.capitalize() for name in unit_words.PREFIXED)
+_JOINED_PREFIX = re.compile(rf"((?:[A-Z]|(?<![a-zA-Z]))[a-z]{{1,40}})([kmuμh])({_PREFIXED})(?![a-z])")
 _SETS_APART = re.compile(r"[\[({<,;:/|]|[ _]in[ _]")
-_PREFIX = re.compile(r"[kmMGuμn]|\d\d+")
+_PREFIX = re.compile(rf"[{unit_words.PREFIXES}]|\d\d+")
 _SCALE = re.compile(
     r"x?10+x?|x\d+|\d+[.,]\d+|1e\d*|per|k|kilo|mega|giga|deci|centi|milli|micro|nano"
     r"|tenths?|thousands?|nautical"
@@ -42,12 +47,38 @@ _QUALIFIERS = _set(
     "mean avg ref reference target set setpoint sp demand request req cmd command desired actual measured "
     "meas raw filtered limit total init initial nominal soll ist amb ambient env air oil water coolant "
     "cabin cell pack battery batt bat bus motor engine wheel vehicle veh road wind dc ac of the at "
+    "system stack rack bank block branch string peak tank link truck platform medium maximum minimum sum "
     "a b d q l r x y z"
 )
 
 
-def unit(heading: str, target: Variable) -> str | None:
-    """The heading's unit, read as one of the target's quantity. Refused if a word may be some other unit."""
+def unit(heading: str, target: Variable, mentions: Sequence[Mention] = ()) -> str | None:
+    """The heading's unit, read as one of the target's quantity. Refused if a word may be some other unit.
+
+    `mentions` are the units in the sheet's titles and comments. They are never used, but must not disagree.
+    """
+    name = _own_unit(heading, target)
+    taken = Variable("", unit=name) if name else target
+    for mention in mentions:
+        if (mention.by_name or not name) and _is_other_unit(mention.unit, taken, mention.by_name):
+            raise Refused(f"{quoted(mention.unit)} in line {mention.line} may be the column's unit")
+    return name
+
+
+def _is_other_unit(text: str, target: Variable, if_unknown: bool = False) -> bool:
+    """Whether the text is a unit of the target's quantity, but not the target's."""
+    if text == target.unit:
+        return False
+    if name := measures.spelled_as(text, target):
+        with suppress(Refused):
+            return measures.conversion(Variable("", unit=name), target) is not None
+        return True
+    base = target.base_unit or measures.usual(target.unit or "")
+    quantity = unit_words.quantity(text.rpartition(" ")[2])  # as in "0.1 km/h"
+    return quantity == base.exponents if quantity and base else if_unknown
+
+
+def _own_unit(heading: str, target: Variable) -> str | None:
     words = _words(heading)
     own = {word.casefold() for word in _words(target.name)}
     if found := _find_unit(words, target):
@@ -55,6 +86,11 @@ def unit(heading: str, target: Variable) -> str | None:
         doubts = [word for word in words[:start] if len(word) > 1 and _is_measure(word, own)]
         doubts += [word for word in words[end:] if not _is_plain(word, own) or _is_scale(word)]
         doubts += [word for word in words[1:start][-1:] if _PREFIX.fullmatch(word)]
+        doubts += [  # no known word tells where the name of `PwrkW` ends
+            prefix + joined
+            for stem, prefix, joined in _JOINED_PREFIX.findall(unicodedata.normalize("NFKC", heading))
+            if joined == words[start] and not _is_plain(stem + prefix, own)
+        ]
     else:
         name, doubts = None, _doubts(heading, words, own, target)
     if doubts:
@@ -73,7 +109,15 @@ def time_unit(heading: str) -> str:
 
 
 def _words(text: str) -> list[str]:
-    return _WORD.findall(_CAMEL.sub(" ", unicodedata.normalize("NFKC", text)))
+    text = _JOINED_PREFIX.sub(_split_at_prefix, unicodedata.normalize("NFKC", text))
+    return _WORD.findall(_CAMEL.sub(" ", text))
+
+
+def _split_at_prefix(found: re.Match[str]) -> str:
+    """`PowerkW` is in kW, and `PackV` in V."""
+    stem, prefix, name = found.groups()
+    is_prefix = _is_plain(stem, set()) and not _is_plain(stem + prefix, set())
+    return f"{stem} {prefix}{name} " if is_prefix else found[0]
 
 
 def _stem(word: str) -> str:
@@ -103,7 +147,8 @@ def _is_scale(word: str) -> bool:
 def _is_measure(word: str, own: set[str]) -> bool:
     if word.casefold() in own:
         return False
-    return _is_scale(word) or (measures.is_spelling(word) and not _is_plain(word, own))
+    is_unit = measures.is_spelling(word) or unit_words.quantity(word) is not None
+    return _is_scale(word) or (is_unit and not _is_plain(word, own))
 
 
 def _doubts(heading: str, words: list[str], own: set[str], target: Variable) -> list[str]:
@@ -118,15 +163,25 @@ def _doubts(heading: str, words: list[str], own: set[str], target: Variable) -> 
     last = len(words) - 1
     while last and (words[last].isdigit() or _stem(words[last]) in _QUALIFIERS):
         last -= 1
-    if not _is_plain(words[last], own) and (last or _ends_in_unit(words[0], target)):
+    if last and not _is_plain(words[last], own):
         doubts.append(words[last])
+    doubts += [word for word in words if not _is_plain(word, own) and _holds_unit(word, target)]
+    # A letter alone may be a symbol, but also a unit such as the F of a temperature.
+    if len(words) == 1 and words[0].isupper() and words[0] != "T" and _is_other_unit(words[0], target):
+        doubts.append(words[0])
     return doubts
 
 
-def _ends_in_unit(word: str, target: Variable) -> bool:
-    """Whether a unit is joined to a name, as in `vkmh` or `tempf`."""
-    return any(
-        (word[:cut].casefold() in _QUANTITIES and cut > 1 and measures.is_spelling(word[cut:]))
-        or (len(word) - cut > 2 and measures.spelled_as(word[cut:], target))
-        for cut in range(max(1, len(word) - 20), len(word))
-    )
+def _holds_unit(word: str, target: Variable) -> bool:
+    """Whether a unit is joined to a name, as in `vkmh`, `tempf`, `PkW` or `kWPower`."""
+    for cut in range(max(1, len(word) - 20), len(word)):
+        head, tail = word[:cut], word[cut:]
+        is_unit = measures.is_spelling(tail) or unit_words.quantity(tail) is not None
+        if (
+            (cut > 1 and head.casefold() in _QUANTITIES and is_unit)
+            or (len(tail) > 2 and measures.spelled_as(tail, target))
+            or (len(tail) > 1 and not tail.islower() and _is_other_unit(tail, target))
+            or (cut > 1 and tail.casefold() in _QUANTITIES and _is_other_unit(head, target))
+        ):
+            return True
+    return False

@@ -112,6 +112,8 @@ class Table(Struct, frozen=True):
     values: bytes  # Float64, row-major
     interpolation: Literal["linear", "hold"]
     types: tuple[VariableType, ...] = ()  # of the columns' cells in a row; empty if all are Float64
+    # If each column has its own times: how many. Times and values then hold one column after another.
+    lengths: tuple[int, ...] = ()
 
 
 class Column(Struct, frozen=True):

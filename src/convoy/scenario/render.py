@@ -40,7 +40,9 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
 
 def _series(table: Table, column_units: dict[str, str]) -> Series:
     units = tuple(column_units.get(f"{table.name}.{column}") for column in table.columns)
-    return Series(table.columns, units, table.times_s, table.values, table.interpolation, extend=True)
+    return Series(
+        table.columns, units, table.times_s, table.values, table.interpolation, True, lengths=table.lengths
+    )
 
 
 def _wire(connection: Connection, convert: bool) -> Wire:

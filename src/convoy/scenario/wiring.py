@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from convoy.errors import Refused
 from convoy.scenario import elements, headings, limits, measures, parameters
 from convoy.scenario.catalogue import Entry
-from convoy.scenario.definition import Scenario, Series, Wire, at, placed
+from convoy.scenario.definition import Mention, Scenario, Series, Wire, at, placed
 from convoy.scenario.elements import Part
 from convoy.scenario.interface import FLOATS, Value, Variable
 from convoy.scenario.wording import listed, quoted, suggestion
@@ -50,6 +50,7 @@ class _Column(NamedTuple):
 
     unit: str | None  # one that is set apart, as in "speed [km/h]"
     heading: str | None
+    mentions: tuple[Mention, ...]
 
 
 def couple(scenario: Scenario, entries: dict[str, Entry]) -> dict[str, Coupling]:
@@ -97,8 +98,10 @@ def check_parts(couplings: dict[str, Coupling], given: dict[str, dict[str, Value
 
 def _columns(table: Series) -> dict[str, _Column]:
     return {
-        name: _Column(unit, heading)
-        for name, unit, heading in zip_longest(table.columns, table.column_units, table.headings)
+        name: _Column(unit, heading, mentions or ())
+        for name, unit, heading, mentions in zip_longest(
+            table.columns, table.column_units, table.headings, table.mentions
+        )
         if name is not None
     }
 
@@ -110,7 +113,7 @@ def _column_unit(wire: Wire, column: _Column, target: Variable) -> str | None:
         is_known = column.unit == target.unit or measures.usual(column.unit)
         return column.unit if is_known else measures.spelled_as(column.unit, target) or column.unit
     try:
-        return headings.unit(column.heading, target) if column.heading else None
+        return headings.unit(column.heading, target, column.mentions) if column.heading else None
     except Refused as doubt:
         raise Refused(
             f"{wire.source}: {doubt}, and {wire.target} is in {quoted(target.unit)}; end the heading with "

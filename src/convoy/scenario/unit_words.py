@@ -1,0 +1,36 @@
+"""Words that are units of measure, including those that Convoy cannot convert and so has to refuse."""
+
+import itertools
+
+from convoy.scenario import measures
+
+PREFIXES = "kMGmuμnh"
+PREFIXED = ("W", "V", "A", "N", "Nm", "J", "Wh", "Ah", "Pa", "bar", "Ohm", "Hz", "s")
+
+_UNCONVERTED = {  # by a usual unit of the same quantity
+    "W": "hp bhp whp horsepower PS kilowatt kilowatts megawatt megawatts watt kVA Btu/h kcal/h",
+    "J": "lbft lbf.ft lb.ft lb-ft ftlb ft.lb ft-lb ftlbf lbfft inlb kgm kgfm kpm daNm Ncm Nmm Btu kcal",
+    "N": "kgf daN newton newtons",
+    "Pa": "inHg mmHg mmH2O inH2O torr psig psia barg bara pascal",
+    "m/s": "fps fpm ft/min km/s km/min in/s mach knot",
+    "m": "yd yards nmi um",
+    "kg": "oz mg pounds grams kilograms tons",
+    "m3/s": "gpm cfm lpm l/h m3/h gal/min ml/min",
+    "rad/s": "rps krpm rev/s",
+    "K": "degR °R rankine centigrade",
+    "V": "volt millivolts",
+    "A": "amp ampere amperes milliamps",
+    "1": "‰ ppm permille",
+}
+_ALIKE = {word.casefold(): usual for usual, words in _UNCONVERTED.items() for word in words.split()}
+_WITH_PREFIX = {prefix + name: name for prefix, name in itertools.product(PREFIXES, PREFIXED)}
+
+
+def quantity(word: str) -> tuple[int, ...] | None:
+    """The exponents of what the word measures, if it is a unit."""
+    base = measures.usual(word) or measures.usual(_WITH_PREFIX.get(word) or _ALIKE.get(word.casefold(), ""))
+    return base.exponents if base else None
+
+
+def same(first: str, second: str) -> bool:
+    return (measures.usual(first) or first) == (measures.usual(second) or second)
