@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from convoy.fmi import layout, python_modules
+from convoy.fmi import layout, python_modules, ranges
 from convoy.fmi._native import Loop
 from convoy.fmi.isolate import quarters
 from convoy.fmi.layout import Placed
@@ -45,6 +45,7 @@ def assemble(
         _add_inputs(loop, index, model, member.inputs)
         for batch in _output_batches(model, member.kept, member.others):
             loop.add_batch(index, batch, True, False, False)
+    _add_ranges(loop, members)
     loop.initialise()
     for index, (unit, model, *_) in enumerate(members):  # FMI 2.0 allows these no earlier
         _assign(loop, index, unit, model, [each for each in model.inputs if each.name in unit.parameters])
@@ -107,6 +108,14 @@ def _add_inputs(loop: Loop, index: int, model: Model, inputs: list[Placed]) -> N
     for kind in sorted(kinds):
         for batch in layout.batches(model, kinds[kind]):
             loop.add_batch(index, batch, False, *kind)
+
+
+def _add_ranges(loop: Loop, members: list[Member]) -> None:
+    fed = [(index, m.model, variable) for index, m in enumerate(members) for variable, _ in m.fed()]
+    for feed, (index, model, variable) in enumerate(fed):
+        if ranges.is_limited(variable):
+            kind = layout.TYPES.index(layout.call_type(model, variable))
+            loop.add_range(index, feed, kind, variable.name, ranges.spans(model, variable))
 
 
 def _output_batches(model: Model, kept: list[Placed], others: list[Placed]) -> list[layout.Batch]:

@@ -22,7 +22,7 @@ Rows = bytes | bytearray | memoryview
 class ModelError(ConvoyError):
     """A unit failed. `detail` may quote the model's log, so it is for the model's owner alone.
 
-    `kind` is "error", "discard", "terminate", "nan", "drifted", "too_long", "path" or "load".
+    `kind` is "error", "discard", "terminate", "nan", "drifted", "too_long", "path", "range" or "load".
     Step 0 is initialisation.
     """
 

@@ -48,6 +48,7 @@ void assemble_free(LoopObject *self) {
         Unit *unit = loop->units[i];
         batch_free(unit->inputs);
         batch_free(unit->outputs);
+        for (Range *next; unit->ranges; unit->ranges = next) next = unit->ranges->next, free(unit->ranges);
         place_free(unit->place);
         unit->place = NULL;
         if (unit->library) continue;
@@ -150,6 +151,25 @@ PyObject *add_batch(LoopObject *self, PyObject *args) {
     *end = batch;
     if (discrete && !remember_inputs(loop)) return PyErr_NoMemory();
     return outcome(self, batch_bind(loop, unit, batch, gets ? "Get" : "Set"));
+}
+
+PyObject *add_range(LoopObject *self, PyObject *args) {
+    Py_ssize_t index, feed, size;
+    int type;
+    const char *name, *ends;
+    Unit *unit;
+    if (!PyArg_ParseTuple(args, "nnisy#", &index, &feed, &type, &name, &ends, &size) || !ready(self, ASSEMBLING) ||
+        !(unit = unit_at(self, index)))
+        return NULL;
+    if (!within(feed, 1, self->loop.feed_count) || type < 0 || type >= BOOLEAN)
+        return invalid("a range has a wrong feed or type");
+    Range *range = malloc(sizeof *range + size);
+    if (!range) return PyErr_NoMemory();
+    *range = (Range){.next = unit->ranges, .feed = feed, .type = type, .span_count = size / (2 * sizeof(Cell))};
+    snprintf(range->name, sizeof range->name, "%s", name);
+    memcpy(range->ends, ends, size);
+    unit->ranges = range;
+    Py_RETURN_NONE;
 }
 
 PyObject *assign(LoopObject *self, PyObject *args) {

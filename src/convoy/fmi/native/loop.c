@@ -51,7 +51,9 @@ static void remember(Loop *loop) {
             memcpy(ring_slot(loop, feed, loop->step), loop->reading + feed->from_cell, feed->cells * sizeof(Cell));
 }
 
+/* A parameter counts as a discrete input, so it is set nowhere else. */
 static bool set_inputs(Loop *loop, Unit *unit) {
+    if (!range_check(loop, unit)) return false;
     for (Batch *batch = unit->inputs; batch; batch = batch->next)
         if (!batch_set(loop, unit, batch, loop->staged)) return false;
     unit->events.has_inputs = true;

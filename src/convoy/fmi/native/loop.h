@@ -46,6 +46,16 @@ typedef struct Batch {
     char *texts;     /* room to end each String with a NUL */
 } Batch;
 
+/* The values that one feed may give a parameter. */
+typedef struct Range {
+    struct Range *next;
+    size_t feed;
+    Type type;
+    char name[200];
+    size_t span_count;
+    Cell ends[]; /* the first and the last value of each span */
+} Range;
+
 /* What a process has one of, and each unit must have to itself. */
 typedef struct {
     uint64_t float_modes;
@@ -72,6 +82,7 @@ typedef struct {
     void *callbacks[5];
     char *prefix, *name, *token, *resources;
     Batch *inputs, *outputs;
+    Range *ranges;
     Place *place;
     Surroundings own;
     uint64_t outer_float_modes;
@@ -152,6 +163,9 @@ bool batch_bind(Loop *, Unit *, Batch *, const char *verb);
 bool batch_differs(const Batch *, const Cell *row, const Cell *other_row);
 bool batch_set(Loop *, Unit *, Batch *, const Cell *row);
 bool batch_get(Loop *, Unit *, Batch *, Cell *row, bool refuse_nan);
+
+/* range.c */
+bool range_check(Loop *, Unit *); /* of the staged row */
 
 /* loop.c */
 double monotonic_s(void);

@@ -206,6 +206,7 @@ static PyObject *get_has_ended(LoopObject *self, void *unused) {
 static PyMethodDef METHODS[] = {
     METHOD("add_unit", add_unit, METH_VARARGS),
     METHOD("add_batch", add_batch, METH_VARARGS),
+    METHOD("add_range", add_range, METH_VARARGS),
     METHOD("add_feed", add_feed, METH_VARARGS),
     METHOD("assign", assign, METH_VARARGS),
     METHOD("set_up", set_up, METH_VARARGS),

@@ -28,6 +28,7 @@ PyObject *assemble_new(PyTypeObject *, PyObject *, PyObject *);
 void assemble_free(LoopObject *);
 PyObject *add_unit(LoopObject *, PyObject *);
 PyObject *add_batch(LoopObject *, PyObject *);
+PyObject *add_range(LoopObject *, PyObject *);
 PyObject *add_feed(LoopObject *, PyObject *);
 PyObject *assign(LoopObject *, PyObject *);
 PyObject *set_up(LoopObject *, PyObject *);

@@ -15,6 +15,7 @@ _DEEDS = {
     "drifted": "lost track of the time, so it needs the run's step to be its own fixed one,",
     "load": "could not be loaded or instantiated",
     "path": "was given a text that could name a file, which its owner does not allow",
+    "range": "was given, by a connection, a parameter value outside the range that its model declares",
     "crashed": "crashed, and did so again when rebuilt,",
     "killed": "was killed each time that it was rebuilt, perhaps for want of memory,",
     "hung": "hung, and did so again when rebuilt,",
