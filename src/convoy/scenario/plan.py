@@ -6,7 +6,7 @@ A GroupSpec must also keep its encoding, by which a snapshot names its group: se
 
 from typing import Literal
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from convoy.scenario.interface import Value, Variable, VariableType
 from convoy.scenario.rules import Check, Rules
@@ -113,7 +113,8 @@ class Table(Struct, frozen=True):
     interpolation: Literal["linear", "hold"]
     types: tuple[VariableType, ...] = ()  # of the columns' cells in a row; empty if all are Float64
     # If each column has its own times: how many. Times and values then hold one column after another.
-    lengths: tuple[int, ...] = ()
+    # Otherwise it is not encoded, since manifests name a table by the hash of its encoding.
+    lengths: tuple[int, ...] | UnsetType = UNSET
 
 
 class Column(Struct, frozen=True):

@@ -41,7 +41,13 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
 def _series(table: Table, column_units: dict[str, str]) -> Series:
     units = tuple(column_units.get(f"{table.name}.{column}") for column in table.columns)
     return Series(
-        table.columns, units, table.times_s, table.values, table.interpolation, True, lengths=table.lengths
+        table.columns,
+        units,
+        table.times_s,
+        table.values,
+        table.interpolation,
+        True,
+        lengths=table.lengths or (),
     )
 
 
