@@ -14,10 +14,11 @@ class Image:
     heads: dict[str, bytes] = field(default_factory=dict)
     ledger: bytes | None = None
     stamps: tuple[int, ...] = ()  # of the last two commits
+    commits: int = 0
 
     def copy(self):
         records = {log: dict(rows) for log, rows in self.records.items()}
-        return Image(records, dict(self.heads), self.ledger, self.stamps)
+        return Image(records, dict(self.heads), self.ledger, self.stamps, self.commits)
 
     def apply(self, batch: Batch, stamp: int):
         for change in batch.changes:
@@ -29,6 +30,7 @@ class Image:
         self.heads |= batch.heads
         self.ledger = batch.ledger or self.ledger
         self.stamps = (*self.stamps[-1:], stamp)
+        self.commits += 1
 
 
 class FakeDisk:
@@ -47,12 +49,17 @@ class FakeDisk:
         """Puts in another disk. The witness, which is in the machine's memory, stays."""
         self.cache, self.platter, self._unsynced = image.copy(), image.copy(), []
 
+    def swap_with_memory(self, image: Image):
+        """As when a virtual machine is restored whole: its witness vouches for the old disk."""
+        self.swap(image)
+        self.witness()
+
     def open(self) -> Stored:
         current = self._witness in self.cache.stamps
         outdated = self._witness is not None and not current
         if current:
             self.witness()
-        return Stored(dict(self.cache.heads), self.cache.ledger, current, outdated)
+        return Stored(dict(self.cache.heads), self.cache.ledger, current, outdated, self.cache.commits)
 
     def write(self, batch: Batch):
         stamp = self.random.getrandbits(64)

@@ -17,6 +17,7 @@ from itertools import chain
 from pathlib import Path
 from typing import Any
 
+from convoy.broker.commit_count import CommitCount
 from convoy.broker.witness import Witness
 from convoy.errors import ConvoyError, Refused
 from convoy.log.model import Batch, Put, Record, Stored
@@ -56,12 +57,16 @@ class Damaged(ConvoyError):
 class Disk:
     """The store. `commit` may run in one other thread while this one reads."""
 
-    def __init__(self, name: str, folder: Path, witness: Witness | None) -> None:
+    def __init__(
+        self, name: str, folder: Path, witness: Witness | None, count: CommitCount | None = None
+    ) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self._name = name
         self._path = folder / "logs.sqlite"
         self._damage_note = folder / "logs.damaged"
         self._witness = witness
+        self._count = count
+        self._commits = 0
         self._stamp = bytes(STAMP_BYTES)
         self._logs: set[str] = set()
         self._put_since_failing: dict[tuple[str, int], bool] = {}  # records that could not be read
@@ -112,7 +117,9 @@ class Disk:
                 self._put_since_failing[change.log, change.record.index] = True
         if self._witness:
             self._witness.write(stamp)
-        self._stamp = stamp
+        self._stamp, self._commits = stamp, self._commits + 1
+        if self._count:
+            self._count.write(self._commits)
 
     def unused_bytes(self) -> int:
         """Room for more records in the pages that deleted logs have left."""
@@ -182,11 +189,14 @@ class Disk:
         # A crash between a commit and its witness leaves the witness one behind, with nothing acknowledged.
         stamps = [own[key] for key in ("stamp", "stamp before") if key in own]
         seen = self._witness.stamp() if self._witness else None
-        current = whole and seen in stamps
+        commits, counted = int(own.get("commits", 0)), self._count.read() if self._count else 0
+        self._commits = max(commits, counted)  # or the store that this one replaced could come back unnoticed
+        current = whole and seen in stamps and commits >= counted
         if current and self._witness:
             self._stamp = stamps[0]
             self._witness.write(self._stamp)
-        return Stored(heads, own.get("ledger"), current, outdated=seen is not None and not current)
+        outdated = commits < counted or (seen is not None and not current)
+        return Stored(heads, own.get("ledger"), current, outdated, commits)
 
     def _intact_rows(self, table: str) -> dict[str, bytes]:
         rows = self._writer.execute(f"SELECT CAST(name AS BLOB), crc, CAST(data AS BLOB) FROM {table}")
@@ -208,7 +218,7 @@ class Disk:
         self._sweep(litter)
         self._logs.update(batch.heads)
         own = {"name": self._name.encode(), "logs": b"%d" % len(self._logs)}
-        own |= {"stamp": stamp, "stamp before": self._stamp}
+        own |= {"stamp": stamp, "stamp before": self._stamp, "commits": b"%d" % (self._commits + 1)}
         if batch.ledger is not None:
             own["ledger"] = batch.ledger
         self._put_rows("heads", batch.heads)

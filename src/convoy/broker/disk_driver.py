@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+from convoy.broker.commit_count import CommitCount
 from convoy.broker.disk import Disk
 from convoy.broker.disk_reserve import Reserve
 from convoy.broker.witness import Witness
@@ -32,10 +33,11 @@ class DiskDriver:
         witness: Path | None,
         send: Callable[[str, Envelope], None],
         events: Events,
+        count: CommitCount | None = None,
     ) -> None:
         self._name = name
         self._error: str | None = None  # why the disk takes no writes just now
-        self._disk = Disk(name, data, Witness(witness, name) if witness else None)
+        self._disk = Disk(name, data, Witness(witness, name) if witness else None, count)
         try:
             stored = self._disk.open()
         except BaseException:

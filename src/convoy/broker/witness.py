@@ -13,9 +13,12 @@ class Witness:
     """
 
     def __init__(self, folder: Path, broker: str) -> None:
-        folder.mkdir(parents=True, exist_ok=True, mode=0o700)
         self._boot_id = _BOOT_ID.read_bytes()
         self._path = folder / f"{broker}.witness"
+        self._make_folder()
+
+    def _make_folder(self) -> None:
+        self._path.parent.mkdir(parents=True, exist_ok=True, mode=0o700)
 
     def stamp(self) -> bytes | None:
         """The last that was written since the machine started."""
@@ -26,6 +29,16 @@ class Witness:
         return data.removeprefix(self._boot_id) if data.startswith(self._boot_id) else None
 
     def write(self, stamp: bytes) -> None:
+        try:
+            self._write(stamp)
+        except FileNotFoundError:  # its folder was cleaned away
+            try:
+                self._make_folder()
+            except PermissionError:  # as in /run. No witness is left that could prove an old stamp
+                return
+            self._write(stamp)
+
+    def _write(self, stamp: bytes) -> None:
         # By name each time, so that a file which was removed or replaced cannot go on proving an old stamp.
         descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
         with open(descriptor, "wb") as file:

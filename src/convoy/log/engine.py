@@ -46,7 +46,7 @@ class Engine:
     ) -> None:
         random = Random(seed)
         ledger = msgpack.decode(stored.ledger, type=Ledger) if stored.ledger else Ledger()
-        peers = Peers(name, random.getrandbits(62) + 1, ledger, send)
+        peers = Peers(name, random.getrandbits(62) + 1, ledger, send, stored.commits)
         self._state = state = LogState(name, ledger, reader, Outbox(wake), peers, events, random)
         self._merge = Merge(state, self._adopt)
         self._repairs = Repairs(state)
@@ -106,6 +106,11 @@ class Engine:
                 self._void(name)
             if envelope.lives.get(peer) != ledger.lives.get(peer):
                 return
+        if state.peers.shows_rollback(peer, envelope):
+            ledger.forgetful = True
+            self._merge.note_veteran(state.name, 0)
+            self._merge.begin_life(ledger.lives[state.name])
+            self._void(state.name)
         if envelope.written_off != ledger.written_off:
             self._write_off(envelope.written_off)
         if envelope.accepted > ledger.accepted:
@@ -179,6 +184,7 @@ class Engine:
     def written(self) -> None:
         state = self._state
         batch = state.outbox.written()
+        state.peers.commits += 1
         for change in batch.changes:
             replica = state.replicas.get(change.log)
             if replica and isinstance(change, Put):
@@ -264,6 +270,8 @@ class Engine:
 
     def _void(self, name: str) -> None:
         """Nothing that a broker said in an earlier life counts any longer."""
+        if name == self._state.name:  # our envelopes' serials may have been rolled back too
+            self._state.peers.boot = self._state.ledger.lives[name]
         for replica in list(self._state.active.values()):
             if name == self._state.name:
                 self._replication.step_down(replica)

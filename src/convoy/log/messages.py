@@ -179,6 +179,8 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     forgetful: bool = False  # these three are as in the sender's ledger
     losses: tuple[str, ...] = ()
     accepted: int = 0
+    commits: int = 0  # the sender's store has had at least so many
+    your_commits: int = 0  # the most that the receiver has claimed, in the life that `lives` gives it
 
 
 def payload_bytes(message: Message) -> int:

@@ -118,7 +118,8 @@ class Stored(Struct, frozen=True):
     heads: dict[str, bytes] = {}
     ledger: bytes | None = None
     current: bool = False  # a witness proves that nothing was acknowledged which this store lacks
-    outdated: bool = False  # a witness proves that this is not the store that the broker last wrote
+    outdated: bool = False  # this is proven not to be the store that the broker last wrote
+    commits: int = 0  # no fewer than the batches that were ever written to it
 
 
 class Reader(Protocol):

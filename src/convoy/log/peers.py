@@ -60,6 +60,8 @@ class _Peer:
     full: bool = False
     told: tuple[bool, bool] = (False, False)  # that we hear it, and that we are full
     heartbeat_at_s: float = 0.0
+    claimed: tuple[int, int] = (0, 0)  # its newest life, and the most commits that it has claimed in that
+    told_commits: int = 0  # the most that we have claimed to it since our start
 
 
 class Peers:
@@ -68,7 +70,11 @@ class Peers:
     How long it may be silent follows the load: brokers that have lately been slow are given longer.
     """
 
-    def __init__(self, name: str, boot: int, ledger: Ledger, send: Callable[[str, Envelope], None]) -> None:
+    def __init__(
+        self, name: str, boot: int, ledger: Ledger, send: Callable[[str, Envelope], None], commits: int = 0
+    ) -> None:
+        self.boot = boot
+        self.commits = self._commits_at_start = commits
         self.alive = {name}
         self.roomy = {name}  # of those, the ones that serve runs' logs as well as the directory
         self.mute = False  # our disk does not work, so we pass for dead
@@ -77,7 +83,6 @@ class Peers:
         self._own_gaps = _Gaps()
         self._alone_s = 0.0  # when we last heard none of several peers, which says nothing about any one
         self._name = name
-        self._boot = boot
         self._ledger = ledger
         self._send = send
         self._peers: dict[str, _Peer] = {}
@@ -91,6 +96,16 @@ class Peers:
     def set_names(self, names: Iterable[str]) -> None:
         self._peers = {name: self._ever[name] for name in sorted(names) if name != self._name}
 
+    def shows_rollback(self, name: str, envelope: Envelope) -> bool:
+        """Whether a peer has heard of commits that we know nothing of.
+
+        A machine that is restored with its memory has a witness for its old disk, or does not even restart.
+        """
+        same_life = envelope.lives.get(self._name) == self._ledger.lives[self._name]
+        return same_life and envelope.your_commits > max(
+            self._ever[name].told_commits, self._commits_at_start
+        )
+
     def heard(self, name: str, envelope: Envelope, now_s: float) -> Arrival:
         peer = self._peers[name] = self._ever[name]
         if envelope.boot != peer.boot:
@@ -103,6 +118,7 @@ class Peers:
             peer.gaps.note(now_s - peer.heard_at_s, now_s)
         peer.boot, peer.received = envelope.boot, envelope.serial
         peer.hears_us, peer.full = envelope.hears, envelope.full
+        peer.claimed = max(peer.claimed, (envelope.lives[name], envelope.commits))
         self._prolong(peer, now_s)
         return arrival
 
@@ -149,11 +165,15 @@ class Peers:
             if not due or name in ledger.written_off:
                 continue
             peer.heartbeat_at_s, peer.told = now_s + HEARTBEAT_S, (hears, self.full)
+            if hears:  # or new commits could make up for lost ones before this peer has spoken
+                peer.told_commits = self.commits
+            life, commits = peer.claimed
             for part in _split(by_peer.get(name, [])):
                 peer.sent += 1
                 envelope = Envelope(
-                    self._boot, peer.sent, hears, ledger.lives, ledger.written_off, part,
+                    self.boot, peer.sent, hears, ledger.lives, ledger.written_off, part,
                     self.full, self.forgetful, ledger.losses, ledger.accepted,
+                    peer.told_commits, commits if life == ledger.lives.get(name) else 0,
                 )  # fmt: skip
                 self._send(name, envelope)
 
