@@ -1,14 +1,10 @@
 """Each instance starts from pristine files, keeps what it writes, and never runs on damaged ones."""
 
-import mmap
 import os
-import signal
 import time
 import zipfile
 from pathlib import Path
-from unittest.mock import patch
 
-import psutil
 import pytest
 from support import fmus, snippets
 from support.fmi import floats, plan_of
@@ -19,7 +15,7 @@ from convoy.fmi.describe import unpack
 from convoy.fmi.qualify import evidence, probe
 from convoy.reference.process import blocks
 
-LARGE = bytes(instance_files.COPIED_BYTES + 1)
+LARGE = bytes((1 << 20) + 1)
 FILES = {"resources/small": b"\0", "resources/large": LARGE, "resources/table": LARGE + b"t"}
 # Adds one to the file's first byte, and gives the sum.
 COUNT = """static int count(const char *path) {
@@ -38,17 +34,6 @@ PLACES = {
     "HOME": 'in("HOME")',
     "TMPDIR": 'in("TMPDIR")',
 }
-
-
-@pytest.fixture(autouse=True)
-def _no_links_of_other_tests(monkeypatch):
-    monkeypatch.setattr(instance_files, "_links", {})
-    monkeypatch.setattr(instance_files, "_unleased", set())
-    monkeypatch.setattr(instance_files, "_leases", leases := [])
-    yield
-    for each in leases:
-        each.holder.kill()
-        each.holder.wait()
 
 
 def built(folder, **parts):
@@ -118,20 +103,32 @@ def test_a_home_starts_as_a_copy_of_the_owners_template(tmp_path, monkeypatch):
     assert (tmp_path / "template" / "n").read_bytes() == bytes([40])
 
 
-def test_a_large_file_is_copied_only_once_its_model_has_written_to_it(tmp_path):
+def test_an_instance_shares_no_inode_with_another_or_with_the_unpacked_model(tmp_path):
     model = built(tmp_path, files=FILES)
-
-    def linked(name):
+    for name in "first", "second":
         instance_files.lay_out(model, tmp_path / name)
-        return [path for path in FILES if (tmp_path / name / path).samefile(Path(model.folder, path))]
+    folders = tmp_path / "first", tmp_path / "second", Path(model.folder)
+    inodes = {(folder / file.path).stat().st_ino for folder in folders for file in model.stock.files}
+    assert len(inodes) == 3 * len(model.stock.files) == 15
 
-    assert linked("first") == linked("second") == ["resources/large", "resources/table"]
-    instance_files.check()
-    (tmp_path / "second/resources/large").write_text("spoilt")
-    with pytest.raises(instance_files.Disturbed):
-        instance_files.check()
-    assert linked("third") == ["resources/table"]
-    assert (tmp_path / "third/resources/large").read_bytes() == LARGE
+
+@pytest.mark.parametrize(
+    ("deed", "look"),
+    [
+        ('chmod(resource("large"), 0744);', "y = !(found.st_mode & 1);"),
+        (
+            'setxattr(resource("large"), "user.n", "", 0, 0);',
+            'y = !getxattr(resource("large"), "user.n", 0, 0);',
+        ),
+        ('flock(open(resource("large"), O_RDONLY), LOCK_EX);', "y = !!flock(file, LOCK_SH | LOCK_NB);"),
+    ],
+)
+def test_what_leaves_no_trace_in_a_files_content_or_times_reaches_no_other_instance(tmp_path, deed, look):
+    top = "#include <sys/stat.h>\n#include <sys/xattr.h>\nstruct stat found; int file;"
+    start = f'file = open(resource("large"), O_RDONLY); if (gain == 2) {deed}'
+    model = built(tmp_path, top=top, start=start, step=f"fstat(file, &found); {look}", files=FILES)
+    first, _, third = ring(tmp_path, model)[-1]
+    assert first == third == 0
 
 
 @pytest.mark.parametrize("name", ["resources/small", "resources/large", f"{snippets.BINARIES}/model.so"])
@@ -146,93 +143,11 @@ def test_a_damaged_file_is_unpacked_again_before_an_instance_gets_it(tmp_path, n
 
 
 @pytest.mark.parametrize("name", ["resources/large", f"{snippets.BINARIES}/model.so"])
-def test_a_bit_that_flips_under_an_instance_is_seen(tmp_path, name):
+def test_a_bit_that_flips_in_the_unpacked_model_does_not_reach_an_instance(tmp_path, name):
     model = built(tmp_path, files=FILES)
     instance_files.lay_out(model, tmp_path / "instance")
     flip(Path(model.folder, name))
-    with pytest.raises(instance_files.Disturbed):
-        instance_files.check()
-
-
-MANY = {f"resources/{number}": b"%4d" % number for number in range(300)}
-
-
-@pytest.fixture
-def many(tmp_path, monkeypatch):
-    """An instance's 300 linked resources, once they are leased."""
-    monkeypatch.setattr(instance_files, "COPIED_BYTES", 0)
-    monkeypatch.setattr(instance_files, "_MOST_COPIED_BYTES", 0)
-    instance_files.lay_out(built(tmp_path, files=MANY), tmp_path / "instance")
-    return tmp_path / "instance/resources"
-
-
-def looked_at():
-    """The names of the files that a check looks at, once the holder of the leases has told all."""
-    instance_files.check()
-    (leases,) = instance_files._leases
-    while psutil.Process(leases.holder.pid).status() == psutil.STATUS_RUNNING:
-        time.sleep(0.01)
-    instance_files.check()
-    with patch.object(instance_files, "_is_unchanged", wraps=instance_files._is_unchanged) as look:
-        instance_files.check()
-    return {Path(call.args[1].path).name for call in look.call_args_list}
-
-
-def test_a_check_looks_only_at_those_of_many_files_that_were_opened_for_writing(many):
-    with (many / "3").open("r+b") as early:
-        assert looked_at() == {"3"}
-        (many / "4").read_bytes()
-        (many / "5").open("r+b").close()
-        assert looked_at() == {"3", "5"}
-        os.write(early.fileno(), b"late")
-        with pytest.raises(instance_files.Disturbed, match="resources/3 changed"):
-            instance_files.check()
-
-
-@pytest.mark.parametrize("harm", [flip, Path.unlink, lambda path: os.truncate(path, 1)])
-def test_a_glance_vouches_only_for_files_that_a_check_has_passed_and_that_have_not_changed(tmp_path, harm):
-    model = built(tmp_path, files={"resources/large": bytes(2 << 20)})
-    instance_files.lay_out(model, tmp_path / "instance")
-    assert not instance_files.glance()
-    instance_files.check()
-    assert instance_files.glance()
-    harm(Path(model.folder, "resources/large"))
-    assert not instance_files.glance()
-    with pytest.raises(instance_files.Disturbed):
-        instance_files.check()
-
-
-def write_to_a_mapping(path):
-    """It stays open, and then inotify tells nothing."""
-    with path.open("r+b") as file:
-        mapping = mmap.mmap(file.fileno(), 0)
-    mapping[0] = 0
-    return mapping
-
-
-@pytest.mark.parametrize("harm", [flip, write_to_a_mapping, lambda path: os.truncate(path, 1)])
-@pytest.mark.parametrize("holder", ["lives", "was killed"])
-def test_a_write_to_one_of_many_files_is_seen_at_once(many, harm, holder):
-    assert looked_at() == set()
-    if holder == "was killed":
-        instance_files._leases[0].holder.kill()
-    _kept = harm(many / "7")
-    with pytest.raises(instance_files.Disturbed, match="resources/7 changed"):
-        instance_files.check()
-
-
-def test_a_stopped_holder_vouches_for_nothing(many):
-    assert looked_at() == set()
-    holder = instance_files._leases[0].holder
-    holder.send_signal(signal.SIGSTOP)
-    assert looked_at() == {*map(str, range(300)), "model.so", "modelDescription.xml"}
-
-
-def test_the_holder_ends_with_its_socket(many):
-    assert looked_at() == set()
-    (leases,) = instance_files._leases
-    leases._socket.close()
-    assert leases.holder.wait(60) == 0
+    assert (tmp_path / "instance" / name).read_bytes() == fmus.content_of(tmp_path / "model.fmu")[name]
 
 
 def test_a_model_that_writes_to_one_of_very_many_files_in_its_third_step_shows_no_other_instance(tmp_path):

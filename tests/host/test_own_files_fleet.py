@@ -11,7 +11,6 @@ from support.fleets import Night, convoy
 
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
-from convoy.fmi.instance_files import COPIED_BYTES
 
 FLEET = """
 [brokers]
@@ -37,7 +36,7 @@ def night(tmp_path_factory):
     top = f"int table; volatile double constant = {memoryview(CONSTANT).cast('d')[0].hex()};"
     start = 'table = open(resource("table"), O_RDWR);'
     for name in "writer", "library", "table", "both":
-        files = {"resources/table": bytes(COPIED_BYTES + 1), f"resources/{name}.txt": ""}
+        files = {"resources/table": bytes(2 << 20), f"resources/{name}.txt": ""}
         snippets.build(folder / "models" / "ash" / f"{name}.fmu", top, start, STEP, files)
     (folder / "fleet.toml").write_text(FLEET)
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet, Client(fleet.profile) as client:
@@ -84,10 +83,10 @@ def problems(night, expect):
 
 
 def test_runs_that_write_to_a_large_resource_at_once_or_in_turn_do_not_see_each_other(night):
-    finishes_right(night, *submit(night, "writer", 1, 2, 3))
-    batch, files = submit(night, "writer", 4, 1)
-    finishes_right(night, batch, files)
-    assert not any(run.recoveries for run in night.client.status(batch))
+    for gains in (1, 2, 3), (4, 1):
+        batch, files = submit(night, "writer", *gains)
+        finishes_right(night, batch, files)
+        assert not any(run.recoveries for run in night.client.status(batch))
 
 
 def test_a_flipped_bit_in_a_library_is_reported_and_mended(night):

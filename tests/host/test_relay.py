@@ -60,14 +60,14 @@ class Worker:
             self.stepper.work()
         return self.sent[-1]
 
-    def relay(self, data=b"", glance=lambda: True, hold_s=60.0):
+    def relay(self, data=b"", encode=encode, hold_s=60.0):
         self.agent.sendall(data)
         fd = self.socket.fileno()
-        return relay(self.stepper.routine, fd, self.outbox, hold_s, DECODER.decode, encode, glance)
+        return relay(self.stepper.routine, fd, self.outbox, hold_s, DECODER.decode, encode)
 
     def quickly(self, data):
         """All that the relay sends. Another message then makes it return."""
-        assert self.relay(data, lambda: self.agent.send(OTHER) > 0) == OTHER
+        assert self.relay(data, lambda answer: self.agent.send(OTHER) and encode(answer)) == OTHER
         return Reader(msgspec.msgpack.Decoder(FromWorker)).feed(self.agent.recv(1 << 20))
 
     def has_sent(self):
@@ -110,13 +110,6 @@ def test_either_way_gives_the_same_answers(start):
                 )
                 assert unpack_rows(1, count, rows.rows) == worker.signals.rows[: 8 * count]
             step += count
-
-
-def test_nothing_leaves_while_the_files_are_in_doubt(start):
-    worker = start()
-    assert worker.relay(frame(worker.guess([1.0, 2.0])), glance=lambda: False) is None
-    (scouted,) = Reader(msgspec.msgpack.Decoder(FromWorker)).feed(worker.outbox)
-    assert worker.take(scouted) == lag([1.0, 2.0]) and not worker.has_sent()
 
 
 @pytest.mark.parametrize(

@@ -107,12 +107,6 @@ class Line:
         """The fields of an Answer, or None while it is at work."""
     def close(self) -> None: ...
 
-def stamp_of(path: bytes, /) -> bytes:
-    """A file's identity, mode, size and times. If it cannot be seen, that is empty and fits none."""
-
-def have_stamps(stamps: dict[bytes, bytes], /) -> bool:
-    """Whether each of these paths has that stamp now."""
-
 def follow_units() -> None: ...
 def maths_features() -> str:
     """The CPU features in effect that change the maths library's results, with spaces between."""

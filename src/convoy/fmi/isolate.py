@@ -1,8 +1,8 @@
 """Gives each unit of a process its own files and folders, and a library whose globals are its own.
 
-The first unit of a model loads a link to the unpacked library, so that thousands of workers share its pages.
-Later ones load edited copies of it and of the libraries that it brings; see library_copies.py. Where that
-cannot work, a unit gets a loader namespace instead, of which glibc has about ten.
+Each unit loads its own copies of its libraries. Those of later units are edited, so that the loader keeps
+them apart; see library_copies.py. Where that cannot work, a unit gets a loader namespace instead, of which
+glibc has about ten.
 """
 
 import os
@@ -37,7 +37,7 @@ class Quarters(NamedTuple):
 def dedicate_process() -> None:
     """From now on the working folder, HOME and TMPDIR are those of the unit that ran last.
 
-    Every process that runs models calls this first, and `instance_files.check` before a result leaves it.
+    Every process that runs models calls this first.
     """
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each unit
@@ -64,9 +64,9 @@ def quarters(model: Model, work_dir: Path) -> Quarters:
     library = root / model.binary.path
     brought = {os.path.basename(path) for path in libraries - {model.binary.path}}
     taken = brought & _taken
-    shares = not _loaded or not (model.folder in _loaded or model.binary.has_unique_symbols or taken)
-    instance_files.lay_out(model, root, () if shares else libraries)
-    copies = [] if shares else [root / path for path in libraries]
+    clashes = _loaded and (model.folder in _loaded or model.binary.has_unique_symbols or taken)
+    instance_files.lay_out(model, root)
+    copies = [root / path for path in libraries] if clashes else []
     if own_namespace := len(_namespaces) < _MOST_NAMESPACES and not library_copies.can_rename(copies, taken):
         _namespaces.append(library)
     elif copies:
@@ -77,7 +77,7 @@ def quarters(model: Model, work_dir: Path) -> Quarters:
 
 
 def _libraries(model: Model) -> set[str]:
-    """Those of which a later unit needs copies: the loader would not load a second link to one again."""
+    """Those that a unit loads for itself."""
     libraries = {file.path for file in model.stock.files if instance_files.is_library(file.path)}
     if python_modules.is_python_model(Path(model.folder, "resources")):  # compiled packages are loaded once
         return {path for path in libraries if path.startswith("binaries/")}

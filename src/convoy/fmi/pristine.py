@@ -12,7 +12,7 @@ import xxhash
 from convoy.errors import ConvoyError
 from convoy.fmi.model import File, Model, Stock
 
-MODIFIED_NS = 946_684_800 * 10**9  # of every pristine file, so that a write shows however soon it comes
+MODIFIED_NS = 946_684_800 * 10**9  # of every pristine file, so that all instances see the same
 MODE = 0o755  # archives made on Windows do not say which files are programs
 _BEYOND_MENDING = ".convoy-damaged"
 _READ_BYTES = 256 << 10
@@ -85,7 +85,7 @@ def is_beyond_mending(model: Model) -> bool:
 
 
 def mend(model: Model, file: File) -> None:
-    """Unpacks the file again. Instances that hold the old one keep it, and see that it was replaced."""
+    """Unpacks the file again."""
     from convoy.fmi import archive  # a worker seldom needs zipfile
 
     path, draft = Path(model.folder, file.path), Path(model.folder, ".convoy-draft")

@@ -204,7 +204,7 @@ class _Trials:
 
 @contextmanager
 def _trials(model: Model, step_s: float, timeout_s: float, spares: int) -> Iterator[_Trials]:
-    beside = Path(model.folder).parent  # links to its files cannot cross to another file system
+    beside = Path(model.folder).parent  # reflinks to its files cannot cross to another file system
     with (
         tempfile.TemporaryDirectory(prefix="convoy-trial-", dir=beside, ignore_cleanup_errors=True) as folder,
         closing(Processes(Path(folder), timeout_s, spares)) as processes,

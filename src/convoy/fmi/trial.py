@@ -10,7 +10,6 @@ import resource
 import shutil
 import time
 import zlib
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -18,7 +17,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi import instance_files, isolate, layout, progress
+from convoy.fmi import isolate, layout, progress
 from convoy.fmi.group import Group
 from convoy.fmi.model import Model
 from convoy.scenario.initialisation import Care
@@ -85,8 +84,6 @@ def main() -> None:
             _Life(task, folder, outcome, progress_fd).run(one or _awaited_pass(folder, parent), steps)
         except ConvoyError as error:
             outcome.problem = str(error)
-        with suppress(instance_files.Disturbed):  # its own instance wrote, so runs will get a copy
-            instance_files.check()
         for own in folder.glob("unit-*"):  # as on another host, should a saved state hold a path
             shutil.rmtree(own, ignore_errors=True)
         steps = max(outcome.rows, default=0)

@@ -24,11 +24,9 @@ def relay(
     hold_s: float,
     decode: Callable[[bytes], object],
     encode: Callable[[object], bytes],
-    glance: Callable[[], bool],
     /,
 ) -> bytes | None:
     """Serves a Routine's rounds until anything else happens, and gives any bytes that it read and left.
 
-    What is in the outbox goes with the next answer, if that comes within `hold_s` of its guess. It sends only
-    what `glance` allows.
+    What is in the outbox goes with the next answer, if that comes within `hold_s` of its guess.
     """

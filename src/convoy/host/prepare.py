@@ -16,7 +16,6 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi import pristine
 from convoy.fmi.describe import unpack
 from convoy.fmi.platform import platform_id
 from convoy.fmi.qualify import probe
@@ -46,8 +45,6 @@ def prepare(order: Order) -> Answer:
         try:
             model = unpack(copy, folder, order.text_bytes)
             found = probe(model, order.hang_timeout_s, order.seats)
-            for written in pristine.damaged(model):  # by the probed instances
-                pristine.mend(model, written)
         except ConvoyError as error:
             return Answer(problem=str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: "))
         copy.replace(shelf.fmu(sha256))

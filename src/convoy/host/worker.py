@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from convoy.fmi import instance_files, isolate, pristine
+from convoy.fmi import isolate, pristine
 from convoy.fmi.group import Group
 from convoy.fmi.scouts import thread_ids
 from convoy.host._native import relay
@@ -46,11 +46,10 @@ def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
     isolate.dedicate_process()
     try:
         _serve(agent, progress_fd, folder)
-    except (instance_files.Disturbed, pristine.Damaged, OSError) as error:
+    except (pristine.Damaged, OSError) as error:
         with suppress(OSError):
             print(error, file=sys.stderr, flush=True)
-        if not isinstance(error, instance_files.Disturbed):
-            time.sleep(_TROUBLE_PAUSE_S)
+        time.sleep(_TROUBLE_PAUSE_S)
         signal.raise_signal(signal.SIGKILL)
 
 
@@ -87,7 +86,6 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
 
     def send() -> None:
         if outbox:
-            instance_files.check()
             agent.sendall(outbox)
             outbox.clear()
 
@@ -97,9 +95,7 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
                 _stop_interrupting()
                 if not routine.windows.guess:
                     send()
-                data = relay(
-                    routine, agent.fileno(), outbox, _HOLD_S, _DECODER.decode, encode, instance_files.glance
-                )
+                data = relay(routine, agent.fileno(), outbox, _HOLD_S, _DECODER.decode, encode)
                 send()
                 data = data or _read(agent, wait=False)
             else:
@@ -116,4 +112,3 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
                 stepper.work()  # or it reads the rest first, so that one answer serves it all
     if stepper:
         stepper.close()
-        instance_files.check()  # so that a file which it wrote at its end is copied for the next

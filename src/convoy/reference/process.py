@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from convoy.errors import ConvoyError
-from convoy.fmi import instance_files, progress
+from convoy.fmi import progress
 from convoy.fmi.model import Model
 from convoy.scenario.initialisation import Treatments
 from convoy.scenario.interface import CELL_BYTES
@@ -24,7 +24,7 @@ from convoy.scenario.lookout import Stop
 from convoy.scenario.plan import Plan
 
 _READ_BYTES = 1 << 20
-_ORDER_FILE, _ERROR_FILE, _DISTURBED_FILE, _PROGRESS_FOLDER = "order", "error", "disturbed", "progress"
+_ORDER_FILE, _ERROR_FILE, _PROGRESS_FOLDER = "order", "error", "progress"
 _TREATMENTS_FILE, _STOP_FILE = "treatments", "stop"
 HANG_TIMEOUT_S = 60.0
 _LOOKS = 10  # at the units' progress, in one hang timeout
@@ -60,16 +60,11 @@ def blocks(
     plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, _first_wanted: int
 ) -> Iterator[tuple[int, int, bytes]]:
     """All the plan's rows, as `client.result.Blocks`. `models` is keyed by SHA-256."""
-    given, treatments = 0, Treatments()
+    treatments = Treatments()
     while True:
         try:
-            for step, count, rows in _attempt(plan, models, hang_timeout_s, treatments):
-                if (skipped := given - step) < count:
-                    yield given, count - skipped, rows[skipped * plan.row_cells * CELL_BYTES :]
-                    given = step + count
+            yield from _attempt(plan, models, hang_timeout_s, treatments)
             return
-        except instance_files.Disturbed:
-            pass  # the next child gets a copy of that file
         except _Again as again:
             treatments = again.treatments
 
@@ -102,8 +97,6 @@ def _attempt(
             finally:
                 watch.stop()
                 child.kill()
-        if Path(scratch, _DISTURBED_FILE).exists():
-            raise instance_files.Disturbed(plan.name)
         if (error := Path(scratch, _ERROR_FILE)).exists():
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
         if (stop := Path(scratch, _STOP_FILE)).exists():
@@ -171,18 +164,11 @@ def _child(scratch: Path) -> None:
     dedicate_process()
     with pipe:
         try:
-            try:
-                for rows in run(plan, models, scratch / _PROGRESS_FOLDER, scratch, attempts):
-                    instance_files.check()
-                    if attempts.lookout.stop:  # now, as a model may block while it is closed
-                        (scratch / _STOP_FILE).write_bytes(msgspec.msgpack.encode(attempts.lookout.stop))
-                    pipe.write(rows)
-                    pipe.flush()
-            except ConvoyError:
-                instance_files.check()
-                raise
-        except instance_files.Disturbed:
-            (scratch / _DISTURBED_FILE).touch()
+            for rows in run(plan, models, scratch / _PROGRESS_FOLDER, scratch, attempts):
+                if attempts.lookout.stop:  # now, as a model may block while it is closed
+                    (scratch / _STOP_FILE).write_bytes(msgspec.msgpack.encode(attempts.lookout.stop))
+                pipe.write(rows)
+                pipe.flush()
         except ConvoyError as error:
             (scratch / _ERROR_FILE).write_text(str(error), errors="backslashreplace")
 

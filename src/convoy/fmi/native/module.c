@@ -244,8 +244,7 @@ static PyObject *follow_units(PyObject *module, PyObject *unused) {
 }
 
 static PyMethodDef FUNCTIONS[] = {
-    METHOD("maths_features", maths_features, METH_NOARGS), METHOD("follow_units", follow_units, METH_NOARGS),
-    METHOD("stamp_of", stamp_of, METH_O), METHOD("have_stamps", have_stamps, METH_O), {NULL}};
+    METHOD("maths_features", maths_features, METH_NOARGS), METHOD("follow_units", follow_units, METH_NOARGS), {NULL}};
 
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.fmi._native", .m_size = -1,
                              .m_methods = FUNCTIONS};

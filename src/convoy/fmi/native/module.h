@@ -36,7 +36,5 @@ PyObject *configure(LoopObject *, PyObject *);
 PyObject *initialise(LoopObject *, PyObject *);
 
 PyObject *maths_features(PyObject *, PyObject *);
-PyObject *stamp_of(PyObject *, PyObject *);
-PyObject *have_stamps(PyObject *, PyObject *);
 
 #endif

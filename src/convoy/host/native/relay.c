@@ -23,7 +23,7 @@ typedef struct {
     long long turn, next_step;
     double step_cost_s, hold_s;
     int agent_fd;
-    PyObject *fork, *outbox, *decode, *encode, *glance, *begin, *answer;
+    PyObject *fork, *outbox, *decode, *encode, *begin, *answer;
 } Relay;
 
 static double now_s(void) {
@@ -48,11 +48,10 @@ static bool post(Relay *relay, PyObject *message) {
     return ok;
 }
 
-/* Nothing leaves unless the instances' files are as they were. What cannot be sent at once stays in the outbox. */
+/* What cannot be sent at once stays in the outbox. */
 static Outcome send_outbox(Relay *relay) {
     Py_ssize_t size = PyByteArray_GET_SIZE(relay->outbox);
-    Outcome outcome = size ? goes_on_if_true(PyObject_CallNoArgs(relay->glance)) : GOES_ON;
-    if (!size || outcome != GOES_ON) return outcome;
+    if (!size) return GOES_ON;
     char *bytes = PyByteArray_AS_STRING(relay->outbox);
     ssize_t sent = send(relay->agent_fd, bytes, size, MSG_DONTWAIT | MSG_NOSIGNAL);
     if (sent <= 0) return HANDS_BACK;
@@ -117,8 +116,8 @@ static PyObject *run(Relay *relay) {
 
 static PyObject *relay(PyObject *module, PyObject *args) {
     Relay r = {0};
-    if (!PyArg_ParseTuple(args, "(O!O!OLLd)iYdOOO", &WindowsType, &r.windows, LineClass, &r.line, &r.fork, &r.turn,
-                          &r.next_step, &r.step_cost_s, &r.agent_fd, &r.outbox, &r.hold_s, &r.decode, &r.encode, &r.glance))
+    if (!PyArg_ParseTuple(args, "(O!O!OLLd)iYdOO", &WindowsType, &r.windows, LineClass, &r.line, &r.fork, &r.turn,
+                          &r.next_step, &r.step_cost_s, &r.agent_fd, &r.outbox, &r.hold_s, &r.decode, &r.encode))
         return NULL;
     r.begin = PyObject_GetAttrString((PyObject *)r.line, "begin");
     r.answer = r.begin ? PyObject_GetAttrString((PyObject *)r.line, "answer") : NULL;
