@@ -6,7 +6,8 @@ import pytest
 from support.net import Keys, Note, Recorder, broker, on_uvloop, until
 
 from convoy.errors import Unavailable
-from convoy.wire.identity import Credentials
+from convoy.wire.handshake import WriteOff
+from convoy.wire.identity import Credentials, Denied
 from convoy.wire.link import dial
 from convoy.wire.write_offs import WRITE_OFFS_FILE, WriteOffs
 
@@ -55,16 +56,59 @@ async def test_a_lost_broker_that_has_heard_passes_it_on(tmp_path):
         assert "broker-3" in other.write_offs.names
 
 
+@on_uvloop
+async def test_whoever_knows_tells_the_lost_broker_which_remembers_it(tmp_path):
+    keys = Keys(tmp_path)
+    host = keys.issue("host", "voltcell-1")
+    async with broker(keys) as survivor, broker(keys, name="broker-2") as lost:
+        survivor.write_off(LOST)
+        await connect(survivor, host)
+        with pytest.raises(Unavailable, match="has written broker-2 off"):
+            await connect(lost, Credentials.load(host.folder))
+        await until(lambda: Credentials.load(lost.credentials.folder).write_offs.names == LOST)
+
+
+@on_uvloop
+async def test_only_a_broker_in_good_standing_can_write_another_off(tmp_path):
+    keys = Keys(tmp_path)
+
+    def notice(signer, name="broker-1"):
+        return WriteOff("broker-1", signer.certificate.der, signer.sign(WriteOff(name).statement))
+
+    host, lost, sound = keys.issue("host", "h"), *(keys.issue("broker", f"broker-{n}") for n in (2, 3))
+    async with broker(keys) as survivor:
+        survivor.write_off(LOST)
+        for forged in WriteOff("broker-1"), notice(host), notice(lost), notice(sound, "broker-2"):
+            with pytest.raises(Denied):
+                survivor.hear(forged)
+        assert survivor.credentials.write_offs.names == LOST
+        survivor.hear(notice(sound))
+        assert "broker-1" in survivor.credentials.write_offs.names
+
+
+@on_uvloop
+async def test_a_name_that_an_earlier_release_kept_still_binds_and_gets_its_notice(tmp_path):
+    keys = Keys(tmp_path)
+    folder = (host := keys.issue("host", "voltcell-1")).folder
+    (folder / WRITE_OFFS_FILE).write_text(f"\n{host.cluster} broker-2 .")
+    host = Credentials.load(folder)
+    assert host.write_offs.names == LOST
+    async with broker(keys) as survivor:
+        survivor.write_off(LOST)
+        await connect(survivor, host)
+    assert Credentials.load(folder).write_offs.is_signed("broker-2")
+
+
 def test_the_file_binds_only_its_cluster_and_bears_a_torn_line(tmp_path):
-    WriteOffs(tmp_path, "old").add(["broker-1"])
+    WriteOffs(tmp_path, "old").add([WriteOff("broker-1")])
     with (tmp_path / WRITE_OFFS_FILE).open("a") as file:
         file.write("\nnew broker-1")  # of "broker-12"
-    WriteOffs(tmp_path, "new").add(LOST)
+    WriteOffs(tmp_path, "new").add(map(WriteOff, LOST))
     assert WriteOffs(tmp_path, "new").names == LOST
 
 
 def test_a_party_that_cannot_write_the_file_still_refuses(tmp_path):
     write_offs = WriteOffs(tmp_path / "missing", "cluster")
-    write_offs.add(LOST)
+    write_offs.add(map(WriteOff, LOST))
     with pytest.raises(Unavailable):
         write_offs.watch(Mock(), "broker-2")

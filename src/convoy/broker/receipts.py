@@ -10,7 +10,7 @@ import msgspec
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, Position
 from convoy.wire.hosting import Message
-from convoy.wire.identity import Certificate, Credentials, Denied
+from convoy.wire.identity import Credentials
 from convoy.wire.receipts import Receipt, Receipts, Saved
 
 _PURPOSE = b"convoy receipt\n"
@@ -97,9 +97,4 @@ def sign(credentials: Credentials, series: int, saved: bytes) -> Receipt:
 
 def is_genuine(credentials: Credentials, receipt: Receipt) -> bool:
     """Whether a broker of the cluster of these credentials signed it."""
-    try:
-        signer = Certificate(receipt.certificate, credentials.ca)
-        signer.check_proof(receipt.signature, _PURPOSE + receipt.saved)
-    except Denied:
-        return False
-    return signer.identity.role == "broker"
+    return bool(credentials.signing_broker(receipt.certificate, receipt.signature, _PURPOSE + receipt.saved))

@@ -19,6 +19,7 @@ import msgspec
 from picows import WSCloseCode, WSFrame, WSListener, WSMsgType, WSTransport
 
 from convoy.errors import Refused
+from convoy.wire.handshake import WriteOff
 from convoy.wire.identity import PEOPLE, Identity
 
 log = logging.getLogger(__name__)
@@ -128,7 +129,7 @@ class Link(WSListener):
         self.sent_bytes = 0
         self.received_bytes = 0
         self.on_certificate: Callable[[bytes], None] | None = None
-        self.on_write_offs: Callable[[list[str]], None] | None = None
+        self.on_write_offs: Callable[[list[WriteOff]], None] | None = None
         self._loop = asyncio.get_running_loop()
         self._finished = asyncio.Event()
         self._handler = greeter
@@ -236,9 +237,9 @@ class Link(WSListener):
         if not self.closed:
             self._write(bytes([_CERTIFICATE]) + der)
 
-    def send_write_offs(self, brokers: Iterable[str]) -> None:
-        if not self.closed:
-            self._write(bytes([_WRITE_OFFS]) + " ".join(brokers).encode())
+    def send_write_offs(self, notices: Iterable[WriteOff]) -> None:
+        for notice in () if self.closed else notices:
+            self._write(bytes([_WRITE_OFFS]) + msgspec.msgpack.encode([notice]))
 
     # What picows and the ticker call.
 
@@ -349,7 +350,7 @@ class Link(WSListener):
         elif kind == _CERTIFICATE and self.on_certificate:
             self.on_certificate(bytes(payload[1:]))
         elif kind == _WRITE_OFFS and self.on_write_offs:
-            self.on_write_offs(bytes(payload[1:]).decode().split())
+            self.on_write_offs(parcel_decoder(WriteOff)(payload[1:]))
         elif kind != _KEEPALIVE:
             raise ValueError(f"kind {kind}")
         return []

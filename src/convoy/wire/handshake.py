@@ -2,7 +2,7 @@
 
     dialler:  GET /link?PROTOCOL.NONCE
     broker:   Challenge                   (or HTTP 426, for another protocol)
-    dialler:  Proof, or Enrol
+    dialler:  Proof, Enrol or WriteOff
     broker:   Welcome, Enrolled or Refusal
 
 The proofs travel inside the WebSocket because a proxy that inspects TLS cannot pass a client certificate on.
@@ -47,6 +47,18 @@ class Enrol(_Step):
     public_key: bytes  # a P-256 point
 
 
+class WriteOff(_Step):
+    """A broker's signed word that `broker` is written off. That one gets it instead of a Proof."""
+
+    broker: str
+    certificate: bytes = b""  # both empty if only the name was kept, as before 0.5.0
+    signature: bytes = b""
+
+    @property
+    def statement(self) -> bytes:
+        return f"convoy write-off\n{self.broker}".encode()
+
+
 class Welcome(_Step):
     """The broker accepts the dialler."""
 
@@ -64,7 +76,7 @@ class Refusal(_Step):
     final: bool = True  # False: another broker, or this one later, may answer otherwise
 
 
-FromDialler = Proof | Enrol
+FromDialler = Proof | Enrol | WriteOff
 FromBroker = Challenge | Welcome | Enrolled | Refusal
 
 

@@ -111,6 +111,9 @@ class Certificate:
                 f"the certificate of {self.identity} expired on {self.x509.not_valid_after_utc:%Y-%m-%d}; "
                 "check the clock, or ask the operator for a new invitation"
             )
+        self.check_signature(signature, statement)
+
+    def check_signature(self, signature: bytes, statement: bytes) -> None:
         try:
             self.key.verify(signature, statement, _SIGNING)
         except InvalidSignature:
@@ -135,7 +138,8 @@ class Credentials:
         self.ca = ca
         self.certificate = Certificate(der, ca)
         self.identity = self.certificate.identity
-        self.write_offs = WriteOffs(folder, ca.fingerprint(hashes.SHA256()).hex()[:16])
+        self.cluster = ca.fingerprint(hashes.SHA256()).hex()[:16]  # the folder may have served another before
+        self.write_offs = WriteOffs(folder, self.cluster)
         self._key = key
         if self.certificate.key != key.public_key():
             raise Denied("the certificate belongs to another key")
@@ -157,6 +161,15 @@ class Credentials:
 
     def sign(self, statement: bytes) -> bytes:
         return self._key.sign(statement, _SIGNING)
+
+    def signing_broker(self, certificate: bytes, signature: bytes, statement: bytes) -> str | None:
+        """The broker of this cluster that signed the statement, however long ago."""
+        try:
+            signer = Certificate(certificate, self.ca)
+            signer.check_signature(signature, statement)
+        except Denied:
+            return None
+        return signer.identity.name if signer.identity.role == "broker" else None
 
     def renew(self, der: bytes) -> None:
         """Adopts a certificate of the same key and identity, if it lasts longer."""

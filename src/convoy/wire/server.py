@@ -23,7 +23,16 @@ from msgspec import Struct
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire import handshake, websocket
 from convoy.wire.channel import Handler, Link
-from convoy.wire.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome, token_sha256
+from convoy.wire.handshake import (
+    PROTOCOL,
+    Challenge,
+    Enrol,
+    Enrolled,
+    Refusal,
+    Welcome,
+    WriteOff,
+    token_sha256,
+)
 from convoy.wire.http import Gate, Http
 from convoy.wire.identity import (
     CERTIFICATE_FILE,
@@ -118,7 +127,7 @@ class Server:
         self._redeem = redeem
         self._links: weakref.WeakKeyDictionary[Link, Certificate | None] = weakref.WeakKeyDictionary()
         self._revocations: list[Revocation] = []
-        self._written_off: frozenset[str] = frozenset()
+        self._written_off: dict[str, WriteOff] = {}  # as the links have been told
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self._tls.num_tickets = 0
         self._enrolments = Attempts(FAILED_ENROLMENTS, 1.0)
@@ -150,12 +159,27 @@ class Server:
 
     def write_off(self, brokers: frozenset[str]) -> None:
         """Tells every party that has a link now, or dials later, of these and any others heard of."""
-        self.credentials.write_offs.add(brokers)
-        if (known := self.credentials.write_offs.names) != self._written_off:
-            self._written_off = known
+        credentials, write_offs = self.credentials, self.credentials.write_offs
+        write_offs.add(
+            WriteOff(name, credentials.certificate.der, credentials.sign(WriteOff(name).statement))
+            for name in sorted(brokers | write_offs.names)
+            if not write_offs.is_signed(name)
+        )
+        if write_offs.notices != self._written_off:
+            # Our own goes last, as whoever hears that one hangs up.
+            own = credentials.identity.name
+            self._written_off = dict(sorted(write_offs.notices.items(), key=lambda item: item[0] == own))
             for link, certificate in list(self._links.items()):
                 if certificate:
-                    link.send_write_offs(known)
+                    link.send_write_offs(self._written_off.values())
+
+    def hear(self, notice: WriteOff) -> None:
+        """Takes a notice from anyone, if a broker that is not written off itself has signed it."""
+        write_offs = self.credentials.write_offs
+        signer = self.credentials.signing_broker(notice.certificate, notice.signature, notice.statement)
+        if signer is None or signer in write_offs.names:
+            raise Denied("no broker in good standing has signed that notice")
+        write_offs.add([notice])
 
     def admit(self, link: Link, certificate: Certificate) -> None:
         """Gives a proven peer's link to its handler."""
@@ -163,7 +187,7 @@ class Server:
         if self.is_revoked(certificate):
             raise Denied(f"the credentials of {peer} were revoked; ask the operator for a new invitation")
         if self._written_off:  # before any refusal, so that one of them hears it too
-            link.send_write_offs(self._written_off)
+            link.send_write_offs(self._written_off.values())
         accepted = self._accept(peer)
         if accepted is None:
             raise Denied(f"{peer} is not allowed to connect")
@@ -258,13 +282,17 @@ class _Doorman:
         signature = self._credentials.sign(handshake.statement("broker", *self._context) + public_tls)
         link.send(Challenge(self._credentials.certificate.der, self._nonce, signature, public_tls))
 
-    def received(self, link: Link, message: Proof | Enrol) -> None:
+    def received(self, link: Link, message: handshake.FromDialler) -> None:
         try:
             if self._answered:
                 raise Denied("a challenge has one answer")
             self._answered = True
             if isinstance(message, Enrol):
                 self._enrolling = asyncio.get_running_loop().create_task(self._enrol(link, message))
+                return
+            if isinstance(message, WriteOff):
+                self._server.hear(message)
+                link.close()
                 return
             certificate = Certificate(message.certificate, self._credentials.ca)
             certificate.check_proof(message.signature, handshake.statement("dialler", *self._context))

@@ -1,7 +1,8 @@
 """The brokers that an operator has written off, as far as one party has heard.
 
 A majority of them that came back, and reached no survivor, would take itself for the cluster. Only those
-who know better can refuse it. So every broker passes the names on, and every party keeps them for good.
+who know better can tell it. So every broker passes on signed notices, and every party keeps them for good,
+and hands one to the broker that it names.
 """
 
 import logging
@@ -12,18 +13,21 @@ from typing import Protocol
 from weakref import WeakKeyDictionary
 
 from convoy.errors import Unavailable
+from convoy.wire.handshake import WriteOff
 
 log = logging.getLogger(__name__)
 
 WRITE_OFFS_FILE = "written-off"
 
 
-def _notice(broker: str) -> str:
+def _reason(broker: str) -> str:
     return f"an operator has written {broker} off; take it out of this machine's list of brokers"
 
 
 class _Link(Protocol):
-    """A link that can be closed."""
+    """A link that can be told, and closed."""
+
+    def send(self, message: object) -> None: ...
 
     def close(self, reason: str) -> None: ...
 
@@ -36,33 +40,46 @@ class WriteOffs:
         self._path = folder / WRITE_OFFS_FILE
         self._prefix = f"{cluster} "
         self._links: WeakKeyDictionary[_Link, str] = WeakKeyDictionary()
-        self.names: frozenset[str] = frozenset()
+        self.notices: dict[str, WriteOff] = {}
         self._read()
+
+    @property
+    def names(self) -> frozenset[str]:
+        return frozenset(self.notices)
+
+    def is_signed(self, broker: str) -> bool:
+        return broker in self.notices and bool(self.notices[broker].signature)
 
     def watch(self, link: _Link, broker: str) -> None:
-        """Raises Unavailable if that broker is written off, and closes the link should it ever be."""
+        """Tells a written-off broker so, and raises Unavailable. Closes the link should it ever be one."""
         self._read()
-        if broker in self.names:
-            raise Unavailable(_notice(broker))  # not Denied: the others may only be out of reach
+        if broker in self.notices:
+            link.send(self.notices[broker])
+            raise Unavailable(_reason(broker))  # not Denied: the others may only be out of reach
         self._links[link] = broker
 
-    def add(self, names: Iterable[str]) -> None:
-        if new := sorted(set(names) - self.names):
-            self._learn(new)
+    def add(self, notices: Iterable[WriteOff]) -> None:
+        if new := self._learn(notices):
+            lines = (f"{each.broker} {each.certificate.hex()} {each.signature.hex()}" for each in new)
             try:
                 with self._path.open("a") as file:  # the first newline ends any line that was cut short
-                    file.write("".join(f"\n{self._prefix}{name} ." for name in new))
+                    file.write("".join(f"\n{self._prefix}{line} ." for line in lines))
             except OSError as error:
                 log.warning("cannot note the written-off brokers in %s: %s", self._path, error.strerror)
 
     def _read(self) -> None:
         with suppress(OSError):
-            lines = self._path.read_text(errors="replace").splitlines()
-            whole = [line for line in lines if line.startswith(self._prefix) and line.endswith(" .")]
-            self._learn(line.split()[1] for line in whole)
+            for line in self._path.read_text(errors="replace").splitlines():
+                if line.startswith(self._prefix) and line.endswith(" ."):
+                    with suppress(ValueError):  # a damaged line
+                        broker, *signed = line.split()[1:-1]
+                        self._learn([WriteOff(broker, *map(bytes.fromhex, signed[:2]))])
 
-    def _learn(self, names: Iterable[str]) -> None:
-        self.names = self.names.union(names)
-        for link, broker in list(self._links.items()):
-            if broker in self.names:
-                link.close(_notice(broker))
+    def _learn(self, notices: Iterable[WriteOff]) -> list[WriteOff]:
+        """Gives those that are news."""
+        new = [each for each in notices if not self.is_signed(each.broker)]
+        self.notices |= {each.broker: each for each in new}
+        for link, broker in list(self._links.items()) if new else ():
+            if broker in self.notices:
+                link.close(_reason(broker))
+        return new
