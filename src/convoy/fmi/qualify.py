@@ -20,6 +20,7 @@ from convoy.fmi.trial_processes import Processes
 NOT_DECLARED = "it does not declare that it can serialise its state"
 _FEWEST_PROBED_STEPS = 20
 _FOLLOWED_STEPS = (100, 500)
+_CLOCK_TICK_S = 0.02  # C's time() lags by up to one of the kernel's ticks
 
 
 class Probe(Struct, frozen=True):
@@ -69,7 +70,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
             return _verdict(first, first, first.problem)
         plain = Pass(max(first.rows), scouts=True)
         saved = saving[0].saved if saving else {}
-        second, *restored = trials.run(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
+        second, *restored = trials.run_later(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
         restores = [
             Restore(*state, _difference(first, one))
             for state, one in zip(saved.items(), restored, strict=True)
@@ -91,8 +92,7 @@ def evidence(
         trials.sweeps = any(map(has_range, model.inputs))
         (first,) = trials.baseline(Pass(steps, budget_s=budget_s))
         steps = max(first.rows, default=0)
-        time.sleep(1)  # a model that seeds itself from the clock must see another second
-        (second,) = trials.run(Pass(steps, scouts=True))
+        (second,) = trials.run_later(Pass(steps, scouts=True))
         restores: list[Restore] = []
         restore_problem: str | None = first.problem if model.can_serialize else NOT_DECLARED
         if model.can_serialize and steps:
@@ -195,6 +195,11 @@ class _Trials:
             )
             for step, size in saving.saved.items()
         ]
+
+    def run_later(self, *passes: Pass) -> list[Outcome]:
+        """In another second than all trials so far, so that a model which is seeded by the clock differs."""
+        time.sleep(1 - time.time() % 1 + _CLOCK_TICK_S)
+        return self.run(*passes)
 
     def run(self, *passes: Pass) -> list[Outcome]:
         """The passes, one after another, in no process that an earlier call has used."""

@@ -14,7 +14,7 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from convoy.fmi import progress
+from convoy.fmi import environment, progress
 from convoy.fmi.trial import ENOUGH, PASS, PROGRESS, Outcome, Pass, Task
 
 SLOW_S = 1.0  # in one call of the model
@@ -87,7 +87,13 @@ class _Child:
         (self.folder / PROGRESS).write_bytes(b"")
         command, quiet = [sys.executable, "-P", "-m", "convoy.fmi.trial"], subprocess.DEVNULL
         self._process = subprocess.Popen(
-            command, cwd=self.folder, stdin=quiet, stdout=quiet, stderr=quiet, process_group=0
+            command,
+            cwd=self.folder,
+            env=environment.for_models(),
+            stdin=quiet,
+            stdout=quiet,
+            stderr=quiet,
+            process_group=0,
         )
 
     def give(self, one: Pass) -> None:

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import msgspec
 
-from convoy.fmi import progress
+from convoy.fmi import environment, progress
 from convoy.host.pipe import OUTPUT, FromWorker, Reader, ToWorker, frame
 from convoy.host.shell import DISK_FULL, WorkerEvents
 from convoy.vault.access import discard, remove
@@ -136,7 +136,7 @@ class Nursery:
         with theirs:
             try:
                 command = [sys.executable, "-m", "convoy.host.nursery"]
-                self._process = subprocess.Popen(command, stdin=theirs.fileno())
+                self._process = subprocess.Popen(command, stdin=theirs.fileno(), env=environment.for_models())
             except OSError:
                 ours.close()
                 raise

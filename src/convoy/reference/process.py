@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from convoy.errors import ConvoyError
-from convoy.fmi import progress
+from convoy.fmi import environment, progress
 from convoy.fmi.model import Model
 from convoy.scenario.initialisation import Treatments
 from convoy.scenario.interface import CELL_BYTES
@@ -80,6 +80,7 @@ def _attempt(
             [sys.executable, "-P", "-m", __name__, scratch],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
+            env=environment.for_models(),
         )
         watch = _Watch(child, Path(scratch, _PROGRESS_FOLDER), hang_timeout_s)
         with child:
