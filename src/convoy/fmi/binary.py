@@ -52,4 +52,13 @@ def _inspect(folder: Path, path: Path) -> Binary:
         prefix=min(do_steps, key=len, default=b"")[: -len(_DO_STEP[0])].decode(errors="replace"),
         draws_random=any(each.name in _RANDOM and not each.is_defined for each in symbols),
         has_unique_symbols=any(each.is_unique for each in symbols),
+        allocators=tuple(
+            str(each.relative_to(folder)) for each in sorted(path.parent.rglob("*")) if _has_allocator(each)
+        ),
     )
+
+
+def _has_allocator(file: Path) -> bool:
+    if not (file.is_file() and _runs_here(file)) or file.name.startswith(("libc.so", "ld-")):
+        return False
+    return any(each.name == b"malloc" for each in elf.definitions(file.read_bytes()))

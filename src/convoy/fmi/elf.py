@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 _MAGIC = b"\x7fELF\2\1"  # 64 bits, little-endian
-_DYNAMIC_SYMBOLS, _UNIQUE_BINDING = 11, 10
+_DYNAMIC_SYMBOLS, _WEAK_BINDING, _UNIQUE_BINDING = 11, 2, 10
 _SECTION = struct.Struct("<4xI16xQQI20x")  # type, offset, size, linked section
 _SYMBOL = struct.Struct("<IBxH16x")  # name, binding and type, section
 
@@ -14,7 +14,7 @@ class Symbol(NamedTuple):
     """An entry of the dynamic symbol table."""
 
     name: bytes
-    binding_offset: int  # in the file
+    offset: int  # of the entry, in the file
     is_unique: bool  # the loader merges it across libraries
     is_defined: bool
 
@@ -34,16 +34,23 @@ def symbols(elf: bytes) -> Iterator[Symbol]:
                     name, info, section = _SYMBOL.unpack_from(elf, offset)
                     name += sections[link][1]
                     text = elf[name : elf.index(0, name)]
-                    yield Symbol(text, offset + 4, info >> 4 == _UNIQUE_BINDING, section != 0)
+                    yield Symbol(text, offset, info >> 4 == _UNIQUE_BINDING, section != 0)
     except (struct.error, IndexError) as error:
         raise ValueError(error) from error
 
 
-def unique_symbols(content: bytes) -> list[int]:
-    """The offsets of their bindings. A file that only has a library's name has none."""
+def definitions(content: bytes) -> list[Symbol]:
+    """A file that only has a library's name has none."""
     try:
-        return (
-            [each.binding_offset for each in symbols(content) if each.is_unique] if machine(content) else []
-        )
+        return [each for each in symbols(content) if each.is_defined] if machine(content) else []
     except ValueError:
         return []
+
+
+def weaken(content: bytearray, symbol: Symbol) -> None:
+    content[symbol.offset + 4] = _WEAK_BINDING << 4 | content[symbol.offset + 4] & 0xF
+
+
+def undefine(content: bytearray, symbol: Symbol) -> None:
+    """With no section and no address, it is imported."""
+    content[symbol.offset + 6 : symbol.offset + 16] = bytes(10)

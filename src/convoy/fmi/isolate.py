@@ -66,6 +66,8 @@ def quarters(model: Model, work_dir: Path) -> Quarters:
     taken = brought & _taken
     clashes = _loaded and (model.folder in _loaded or model.binary.has_unique_symbols or taken)
     instance_files.lay_out(model, root)
+    for path in model.binary.allocators:
+        library_copies.drop_allocator(root / path)
     copies = [root / path for path in libraries] if clashes else []
     if own_namespace := len(_namespaces) < _MOST_NAMESPACES and not library_copies.can_rename(copies, taken):
         _namespaces.append(library)

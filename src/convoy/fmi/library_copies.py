@@ -12,7 +12,9 @@ from string import ascii_letters, digits
 
 from convoy.fmi import elf
 
-_WEAK_BINDING = 2
+_ALLOCATOR = re.compile(
+    rb"(m|c|re|v|pv|aligned_)alloc|(posix_)?memalign|free|reallocarray|malloc_usable_size"
+)
 _beginnings = map("".join, product(digits + ascii_letters, repeat=3))
 
 
@@ -25,12 +27,22 @@ def set_apart(libraries: Collection[Path], taken: Collection[str]) -> None:
         for name, new_name in new_names.items():
             content = _mention(name).sub(new_name.encode() + b"\0", content)
         edited = bytearray(content)
-        for offset in elf.unique_symbols(content):
-            edited[offset] = _WEAK_BINDING << 4 | edited[offset] & 0xF
+        for symbol in elf.definitions(content):
+            if symbol.is_unique:
+                elf.weaken(edited, symbol)
         if edited != original:
             library.write_bytes(edited)
         if library.name in new_names:
             library.with_name(new_names[library.name]).hardlink_to(library)
+
+
+def drop_allocator(library: Path) -> None:
+    """Makes it use libc's `malloc`. Its own `free` could not take what libc's `strdup` or `getline` give."""
+    edited = bytearray(content := library.read_bytes())
+    for symbol in elf.definitions(content):
+        if _ALLOCATOR.fullmatch(symbol.name):
+            elf.undefine(edited, symbol)
+    library.write_bytes(edited)
 
 
 def can_rename(libraries: Collection[Path], taken: Collection[str]) -> bool:

@@ -15,6 +15,7 @@ class Binary(Struct, frozen=True, omit_defaults=True):
     prefix: str = ""  # of its functions' names, which a library built from sources may have
     draws_random: bool = False  # it calls rand() or random()
     has_unique_symbols: bool = False  # of C++, which the loader merges across libraries
+    allocators: tuple[str, ...] = ()  # those of its libraries that define malloc
 
 
 class Pace(NamedTuple):

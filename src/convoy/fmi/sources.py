@@ -20,6 +20,9 @@ _OUR_COMPILERS = re.compile(r"\s*$|.*\b(gcc|g\+\+|gnu|clang|cc|c\+\+)", re.IGNOR
 _LANGUAGE = re.compile(r"(?:c|gnu)(\+\+)?(\d\d)?", re.IGNORECASE)
 _HEADERS = (".h", ".hh", ".hpp", ".hxx", ".inc", ".inl")
 _USUAL = ["-fPIC", "-O2", "-ffp-contract=off"]
+# ISO C leaves these names to programs, and gcc would put its own mathematics in place of a model's functions.
+_FREE_NAMES = "j0 j1 jn y0 y1 yn gamma drem exp10 pow10 finite scalb significand ffs index rindex"
+_USUAL += [f"-fno-builtin-{name}" for name in _FREE_NAMES.split()]
 _UNPREFIXED = ["-DFMI2_OVERRIDE_FUNCTION_PREFIX", "-DFMI3_OVERRIDE_FUNCTION_PREFIX"]
 
 

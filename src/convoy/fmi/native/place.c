@@ -5,9 +5,7 @@
 #define _GNU_SOURCE
 #include "place.h"
 
-#include <dlfcn.h>
 #include <fcntl.h>
-#include <libgen.h>
 #include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -81,16 +79,4 @@ void place_enter(Place *place, bool stepping) {
         current = place;
     }
     if (!stepping) place->may_have_moved = true;
-}
-
-/* From its own folder, as FMPy loads it: some libraries name those that they bring by a relative path. */
-void *place_load(const char *library, bool own_namespace) {
-    char folder[PATH_MAX];
-    snprintf(folder, sizeof folder, "%s", library);
-    int before = open(".", FOLDER_FLAGS);
-    bool moved = before >= 0 && !chdir(dirname(folder));
-    void *loaded = own_namespace ? dlmopen(LM_ID_NEWLM, library, RTLD_NOW) : dlopen(library, RTLD_NOW | RTLD_LOCAL);
-    if (moved && fchdir(before)) abort();
-    if (before >= 0) close(before);
-    return loaded;
 }

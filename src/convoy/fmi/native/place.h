@@ -11,6 +11,5 @@ void places_seal(void);   /* for a scout, which cannot change its working folder
 bool place_new(const char *folder, Place **made); /* sets errno if it fails */
 void place_free(Place *);
 void place_enter(Place *, bool stepping);
-void *place_load(const char *library, bool own_namespace);
 
 #endif

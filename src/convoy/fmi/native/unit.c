@@ -8,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "loader.h"
 #include "loop.h"
 #include "modes.h"
 
@@ -54,6 +55,7 @@ void unit_leave(Loop *loop, Unit *unit) {
     unit->own.float_modes = float_modes();
     if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->outer_float_modes);
     if (unit->draws_random) setstate(unit->outer_random_state);
+    loader_follow_up(unit->library);
     loop->progress->unit_index = -1;
 }
 
@@ -103,7 +105,7 @@ void *unit_function(Loop *loop, Unit *unit, const char *name) {
 bool unit_call(Loop *loop, Unit *unit, const char *name) { return CALL(name, (void *)); }
 
 static bool load(Loop *loop, Unit *unit, const char *path, bool own_namespace) {
-    unit->library = place_load(path, own_namespace);
+    unit->library = loader_load(path, own_namespace);
     if (!unit->library) return unit_fail(loop, unit, "load", "%s", dlerror());
     return (unit->do_step = unit_function(loop, unit, "DoStep"));
 }

@@ -1,0 +1,10 @@
+/* Loads a model's libraries so that they use their own functions and variables. */
+#ifndef CONVOY_LOADER_H
+#define CONVOY_LOADER_H
+
+#include <stdbool.h>
+
+void *loader_load(const char *library, bool own_namespace); /* dlerror says why it failed */
+void loader_follow_up(void *library); /* after each call of a model, which may have loaded more */
+
+#endif
