@@ -1,10 +1,12 @@
 """host.toml: what a supplier tells its host agent. docs/supplier.md describes every key."""
 
 import difflib
+import ipaddress
 import os
 import re
 from collections.abc import Set
 from functools import cached_property
+from ipaddress import IPv4Network, IPv6Network
 from pathlib import Path
 from typing import Annotated
 
@@ -24,6 +26,7 @@ Cores = Annotated[float, Meta(ge=0.001, le=1e12)]
 Count = Annotated[int, Meta(ge=0, le=1 << 32)]
 Choice = bool | Names  # all models, none, or those named
 
+_HOST_PATTERN = re.compile(r"[a-z0-9_.*-]*[a-z][a-z0-9_.*-]*")
 _CPU_FEATURE = re.compile(r"[A-Za-z0-9_]+")
 
 
@@ -106,6 +109,7 @@ class HostConfig(Struct, kw_only=True, dict=True):
     credentials: Path
     models: Path
     brokers: dict[str, str]  # name: "host:port"
+    broker_networks: Names = ()  # where else brokers that it learns of may be: networks, addresses or names
     proxy: str | None = None
     ca_file: Path | None = None
 
@@ -143,6 +147,7 @@ class HostConfig(Struct, kw_only=True, dict=True):
                 split_address(address)
         except Refused as error:
             raise ValueError(str(error)) from None
+        self.allowed_brokers()
         for feature in self.mask_cpu_features:
             if not _CPU_FEATURE.fullmatch(feature):
                 raise ValueError(f'mask_cpu_features: {quoted(feature)} is not a name such as "FMA"')
@@ -157,6 +162,20 @@ class HostConfig(Struct, kw_only=True, dict=True):
     @property
     def vault_is_s3(self) -> bool:
         return self.vault.startswith("s3://")
+
+    def allowed_brokers(self) -> tuple[list[str], list[IPv4Network | IPv6Network]]:
+        """The names and the networks in `broker_networks`."""
+        names, networks = [], []
+        for entry in self.broker_networks:
+            if _HOST_PATTERN.fullmatch(entry.lower()):
+                names.append(entry.lower())
+                continue
+            try:
+                networks.append(ipaddress.ip_network(entry))
+            except ValueError:
+                like = '"10.8.0.0/16", "10.8.0.5" or "*.example.com"'
+                raise ValueError(f"broker_networks: {quoted(entry)} is not like {like}") from None
+        return names, networks
 
     def named_models(self) -> set[str]:
         """Those that the file mentions."""

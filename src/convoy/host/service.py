@@ -27,6 +27,7 @@ from convoy.host.audit import Audit
 from convoy.host.config import HostConfig
 from convoy.host.library import Library
 from convoy.host.processes import Nursery, Process
+from convoy.host.reach import Reach
 from convoy.host.rulebook import Rulebook
 from convoy.host.shell import Transferred, WorkerEvents
 from convoy.host.snapshots import Snapshots
@@ -63,6 +64,7 @@ class Service:
         self._agent = Agent(config, self._library, self)
         self._rulebook = Rulebook(self._agent)
         self._unfaithful = Unfaithful(self._agent)
+        self._reach = Reach(config)
         self._ungreeted: set[str] = set()
         self._dialers: dict[str, Dialer] = {}
         self._links: dict[str, Link] = {}
@@ -160,8 +162,9 @@ class Service:
         for name, dialer in list(self._dialers.items()):
             if addresses and addresses.get(name) != dialer.address:
                 self._dialers.pop(name).stop()
-        route = Route(self._config.proxy, self._config.ca_file)
         for name in addresses.keys() - self._dialers.keys():
+            vet = None if name in self._config.brokers else self._reach.vet
+            route = Route(self._config.proxy, self._config.ca_file, vet)
             self._dialers[name] = Dialer(name, addresses[name], self._credentials, self, ToHost, route)
             self._dialers[name].start()
 

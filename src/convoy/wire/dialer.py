@@ -114,8 +114,10 @@ async def _open(address: str, route: Route, greeter: Greeter, link: Link) -> Non
         own = _tls(route, greeter.ca.public_bytes(Encoding.DER))
         url = f"wss://{address}{handshake.PATH}{PROTOCOL}.{greeter.nonce.hex()}"
         tls = public_tls(not greeter.is_broker) if public else own
-        await open_websocket(url, route.proxy_for(address), tls, link)
+        await open_websocket(url, proxy, tls, link, targets)
 
+    host, proxy = split_address(address)[0], route.proxy_for(address)
+    targets = await route.vet(host, bool(proxy)) if route.vet else [host]
     public = address in _public_addresses
     _public_addresses.discard(address)
     try:

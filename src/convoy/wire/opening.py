@@ -1,14 +1,17 @@
 """Opens a WebSocket to a broker, directly or through a proxy, and takes any reply that HTTP allows."""
 
 import asyncio
+import dataclasses
 import re
 import socket
 import ssl
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from typing import Any, cast
 
 import aiofastnet
+from picows.common import WSHost
 from picows.proxy import ConnectedTransport, connect_through_optional_proxy
 from picows.url import WSParsedURL, parse_url
 
@@ -60,15 +63,18 @@ async def _connect(factory: Callable[[], Any], *place: Any, **options: Any) -> t
     return transport, reply.reader
 
 
-async def _connected_socket(url: WSParsedURL) -> socket.socket:
-    """A socket that only its transport will close.
+async def _connected_socket(hosts: list[str] | None, url: WSParsedURL) -> socket.socket:
+    """A socket that only its transport will close, to one of `hosts` or else to the URL's own.
 
     aiofastnet closes a socket of its own making as soon as a dial is cancelled, even if TLS has just come up
     and the loop still polls it. libuv then aborts the process.
     """
     loop = asyncio.get_running_loop()
     failure = OSError(f"{url.host} has no address")
-    for family, kind, _, _, address in await loop.getaddrinfo(url.host, url.port, type=socket.SOCK_STREAM):
+    places = []
+    for host in [url.host] if hosts is None else hosts:
+        places += await loop.getaddrinfo(host, url.port, type=socket.SOCK_STREAM)
+    for family, kind, _, _, address in places:
         try:
             with ExitStack() as unless_connected:
                 connection = unless_connected.enter_context(socket.socket(family, kind))
@@ -81,13 +87,16 @@ async def _connected_socket(url: WSParsedURL) -> socket.socket:
     raise failure
 
 
-async def open_websocket(url: str, proxy: str | None, tls: ssl.SSLContext, link: Link) -> None:
+async def open_websocket(
+    url: str, proxy: str | None, tls: ssl.SSLContext, link: Link, hosts: list[str]
+) -> None:
+    """Connects to one of `hosts`, or has the proxy connect to the first. TLS and HTTP name the URL's."""
     loop, place = asyncio.get_running_loop(), parse_url(url)
     websocket = protocol(lambda *_: link, place)
     through = parse_url(proxy, False) if proxy else None
-    way = await connect_through_optional_proxy(
-        loop, place, through, _connected_socket, tls, None, {}, _connect
-    )
+    target = dataclasses.replace(place, host=WSHost(hosts[0])) if proxy else place
+    connected = partial(_connected_socket, None if proxy else hosts)
+    way = await connect_through_optional_proxy(loop, target, through, connected, tls, None, {}, _connect)
     if isinstance(way, ConnectedTransport):
         transport = way.transport
         try:

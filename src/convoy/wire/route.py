@@ -4,6 +4,7 @@ import ipaddress
 import os
 import re
 import ssl
+from collections.abc import Awaitable, Callable
 from functools import cache
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -31,6 +32,8 @@ class Route(Struct, frozen=True):
 
     proxy: str | None = None  # None: as HTTPS_PROXY and NO_PROXY say; "": none
     ca_file: Path | str | None = None  # the authority of a proxy that inspects TLS
+    # Takes a host name or address, and whether a proxy is used. Gives what to dial for it, or raises Denied.
+    vet: Callable[[str, bool], Awaitable[list[str]]] | None = None
 
     def proxy_for(self, address: str) -> str | None:
         proxy = _proxy_from_environment(address) if self.proxy is None else self.proxy

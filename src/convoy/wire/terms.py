@@ -58,7 +58,14 @@ class Shared(Struct, frozen=True):
 
 
 def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
-    """What is left of the interface once all the terms hold."""
+    """What is left of the interface once all the terms hold.
+
+    Of a model that is open to nobody, that is only what names the build. Its other terms may be unfinished.
+    """
+    customers = _in_all([interface.customers, *(each.customers for each in terms)])
+    if customers == ():
+        named = interface.supplier, interface.name, interface.sha256, interface.platform
+        return Interface(*named, interface.fmi_version, repeatable=interface.repeatable, customers=())
     outputs = {v.name for v in interface.outputs}
     hidden = {v.name for v in interface.outputs if not all(fits(v.name, each.outputs) for each in terms)}
     hidden |= {v.name for v in interface.parameters if not all(each.publishes(v) for each in terms)} - outputs
@@ -68,7 +75,7 @@ def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
 
     return structs.replace(
         interface,
-        customers=_in_all([interface.customers, *(each.customers for each in terms)]),
+        customers=customers,
         inputs=left(interface.inputs),
         parameters=left(v for v in interface.parameters if all(each.publishes(v) for each in terms)),
         outputs=left(interface.outputs),
