@@ -75,8 +75,6 @@ def results(watch, batch, before, run):
         watch.time(f"results RUN, {suffix}", words)
         print(f"  {(watch.folder / words[-1]).stat().st_size / 1e6:.0f} MB")
     print(f"{'dataframe':22} | {median_s(watch.client.result(run).dataframe, 3):.3f}")
-    watch.command("compare", run.id, run.id)
-    watch.time("compare RUN", ["compare", run.id, run.id])
     sizes_bytes = {}
 
     def count_files():
@@ -88,14 +86,18 @@ def results(watch, batch, before, run):
         watch.time("results BATCH", ["results", batch, "-o", "all"], repeats=1)
     count_files()
     print(f"  {len(sizes_bytes)} files, {sum(sizes_bytes.values()) / 1e9:.2f} GB")
-    watch.time("compare BATCH", ["compare", before, batch], repeats=1)
+    if before:
+        earlier = next(each for each in watch.client.status(before) if each.name == run.name)
+        watch.command("compare", earlier.id, run.id)
+        watch.time("compare RUN", ["compare", earlier.id, run.id])
+        watch.time("compare BATCH", ["compare", before, batch], repeats=1)
 
 
 def main():
     parser = arguments(__doc__)
     parser.add_argument("profile", type=lambda path: Path(path).resolve())
     parser.add_argument("--batch", default="last")
-    parser.add_argument("--before", help="the batch to compare with [default: the batch itself]")
+    parser.add_argument("--before", help="the batch to compare with [default: `compare` is not timed]")
     parser.add_argument("--scratch", help="where files are written [default: the temporary folder]")
     parser.add_argument("--once", action="store_true", help="repeat no command")
     options = parser.parse_args()
@@ -111,4 +113,4 @@ def main():
             commands(watch, batch)
             dashboard(Visitor(options.profile, latest.master).sign_in(), batch, largest)  # a live broker
             if set(states) == {"finished"}:
-                results(watch, batch, options.before or batch, largest)
+                results(watch, batch, options.before, largest)

@@ -126,7 +126,9 @@ def morning(fleet, client, timed):
     timed("report --checks, a new limit and signal", "report", second, "--checks", "changed.toml")
     late = timed("report --checks, submitted without", "report", first, "--checks", "late.toml", "--json")
     timed("the same, with a minus", "report", first, "--checks", "minus.toml")
-    timed("compare, the same bits", "compare", first, first, *TOLERANCES)
+    wait(client, same := client.rerun(first).batch)
+    timed("compare, the same bits", "compare", first, same, *TOLERANCES)
+    client.delete(same)
     pairs = json.loads(timed("compare, all differ", "compare", first, second, *TOLERANCES, "--json"))["runs"]
     delete_notes(fleet)
     timed("report, with no notes", "report", second)

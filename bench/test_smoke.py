@@ -10,6 +10,7 @@ from support.supplier import WEED
 from bench.__main__ import BENCHMARKS
 from bench.deployed import Pauses
 from bench.support import running
+from convoy import Client
 from convoy.examples.write import make
 from convoy.wire.status import RunStatus
 
@@ -43,7 +44,10 @@ def test_deployed_and_commands_on_a_fleet():
         assert "1 of 2 results" in bench(
             "deployed", fleet.profile, fleet.folder, "--check=last", "--share", 1, 2
         )
-        assert "compare BATCH" in bench("commands", fleet.profile, "--once")
+        with Client(fleet.profile) as client:
+            before = client.status("last")[0].batch
+            client.wait(client.rerun(before))
+        assert "compare BATCH" in bench("commands", fleet.profile, "--once", "--before", before)
 
 
 @pytest.mark.parametrize("name", MOMENTS)

@@ -19,7 +19,7 @@ In every pair, both found the same number of rows outside and the same first one
 | A time tolerance that is no whole number of steps | Interpolates | Rounds down | Nothing is known between rows. |
 | Enumerations and text | Numbers only | The same value must occur nearby | A gear change from 1 to 3 does not excuse a 2. |
 
-Like funnel's, the tube is one-sided: with a time tolerance, a short spike that only the old run has goes unnoticed.
+Funnel's tube is one-sided, as ours was in that experiment. It [missed a pulse that had gone](bugs/034-lost-pulse.md), so the old values are now looked for in the new run too.
 
 ## Ranking
 

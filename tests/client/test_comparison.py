@@ -1,7 +1,9 @@
+import pytest
 from msgspec.structs import replace
 from support.client import result_of, status_of, variable
 
 from convoy.client.comparison import Change, Difference, compare, paired
+from convoy.client.distances import Element
 from convoy.scenario.plan import Stated
 
 X, COUNT, WORDS = variable("x"), variable("count", "Int64"), variable("words", "String", (2,))
@@ -50,10 +52,11 @@ def test_equal_rows_differ_if_their_signals_have_changed_places():
 def test_each_signals_first_difference_is_found_across_batches(monkeypatch):
     monkeypatch.setattr("convoy.client.result.BATCH_BYTES", 300)
     found = compared(result(), result([(8, 0, 8.5), (9, 0, 7.0), (5, 1, -(2**63)), (7, 2, ["a", "c"])]))
+    word = Element("u.words[2]", "b", "c")
     assert found.verdict == "different"
     assert found.differences == [
         Difference("u.count", 5, 0.5, 5, -(2**63), 1, float(2**63 + 5), 1.0, 1, 5),
-        Difference("u.words", 7, 7 * 0.1, ["a", "b"], ["a", "c"], 1, None, 1.0, 1, 7),
+        Difference("u.words", 7, 7 * 0.1, ["a", "b"], ["a", "c"], 1, None, 1.0, 1, 7, None, word),
         Difference("u.x", 8, 0.8, 8.0, 8.5, 2, 2.0, 2 / 9, 2, 8),
     ]
 
@@ -72,6 +75,37 @@ def test_what_cannot_be_compared_is_never_called_identical():
     assert compared(result(), result(step_s=0.2)).verdict == "not comparable"
     fewer = compared(result(), result_of([X], [row[:1] for row in ROWS]))
     assert (fewer.verdict, fewer.changes) == ("incomplete", [Change("signals", "u.count, u.words", None)])
+
+
+def gear(*names):
+    return variable("x", "Enumeration", items=tuple((name, value) for value, name in enumerate(names, 1)))
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "value"),
+    [
+        (variable("x", unit="kW"), variable("x", unit="W"), 5),
+        (variable("x", unit="K"), variable("x", unit="degC"), 5),
+        (variable("x", unit="V"), variable("x", unit="A"), 5),
+        (variable("x", unit="kW"), variable("x"), 5),
+        (variable("x", shape=(2, 3)), variable("x", shape=(3, 2)), range(6)),
+        (gear("reverse", "drive"), gear("drive", "reverse"), 1),
+        (gear("reverse", "drive"), variable("x", "Int64"), 1),
+    ],
+)
+def test_equal_bits_that_mean_something_else_are_different(old, new, value):
+    found = compared(*(result_of([each, COUNT], [(value, 1)] * 3) for each in (old, new)))
+    (change,) = found.changes
+    assert (found.verdict, found.redefined, change.what) == ("different", ["u.x"], "signal u.x")
+    assert change.before != change.after
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [(variable("x", unit="N.m"), variable("x", unit="Nm")), (gear("low"), gear("low", "high"))],
+)
+def test_another_spelling_or_a_further_item_changes_nothing(old, new):
+    assert compared(result_of([old], [[1]] * 3), result_of([new], [[1]] * 3)).verdict == "identical"
 
 
 def test_batches_are_paired_by_name():

@@ -4,7 +4,6 @@ import csv
 import json
 import struct
 import tracemalloc
-from pathlib import Path
 
 import duckdb
 import mdfreader
@@ -14,7 +13,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.client import plan_of, result_of, variable
 
-from convoy.client.files import destinations
 from convoy.client.result import Result
 from convoy.client.selection import Selection
 from convoy.errors import ConvoyError, Refused, Unavailable
@@ -227,28 +225,3 @@ def test_memory_does_not_grow_with_the_run(monkeypatch, every):
         assert tracemalloc.get_traced_memory()[1] < 4 << 20
     finally:
         tracemalloc.stop()
-
-
-def test_names_become_distinct_files_inside_the_folder(tmp_path):
-    paths = destinations(
-        tmp_path, ["a", "A", "a", "../up", "-rf", ".hidden", "x\ny", "é" * 300, "é" * 301], "csv"
-    )
-    assert [path.name for path in paths[:7]] == [
-        "a.csv", "A~2.csv", "a~3.csv", "_._up.csv", "_rf.csv", "_hidden.csv", "x_y.csv"
-    ]  # fmt: skip
-    for path in paths:
-        path.touch(exist_ok=False)
-    assert len(list(tmp_path.iterdir())) == len(paths)
-
-
-@pytest.mark.parametrize(
-    ("name", "runs", "format"), [("r.xlsx", 1, None), ("r.csv", 2, None), ("r.csv", 1, "parquet")]
-)
-def test_an_output_that_does_not_fit_is_refused(tmp_path, name, runs, format):
-    with pytest.raises(Refused, match=name):
-        destinations(tmp_path / name, ["run"] * runs, format)
-
-
-def test_a_dash_is_not_taken_for_a_folder():
-    with pytest.raises(Refused, match="standard output"):
-        destinations(Path("-"), ["run"], None)

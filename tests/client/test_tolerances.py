@@ -39,15 +39,20 @@ def test_the_rows_outside_are_those_of_a_plain_tube(pairs, absolute, relative, s
     old, new = zip(*pairs, strict=True)
 
     def inside(step):
-        near = old[max(step - steps, 0) : step + steps + 1]
+        window = slice(max(step - steps, 0), step + steps + 1)
+        near, back = old[window], (*new, old[-1])[window]
         if kind == "String":
-            return new[step] in near
+            return new[step] in near and old[step] in back
+        allowed = absolute + relative * abs(old[step])
+        if not min(back) - allowed <= old[step] <= max(back) + allowed:
+            return False
         low = min(a - absolute - relative * abs(a) for a in near)
         return low <= new[step] <= max(a + absolute + relative * abs(a) for a in near)
 
     rows = [[[str(value) if kind == "String" else value] for value in values] for values in (old, new)]
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("convoy.client.result.BATCH_BYTES", batch_bytes)
+        patch.setattr("convoy.client.result.LEAST_BATCH_ROWS", 1)
         found = compared([variable("x", kind)], *rows, absolute=absolute, relative=relative, time=steps * 0.1)
     outside = [step for step in range(len(new)) if not inside(step)]
     assert [(each.rows_outside, each.step_outside) for each in found.differences] == [
@@ -86,7 +91,36 @@ def test_patterns_and_units_choose_the_signals():
     assert outside("5 mV") == ["u.kelvin"]
     assert outside("5 mV", "*kelvin=1 degF") == []
     assert outside("*kelvin=0.4 degC") == ["u.volts", "u.kelvin"]
-    assert outside("u.v*=1 mV", "1") == ["u.volts"]
+    assert outside("1", "u.v*=1 mV") == ["u.volts"]
+    with pytest.raises(Refused, match=r"has no effect.*give the general one first"):
+        outside("u.v*=1 mV", "1")
+
+
+@pytest.mark.parametrize(
+    ("words", "signals"),
+    [
+        (["1", "u.*=5 mV", "u.*=0.1 K"], ["u.volts"]),
+        (["u.*=1", "5 mV"], ["u.volts"]),
+        (["1 V", "0.1 K"], []),
+        (["0.001", "u.*=1"], []),
+    ],
+)
+def test_of_repeated_tolerances_the_last_that_fits_counts(words, signals):
+    found = compared([VOLTS, KELVIN], [[1, 1]] * 2, [[1.5, 1.05]] * 2, absolute=by_pattern(words))
+    assert [each.signal for each in found.differences if each.rows_outside] == signals
+
+
+@pytest.mark.parametrize("output", [X, GEAR, variable("n", "UInt8")])
+@pytest.mark.parametrize("at", [0, 3, 7])
+def test_a_pulse_that_has_gone_counts_like_a_new_one(output, at):
+    flat, pulse = [1] * 9, [3 if step == at else 1 for step in range(9)]
+    assert verdict(output, pulse, flat, time=0.2) == verdict(output, flat, pulse, time=0.2) == "different"
+    assert verdict(output, pulse, [1, *pulse[:-1]], time=0.2) == "within tolerance"
+
+
+def test_a_late_ramp_need_not_get_to_its_end():
+    assert verdict(X, [0, 1, 2, 3, 4], [0, 0, 0, 1, 2], time=0.2) == "within tolerance"
+    assert verdict(X, [0, 1, 2, 3, 4], [0, 0, 0, 0, 1], time=0.2) == "different"
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,6 @@ from convoy.cli.output import print_json, say, table
 from convoy.client.api import Client
 from convoy.client.tolerances import by_pattern
 from convoy.client.wording import count
-from convoy.errors import Refused
 from convoy.scenario.wording import listed
 
 if TYPE_CHECKING:
@@ -56,10 +55,6 @@ def compare(
         if before in (None, "previous"):
             after = client.status(after or "last")[0].batch
             before = client.batch_before(after)
-        elif before == "last" and after is None:
-            raise Refused(
-                "that compares the last batch with itself; leave out `last` to compare it with an earlier one"
-            )
         after = after or "last"
         comparisons = client.compare(
             before,
@@ -100,8 +95,11 @@ def _show_pair(pair: "Comparison", tolerant: bool) -> None:
     say(f"{pair.name} ({pair.before} → {pair.after}): {pair.verdict}", bold=True)
     if pair.differences:
         first = pair.differences[0]
-        say(f"  The first difference is in {first.signal}, at step {first.step:,} ({first.time_s:g} s).")
-    elif pair.rows:
+        name = first.element.name if first.element else first.signal
+        say(f"  The first difference is in {name}, at step {first.step:,} ({first.time_s:g} s).")
+    if pair.redefined:
+        say(f"  The type, shape, unit or items of {listed(pair.redefined)} have changed.")
+    elif pair.rows and not pair.differences:
         say(f"  What both have is the same, bit for bit: {count(pair.rows, 'row')}.")
     for heading, changes in (("unit", pair.models), ("setting", pair.changes)):
         _section([heading, "before", "after"], [[c.what, c.before or "-", c.after or "-"] for c in changes])

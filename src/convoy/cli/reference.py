@@ -42,14 +42,15 @@ def reference(
     from convoy.cli.output import show_notes
     from convoy.cli.results import report_written
     from convoy.client.api import load_scenarios
-    from convoy.client.files import Written, destinations
+    from convoy.client.files import Written
+    from convoy.client.folder import Owner, destinations
     from convoy.client.parallel import in_parallel
     from convoy.client.selection import Selection
     from convoy.reference.results import reference_results
 
     selection = Selection(tuple(signals or ()), start_s, stop_s, every)
     scenarios = load_scenarios(files)
-    paths = destinations(output, [scenario.name for scenario in scenarios], format)
+    paths = destinations(output, [Owner(scenario.name) for scenario in scenarios], format)
 
     def write(result: "Result", path: Path) -> Written:
         try:

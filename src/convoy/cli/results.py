@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from convoy.cli import options
-from convoy.cli.output import print_json, say
+from convoy.cli.output import complain, print_json, say
 from convoy.client.api import Client
 from convoy.client.files import Written
 from convoy.client.wording import count
@@ -56,6 +56,6 @@ def report_written(written: Sequence[Written], output: Path, as_json: bool) -> N
         say(f"Wrote {count(len(done), 'result')} to {output}: {sum(each.rows for each in done):,} rows.")
     for each in written:
         if each.error is not None:
-            say(each.error, err=True)
+            complain(each.error)
     if len(done) < len(written):
         raise typer.Exit(1)

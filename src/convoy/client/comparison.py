@@ -11,8 +11,10 @@ from convoy.client.distances import differences
 from convoy.client.manifest import ConnectionManifest, ScenarioManifest, describe
 from convoy.client.result import Result
 from convoy.client.tolerances import Tolerances
-from convoy.scenario import patterns
+from convoy.errors import Refused
+from convoy.scenario import measures, patterns
 from convoy.scenario.definition import at
+from convoy.scenario.interface import Variable
 from convoy.scenario.wording import listed
 from convoy.wire.status import RunStatus
 
@@ -41,6 +43,9 @@ class Comparison(Struct):
     models: list[Change] = []
     changes: list[Change] = []
     differences: list[Difference] = []  # the earliest first
+    redefined: list[
+        str
+    ] = []  # signals with another type, shape, unit or items, whose values are not compared
 
     @property
     def furthest(self) -> Difference | None:
@@ -103,32 +108,55 @@ def compare(
     found.changes = _changes(*map(_settings, scenarios))
     if before.state != after.state:
         found.changes.append(Change("state", before.state, after.state))
-    kinds = [{field.name: field.type for field in result.schema} for result in (old, new)]
-    names = [name for name in kinds[1] | kinds[0] if name != "time"]
+    was, now = ({column.name: column.variable for column in result.columns} for result in (old, new))
+    names = list(now | was)
     if signals:
         with at(after.name):
             wanted = patterns.select(signals, names)
         names = [name for name in names if name in wanted]
-    common = [name for name in names if kinds[0].get(name) == kinds[1].get(name)]
-    if len(common) < len(names):
-        apart = set(names).difference(common)
-        own = (listed(name for name in of_run if name in apart) or None for of_run in kinds)
+    shared = [name for name in names if name in was and name in now]
+    if apart := set(names).difference(shared):
+        own = (listed(name for name in of_run if name in apart) or None for of_run in (was, now))
         found.changes.append(Change("signals", *own))
-    variables = {column.name: column.variable for column in old.columns}
+    common = [name for name in shared if _mean_the_same(was[name], now[name])]
+    found.redefined = sorted(set(shared).difference(common))
+    found.changes += [Change(f"signal {n}", _meaning(was[n]), _meaning(now[n])) for n in found.redefined]
     tolerances = tolerances or Tolerances()
-    allowed = {name: tolerances.of(name, variables[name], old.plan.step_s) for name in common}
-    if old.plan.step_s != new.plan.step_s or not common:
+    allowed = {name: tolerances.of(name, was[name], old.plan.step_s) for name in shared}
+    if old.plan.step_s != new.plan.step_s or not shared:
         return found
     found.rows = min(len(old.steps), len(new.steps))
-    found.differences = [] if same_rows else differences(old, new, allowed)
+    found.differences = [] if same_rows else differences(old, new, {name: allowed[name] for name in common})
     whole = before.state == after.state == "finished" and old.steps == new.steps and common == names
-    if any(each.rows_outside for each in found.differences):
+    if found.redefined or any(each.rows_outside for each in found.differences):
         found.verdict = "different"
     else:
         found.verdict = (
             "incomplete" if not whole else "within tolerance" if found.differences else "identical"
         )
     return found
+
+
+def _mean_the_same(old: Variable, new: Variable) -> bool:
+    """Whether equal bits are equal values. A unit may be spelt otherwise, and items may have been added."""
+    items = set(old.items), set(new.items)
+    if (old.type, old.shape, bool(old.unit)) != (new.type, new.shape, bool(new.unit)):
+        return False
+    if not (items[0] <= items[1] or items[0] >= items[1]):
+        return False
+    if (old.unit, old.base_unit, old.relative) == (new.unit, new.base_unit, new.relative):
+        return True
+    try:
+        return measures.conversion(old, new) is None
+    except Refused:
+        return False
+
+
+def _meaning(variable: Variable) -> str:
+    text = variable.type + (f"[{','.join(map(str, variable.shape))}]" if variable.shape else "")
+    if variable.unit:
+        text += f", {'a difference ' * variable.relative}in {variable.unit}"
+    return ", ".join([text, *(f"{item} = {value}" for item, value in variable.items)])
 
 
 def _changes(before: Mapping[str, str], after: Mapping[str, str]) -> list[Change]:

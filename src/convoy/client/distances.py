@@ -12,12 +12,21 @@ from numpy.typing import NDArray
 from convoy.client import columns
 from convoy.client.result import Result
 from convoy.client.tolerances import Tolerance
-from convoy.scenario import limits
+from convoy.scenario import elements, limits
+from convoy.scenario.interface import Variable
 
 Values = NDArray[Any]
 """One line a row, and one column an element."""
 
 _PIECES_A_BATCH = 2
+
+
+class Element(Struct):
+    """The first element of an array that differs in a row."""
+
+    name: str
+    before: Any
+    after: Any
 
 
 class Difference(Struct):
@@ -34,6 +43,7 @@ class Difference(Struct):
     rows_outside: int = 0  # of its tolerance; without one, all that differ
     step_outside: int | None = None  # the first of them
     unit: str | None = None
+    element: Element | None = None  # if it is an array
 
 
 def differences(old: Result, new: Result, tolerances: Mapping[str, Tolerance | None]) -> list[Difference]:
@@ -43,21 +53,23 @@ def differences(old: Result, new: Result, tolerances: Mapping[str, Tolerance | N
     limits.require(reach * len(old.columns), limits.HISTORY_CELLS // 4, "values within the time tolerance")
     piece_rows = max(min(old.batch_rows, new.batch_rows) // _PIECES_A_BATCH, reach, 1)
     variables = {column.name: column.variable for column in old.columns}
-    signals = [
-        _Signal(name, variables[name].unit, bool(variables[name].items), tolerance, old.plan.step_s)
-        for name, tolerance in tolerances.items()
-    ]
-    arounds = _with_neighbours(_pieces(old, piece_rows), reach)
-    for first, (around, lead), after in zip(
-        range(0, rows, piece_rows), arounds, _pieces(new, piece_rows), strict=False
-    ):
+    signals = [_Signal(name, variables[name], each, old.plan.step_s) for name, each in tolerances.items()]
+    streams = (_with_neighbours(_pieces(result, piece_rows), reach) for result in (old, new))
+    for first, (before, lead), (after, _) in zip(range(0, rows, piece_rows), *streams, strict=False):
+        own = slice(lead, lead + min(piece_rows, rows - first))
+        is_end = first - lead + len(after) == len(new.steps)
         for signal in signals:
-            signal.take(first, around.column(signal.name), lead, after.column(signal.name)[: rows - first])
+            signal.take(first, own, _joined(before, signal.name), _joined(after, signal.name), is_end)
     return sorted(filter(None, (signal.difference() for signal in signals)), key=lambda each: each.step)
 
 
 def _pieces(result: Result, piece_rows: int) -> Iterator[pa.RecordBatch]:
     return map(result.record_batch, result.cells(piece_rows), itertools.count(0, piece_rows))
+
+
+def _joined(rows: pa.Table, name: str) -> pa.Array:
+    column = rows.column(name)
+    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
 
 
 def _with_neighbours(pieces: Iterator[pa.RecordBatch], reach: int) -> Iterator[tuple[pa.Table, int]]:
@@ -73,52 +85,71 @@ def _with_neighbours(pieces: Iterator[pa.RecordBatch], reach: int) -> Iterator[t
 class _Signal:
     """One signal's difference so far, as its rows stream past."""
 
-    def __init__(
-        self, name: str, unit: str | None, has_items: bool, tolerance: Tolerance | None, step_s: float
-    ) -> None:
+    def __init__(self, name: str, variable: Variable, tolerance: Tolerance | None, step_s: float) -> None:
         self.name = name
-        self._unit = unit
-        self._has_items = has_items
+        self._variable = variable
+        self._is_text = variable.type in ("String", "Binary")
         self._tolerance = tolerance
         self._step_s = step_s
         self._found: Difference | None = None
         self._size = self._distance = 0.0
 
-    def take(self, first_step: int, old: pa.ChunkedArray, lead: int, new: pa.Array) -> None:
-        """The rows of `new` stand opposite those of `old` from `lead` on."""
-        whole = old.chunk(0) if old.num_chunks == 1 else old.combine_chunks()
+    def take(self, first_step: int, own: slice, old: pa.Array, new: pa.Array, is_end: bool) -> None:
+        """The `own` rows of both are compared, and the others are their neighbours in time."""
         if not len(columns.flat(new)):
             return
-        is_text = columns.is_text(columns.flat(new))
-        around, after = _values(whole, new)
-        before = around[lead : lead + len(after)]
+        old_values, new_values = _values(old, new)
+        before, after = old_values[own], new_values[own]
         self._size = max(self._size, _greatest_size(before), _greatest_size(after))
-        unequal = (before.view(f"u{before.itemsize}") != after.view(f"u{after.itemsize}")).any(axis=1)
+        unequal = before.view(f"u{before.itemsize}") != after.view(f"u{after.itemsize}")
         if not unequal.any():
             return
         if self._found is None:
-            row = int(unequal.argmax())
-            step, values = first_step + row, (whole[lead + row].as_py(), new[row].as_py())
-            self._found = Difference(self.name, step, step * self._step_s, *values, unit=self._unit)
-        found = self._found
-        found.rows += int(unequal.sum())
+            row, element = divmod(int(unequal.argmax()), unequal.shape[1])
+            values = old[own.start + row].as_py(), new[own.start + row].as_py()
+            self._found = self._first(first_step + row, element, *values)
+        found, outside = self._found, unequal.any(axis=1)
+        found.rows += int(outside.sum())
         apart = _distance(before, after)
-        if not is_text:
+        if not self._is_text:
             found.largest = max(found.largest or 0.0, float(apart.max()))
-        outside = unequal
         if (tolerance := self._tolerance) is not None:
-            nearest = before
-            if steps := min(tolerance.steps, len(around)):
-                # A name, unlike a quantity, does not pass through the values between two others.
-                named = is_text or self._has_items
-                nearest = (_same_nearby if named else _nearest_nearby)(around, lead, after, steps)
-                apart = _distance(nearest, after)
-            outside = (apart > 0 if is_text else _beyond(apart, nearest, tolerance)).any(axis=1)
-        self._distance = max(self._distance, np.inf if is_text and outside.any() else float(apart.max()))
+            if is_end and tolerance.steps:  # what is late has no rows left in which to get there
+                new_values = np.concatenate([new_values, old_values[-1:]])
+            apart, outside = self._outside(tolerance, own, old_values, new_values, apart)
+        self._distance = max(
+            self._distance, np.inf if self._is_text and outside.any() else float(apart.max())
+        )
         if count := int(outside.sum()):
             found.rows_outside += count
             if found.step_outside is None:
                 found.step_outside = first_step + int(outside.argmax())
+
+    def _first(self, step: int, element: int, before: Any, after: Any) -> Difference:
+        found = Difference(self.name, step, step * self._step_s, before, after, unit=self._variable.unit)
+        if shape := self._variable.shape:
+            index = tuple(int(each) + 1 for each in np.unravel_index(element, shape))
+            found.element = Element(elements.named(self.name, index), before[element], after[element])
+        return found
+
+    def _outside(
+        self, tolerance: Tolerance, own: slice, old: Values, new: Values, apart: NDArray[np.float64]
+    ) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+        """What is left of the distances after the leeway in time, and the rows in which that is too much.
+
+        Each run's values are looked for in the other, so a pulse that has gone counts like a new one.
+        """
+        ways = [(apart, old[own])]  # each with the earlier values, of which a share is allowed
+        if steps := min(tolerance.steps, max(len(old), len(new))):
+            # A name, unlike a quantity, does not pass through the values between two others.
+            nearest = _same_nearby if self._is_text or self._variable.items else _nearest_nearby
+            in_old, in_new = (
+                nearest(old, own.start, new[own], steps),
+                nearest(new, own.start, old[own], steps),
+            )
+            ways = [(_distance(in_old, new[own]), in_old), (_distance(old[own], in_new), old[own])]
+        beyond = [left > 0 if self._is_text else _beyond(left, before, tolerance) for left, before in ways]
+        return np.maximum(ways[0][0], ways[-1][0]), np.asarray((beyond[0] | beyond[-1]).any(axis=1))
 
     def difference(self) -> Difference | None:
         if self._found and self._distance:
@@ -156,7 +187,7 @@ def _beyond(apart: NDArray[np.float64], before: Values, tolerance: Tolerance) ->
 
 
 def _nearest_nearby(around: Values, lead: int, after: Values, steps: int) -> Values:
-    """For each row, the nearest value that the old signal takes or passes within so many steps."""
+    """For each row, the nearest value that `around` takes or passes within so many steps."""
     low = high = np.pad(around, ((steps, steps), (0, 0)), mode="edge")
     width = 1  # of the windows whose extremes `low` and `high` hold; it doubles each time
     while shift := min(width, 2 * steps + 1 - width):
@@ -167,14 +198,14 @@ def _nearest_nearby(around: Values, lead: int, after: Values, steps: int) -> Val
 
 
 def _same_nearby(around: Values, lead: int, after: Values, steps: int) -> Values:
-    """For each row, its own value if the old signal has that within so many steps, and otherwise the old."""
-    rows, elements = np.arange(len(around))[:, np.newaxis], np.arange(around.shape[1])
+    """For each row, its own value if `around` has that within so many steps, or else the one opposite."""
+    rows, element = np.arange(len(around))[:, np.newaxis], np.arange(around.shape[1])
     _, codes = np.unique(np.concatenate([around, after]), return_inverse=True)
     codes = codes.reshape(-1, around.shape[1])
     # Each value of each element gets a stretch of one axis, in which its rows lie in order.
     stretch = len(around) + steps + 1
     opposite = slice(lead, lead + len(after))
-    places = np.sort((codes[: len(around)] * around.shape[1] + elements) * stretch + rows, axis=None)
-    wanted = (codes[len(around) :] * around.shape[1] + elements) * stretch + rows[opposite]
+    places = np.sort((codes[: len(around)] * around.shape[1] + element) * stretch + rows, axis=None)
+    wanted = (codes[len(around) :] * around.shape[1] + element) * stretch + rows[opposite]
     nearby = np.searchsorted(places, wanted - steps) < np.searchsorted(places, wanted + steps, side="right")
     return np.where(nearby, after, around[opposite])

@@ -13,7 +13,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from convoy.client import columns
-from convoy.client.files import FORMULA, atomic, format_of
+from convoy.client.files import FORMULA, atomic, format_of, manifest_beside
 from convoy.client.manifest import MANIFEST_KEY, Manifest
 from convoy.errors import Refused
 from convoy.scenario.interface import Variable
@@ -92,7 +92,7 @@ def write_csv(path: Path, batches: Iterable[Scalars], manifest: Callable[[], byt
                 pyarrow.csv.write_csv(pa.RecordBatch.from_arrays(arrays, names), file, options)
             file.flush()
             os.fsync(file.fileno())  # a network drive may say only now that it is full
-        with atomic(path.with_name(f"{path.name}.manifest.json")) as beside:
+        with atomic(manifest_beside(path)) as beside:
             beside.write_bytes(manifest() + b"\n")
 
 

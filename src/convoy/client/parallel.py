@@ -1,10 +1,11 @@
 """Work on several runs at a time, in threads."""
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
 RUNS_AT_ONCE = 4
+_WAKE_S = 0.2  # Python handles a signal only while its main thread is awake
 
 T = TypeVar("T")
 
@@ -14,4 +15,12 @@ def in_parallel(work: Callable[..., T], *arguments: Sequence[Any], at_once: int 
     if len(arguments[0]) == 1:
         return list(map(work, *arguments))
     with ThreadPoolExecutor(at_once) as pool:
-        return list(pool.map(work, *arguments))
+        futures = [pool.submit(work, *each) for each in zip(*arguments, strict=True)]
+        try:
+            for future in futures:
+                while not wait([future], _WAKE_S).done:
+                    pass
+                future.result()
+        finally:
+            pool.shutdown(wait=False, cancel_futures=True)
+    return [future.result() for future in futures]

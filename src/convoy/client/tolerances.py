@@ -14,8 +14,8 @@ from convoy.scenario.wording import quoted
 Amount = float | str
 """A number, or one with its unit, as in "5 mV"."""
 
-Amounts = Amount | Mapping[str, Amount] | None
-"""One for all signals, or one for each pattern. Of those that fit a signal, the last counts."""
+Amounts = Amount | Mapping[str, Amount] | list[tuple[str, Amount]] | None
+"""One for all signals, or some with their patterns. Of those that fit a signal, the last counts."""
 
 
 class Tolerance(NamedTuple):
@@ -32,7 +32,9 @@ class _Entry:
     def __init__(self, kind: str, pattern: str, amount: Amount) -> None:
         self.kind, self.pattern = kind, pattern
         self.text = f"{kind} tolerance {quoted(amount)}" + (pattern != "*") * f" for {quoted(pattern)}"
-        self.used = False
+        self.used = False  # it fitted a signal
+        self.counted = False  # and was the last to do so
+        self.loosened_by: _Entry | None = None  # a later one, for all the same names, that allowed more
         digits, _, self._unit = str(amount).replace("%", " %").strip().partition(" ")
         self._unit = self._unit.strip()
         with at(self.text):
@@ -70,28 +72,45 @@ class Tolerances:
         self._entries = [
             _Entry(kind, pattern, amount)
             for kind, amounts in (("absolute", absolute), ("relative", relative), ("time", time))
-            if amounts is not None
-            for pattern, amount in (amounts if isinstance(amounts, Mapping) else {"*": amounts}).items()
+            for pattern, amount in _listed(amounts)
         ]
 
     def of(self, name: str, variable: Variable, step_s: float) -> Tolerance | None:
         """None if the signal has none, so that its bits must be equal."""
-        found = {e.kind: amount for e in self._entries if (amount := e.of(name, variable)) is not None}
+        fitting = [
+            (each, amount) for each in self._entries if (amount := each.of(name, variable)) is not None
+        ]
+        last = {entry.kind: (entry, amount) for entry, amount in fitting}
+        for entry, amount in fitting:
+            winner, allowed = last[entry.kind]
+            winner.counted = True
+            if allowed > amount and patterns.fits(entry.pattern, [winner.pattern]):
+                entry.loosened_by = winner
+        found = {kind: amount for kind, (_, amount) in last.items()}
         if not found:
             return None
         steps = math.floor(min(found.get("time", 0.0) / step_s + STEP_TOLERANCE, 1e18))
         return Tolerance(found.get("absolute", 0.0), found.get("relative", 0.0), steps)
 
     def require_all_used(self) -> None:
-        """One that fitted no signal of any run is likely a typo."""
-        if unused := [entry.text for entry in self._entries if not entry.used]:
-            raise Refused(f"the {unused[0]} fits no signal, by name and unit")
+        """One that fitted no signal of any run is likely a typo, and one that never counted is misplaced."""
+        for entry in self._entries:
+            if not entry.used:
+                raise Refused(f"the {entry.text} fits no signal, by name and unit")
+            if entry.loosened_by and not entry.counted:
+                raise Refused(
+                    f"the {entry.text} has no effect, since the {entry.loosened_by.text} follows it "
+                    "and the last that fits counts; give the general one first"
+                )
 
 
-def by_pattern(words: Iterable[str]) -> dict[str, Amount]:
-    """Words such as `0.01` and `pack.*=5 mV`. Those with a pattern refine those without."""
-    found: dict[str, Amount] = {}
-    for pattern, _, amount in sorted((word.rpartition("=") for word in words), key=lambda parts: parts[1]):
-        found.pop(pattern.strip() or "*", None)
-        found[pattern.strip() or "*"] = amount
-    return found
+def _listed(amounts: Amounts) -> Iterable[tuple[str, Amount]]:
+    if isinstance(amounts, Mapping):
+        return amounts.items()
+    return amounts if isinstance(amounts, list) else [] if amounts is None else [("*", amounts)]
+
+
+def by_pattern(words: Iterable[str]) -> list[tuple[str, Amount]]:
+    """Words such as `0.01` and `pack.*=5 mV`, in their order."""
+    parts = (word.rpartition("=") for word in words)
+    return [(pattern.strip() or "*", amount) for pattern, _, amount in parts]

@@ -13,7 +13,8 @@ import msgspec
 from msgspec import Meta, Struct
 
 from convoy.client.api import Client
-from convoy.client.files import Format, destinations
+from convoy.client.files import Format
+from convoy.client.folder import stem_of
 from convoy.client.forecast import forecast, rivals
 from convoy.client.pace import Conditions
 from convoy.errors import Refused, Unavailable
@@ -195,7 +196,7 @@ class Api:
         with self._downloading, self._readers, tempfile.TemporaryDirectory(prefix="convoy-") as folder:
             draft = Path(folder, f"result.{asked.format}")
             in_part = result.write(draft).partial
-            name = destinations(draft.parent, [status.name + ".partial" * in_part], asked.format)[0].name
+            name = f"{stem_of(status.name)}{'.partial' * in_part}.{asked.format}"
             descriptor, path = tempfile.mkstemp(prefix="convoy-download-")  # the broker deletes it
             os.close(descriptor)
             draft.chmod(0o600)

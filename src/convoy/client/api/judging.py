@@ -50,8 +50,13 @@ class Judging(Reading):
         """
         runs = self.status(batch, brief=True)
         names = {run.name for run in runs}
-        earlier = list(itertools.takewhile(lambda each: each.id != runs[0].batch, self.batches()))
-        earlier = [each for each in earlier if each.submitted_by in (None, runs[0].submitted_by)]
+        batches = self.batches()
+        customer = next((each.customer for each in batches if each.id == runs[0].batch), None)
+        earlier = [
+            each
+            for each in itertools.takewhile(lambda each: each.id != runs[0].batch, batches)
+            if each.customer == customer and each.submitted_by in (None, runs[0].submitted_by)
+        ]
         best, most = None, 0
         for each in reversed(earlier[-_BATCHES_SEARCHED:]):
             if each.runs > most:
@@ -66,6 +71,16 @@ class Judging(Reading):
             f"no recent batch before {runs[0].batch} has the same submitter and a run of the same name; "
             "name one to compare"
         )
+
+    def run_before(self, run: RunStatus) -> RunStatus:
+        """Last night's: the run with which `compare` pairs this one, given its batch and the one before."""
+        from convoy.client.comparison import paired
+
+        batch = self.batch_before(run.batch)
+        for old, new in paired(self.status(batch, brief=True), self.status(run.batch, brief=True)):
+            if old and new and new.id == run.id:
+                return old
+        raise Refused(f"the batch before, {batch}, has no run to pair with {run.name}")
 
     def report(
         self,
@@ -146,7 +161,13 @@ class Judging(Reading):
             with streaming:
                 return compare(old, new, lambda run: results[run.id], wanted, same_rows, tolerances)
 
-        pairs = paired(self.status(before), self.status(after))
+        old_runs, new_runs = self.status(before), self.status(after)
+        if both := {run.id for run in old_runs}.intersection(run.id for run in new_runs):
+            raise Refused(
+                f"that would compare {min(both) if len(both) == 1 else old_runs[0].batch} with itself; name "
+                "an earlier run or batch first, or `previous` for the batch that came before"
+            )
+        pairs = paired(old_runs, new_runs)
         comparisons = in_parallel(of_pair, pairs, at_once=_DIGESTS_AT_ONCE)
         if any(each.rows for each in comparisons):
             tolerances.require_all_used()

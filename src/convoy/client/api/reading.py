@@ -3,12 +3,9 @@
 import functools
 import time
 from collections.abc import Callable, Iterable, Iterator
-from os import PathLike
-from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING
 
 from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Following, Target
-from convoy.client.files import Format, Written, destinations, is_one_table
 from convoy.client.parallel import in_parallel
 from convoy.errors import Refused, Unavailable
 from convoy.wire import requests
@@ -20,7 +17,9 @@ if TYPE_CHECKING:
 
 _CONFIRM_S = 10.0
 
-T = TypeVar("T")
+
+class Unfinished(Refused):
+    """A whole result was asked of a run that has none."""
 
 
 class Reading(Following):
@@ -48,13 +47,11 @@ class Reading(Following):
         deadline_s = time.monotonic() + self.session.timeout_s
         while status.saved_step is None:
             if time.monotonic() > deadline_s:
-                raise Unavailable(
-                    f"{status.name} cannot be read: it waits for {', '.join(status.waiting_for)}"
-                )
+                raise Unavailable(out_of_reach(status))
             time.sleep(POLL_S)
             status = self.run(status.id)
         if status.state != "finished" and not partial:
-            raise Refused(
+            raise Unfinished(
                 f"{_unfinished(status)}; ask for a partial result (--partial) to get the saved rows"
             )
         last_step = self._confirmed(status, status.saved_step)
@@ -76,50 +73,6 @@ class Reading(Following):
             status = self.run(status.id)
             served_step = max(served_step, status.served_step or 0)
         return min(served_step, saved_step)
-
-    def export(
-        self,
-        target: Target,
-        output: str | PathLike[str],
-        *,
-        format: Format | None = None,
-        signals: str | Iterable[str] = (),
-        start_s: float | None = None,
-        stop_s: float | None = None,
-        every: int = 1,
-        partial: bool = False,
-    ) -> list[Written]:
-        """Write the target's results into the folder `output`, or into the one file `output`.
-
-        Several runs in one file are laid out as by `batch_table`. A run that is refused does not
-        keep the others back: its entry has an `error`.
-        """
-        runs, wanted = self.status(target), patterns_of(signals)
-
-        def attempt(run: RunStatus, use: Callable[["Result"], T]) -> T | Written:
-            try:
-                result = self.result(
-                    run, signals=wanted, start_s=start_s, stop_s=stop_s, every=every, partial=partial
-                )
-                return use(result)
-            except Refused as error:
-                return Written(run.name, run.id, error=str(error))
-
-        if is_one_table(Path(output), len(runs), format):
-            from convoy.client.batch_table import BatchTable
-
-            found = in_parallel(lambda run: attempt(run, lambda result: result), runs, at_once=JOBS_AT_ONCE)
-            results = [each for each in found if not isinstance(each, Written)]
-            done = iter(BatchTable(results).write(output) if results else ())
-            written = [each if isinstance(each, Written) else next(done) for each in found]
-        else:
-            paths = destinations(Path(output), [run.name for run in runs], format)
-            written = in_parallel(
-                lambda run, path: attempt(run, lambda result: result.write(path)), runs, paths
-            )
-        if written and all(each.error for each in written):
-            raise Refused(written[0].error)
-        return written
 
     def batch_table(
         self,
@@ -154,6 +107,10 @@ class Reading(Following):
 
 def patterns_of(signals: str | Iterable[str]) -> tuple[str, ...]:
     return (signals,) if isinstance(signals, str) else tuple(signals)
+
+
+def out_of_reach(run: RunStatus) -> str:
+    return f"{run.name} ({run.id}) cannot be read: it waits for {', '.join(run.waiting_for)}"
 
 
 def _unfinished(run: RunStatus) -> str:

@@ -1,0 +1,168 @@
+"""Writing the results of a run or a batch to files."""
+
+import functools
+import threading
+import time
+from collections.abc import Callable, Iterable, Sequence
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
+
+from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Target
+from convoy.client.api.reading import Reading, Unfinished, out_of_reach, patterns_of
+from convoy.client.files import Format, Written, is_one_table, stopping
+from convoy.client.folder import Owner, destinations, set_aside
+from convoy.client.parallel import RUNS_AT_ONCE, in_parallel
+from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.wire.status import RunStatus
+
+if TYPE_CHECKING:
+    from convoy.client.result import Result
+
+T = TypeVar("T")
+
+
+class Exporting(Reading):
+    """The call that writes results."""
+
+    def export(
+        self,
+        target: Target,
+        output: str | PathLike[str],
+        *,
+        format: Format | None = None,
+        signals: str | Iterable[str] = (),
+        start_s: float | None = None,
+        stop_s: float | None = None,
+        every: int = 1,
+        partial: bool = False,
+    ) -> list[Written]:
+        """Write the target's results into the folder `output`, or into the one file `output`.
+
+        Several runs in one file are laid out as by `batch_table`. A run that cannot be written does not
+        keep the others back: its entry has an `error`, and an earlier file in its place is set aside.
+        """
+        runs, wanted, output = self._within_reach(self.status(target)), patterns_of(signals), Path(output)
+        attempts = _Attempts(
+            self,
+            runs,
+            lambda run: self.result(
+                run, signals=wanted, start_s=start_s, stop_s=stop_s, every=every, partial=partial
+            ),
+        )
+        if is_one_table(output, len(runs), format):
+            return _as_table(attempts, output)
+        paths = destinations(output, [Owner(run.name, run.id, run.batch) for run in runs], format)
+        return _as_files(attempts, paths, is_folder=paths != [output])
+
+    def _within_reach(self, runs: list[RunStatus]) -> list[RunStatus]:
+        """Waits for the runs that lack their brokers: once for all, and no longer than for an answer."""
+        deadline_s = time.monotonic() + self.session.timeout_s
+        while (ids := [run.id for run in runs if run.saved_step is None]) and time.monotonic() < deadline_s:
+            time.sleep(POLL_S)
+            fresh = {run.id: run for run in self.statuses(ids).runs}
+            runs = [fresh.get(run.id, run) for run in runs]
+        return runs
+
+
+class _Attempts:
+    """Tries each run's result, and keeps the errors."""
+
+    def __init__(
+        self, client: Reading, runs: Sequence[RunStatus], result_of: Callable[[RunStatus], "Result"]
+    ) -> None:
+        self.runs = runs
+        self.errors: dict[str, ConvoyError] = {}
+        self._client = client
+        self._result_of = result_of
+        self._unreadable = _unreadable(runs)
+
+    def attempt(self, run: RunStatus, use: Callable[["Result"], T]) -> T | None:
+        if run.id in self._unreadable:
+            self.errors[run.id] = Unavailable(self._unreadable[run.id])
+            return None
+        try:
+            return use(self._result_of(run))
+        except ConvoyError as error:
+            if stopping.is_set():
+                raise
+            self.errors[run.id] = error
+            if isinstance(error, Unavailable) and len(self.runs) > 1:
+                self._look_again()
+        return None
+
+    def _look_again(self) -> None:
+        """Brokers have gone since the start. Without this, each of their runs would wait for them in turn."""
+        try:
+            self._unreadable = _unreadable(self._client.status(self.runs[0].batch, brief=True))
+        except ConvoyError as error:
+            reason = str(error).partition("\n")[0]
+            self._unreadable = {run.id: f"{run.name} ({run.id}) was not read: {reason}" for run in self.runs}
+
+    def failure(self, run: RunStatus) -> Written:
+        text = str(self.errors[run.id])
+        is_named = text.startswith((f"{run.name} ({run.id})", f"{run.name}: "))
+        return Written(run.name, run.id, error=text if is_named else f"{run.name} ({run.id}): {text}")
+
+    def raise_if_refused(self) -> None:
+        """If nothing was written and what was asked is to blame, as with a misspelt signal."""
+        errors = [self.errors.get(run.id) for run in self.runs]
+        for error in errors if all(errors) else ():
+            if isinstance(error, Refused) and not isinstance(error, Unfinished):
+                raise error
+
+
+def _unreadable(runs: Sequence[RunStatus]) -> dict[str, str]:
+    return {run.id: out_of_reach(run) for run in runs if run.saved_step is None}
+
+
+def _as_table(attempts: _Attempts, output: Path) -> list[Written]:
+    from convoy.client.batch_table import BatchTable
+
+    runs = attempts.runs
+    found = in_parallel(lambda run: attempts.attempt(run, lambda result: result), runs, at_once=JOBS_AT_ONCE)
+    attempts.raise_if_refused()
+    results = [each for each in found if each]
+    done = iter(BatchTable(results).write(output) if results else ())
+    written = [next(done) if each else attempts.failure(run) for run, each in zip(runs, found, strict=True)]
+    if not results:
+        _clear(output, runs, written[-1])
+    return written
+
+
+def _as_files(attempts: _Attempts, paths: Sequence[Path], is_folder: bool) -> list[Written]:
+    runs, writing = attempts.runs, threading.Semaphore(RUNS_AT_ONCE)
+
+    def write(path: Path, result: "Result") -> Written:
+        with writing:
+            return result.write(path)
+
+    # Many are asked for at once, so that those whose brokers are out wait for them side by side.
+    done = in_parallel(
+        lambda run, path: attempts.attempt(run, functools.partial(write, path)),
+        runs,
+        paths,
+        at_once=JOBS_AT_ONCE,
+    )
+    attempts.raise_if_refused()
+    written = [each or attempts.failure(run) for run, each in zip(runs, done, strict=True)]
+    cleared = [
+        _clear(path, [run], each)
+        for run, path, each in zip(runs, paths, written, strict=True)
+        if each.error and is_folder
+    ]
+    if len(runs) == 1 and attempts.errors and not any(cleared):
+        raise attempts.errors[runs[0].id]
+    return written
+
+
+def _clear(path: Path, runs: Sequence[RunStatus], failure: Written) -> bool:
+    """Sets aside what an earlier export left in the place of these runs, and says so in the failure."""
+    try:
+        if not (aside := set_aside(path, [run.id for run in runs])):
+            return False
+        remark = f"The earlier {path} is now {aside.name}"
+    except ConvoyError as error:
+        remark = str(error)
+    failure.error = f"{failure.error}. {remark}"
+    return True

@@ -1,0 +1,105 @@
+"""`results` and `compare` over several nights, on a real fleet."""
+
+import json
+
+import pytest
+from support.lab import Lab, var
+
+from convoy import Client
+from convoy.errors import Unavailable
+
+pytestmark = pytest.mark.xdist_group("client-nights")
+
+LONG = [f"battery.thermal.coldPlate.conductance{n}" for n in range(5)]
+GRID = "[sweep.grid]\na.p = [1, 2]"
+
+
+def pack(lab):
+    """Its output is `p`, and it fails if that is above `limit`."""
+    variables = [var("p", 1, "parameter", 0), var("limit", 2, "parameter", 99), var("y", 3, "output")]
+    variables += [var(name, ref, "parameter", 0) for ref, name in enumerate(LONG, 4)]
+    lab.fmu("pack", variables, step="if (R[1] > R[2]) return 3;", get="R[3] = R[1];")
+
+
+@pytest.fixture(scope="module")
+def nights(tmp_path_factory):
+    lab = Lab(tmp_path_factory.mktemp("nights"))
+    try:
+        pack(lab)
+        lab.up()
+        yield lab
+    finally:
+        lab.down()
+
+
+def night(lab, name, lines="", more=""):
+    scenario = lab.scenario(name, {"a": ("pack", lines)}, more=more)
+    return lab.convoy("submit", scenario, "--wait", "--id").stdout.strip()
+
+
+def runs_in(folder):
+    return sorted(json.loads(path.read_text())["run"] for path in folder.glob("*.csv.manifest.json"))
+
+
+def test_exporting_a_run_again_leaves_the_others_files(nights, tmp_path):
+    grid = "[sweep.grid]\n" + "".join(f'"a.{name}" = [1]\n' for name in LONG) + "a.p = [1, 2]"
+    batch = night(nights, "long", more=grid)
+    for target in (batch, f"{batch}-2"):
+        assert nights.convoy("results", target, "-o", tmp_path, "--format", "csv").returncode == 0
+    assert runs_in(tmp_path) == [f"{batch}-1", f"{batch}-2"]
+
+
+def test_a_failed_run_does_not_keep_last_nights_file(nights, tmp_path):
+    def export(batch, *more):
+        return nights.convoy("results", batch, "-o", tmp_path, "--format", "csv", *more)
+
+    good, half, bad = (night(nights, "n", f"parameters.limit = {each}", GRID) for each in (99, 1.5, 0))
+    assert export(good).returncode == 0
+    assert export(half, "--signal", "a.typo").returncode == 2
+    assert runs_in(tmp_path) == [f"{good}-1", f"{good}-2"]
+    done = export(half)
+    assert (done.returncode, runs_in(tmp_path)) == (1, [f"{half}-1"])
+    assert "is now _n_p=2.csv.stale" in done.stderr and not (tmp_path / "n_p=2.csv").exists()
+    done = export(bad)
+    assert (done.returncode, done.stderr.count("has failed"), runs_in(tmp_path)) == (1, 2, [])
+
+    table = tmp_path / "all.parquet"
+    assert nights.convoy("results", good, "-o", table).returncode == 0
+    done = nights.convoy("results", bad, "-o", table)
+    assert (done.returncode, done.stderr.count("has failed"), table.exists()) == (1, 2, False)
+    assert export(good).returncode == 0
+    assert (export(f"{bad}-1").returncode, runs_in(tmp_path)) == (1, [f"{good}-2"])
+
+
+def test_no_run_is_compared_with_itself(nights):
+    _, batch = (night(nights, "car", f"parameters.p = {p}") for p in (1, 2))
+    assert nights.convoy("compare", "--exit-code").returncode == 1
+    for targets in (["car"], [batch], ["last"], [f"{batch}-1"], ["last", batch], [batch, "car"]):
+        done = nights.convoy("compare", *targets, "--exit-code")
+        assert done.returncode == 2 and f"{batch}-1 with itself" in done.stderr
+
+
+@pytest.mark.heavy
+def test_a_batch_is_exported_past_the_runs_whose_brokers_are_out(lab):
+    pack(lab)
+    lab.up(brokers=8)
+    spare = {f"broker-{number}" for number in range(4, 9)}  # the directory's brokers stay
+    with Client(lab.dir / "profile.toml", timeout_s=10) as client:
+        sweep = lab.scenario("n", {"a": "pack"}, more=f"[sweep.grid]\na.p = {[p / 2 for p in range(160)]}")
+        masters = set()
+        while not spare <= masters:  # a broker that has only just started is given no runs
+            batch = client.submit(sweep).batch
+            masters = {run.master for runs in client.watch(batch) for run in runs}
+        lab.fleet("kill", *spare)
+        files, table = (client.export(batch, lab.folder / output) for output in ("out", "all.parquet"))
+        missing = [each for each in files if each.error]
+        assert 0 < len(missing) < len(files) == 160
+        assert [each.rows for each in files] == [each.rows for each in table]
+        assert (
+            len(list(lab.folder.glob("out/*")))
+            == sum(each.rows == 11 for each in files)
+            == 160 - len(missing)
+        )
+        assert all(f"{each.name} ({each.run})" in each.error for each in missing)
+        with pytest.raises(Unavailable):
+            client.result(missing[-1].run).table()
