@@ -2,7 +2,7 @@
 
 import pytest
 from support import toys
-from support.front import OPERATOR, Cluster, ring
+from support.front import OPERATOR, Cluster, batch_of, ring
 
 from convoy.log.model import DIRECTORY
 from convoy.log.replication import Replication
@@ -240,7 +240,7 @@ def test_all_brokers_agree_on_the_directory_after_an_override(follower_is_down):
     cluster = Cluster(brokers=5)
     cluster.network.cut(["b3"], list(cluster.machines))
     cluster.run(3)
-    cluster.submit([ring(2)] * 4, "b1")  # only b4 and b5 will have heard of it
+    kept = cluster.submit([ring(2)] * 4, "b1")  # only b4 and b5 will have heard of it
     cluster.run(1)
     for name in ["b1", "b2", *["b5"] * follower_is_down]:
         cluster[name].kill()
@@ -250,25 +250,32 @@ def test_all_brokers_agree_on_the_directory_after_an_override(follower_is_down):
     cluster.run(3)
     cluster.demand(rq.Override(["b1", "b2"], True), "b3", OPERATOR)
     cluster.run(3)
-    for _ in range(3):
-        cluster.demand(rq.SetRetention(30), "b3", OPERATOR)
     if follower_is_down:
+        assert "waiting for b4, b5" in cluster.ask(rq.SetRetention(30), "b3", OPERATOR).text
         cluster["b4"].process.resume()
         cluster["b5"].boot()
+    for _ in range(3):
+        cluster.demand(rq.SetRetention(30), "b3", OPERATOR)
     cluster.run(5)
     runs = cluster.submit([ring(2)], "b3")
     cluster.finish(runs)
     cluster.until(lambda: all(listed(cluster, name) == ["b3", "b4", "b5"] for name in cluster.live()), 200)
     directories = [cluster[name].broker.cluster.directory for name in cluster.live()]
     assert len({(tuple(each.batches), each.retention_days) for each in directories}) == 1
+    assert batch_of(kept) in directories[0].batches
 
 
-def test_an_override_says_so_when_it_cannot_save_the_directory():
+def test_the_directory_goes_on_from_a_follower_when_all_its_members_are_written_off():
     cluster = Cluster(brokers=4)
+    runs = cluster.submit([ring(2)])
+    cluster.finish(runs)
     for name in ("b1", "b2", "b3"):
         cluster[name].kill()
     cluster.run(2)
-    assert "no more batches" in cluster.demand(rq.Override(["b1", "b2", "b3"]), who=OPERATOR).text
+    cluster.demand(rq.Override(["b1", "b2", "b3"], True), who=OPERATOR)
+    cluster.until(lambda: listed(cluster) == ["b4"])
+    assert [status.state for status in cluster.finish(cluster.submit([ring(2)]))] == ["finished"]
+    assert batch_of(runs) in cluster["b4"].broker.cluster.directory.batches
 
 
 def test_a_broker_that_a_supplier_cannot_reach_leads_no_runs():

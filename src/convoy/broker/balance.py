@@ -160,9 +160,10 @@ class Balancer:
         return fill([newcomer], stay, machines, len(members))
 
     def _continue_moves(self) -> None:
-        logs = self._cluster.logs
+        logs, machines = self._cluster.logs, self._cluster.machines()
         for run, (members, to, deadline_s) in list(self._moves.items()):
             given_up = run not in self._held.led or self._cluster.tasks.now_s > deadline_s
+            given_up |= not machines.keys() >= set(members)  # one of them is leaving now
             if given_up or (logs.change_members(run, members) and logs.hand_over(run, to)):
                 del self._moves[run]
                 if given_up:

@@ -7,12 +7,13 @@ from typing import Any, Protocol, TypeVar
 
 import msgspec
 
-from convoy.broker import batches, entries, halt
+from convoy.broker import batches, census, entries, halt
 from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
 from convoy.broker.catalogue import Catalogue, check_offer
 from convoy.broker.cluster import Cluster
 from convoy.broker.customers import CustomerRequests, customer_of
+from convoy.broker.departures import Departures
 from convoy.broker.directory import Directory
 from convoy.broker.directory_log import DirectoryLog
 from convoy.broker.entries import Effect, Site
@@ -111,6 +112,7 @@ class Broker:
         self._probation = halt.Probation(logs, tasks)
         self.held = held = Held(cluster, self._receipts, self._beat)
         self._balancer = Balancer(cluster, held)
+        self._departures = Departures(cluster)
         self._submissions = Submissions(cluster, random)
         self._tickets = Tickets(cluster, random)
         self._customers = CustomerRequests(cluster)
@@ -128,7 +130,7 @@ class Broker:
         self._tasks.repeat(5.0, self._record_terms)  # a host may be cut off from the directory's master
         self._tasks.repeat(PERIOD_S, self._balancer.spread)
         self._tasks.repeat(PERIOD_S, self._balancer.rehoming.mend)
-        self._tasks.repeat(PERIOD_S, self._balancer.rehoming.retire)
+        self._tasks.repeat(PERIOD_S, self._departures.settle)
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(30.0, self.held.sweep)
         self._tasks.repeat(10.0, self._customers.expire)
@@ -186,6 +188,7 @@ class Broker:
             self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
             self.held.promised_bytes, self.held.counted_batches, self._balancer.rehoming.settled_version,
             self._masters.lag_s, hosts.heard, heard,
+            moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)
@@ -270,7 +273,7 @@ class Broker:
         self._peers.receive(peer, message)
 
     def _brokers_changed(self) -> None:
-        self._logs.set_peers(self._directory.brokers)
+        self._logs.set_peers(self._directory.brokers, self._directory.removed)
         self._shell.directory_changed(self._directory)
         for host in sorted(self._hosts):
             self._tell_brokers(host)
@@ -291,6 +294,8 @@ class Broker:
                 return await self.held.store(question)
             case peer_wire.Propose():
                 return await self._directory_log.serve(question)
+            case peer_wire.Census():
+                return await census.answer(self.cluster, question)
             case peer_wire.AtRisk():
                 return self._operators.at_risk(question)
 

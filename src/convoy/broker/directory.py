@@ -24,6 +24,7 @@ from convoy.broker.entries import (
     Effect,
     Enrolled,
     Invited,
+    LossesSettled,
     MetricsToken,
     ModelKnown,
     Retention,
@@ -60,6 +61,8 @@ class Directory:
         self.brokers_version = 0
         self.leaving: set[str] = set()
         self.removed: set[str] = set()
+        self.settled_overrides = 0
+        self._counted_out: set[str] = set()  # removed brokers on which no later batch may have been placed
         self.models: dict[str, tuple[bytes, ...]] = {}
         self.statements: dict[str, dict[str, Statement]] = {}  # by supplier and host
         self.statements_version = 0
@@ -108,6 +111,8 @@ class Directory:
                 self.retention_days = entry.days
             case BrokerAdded() | BrokerLeaving() | BrokerRemoved():
                 self._change_brokers(entry)
+            case LossesSettled():
+                self.settled_overrides = max(self.settled_overrides, entry.overrides)
             case ModelKnown():
                 self.models[entry.model] = entry.versions
             case Stated():
@@ -173,7 +178,9 @@ class Directory:
     def _commit(self, batch: Batch) -> None:
         if batch.id in self.batches or batch.id in self._abandoned:
             return
-        if self._by_key.setdefault((batch.customer, batch.key), batch.id) == batch.id:
+        if self._counted_out and any(self._counted_out.intersection(s.members) for s in batch.details.slots):
+            self._abandoned.add(batch.id)  # it was stored before a removal, which has not counted it
+        elif self._by_key.setdefault((batch.customer, batch.key), batch.id) == batch.id:
             self.batches[batch.id] = batch
         else:
             self._abandoned.add(batch.id)  # a retry through another broker got there first
@@ -205,7 +212,9 @@ class Directory:
         elif isinstance(entry, BrokerLeaving):
             if entry.name in self.brokers and len(self.machines()) > 1:
                 self.leaving.add(entry.name)
-        elif entry.name in self.leaving:
+        elif entry.name in self.leaving and entry.counted_batches in (None, len(self.batches)):
+            if entry.counted_batches is not None:
+                self._counted_out.add(entry.name)
             self.leaving.remove(entry.name)
             self.removed.add(entry.name)
             del self.brokers[entry.name]

@@ -42,6 +42,13 @@ class BrokerRemoved(Entry, frozen=True):
     """No log names this broker any longer."""
 
     name: str
+    counted_batches: int | None = None  # those that this was shown for; the entry is void if there are more
+
+
+class LossesSettled(Entry, frozen=True):
+    """Every run that so many overrides have left without a log has been given one again, to end it."""
+
+    overrides: int
 
 
 class ModelKnown(Entry, frozen=True):
@@ -129,7 +136,7 @@ class MetricsToken(Entry, frozen=True):
 
 Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
-    | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated
+    | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
 )  # fmt: skip
 
 

@@ -4,7 +4,7 @@ import logging
 import math
 from collections.abc import Callable
 
-from convoy.broker import entries, halt
+from convoy.broker import batches, census, entries, halt
 from convoy.broker.cluster import Cluster
 from convoy.broker.config import check_site
 from convoy.broker.entries import Site
@@ -15,7 +15,7 @@ from convoy.log.model import DIRECTORY
 from convoy.scenario.wording import listed, quoted, suggestion
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
-from convoy.wire.peers import AtRisk
+from convoy.wire.peers import AtRisk, Risks
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +41,10 @@ class OperatorRequests:
                 row.state, row.masters, row.logs = beat.state, beat.masters, beat.logs
                 row.free_bytes = beat.free_bytes
             rows.append(row)
+        delays = (beat.removal_delay for beat in self._cluster.peers.beats.values())
+        delay = next(filter(None, delays), None)
+        for row in rows:
+            row.waits_because = delay if row.leaving else None
         return rq.BrokerList(rows, not current, self._directory.retention_days)
 
     async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Reply:
@@ -101,11 +105,12 @@ class OperatorRequests:
                 f"without {name}, too few brokers or machines are left for {replicas} replicas of each log; "
                 "add another first, with `convoy broker add`"
             )
-        text = f"the logs of {name} are moving; `convoy broker list` drops it when all have moved"
+        text = f"the logs of {name} are moving; `convoy broker list` drops it when the others hold them all"
         return Proposal(entries.BrokerLeaving(name), text)
 
-    def at_risk(self, question: AtRisk) -> list[str]:
-        return self._cluster.logs.at_risk(question.lost)
+    def at_risk(self, question: AtRisk) -> Risks:
+        heard = [name for name in question.lost if name in self._cluster.peers.beats]
+        return Risks(self._cluster.logs.at_risk(question.lost), heard)
 
     async def _override(self, request: rq.Override) -> Callable[[], str]:
         """Changes nothing itself, but gives the action that does."""
@@ -116,21 +121,25 @@ class OperatorRequests:
         if cluster.logs.written_off().issuperset(lost):
             return lambda: f"{listed(lost)}: written off"
         for name in lost:
-            self._require_broker(name)
-            if name in cluster.peers.beats:
-                raise Refused(
-                    f"{name} is up, so it cannot be written off; `convoy broker remove` loses nothing"
-                )
+            if name not in cluster.logs.known_brokers():
+                self._require_broker(name)
         asked = {
-            peer: cluster.tasks.spawn(cluster.peers.ask(peer, AtRisk(lost), list[str], 5.0))
+            peer: cluster.tasks.spawn(cluster.peers.ask(peer, AtRisk(lost), Risks, 5.0))
             for peer in cluster.peers.beats
         }
         at_risk: set[str] = set()
         for peer, answer in asked.items():
-            if (names := await answer) is None:
+            if (risks := await answer) is None:
                 raise Unavailable(f"{peer} did not say which of its logs are at risk")
-            at_risk.update(names)
-        statement = self._statement(lost, at_risk)
+            if risks.heard:
+                raise Refused(
+                    f"{risks.heard[0]} is up, as {peer} hears it, so it cannot be written off; "
+                    "`convoy broker remove` loses nothing"
+                )
+            at_risk.update(risks.logs)
+        found = census.take(cluster, list(self._directory.batches), asked)
+        doomed = [name async for name, copies in found if not any(c.has_records for c in copies.values())]
+        statement = self._statement(lost, at_risk, doomed)
         if not request.accept_loss:
             return lambda: f"{statement}\n{_UNCHANGED}"
 
@@ -145,7 +154,7 @@ class OperatorRequests:
         logs = self._cluster.logs
         if not logs.losses:
             raise Refused("the brokers know of no missing data; name those that are gone for good")
-        statement = halt.statement(logs)
+        statement = "\n".join([halt.statement(logs), *self._also_down([], "no log goes on")])
         if not accept:
             return lambda: f"{statement}\n{_UNCHANGED}"
 
@@ -156,49 +165,42 @@ class OperatorRequests:
 
         return go_on
 
-    def _statement(self, lost: list[str], at_risk: set[str]) -> str:
+    def _statement(self, lost: list[str], at_risk: set[str], doomed: list[str]) -> str:
+        """`doomed` are the logs of which no broker that is up has a record."""
         directory, who = self._directory, listed(lost)
         lines = [f"Writing off {who} lets the logs that wait for them go on from the best copy that is left."]
-        if runs := sorted(at_risk - {DIRECTORY}):
+        if runs := sorted(at_risk.difference(doomed, [DIRECTORY])):
             lines.append(
                 f"{len(runs):,} runs may lose their newest saved steps, so their saved_step may go down; "
                 f"the steps are computed again, and a cancellation may be undone: {listed(runs)}."
             )
-        gone = set(lost) | self._cluster.logs.written_off()
-        if gone.issuperset(self._cluster.logs.members(DIRECTORY)):
-            lines.append(
-                "The directory has no replica left, so this cluster will take no more batches or changes. "
-                "Runs with a replica left can finish; export their results, and found a new cluster."
-            )
-        elif DIRECTORY in at_risk:
+        if DIRECTORY in at_risk:
             lines.append(
                 "The directory may lose its newest entries: a batch accepted just then, a deletion, "
                 "an enrolment or a revocation. Check recent ones, and repeat them."
             )
-        if len(gone) >= self._cluster.replicas:
-            doomed = [
-                run
-                for batch in directory.batches.values()
-                for run in directory.runs_of(batch)
-                if gone.issuperset(directory.slot(run)[1].members)
-            ]
-            if doomed:
-                lines.append(f"{len(doomed):,} runs began on these brokers only, and fail: {listed(doomed)}.")
-            if batches := [
-                batch.id
-                for batch in directory.batches.values()
-                if batch.packed
-                and any(gone.issuperset(directory.slot(t)[1].members) for t in batch.table_ids())
-            ]:
-                lines.append(
-                    "The runs of these batches share a table that began on these brokers only, so they may "
-                    f"fail, and their results can no longer be exported: {listed(batches)}."
-                )
-        if down := sorted(directory.brokers.keys() - self._cluster.peers.beats.keys() - gone):
-            lines.append(f"These brokers are down too, and their logs are not counted here: {listed(down)}.")
+        doomed = [name for name in doomed if directory.fate(name) == "committed"]
+        if runs := [name for name in doomed if not directory.is_table(name)]:
+            lines.append(f"{len(runs):,} runs have no copy on a broker that is up, and fail: {listed(runs)}.")
+        if tables := sorted({batches.split(name)[0] for name in doomed if directory.is_table(name)}):
+            lines.append(
+                "The runs of these batches share a table that has no copy on a broker that is up, so they "
+                f"may fail, and their results can no longer be exported: {listed(tables)}."
+            )
+        lines += self._also_down(lost, "no log goes on that has lost its majority")
         if len(lines) == 1:
             lines.append("No log is at risk; `convoy broker remove` would do as well.")
         return "\n".join(lines)
+
+    def _also_down(self, lost: list[str], effect: str) -> list[str]:
+        cluster = self._cluster
+        down = self._directory.brokers.keys() - {*lost, *cluster.peers.beats, *cluster.logs.written_off()}
+        if not down:
+            return []
+        return [
+            f"These brokers are down too, and may hold the best copies: {listed(sorted(down))}. "
+            f"Until they are back or written off, {effect}."
+        ]
 
     def _set_retention(self, days: float | None) -> Proposal:
         if days is not None and not (math.isfinite(days) and days > 0):

@@ -3,9 +3,9 @@
 import logging
 from collections import deque
 from collections.abc import Container
+from itertools import islice
 
 from convoy.broker.cluster import Cluster
-from convoy.broker.entries import BrokerLeaving, BrokerRemoved
 from convoy.broker.placement import fill, ranked
 from convoy.log.model import DIRECTORY
 
@@ -34,11 +34,18 @@ class Rehoming:
         self._lost: set[str] = set()
         self._waiting: deque[str] = deque()
         self._moving: dict[str, int] = {}  # with each one's share of the window
+        self._obstacles: dict[str, frozenset[str]] = {}  # by waiting log
+        self._audited_version = -1
         self._audit_s = 0.0
 
     @property
     def busy(self) -> bool:
         return bool(self._waiting or self._moving)
+
+    @property
+    def waiting_for(self) -> frozenset[str]:
+        """The brokers without which some logs cannot move."""
+        return frozenset().union(*islice(self._obstacles.values(), _LOOKUPS_A_SLICE))
 
     def audit_soon(self) -> None:
         self._audit_s = 0.0
@@ -46,13 +53,15 @@ class Rehoming:
     async def mend(self) -> None:
         """Returns once no log is on its way."""
         cluster = self._cluster
-        self._choose_machines()
-        version = cluster.directory.brokers_version
-        if not self.busy and (self.settled_version != version or cluster.tasks.now_s >= self._audit_s):
-            await self._audit(version)
-        while self._move_some():
-            await cluster.tasks.sleep(_ROUND_S)
+        while True:
             self._choose_machines()
+            version = cluster.directory.brokers_version
+            last_version = self._audited_version if self.busy else self.settled_version
+            if last_version != version or cluster.tasks.now_s >= self._audit_s:
+                await self._audit(version)
+            if not self._move_some():
+                return
+            await cluster.tasks.sleep(_ROUND_S)
 
     def _move_some(self) -> bool:
         self._moving = {name: size_bytes for name, size_bytes in self._moving.items() if self._move(name)}
@@ -68,10 +77,11 @@ class Rehoming:
     def _move(self, name: str) -> bool:
         """Whether the log is now on its way. One that waits for a broker goes to the back of the queue."""
         logs, wanted = self._cluster.logs, self._wanted(name)
+        self._obstacles.pop(name, None)
         if wanted is None:
             return False
-        newcomers = set(wanted).difference(logs.members(name))
-        if logs.waiting_for(name) or not newcomers <= self._cluster.peers.beats.keys():
+        if obstacles := logs.waiting_for(name) or logs.obstacles(name, wanted):
+            self._obstacles[name] = frozenset(obstacles)
             self._waiting.append(name)
             return False
         logs.change_members(name, wanted)
@@ -111,7 +121,9 @@ class Rehoming:
         await cluster.tasks.sliced(cluster.logs.names(), _LOOKUPS_A_SLICE, look)
         # Every replica takes them in the same order, and those of runs under way first.
         misplaced.sort(key=lambda name: (name != DIRECTORY, cluster.logs.ended(name), name))
-        self._waiting = deque(misplaced)
+        self._waiting = deque(name for name in misplaced if name not in self._moving)
+        self._obstacles = {name: self._obstacles[name] for name in misplaced if name in self._obstacles}
+        self._audited_version = version
         self._audit_s = cluster.tasks.now_s + _AUDIT_S
         if not misplaced:
             self.settled_version = version
@@ -127,21 +139,7 @@ class Rehoming:
             return list(members) if cluster.logs.changing(name) else None
         if set(members) - cluster.directory.brokers.keys() - cluster.directory.removed:
             return None  # this broker's directory is behind
-        order = ranked(name, machines)
+        willing = cluster.peers.willing()
+        order = sorted(ranked(name, machines), key=lambda each: each not in willing)
         staying = fill([], [member for member in order if member in members], machines, count)
         return fill(staying, order, machines, count)
-
-    async def retire(self) -> None:
-        """The directory's master forgets a leaving broker once no log names it."""
-        cluster = self._cluster
-        directory, beats = cluster.directory, cluster.peers.beats
-        if cluster.directory_log.epoch is None:
-            return
-        for name in sorted((cluster.logs.written_off() & directory.brokers.keys()) - directory.leaving):
-            await cluster.directory_log.propose(BrokerLeaving(name))
-        version = directory.brokers_version
-        if all(name in beats and beats[name].settled_version == version for name in directory.machines()):
-            for name in sorted(directory.leaving):
-                if name not in beats or beats[name].settled_version == version:
-                    await cluster.directory_log.propose(BrokerRemoved(name))
-                    log.info("broker removed", extra={"removed": name})

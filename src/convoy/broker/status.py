@@ -150,10 +150,8 @@ class Surveyor:
     def _doubt(self, run: str, latest: _Round) -> RunStatus:
         members, written_off = self._members(run, latest), self._logs.written_off()
         silent = self._directory.brokers.keys() - latest.answered - written_off
-        if run not in latest.members and not silent and written_off.issuperset(members):
-            return outline(self._directory, run, lost=True)
         status = outline(self._directory, run)
-        listed = self._directory.brokers.keys() & members
+        listed = (self._directory.brokers.keys() & members) - written_off
         absent = listed - (self._peers.willing().keys() & latest.answered)
         starting = listed - self._peers.ready().keys()  # as a rule, these wait for the absent too
         status.waiting_for = sorted(

@@ -26,7 +26,7 @@ Machine = Annotated[
 PublicAddress = Annotated[
     str | None, typer.Option(metavar="HOST:PORT", help="Where hosts and customers reach it, if elsewhere.")
 ]
-Wait = Annotated[bool, typer.Option("--wait", help="Return once all its logs have moved.")]
+Wait = Annotated[bool, typer.Option("--wait", help="Return once the others hold all its logs.")]
 
 
 def _ask(
@@ -40,6 +40,10 @@ def _ask(
 
 def _brokers(profile: Path | None) -> rq.BrokerList:
     return _ask(profile, rq.GetBrokers(), rq.BrokerList, doubtful=lambda reply: reply.stale)
+
+
+def _delay(broker: rq.BrokerStatus) -> str:
+    return f"{broker.name} is not removed yet: {broker.waits_because}."
 
 
 def _order(profile: Path | None, request: rq.Request) -> None:
@@ -77,6 +81,9 @@ def list_brokers(profile: Profile = None, json: Json = False) -> None:
         complain("The brokers have halted, as saved data may be missing; see `convoy broker override`.")
     elif reply.stale:
         complain("The broker that answered has no majority, so its list may be old.")
+    for broker in brokers:
+        if broker.waits_because:
+            complain(_delay(broker))
     if json:
         print_json({"brokers": brokers})
         return
@@ -112,7 +119,11 @@ def remove(name: Name, wait: Wait = False, profile: Profile = None) -> None:
     """Move a live or dead broker's logs to the others, and forget it."""
     _order(profile, rq.RemoveBroker(name))
     if wait:
-        while any(broker.name == name for broker in _brokers(profile).brokers):
+        told = None
+        while found := [broker for broker in _brokers(profile).brokers if broker.name == name]:
+            if found[0].waits_because not in (None, told):
+                told = found[0].waits_because
+                complain(_delay(found[0]))
             time.sleep(0.5)
         say(f"{name} is removed")
 

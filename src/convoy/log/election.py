@@ -5,7 +5,7 @@ from heapq import nsmallest
 
 from convoy.log.merge import Merge
 from convoy.log.messages import Canvass, Resign, Seek, Trust, Vote
-from convoy.log.model import DIRECTORY, ERA_EPOCHS, START, Members
+from convoy.log.model import DIRECTORY, ERA_EPOCHS, START, Members, era
 from convoy.log.replica import Ballot, Replica
 from convoy.log.replication import HAND_OVER_S, Replication
 from convoy.log.state import LogState
@@ -32,7 +32,7 @@ class Elections:
         """Sets or clears the timer, after anything that may have changed who the master is."""
         state = self._state
         if replica.master is not None:
-            replica.wanted, replica.sought, replica.tries = False, False, 0
+            replica.wanted, replica.sought, replica.orphaned, replica.tries = False, False, False, 0
             if not replica.lead:
                 replica.wished_members = None
         if replica.head.deleted or (replica.resting and not replica.wanted and not replica.lead):
@@ -79,7 +79,7 @@ class Elections:
 
     def is_hopeful(self, replica: Replica) -> bool:
         """Whether an election has only just begun, and lacks nobody as far as this broker can tell."""
-        members = replica.members
+        members = self._members(replica)
         young = replica.tries <= _HOPEFUL_TRIES and not replica.behind
         return young and members is not None and self._may_stand(replica, members)
 
@@ -106,7 +106,7 @@ class Elections:
             replica.wanted = True
 
     def on_canvass(self, peer: str, replica: Replica, canvass: Canvass) -> None:
-        if canvass.position == START:
+        if canvass.position == START and self._state.name in canvass.members.everyone:
             replica.found(canvass.members)
         trust = replica.trust(canvass.position) if canvass.epoch > replica.head.promised else Trust.REFUSED
         if canvass.trial:
@@ -126,6 +126,10 @@ class Elections:
         head = replica.head
         vote = Vote(replica.log, canvass.epoch, canvass.trial, trust, head.promised, head.involved)
         self._state.outbox.send(peer, vote)
+
+    def abstain(self, peer: str, canvass: Canvass) -> None:
+        """Says that this broker, which is no member, has no copy. That binds it to nothing."""
+        self._state.outbox.send(peer, Vote(canvass.log, canvass.epoch, canvass.trial, Trust.LOSSY, 0, ()))
 
     def _give_way(self, peer: str, replica: Replica, canvass: Canvass) -> None:
         """Two that passed each other's trials would each vote for itself. So one of them stands back."""
@@ -155,11 +159,11 @@ class Elections:
                 replica.yields_until_s = self._state.now_s + HAND_OVER_S
 
     def _campaign(self, replica: Replica) -> None:
-        state, members = self._state, replica.members
+        state, members = self._state, self._members(replica)
         self._wait(replica, FIRST_RETRY_S)
         replica.ballot = None
         if members and self._may_stand(replica, members):
-            if replica.log != DIRECTORY and not state.overridden(members):
+            if replica.log != DIRECTORY and not state.needs_rescue(replica):
                 state.tell_involved(replica, Seek(replica.log), but=members.everyone)
             self._canvass(replica, members, self._next_epoch(replica, members), trial=True)
         else:
@@ -171,27 +175,35 @@ class Elections:
         A position then names one record, even across a restore of every disk.
         """
         state, above = self._state, replica.head.promised
-        if state.ledger.accepted or state.overridden(members):
+        if state.ledger.accepted or state.overridden(members) or state.needs_rescue(replica):
             above = max(above, ERA_EPOCHS * state.overrides)
         return above + 1 + sum(state.ledger.lives.values()) % LONGEST_STRIDE
 
+    def _members(self, replica: Replica) -> Members | None:
+        """In a rescue, a broker that knows of none stands alone. It wins if nobody has a copy."""
+        if replica.members is None and self._state.needs_rescue(replica):
+            return Members((self._state.name,))
+        return replica.members
+
     def _may_stand(self, replica: Replica, members: Members) -> bool:
         state, head = self._state, replica.head
+        rescue, present = state.needs_rescue(replica), state.present(replica)
         # Until its removal is saved, a broker may have the only log that can win.
-        being_removed = head.members[-1][0] > head.saved and state.name in head.involved
-        # So may one that was to join, once the members who had that log are written off.
-        stands_in = state.overridden(members) and state.name in head.involved and replica.position > START
-        return (
-            (state.name in members.everyone or being_removed or stands_in or replica.sought)
-            and self._merge.recovered(members)
-            and (replica.position >= head.known or state.overridden(members))
-            and state.majority(members, state.present(replica))
-        )
+        being_removed = replica.members and head.members[-1][0] > head.saved and state.name in head.involved
+        # So may any that has a copy, until the members hold what a rescue has chosen.
+        stands_in = replica.position > START and (rescue or era(replica.position[0]) > era(replica.known[0]))
+        if not (state.name in members.everyone or being_removed or stands_in or replica.sought):
+            return False
+        if not self._merge.recovered(members):
+            return False
+        if rescue:
+            return self._rescued_by(replica, present, present)
+        return replica.position >= head.known and state.majority(members, present)
 
     def _canvass(self, replica: Replica, members: Members, epoch: int, trial: bool) -> None:
         state = self._state
-        replica.ballot = Ballot(epoch, trial, {state.name: replica.trust(replica.position)})
-        for peer in replica.head.involved if state.overridden(members) else members.everyone:
+        replica.ballot = Ballot(epoch, trial, members, {state.name: replica.trust(replica.position)})
+        for peer in sorted(state.rescuers(replica)) if state.needs_rescue(replica) else members.everyone:
             if peer != state.name and peer in state.present(replica):
                 state.outbox.send(peer, Canvass(replica.log, epoch, trial, replica.position, members))
         self._count(replica, replica.ballot)
@@ -199,20 +211,25 @@ class Elections:
     def _won(self, replica: Replica, members: Members, votes: dict[str, Trust]) -> bool:
         """Doubts are set aside only when everybody who could hold a better log has said that it does not."""
         state = self._state
+        if state.needs_rescue(replica):
+            return self._rescued_by(replica, set(votes), {n for n in votes if votes[n] is Trust.SURE})
 
         def carried(names: tuple[str, ...]) -> bool:
             trusts = [votes.get(name, Trust.REFUSED) for name in state.survivors(names)]
             return trusts.count(Trust.SURE) >= state.needed(names) or min(trusts, default=0) >= Trust.UNSURE
 
-        if all(carried(names) for names in members.sets):
+        return all(carried(names) for names in members.sets)
+
+    def _rescued_by(self, replica: Replica, voters: set[str], sure: set[str]) -> bool:
+        """It takes a majority that counts the written-off as against, or else every broker that is left."""
+        members = replica.members
+        sets = members.sets if members and replica.position >= replica.head.known else ()
+        if sets and all(2 * len(sure.intersection(names)) > len(names) for names in sets):
             return True
-        return state.overridden(members) and all(
-            name in votes for name in state.survivors(replica.head.involved)
-        )
+        return self._state.rescuers(replica) <= voters
 
     def _count(self, replica: Replica, ballot: Ballot) -> None:
-        members = replica.members
-        assert members
+        state, members = self._state, ballot.members
         if not self._won(replica, members, ballot.votes):
             return
         if ballot.trial:
@@ -221,7 +238,10 @@ class Elections:
             self._canvass(replica, members, ballot.epoch, trial=False)
         else:
             replica.ballot = None
-            self._replication.take_over(replica, ballot.epoch, members)
+            replica.involve([state.name])
+            # A set of members that is wholly written off could never save the opening record.
+            left = [names for names in members.sets if state.survivors(names)] or [(state.name,)]
+            self._replication.take_over(replica, ballot.epoch, Members(*left))
 
     def _wait(self, replica: Replica, least_s: float) -> None:
         wait_s = max(least_s, min(FIRST_RETRY_S * 2 ** min(replica.tries, 8), LONGEST_RETRY_S))

@@ -50,7 +50,7 @@ class Engine:
         self._state = state = LogState(name, ledger, reader, Outbox(wake), peers, events, random)
         self._merge = Merge(state, self._adopt)
         self._repairs = Repairs(state)
-        self._replication = Replication(state, self._repairs)
+        self._replication = Replication(state, self._repairs, self._merge)
         self._elections = Elections(state, self._merge, self._replication)
         self._confirmations = Confirmations(state)
         self._losses = Losses(state, self._elections, self._replication)
@@ -78,9 +78,10 @@ class Engine:
                 state.replicas[log] = Replica(log, head, reader, state.outbox, readable=head.saved)
                 self._elections.review(state.replicas[log])
 
-    def set_peers(self, names: Iterable[str]) -> None:
+    def set_peers(self, names: Iterable[str], removed: Iterable[str] = ()) -> None:
         """Names the cluster's brokers. One that is left out but speaks to us is added again."""
         self._state.peers.set_names(names)
+        self._state.removed = self._state.removed.union(removed)
         self._review_all()
 
     def peer_closed(self, peer: str) -> None:
@@ -192,9 +193,7 @@ class Engine:
         for log in batch.heads:
             if replica := state.replicas.get(log):
                 state.mark_saved(replica, 0)
-                if replica.lead:
-                    self._replication.advance(replica)
-                    self._elections.review(replica)
+                self._advance(replica)
         if state.peers.mute:
             state.peers.mute = False
             self._review_all()
@@ -217,6 +216,12 @@ class Engine:
             case m.Answer():
                 if self._merge.on_answer(peer, message):
                     self._review_all()
+            case m.Inquire():
+                self._merge.on_inquire(peer, message)
+            case m.Ready():
+                self._merge.on_ready(peer, message)
+                for wishing in [each for each in self._state.active.values() if each.wished_members]:
+                    self._advance(wishing)
             case m.Confirm():
                 self._confirmations.on_confirm(peer, message)
             case m.Confirmed():
@@ -231,6 +236,8 @@ class Engine:
                 self._losses.on_not_found(peer, message)
             case _ if self._state.ledger.losses or (self._state.peers.full and message.log != DIRECTORY):
                 pass
+            case m.Canvass() if self._is_stranger_to(message):
+                self._elections.abstain(peer, message)
             case _:
                 if isinstance(message, m.Append | m.Canvass):
                     if not self._merge.recovered(message.members):
@@ -239,6 +246,9 @@ class Engine:
                 if replica := self._state.replicas.get(message.log):
                     self._handle_for(peer, replica, message)
                     self._elections.review(replica)
+
+    def _is_stranger_to(self, canvass: m.Canvass) -> bool:
+        return canvass.log not in self._state.replicas and self._state.name not in canvass.members.everyone
 
     def _handle_for(self, peer: str, replica: Replica, message: m.AboutLog) -> None:
         match message:
@@ -256,11 +266,16 @@ class Engine:
             case m.Seek():
                 self._elections.on_seek(peer, replica)
             case m.Retire():
-                follow.on_retire(replica, message)
+                follow.on_retire(self._state, peer, replica, message)
             case m.Fetch():
                 self._repairs.on_fetch(peer, replica, message)
             case m.Mend():
                 self._repairs.on_mend(replica, message)
+
+    def _advance(self, replica: Replica) -> None:
+        if replica.lead:
+            self._replication.advance(replica)
+            self._elections.review(replica)
 
     def _adopt(self, summary: m.Summary) -> None:
         if summary.log not in self._state.deleted:
@@ -297,6 +312,7 @@ class Engine:
 
     def _accept_losses(self, accepted: int) -> None:
         """All merge again, since a better disk may have been put in while the logs were halted."""
+        self._state.ledger.hears_all |= bool(self._state.ledger.losses)
         self._losses.accept(accepted)
         self._merge.begin_life(self._state.ledger.lives[self._state.name])
 

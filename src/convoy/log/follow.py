@@ -48,14 +48,16 @@ def _agreed_at_most(replica: Replica, refused: Position) -> int:
     return max(before_epoch, head.saved) if head.saved < index else before_epoch
 
 
-def on_retire(replica: Replica, retire: Retire) -> None:
+def on_retire(state: LogState, peer: str, replica: Replica, retire: Retire) -> None:
     """Frees the records. The head stays, to refuse candidates that have not heard of the change."""
     head = replica.head
+    if state.needs_rescue(replica) and peer not in retire.members.now:
+        return  # the members that it has heard of may be lost, and this the last copy
     if replica.lead is None and retire.position >= max(replica.position, head.known):
         replica.give_up(1)
         replica.involve(retire.members.now)
         head.members, head.known, head.successors = (), retire.position, retire.members
-        replica.master, replica.ballot, replica.wanted = None, None, False
+        replica.master, replica.ballot, replica.wanted, replica.orphaned = None, None, False, False
 
 
 def adopt(elections: Elections, replica: Replica, summary: Summary) -> None:

@@ -1,6 +1,7 @@
 """What a broker does with its logs. docs/log.md describes the protocol."""
 
 from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
 
 from convoy.errors import Refused, Unavailable
 from convoy.log.engine import Engine
@@ -8,7 +9,18 @@ from convoy.log.model import DIRECTORY, FIRST_USER_KIND, MAX_RECORD_BYTES, Membe
 from convoy.log.replica import Replica
 from convoy.log.state import Events
 
-__all__ = ["Events", "Logs"]
+__all__ = ["Copy", "Events", "Logs"]
+
+_WISH_S = 1.0  # a wish for other members lapses unless it is repeated
+
+
+class Copy(NamedTuple):
+    """What one broker has of a log."""
+
+    members: tuple[str, ...] = ()  # old and new, during a change
+    has_records: bool = False
+    sound: bool = False  # it is a member, no change is under way, and it is not known to lack anything
+    deleted: bool = False
 
 
 class Logs(Engine):
@@ -117,8 +129,9 @@ class Logs(Engine):
                 return []
         elif replica.master is not None or self._elections.is_hopeful(replica):
             return []
-        members = replica.members
-        names = members.everyone if members and not state.overridden(members) else replica.head.involved
+        if state.needs_rescue(replica) or state.ledger.hears_all:
+            return sorted(state.rescuers(replica) - present)
+        names = replica.members.everyone if replica.members else replica.head.involved
         return sorted(name for name in state.survivors(names) if name not in present)
 
     def alive(self) -> set[str]:
@@ -131,7 +144,7 @@ class Logs(Engine):
     def caught_up(self) -> bool:
         """Whether this broker has merged from every peer, and holds again all that it may have lost."""
         state = self._state
-        merged = self._merge.covers(set(state.peers.names))
+        merged = self._merge.covers(set(state.peers.names) & state.all_peers())
         return merged and not self._repairs.damaged and not any(r.behind for r in state.active.values())
 
     def confirm(self, logs: Iterable[str], done: Callable[[set[str]], None]) -> None:
@@ -153,18 +166,48 @@ class Logs(Engine):
     def change_members(self, log: str, members: Sequence[str]) -> bool:
         """Moves towards these members. Repeat it on every broker that holds the log, until it is True.
 
-        Nothing changes while a majority of them is not alive: that would stall the log beyond recall.
+        Nothing changes while there are `obstacles`.
         """
         wished, replica = _checked(members), self._held(log)
         if replica is None or replica.settled_members == Members(wished):
             return True
-        replica.wished_members = wished
+        replica.wished_members, replica.wished_until_s = wished, self._state.now_s + _WISH_S
         if replica.lead:
             self._advance(replica)
-        else:
+        elif not (replica.settled_members and self.obstacles(log, wished)):
             replica.wanted = True
             self._elections.review(replica)
         return False
+
+    def obstacles(self, log: str, members: Sequence[str]) -> list[str]:
+        """The brokers for which a change to these members must wait, to begin or to end."""
+        state, replica = self._state, self._held(log)
+        if replica is None or replica.members is None:
+            return []
+        if replica.settled_members:
+            return sorted(self._replication.obstacles(replica, tuple(members)))
+        newcomers = set(state.survivors(replica.members.newcomers)).intersection(members)
+        return sorted(newcomers - state.present(replica))
+
+    def copy_of(self, log: str) -> Copy:
+        state, replica = self._state, self._held(log)
+        if log in state.deleted or replica is None:
+            return Copy(deleted=log in state.deleted)
+        members = replica.members.everyone if replica.members else ()
+        settled = state.name in members and replica.settled_members is not None
+        return Copy(members, replica.head.length > 0, settled and replica.readable > 0 and not replica.behind)
+
+    def revive(self, log: str) -> None:
+        """Of a log that an override has left on no broker. Once all confirm that, it begins empty here."""
+        if log not in self._state.deleted:
+            replica = self._state.replica(log)
+            replica.orphaned, replica.head.successors = True, None
+            replica.store()
+            self._elections.review(replica)
+
+    def known_brokers(self) -> set[str]:
+        """All that a log may be waiting for, whether or not the directory lists them."""
+        return {*self._state.ledger.lives, *self._state.removed, *self._state.all_peers()}
 
     def at_risk(self, lost: Iterable[str]) -> list[str]:
         """The logs held here that may lose saved records if these brokers are written off."""
@@ -241,10 +284,6 @@ class Logs(Engine):
     def _held(self, log: str) -> Replica | None:
         replica = self._state.replicas.get(log)
         return replica if replica and replica.head.successors is None else None
-
-    def _advance(self, replica: Replica) -> None:
-        self._replication.advance(replica)
-        self._elections.review(replica)
 
     def _read(self, log: str, indexes: Iterable[int], limit_bytes: int) -> list[Record]:
         records: list[Record] = []

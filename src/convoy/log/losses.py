@@ -61,9 +61,9 @@ class Losses:
         self._search_at_s = state.now_s + SEARCH_AGAIN_S
         self._searches.clear()  # old answers say nothing about now
         for replica in state.active.values():
-            members, known = replica.members, replica.head.known
+            known = replica.head.known
             stuck = replica.master is None and replica.tries and replica.position < known
-            if stuck and not (members and state.overridden(members)):
+            if stuck and not state.needs_rescue(replica):
                 self._serial += 1
                 search = self._searches[replica.log] = _Search(known, self._serial, set(), set())
                 self.on_not_found(state.name, self._not_found(replica.log, search.serial))

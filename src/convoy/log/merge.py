@@ -8,8 +8,8 @@ That is sound while the peers remember. So a majority that has forgotten at the 
 
 from collections.abc import Callable
 
-from convoy.log.messages import Answer, Ask, Summary
-from convoy.log.model import DIRECTORY, START, Members
+from convoy.log.messages import Answer, Ask, Inquire, Ready, Summary
+from convoy.log.model import DIRECTORY, START, Members, Position
 from convoy.log.replica import Replica
 from convoy.log.state import LogState
 
@@ -29,6 +29,7 @@ def _summary(replica: Replica) -> Summary:
         replica.members,
         head.length,
         head.waived,
+        position=replica.position,
     )
 
 
@@ -46,12 +47,17 @@ class Merge:
         self._wanted: dict[frozenset[str], None] = {}
         self._recovered: set[tuple[str, ...]] = set()
         self._ask_at_s: dict[str, float] = {}
+        self._newer: dict[str, tuple[Position, Members]] = {}  # where a peer's copy of a log is ahead of ours
+        self._prune_at_s = 0.0
+        self._ready: set[tuple[str, frozenset[str]]] = set()  # peers that have recovered for a member set
+        self._inquire_at_s: dict[tuple[str, frozenset[str]], float] = {}
 
     def begin_life(self, above: int) -> None:
         """The nonce tells this life from an earlier one that chose the same count and was forgotten."""
         life = ((above >> _NONCE_BITS) + 1) << _NONCE_BITS | self._state.random.getrandbits(_NONCE_BITS)
         self._ledger.circles, self._ledger.quorums = [], []
         self._recovered.clear()
+        self._state.reported = frozenset()
         self._state.outbox.drop_messages()
         self._set_lives({self._state.name: life})
 
@@ -75,9 +81,36 @@ class Merge:
         return True
 
     def covers(self, names: frozenset[str] | set[str]) -> bool:
-        """Whether this life has merged from all of these brokers at once."""
-        others = names.difference(self._ledger.written_off, [self._state.name])
-        return not others or any(others <= circle for circle in self._ledger.circles)
+        """Whether this life has merged from all of these brokers at once.
+
+        What a written-off or halted broker knew may now be known to any other, and so all stand in for it.
+        """
+        ledger, others = self._ledger, names - {self._state.name}
+        if not ledger.hears_all and self._in_a_circle(others):
+            return True
+        if ledger.hears_all or not others.isdisjoint(ledger.written_off):
+            return self._in_a_circle(self._state.all_peers().union(self._state.survivors(tuple(others))))
+        return False
+
+    def _in_a_circle(self, peers: frozenset[str] | set[str]) -> bool:
+        return not peers or any(peers <= circle for circle in self._ledger.circles)
+
+    def unready(self, names: tuple[str, ...]) -> set[str]:
+        """Those of the brokers that are not known to have recovered for this member set. It asks them."""
+        state, key = self._state, frozenset(names)
+        unready = {name for name in names if name != state.name and (name, key) not in self._ready}
+        for peer in sorted(unready & state.peers.alive):
+            if state.now_s >= self._inquire_at_s.get((peer, key), 0.0):
+                self._inquire_at_s[peer, key] = state.now_s + ASK_SOON_S
+                state.outbox.send(peer, Inquire(key))
+        return unready if self.recovered(Members(names)) else unready | {state.name}
+
+    def on_inquire(self, peer: str, inquire: Inquire) -> None:
+        if self.recovered(Members(tuple(sorted(inquire.names)))):
+            self._state.outbox.send(peer, Ready(inquire.names))
+
+    def on_ready(self, peer: str, ready: Ready) -> None:
+        self._ready.add((peer, ready.names))
 
     def anyone_forgetful(self) -> bool:
         """Whether a live broker with an old or empty disk has yet to finish its merge."""
@@ -87,21 +120,42 @@ class Merge:
         )
 
     def poll(self) -> None:
-        state = self._state
+        state, ledger = self._state, self._ledger
+        if ledger.hears_all and self.covers(set()):
+            ledger.hears_all = False
+            state.outbox.store_ledger(ledger)
         self._wanted = {names: None for names in self._wanted if not self._recovered_for(names)}
         covered = self.covers(state.peers.alive)
+        if self._wanted or not covered:
+            self._ask(covered)
+        if self._wanted and state.now_s >= self._prune_at_s:
+            self._prune_at_s = state.now_s + ASK_AGAIN_S
+            current = self._current_sets()
+            self._wanted = {names: None for names in self._wanted if names in current}
         if covered and not self._wanted:
-            if self._ledger.forgetful and (self._ledger.circles or not state.peers.names):
+            self._newer.clear()
+            if ledger.forgetful and (ledger.circles or not state.peers.names):
                 self._stop_being_forgetful()
-            return
+
+    def _ask(self, covered: bool) -> None:
+        state = self._state
+        unheard = not covered or any(state.overridden(Members(tuple(names))) for names in self._wanted)
         for peer in state.peers.names:
             if peer not in state.peers.alive or state.now_s < self._ask_at_s.get(peer, 0.0):
                 continue
             answer = self._answers.get(peer)
             wanted = [names for names in self._wanted if peer in names and names not in (answer or ())]
-            if wanted or (answer is None and not covered):
+            if wanted or (answer is None and unheard):
                 state.outbox.send(peer, Ask(wanted, again=answer is not None))
                 self._ask_at_s[peer] = state.now_s + ASK_AGAIN_S
+
+    def _current_sets(self) -> set[frozenset[str]]:
+        """The member sets of the best copies heard of. An earlier one may name brokers that are long gone."""
+        current = set()
+        for log, replica in self._state.replicas.items():
+            newer = self._newer.get(log)
+            current.add(newer[1] if newer and newer[0] > replica.position else replica.members)
+        return {frozenset(names) for members in current if members for names in members.sets}
 
     def on_ask(self, peer: str, ask: Ask) -> None:
         recovered_for = [names for names in ask.wanted if self.recovered(Members(tuple(sorted(names))))]
@@ -116,7 +170,10 @@ class Merge:
         ]
         ledger = self._ledger
         remembered = ledger.circles + ledger.quorums if ledger.forgetful else None
-        answer = Answer(ledger.lives, recovered_for, summaries, ledger.veterans, remembered)
+        answer = Answer(
+            ledger.lives, recovered_for, summaries, ledger.veterans, remembered,
+            self._state.peers.listed, self._state.removed,
+        )  # fmt: skip
         self._state.outbox.send(peer, answer)
 
     def on_answer(self, peer: str, answer: Answer) -> bool:
@@ -126,12 +183,16 @@ class Merge:
             return False
         if self._ledger.forgetful:
             self._count_forgetful(peer, answer)
+        self._state.reported |= answer.brokers
+        self._state.removed |= answer.removed
         for summary in answer.summaries:
             if not self.covers(frozenset(summary.involved)):
                 self._adopt(summary)
+            if summary.members and summary.position > self._newer.get(summary.log, (START,))[0]:
+                self._newer[summary.log] = (summary.position, summary.members)
         self._answers.setdefault(peer, set()).update(answer.recovered_for)
         circle = frozenset(self._answers)
-        if not self.covers(circle):
+        if not self._in_a_circle(circle):
             self._ledger.circles = [old for old in self._ledger.circles if not old <= circle] + [circle]
             self._state.outbox.store_ledger(self._ledger)
         for members in dict.fromkeys(summary.members for summary in answer.summaries):
@@ -178,12 +239,17 @@ class Merge:
         state.outbox.store_ledger(self._ledger)
 
     def _recovered_for(self, names: frozenset[str]) -> bool:
-        if names in self._ledger.quorums or self.covers(names):
+        ledger = self._ledger
+        if names in ledger.quorums:
             return True
-        # So many recovered peers meet every majority that an earlier life of ours was part of.
-        if sum(names in self._answers.get(peer, ()) for peer in names) < len(names) - len(names) // 2:
-            return False
-        self._ledger.quorums.append(names)
+        if not self.covers(names):
+            # So many recovered peers meet every majority that an earlier life of ours was part of.
+            recovered = sum(names in self._answers.get(peer, ()) for peer in names)
+            if ledger.hears_all or recovered < len(names) - len(names) // 2:
+                return False
+        elif names.isdisjoint(ledger.written_off):
+            return True  # otherwise it is noted, as a broker that is added later would undo the cover
+        ledger.quorums.append(names)
         self._state.outbox.store_ledger(self._ledger)
         return True
 
@@ -193,4 +259,6 @@ class Merge:
         self._forgetful.clear()
         self._veterans.clear()
         self._sets.clear()
+        self._newer.clear()
+        self._ready = {(peer, names) for peer, names in self._ready if peer not in newer}
         self._state.outbox.store_ledger(self._ledger)

@@ -4,7 +4,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from convoy.log.model import Members, Position, Record
+from convoy.log.model import START, Members, Position, Record
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
@@ -134,6 +134,7 @@ class Summary(Struct, frozen=True, array_like=True):
     length: int = 0
     waived: bool = False
     deleted: bool = False
+    position: Position = START
 
 
 class Answer(_Message, frozen=True):
@@ -144,6 +145,20 @@ class Answer(_Message, frozen=True):
     summaries: list[Summary]
     veterans: dict[str, int]
     remembered: list[frozenset[str]] | None  # from a forgetful sender: the only sets that it has merged for
+    brokers: frozenset[str]  # these two are as in the sender's directory
+    removed: frozenset[str]
+
+
+class Inquire(_Message, frozen=True):
+    """Asks whether the receiver could serve a log that had these members."""
+
+    names: frozenset[str]
+
+
+class Ready(_Message, frozen=True):
+    """Answers an Inquire that it could."""
+
+    names: frozenset[str]
 
 
 class Confirm(_Message, frozen=True):
@@ -162,7 +177,7 @@ class Confirmed(_Message, frozen=True):
 
 Message = (
     Canvass | Vote | Append | Ack | Resign | Seek | Retire | Gone | Fetch | Mend
-    | Search | NotFound | Ask | Answer | Confirm | Confirmed
+    | Search | NotFound | Ask | Answer | Inquire | Ready | Confirm | Confirmed
 )  # fmt: skip
 
 

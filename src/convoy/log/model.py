@@ -58,6 +58,10 @@ class Members(Struct, frozen=True, array_like=True):
     def everyone(self) -> tuple[str, ...]:
         return tuple(dict.fromkeys(self.now + self.before)) if self.before else self.now
 
+    @property
+    def newcomers(self) -> tuple[str, ...]:
+        return tuple(name for name in self.now if name not in self.before) if self.before else ()
+
 
 class Head(Struct, omit_defaults=True):
     """All that a replica keeps in memory about its records. It grows with elections, not with length."""
@@ -88,6 +92,7 @@ class Ledger(Struct):
     veterans: dict[str, int] = {}  # the last life in which each broker is known to have kept what it was sent
     losses: tuple[str, ...] = ()  # what shows that saved records are gone, in words for an operator
     accepted: int = 0  # how often an operator has accepted such losses
+    hears_all: bool = False  # it was halted, and takes part in no log until it has merged from every broker
 
 
 class Put(Struct, frozen=True):

@@ -77,6 +77,7 @@ class Peers:
         self.commits = self._commits_at_start = commits
         self.alive = {name}
         self.roomy = {name}  # of those, the ones that serve runs' logs as well as the directory
+        self.listed = frozenset[str]()  # the cluster's brokers, without those that only speak to us
         self.mute = False  # our disk does not work, so we pass for dead
         self.full = False  # it has room for the directory only, so for all other logs we pass for dead
         self.forgetful = True  # until our disk says otherwise, since a restart would find only that
@@ -94,7 +95,8 @@ class Peers:
         return [name for name in self._peers if name not in self._ledger.written_off]
 
     def set_names(self, names: Iterable[str]) -> None:
-        self._peers = {name: self._ever[name] for name in sorted(names) if name != self._name}
+        self.listed = frozenset(names)
+        self._peers = {name: self._ever[name] for name in sorted(self.listed) if name != self._name}
 
     def shows_rollback(self, name: str, envelope: Envelope) -> bool:
         """Whether a peer has heard of commits that we know nothing of.

@@ -44,6 +44,7 @@ class Ballot:
 
     epoch: int
     trial: bool
+    members: Members
     votes: dict[str, Trust]
 
 
@@ -64,7 +65,9 @@ class Replica:
     yields_until_s: float = 0.0  # until then, it leaves the election to a chosen successor
     wanted: bool = False  # it rests, but somebody needs a master
     sought: bool = False  # it has saved records that the members lack, so it may stand for them
+    orphaned: bool = False  # after an override, no broker was found to hold it
     wished_members: tuple[str, ...] | None = None
+    wished_until_s: float = 0.0
 
     @property
     def position(self) -> Position:

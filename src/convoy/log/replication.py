@@ -6,6 +6,7 @@ from functools import partial
 
 from msgspec import msgpack
 
+from convoy.log.merge import Merge
 from convoy.log.messages import Ack, Append, Resign
 from convoy.log.model import DIRECTORY, Members, OwnKind, Record
 from convoy.log.repair import Repairs
@@ -23,9 +24,10 @@ TOTAL_WINDOW_BYTES = 128 << 20
 class Replication:
     """All the logs that this broker leads. A slow peer is sent a window of bytes; the rest waits on disk."""
 
-    def __init__(self, state: LogState, repairs: Repairs) -> None:
+    def __init__(self, state: LogState, repairs: Repairs, merge: Merge) -> None:
         self._state = state
         self._repairs = repairs
+        self._merge = merge
         self._serial = 0
         self._probe_at_s: dict[tuple[Replica, str], float] = {}
         self._flight_bytes: Counter[str] = Counter()
@@ -113,6 +115,22 @@ class Replication:
             self._next_step(replica, lead, members, held)
         self._send_all(replica)
 
+    def obstacles(self, replica: Replica, wished: tuple[str, ...]) -> set[str]:
+        """The brokers for which a change to these members must wait, as it would otherwise stall the log.
+
+        It needs every newcomer, and a majority of each set, to be up and recovered for the new set.
+        """
+        state, members = self._state, replica.members
+        assert members
+        unready = self._merge.unready(wished)
+        able = state.present(replica) - unready
+        joint = Members(wished, members.now)
+        needed = {state.name, *state.survivors(joint.newcomers)}
+        if needed <= able and state.majority(joint, able):
+            return set()
+        unable = set(state.survivors(joint.everyone)) - able
+        return unable - state.present(replica) or unable or set(wished)
+
     def poll(self) -> None:
         """Asks again where an Ack is overdue. Only the question is repeated, so that nothing piles up."""
         state = self._state
@@ -139,12 +157,12 @@ class Replication:
         if lead.retired_for != members and (retire := replica.retirement()):
             lead.retired_for = members
             state.tell_involved(replica, retire, but=members.now)
-        wished, replica.wished_members = replica.wished_members, None
+        wished = replica.wished_members if state.now_s < replica.wished_until_s else None
         if members.before:
-            self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(members.now)))
+            self._end_change(replica, members, held, wished or members.now)
         elif state.name not in members.now:
             self.step_down(replica, max(members.now, key=lambda name: held.get(name, 0)))
-        elif wished and wished != members.now and state.majority(Members(wished), state.present(replica)):
+        elif wished and wished != members.now and not self.obstacles(replica, wished):
             self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(wished, members.now)))
         elif lead.successor and held.get(lead.successor) == head.length:
             self.step_down(replica, lead.successor)
@@ -153,6 +171,17 @@ class Replication:
                 self.append(replica, OwnKind.REST, 0, b"")
         elif replica.resting and all(p.saved == head.length for p in lead.progress.values()):
             self.step_down(replica)
+
+    def _end_change(
+        self, replica: Replica, members: Members, held: dict[str, int], wished: tuple[str, ...]
+    ) -> None:
+        """Those that leave keep their copies until every newcomer has one, or is no longer wished for."""
+        began = replica.head.members[-1][0]
+        lacking = {name for name in self._state.survivors(members.newcomers) if held.get(name, 0) < began}
+        if not lacking:
+            self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(members.now)))
+        elif not lacking.issubset(wished):
+            self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(members.before)))
 
     def _choose_targets(self, replica: Replica, lead: Lead) -> None:
         state = self._state

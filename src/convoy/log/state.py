@@ -44,6 +44,8 @@ class LogState:
     replicas: dict[str, Replica] = field(default_factory=dict)
     active: dict[str, Replica] = field(default_factory=dict)  # those that do not rest
     deleted: dict[str, tuple[str, ...]] = field(default_factory=dict)  # with whom each one involved
+    reported: frozenset[str] = frozenset()  # brokers that peers' directories list, as this one's may be old
+    removed: frozenset[str] = frozenset()  # by this broker's directory, or by a peer's
     notices: deque[Callable[[], None]] = field(default_factory=deque)
 
     def replica(self, log: str) -> Replica:
@@ -102,6 +104,28 @@ class LogState:
     def overridden(self, members: Members) -> bool:
         """Whether an operator has accepted that saved records of a log with these members may be lost."""
         return any(name in self.ledger.written_off for name in members.everyone)
+
+    def all_peers(self, also: tuple[str, ...] = ()) -> set[str]:
+        """Every other broker that may hold a copy of any log, as far as this one knows."""
+        gone = self.removed.difference(self.peers.alive).union(self.ledger.written_off, [self.name])
+        return {*self.peers.names, *self.reported, *also} - gone
+
+    def needs_rescue(self, replica: Replica) -> bool:
+        """Whether an override may have cost this log records, and no master is known to have led it since.
+
+        Its members, as this copy names them, may then be out of date, and the best copy may be anywhere.
+        """
+        head, position = replica.head, replica.position
+        if era(max(position, head.known)[0]) >= self.overrides:
+            return False
+        members = replica.members
+        if members is None or position < head.known:
+            members = Members(head.involved)
+        return replica.orphaned or self.overridden(members)
+
+    def rescuers(self, replica: Replica) -> set[str]:
+        """Those that must all have voted before a log goes on with less than a majority behind it."""
+        return self.all_peers(replica.head.involved) | {self.name}
 
     def mark_saved(self, replica: Replica, index: int) -> None:
         head = replica.head

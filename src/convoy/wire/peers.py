@@ -31,6 +31,8 @@ class Beat(Part):
     lag_s: float  # how long its runs' steps wait for it
     heard_hosts: int  # those with a link that are not silent
     heard_suppliers: frozenset[str]  # those that it has heard just now
+    moves_wait_for: frozenset[str] = frozenset()  # the brokers without which some of its logs cannot move
+    removal_delay: str = ""  # from the directory's master: why the leaving brokers are not forgotten yet
 
 
 class NewRun(Struct, array_like=True):
@@ -100,12 +102,26 @@ class Judge(Part):
 
 
 class AtRisk(Part):
-    """Answer: the logs here that cannot go on safely without these brokers."""
+    """Answer: Risks."""
 
     lost: list[str]
 
 
-Question = Store | Propose | Survey | ReadJob | ReadTable | ReadRows | Judge | AtRisk
+class Risks(Struct, array_like=True):
+    """What one broker has to say against writing some brokers off."""
+
+    logs: list[str]  # those that it holds, and that cannot go on safely without them
+    heard: list[str]  # those of them that are up, as far as it can tell
+
+
+class Census(Part):
+    """Answer: a `logs.Copy` for each of the logs, or None if the directory has not reached this version."""
+
+    version: int
+    logs: list[str]
+
+
+Question = Store | Propose | Survey | ReadJob | ReadTable | ReadRows | Judge | AtRisk | Census
 
 
 class Ask(Part):

@@ -228,6 +228,7 @@ class BrokerStatus(Struct):
     masters: int | None = None  # runs that it leads; None while it is down
     logs: int | None = None
     free_bytes: int | None = None
+    waits_because: str | None = None  # why it is still leaving
 
 
 class BrokerList(Reply):

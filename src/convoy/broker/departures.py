@@ -1,0 +1,98 @@
+"""What the directory's master does about brokers that are leaving, and about runs that an override has lost.
+
+A broker is forgotten only on the word of those that stay. Its own silence shows nothing.
+"""
+
+import logging
+
+from convoy.broker import batches, census
+from convoy.broker.cluster import Cluster
+from convoy.broker.entries import BrokerLeaving, BrokerRemoved, Deleted, LossesSettled
+from convoy.errors import Unavailable
+from convoy.scenario.wording import listed
+
+log = logging.getLogger(__name__)
+
+_COUNT_AGAIN_S = 2.0
+
+
+class Departures:
+    """Forgets leaving brokers once the others hold every log, and ends the runs that no broker holds."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.delay = ""  # why the leaving brokers are not forgotten yet, if this is the directory's master
+        self._cluster = cluster
+
+    async def settle(self) -> None:
+        cluster, directory = self._cluster, self._cluster.directory
+        if cluster.directory_log.epoch is None or not directory.leaving:
+            self.delay = ""
+        if cluster.directory_log.epoch is None:
+            return
+        for name in sorted((cluster.logs.written_off() & directory.brokers.keys()) - directory.leaving):
+            await cluster.directory_log.propose(BrokerLeaving(name))
+        if directory.settled_overrides < cluster.logs.overrides:
+            await self._end_lost_runs()
+        if directory.leaving:
+            try:
+                self.delay = await self._forget_leaving()
+            except Unavailable as error:
+                self.delay = str(error)
+
+    async def _end_lost_runs(self) -> None:
+        """A log that begins again empty is ended by its master, as that of a lost run."""
+        cluster, directory, overrides = self._cluster, self._cluster.directory, self._cluster.logs.overrides
+        brokers, settled = directory.brokers.keys() - cluster.logs.written_off(), True
+        if not brokers <= cluster.peers.beats.keys():
+            return
+        async for name, copies in census.take(cluster, list(directory.batches), brokers, directory.version):
+            if any(copy.deleted for copy in copies.values()):
+                # The override has undone its deletion in the directory, but nothing can undo it in the log.
+                batch, index = batches.split(name)
+                await cluster.directory_log.propose(
+                    Deleted(batch, None if directory.is_table(name) else index)
+                )
+            elif not any(copy.has_records for copy in copies.values()):
+                settled = False
+                # Founders that are all still there elect a master by themselves.
+                if not any(copy.members and brokers.issuperset(copy.members) for copy in copies.values()):
+                    cluster.logs.revive(name)
+        if settled:
+            await cluster.directory_log.propose(LossesSettled(overrides))
+        else:
+            await cluster.tasks.sleep(_COUNT_AGAIN_S)
+
+    async def _forget_leaving(self) -> str:
+        """Returns what stands in the way, in words for an operator."""
+        cluster, directory, beats = self._cluster, self._cluster.directory, self._cluster.peers.beats
+        version, staying, leaving = directory.brokers_version, directory.machines(), sorted(directory.leaving)
+        if down := sorted(staying.keys() - beats.keys()):
+            return f"every broker that stays must say what it holds. Start or remove {listed(down)}"
+        if any(beats[name].settled_version != version for name in staying):
+            awaited = sorted({name for beat in beats.values() for name in beat.moves_wait_for})
+            return f"logs cannot move without {listed(awaited)}" if awaited else "logs are being copied"
+        counted: list[str] = []
+        while len(counted) < len(directory.batches):
+            new = list(directory.batches)[len(counted) :]
+            found = census.take(cluster, new, staying, directory.version)
+            if unsafe := [name async for name, copies in found if not census.is_safe_on(copies, staying)]:
+                self.delay = self._explain(unsafe)
+                await cluster.tasks.sleep(_COUNT_AGAIN_S)
+                return self.delay
+            counted += new
+        for name in leaving:
+            await cluster.directory_log.propose(BrokerRemoved(name, len(counted)))
+            if name in directory.removed:
+                log.info("broker removed", extra={"removed": name})
+        return ""
+
+    def _explain(self, unsafe: list[str]) -> str:
+        cluster = self._cluster
+        text = f"the brokers that stay do not hold {listed(unsafe)} yet"
+        absent = cluster.directory.leaving - cluster.peers.willing().keys() - cluster.logs.written_off()
+        if absent:
+            text += (
+                f". Bring back {listed(sorted(absent))}, or see what `convoy broker override "
+                f"{' '.join(sorted(absent))}` would lose"
+            )
+        return text
