@@ -1,20 +1,28 @@
 """Tables and cases from workbooks, and tables from MDF files."""
 
 import datetime
+import re
+import zipfile
 
 import numpy as np
 import openpyxl
 import pytest
 from asammdf import MDF, Signal
-from support.scenario import feed, floats, plans, refusal, unit, vehicle, wire
+from asammdf.blocks.conversion_utils import from_dict
+from asammdf.blocks.v2_v3_blocks import ChannelConversion
+from openpyxl.worksheet.formula import ArrayFormula
+from support.scenario import MODELS, feed, floats, plans, refusal, unit, vehicle, wire
 
+from convoy.scenario import table_file
+from convoy.scenario.render import pinned
+from convoy.scenario.resolve import resolve
 from convoy.scenario.tables import table_rows
 
 SPEED = wire("c.v", "inverter.speed", "convert = true")
 CYCLE = [["time [s]", "v [km/h]"], [0, 1.234], [1, 36]]
 
 
-def save(folder, formats=(), **sheets):
+def save(folder, formats=(), merged=(), **sheets):
     book = openpyxl.Workbook()
     book.remove(book.active)
     for name, rows in sheets.items():
@@ -23,6 +31,8 @@ def save(folder, formats=(), **sheets):
             sheet.append(row)
     for cell, form in dict(formats).items():
         sheet[cell].number_format = form
+    for cells in merged:
+        sheet.merge_cells(cells)
     book.save(folder / "c.xlsx")
 
 
@@ -99,6 +109,108 @@ def test_cases_come_from_a_workbook(tmp_path):
     assert (seventh.name, unit(seventh, "pack").parameters) == ("night-7", {"T0": 300})
 
 
+SWEPT = vehicle('[sweep]\ncases = "c.xlsx"')
+
+
+@pytest.mark.parametrize(
+    ("rows", "merged"),
+    [
+        ([["name", "pack.T0", "pack.soc0"], ["a", 1, 1], ["b", None, 1], ["c", None, 1]], ["B2:B4"]),
+        ([["name", "pack.T0", "pack.soc0"], ["a", 1], ["b"], ["c", 1]], ["B2:C3", "B4:C4"]),
+        ([["Study (draft)"], ["name", "pack.T0", None, "pack.soc0"], ["a", 1, None, 1], [], ["b"], ["c"]],
+         ["A1:D1", "B2:C2", "A3:A4", "B3:C6", "D3:D6"]),
+        ([["name", "pack.T0", "pack.soc0"], [None, "K", "-"], ["a", 1, 1], ["b"], ["c"]],
+         ["A1:A2", "B3:B5", "C3:C5"]),
+        ([["pack.T0"], [None, "name", "pack.soc0"], [1, "a", 1], [1, "b", 1], [1, "c", 1]],
+         ["A1:A2"]),
+    ],
+)  # fmt: skip
+def test_a_merged_cell_sets_all_that_it_covers(tmp_path, rows, merged):
+    save(tmp_path, merged=merged, Cases=rows)
+    found = {plan.name: unit(plan, "pack").parameters for plan in plans(tmp_path, SWEPT)}
+    assert found == {f"night-{name}": {"T0": 1, "soc0": 1} for name in "abc"}
+
+
+def test_a_unit_merged_over_two_columns_is_that_of_both(tmp_path):
+    save(tmp_path, merged=["B1:C1"], Data=[["s", "km/h"], ["time", "w", "v"], [0, 1, 1], [1, 1, 1]])
+    assert feed(plans(tmp_path, driven())[0], "inverter.speed").conversion == (1 / 3.6, 0)
+
+
+def with_saved_values(folder, calculation):
+    """Gives each formula the value 7, and the workbook those attributes of calcPr."""
+    with zipfile.ZipFile(folder / "c.xlsx") as old:
+        parts = {name: old.read(name).decode() for name in old.namelist()}
+    with zipfile.ZipFile(folder / "c.xlsx", "w") as new:
+        for name, text in parts.items():
+            valued = re.sub(r"</f><v ?/>|</f><v></v>", "</f><v>7</v>", text)
+            new.writestr(name, re.sub(r"<calcPr[^>]*>", f"<calcPr {calculation}/>", valued))
+
+
+@pytest.mark.parametrize(
+    "calculation", ['fullCalcOnLoad="1"', 'calcMode="manual" calcOnSave="0"', 'calcCompleted="false"']
+)
+def test_a_formula_that_awaits_calculation_is_refused_where_it_is_used(tmp_path, calculation):
+    for rows, text in (
+        ((CYCLE[0], [0, 1], [1, "=B2"]), driven()),
+        ((["name", "stop"], ["a", 1], ["b", "=B2"]), SWEPT),
+    ):
+        save(tmp_path, Data=rows)
+        with_saved_values(tmp_path, 'calcId="1"')
+        assert plans(tmp_path, text)
+        with_saved_values(tmp_path, calculation)
+        assert "the formula in B3 has not been calculated" in refusal(tmp_path, text)
+    save(tmp_path, Data=[[*CYCLE[0], "twice"], [0, 1, "=2*B2"], [1, 2, "=2*B3"]])
+    with_saved_values(tmp_path, calculation)
+    assert floats(plans(tmp_path, driven())[0].tables[0].values) == [1, 2]
+
+
+def test_so_is_a_cell_that_an_array_formula_fills(tmp_path):
+    save(tmp_path, Data=[["time", "w", "v [km/h]"], [0, ArrayFormula("B2:C3", "=D2:E3"), 0], [1, 0, 0]])
+    with_saved_values(tmp_path, 'fullCalcOnLoad="1"')
+    assert "the formula in C2 has not been calculated" in refusal(tmp_path, driven())
+
+
+@pytest.mark.parametrize(
+    "form",
+    ['0.0," km/h"', '[>=1000]0.0," km/h";0" m/h"', "0.0,", "#,##0,,", "0,.0", "0;-0.0,", r"0\.0", '0"."0',
+     '[<1]0" m/s";0" km/h"'],
+)  # fmt: skip
+def test_a_format_that_shows_another_number_is_refused_where_it_is_used(tmp_path, form):
+    save(tmp_path, {"B2": form}, Data=[["time", "v"], [0, 12000], [1, 12000]])
+    assert "B2 holds 12000, but its format" in refusal(tmp_path, driven())
+    save(tmp_path, {"B2": form}, Data=[["name", "pack.T0"], ["a", 12000]])
+    assert "B2 holds 12000, but its format" in refusal(tmp_path, SWEPT)
+    save(tmp_path, {"C2": form}, Data=[CYCLE[0], [0, 1, 12000], [1, 2]])
+    assert floats(plans(tmp_path, driven())[0].tables[0].values) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("form", "shown"),
+    [("#,##0.00", None), ("0.00E+00", None), ("# ?/?", None), (r"#\ ##0", None), ("@", None),
+     (r'_(* #,##0.00_);_(* \(#,##0.00\);_(* "-"??_);_(@_)', None), (r"#,##0.00\ [$€-407]", None),
+     ('"about "0', None), ('0.0" km/h"_)', "km/h"), ('"km/h "0', "km/h"), ("0 [$km/h]", "km/h"),
+     (r'[Red]0" km/h";\(0" km/h"\)', "km/h"), ("0.0°C", "°C")],
+)  # fmt: skip
+def test_a_format_may_show_a_unit_in_any_place(tmp_path, form, shown):
+    save(tmp_path, {"B2": form, "B3": form}, Data=[["time", "v"], [0, 12000], [1, -5]])
+    series = table_file.read(table_file.TableEntry(tmp_path / "c.xlsx"), ("v",))
+    assert (series.column_units, floats(series.values)) == ((shown,), [12000, -5])
+
+
+@pytest.mark.parametrize(
+    ("heading", "form", "read"),
+    [("time [mm:ss]", "h:mm", False), ("time [mm:ss]", "[h]:mm:ss", False), ("time [s]", "h:mm", False),
+     ("time [mm:ss]", "mm:ss", True), ("time [hh:mm]", "h:mm", True), ("time", "h:mm", True)],
+)  # fmt: skip
+def test_hours_and_minutes_do_not_pass_as_minutes_and_seconds(tmp_path, heading, form, read):
+    rows = [[heading, "v [km/h]"], [datetime.time(0, 0), 0], [datetime.time(0, 2), 72]]
+    save(tmp_path, {"A2": form, "A3": form}, Data=rows)
+    if read:
+        assert floats(plans(tmp_path, driven())[0].tables[0].times_s) == [0, 120]
+    else:
+        assert "cells hold hours and minutes" in refusal(tmp_path, driven())
+
+
 def record(folder, *signals, version="4.10"):
     with MDF(version=version) as mdf:
         for signal in signals:
@@ -116,6 +228,78 @@ def test_channels_of_different_rates_make_one_table(tmp_path, version):
     rows = np.frombuffer(table_rows(plan.tables[0], 0.25, 0, 5), "f8,i8").tolist()
     assert rows == [(0, 1), (9, 1), (18, 2), (27, 2), (36, 2)]
     assert feed(plan, "inverter.speed").conversion == (1 / 3.6, 0)
+
+
+@pytest.mark.parametrize("kind", ["f8", "i2"])
+@pytest.mark.parametrize("options", ["", 'interpolation = "hold"', "extend = true"])
+def test_a_channel_gives_the_same_bits_whichever_others_are_read(tmp_path, kind, options):
+    rng = np.random.default_rng(1)
+    speed = Signal(np.array([0, 7, 100, 33], kind), np.array([0, 0.4, 0.4, 1]), "km/h", "v")
+    other = Signal(rng.random(30), np.array([0, *np.sort(rng.random(28)), 1]), name="air")
+    file = record(tmp_path, speed, other)
+    [alone] = plans(tmp_path, driven(options, file))
+    [judged] = plans(tmp_path, driven(options, file) + '[figures.top]\nsignal = "c.air"\ntake = "max"')
+    both = floats(table_rows(judged.tables[0], 0.01, 0, 101))
+    assert both[::2] == floats(table_rows(alone.tables[0], 0.01, 0, 101))
+    assert both[1::200] == [other.samples[0], other.samples[-1]]
+    assert resolve(pinned(judged), MODELS) == judged
+
+
+def coded(folder, raw, names, factor=None, unit="km/h"):
+    """A channel v at 0, 1 and 2 s whose conversion names some codes, and scales the others."""
+    conversion = {"default_addr": from_dict({"a": factor, "b": 0.0})} if factor else {}
+    for number, (code, name) in enumerate(names.items()):
+        conversion |= {f"val_{number}": code, f"text_{number}": name.encode()}
+    (folder / "c.mf4").unlink(missing_ok=True)
+    file = record(folder, Signal(np.array(raw, "u2"), np.arange(3.0), unit, "v", conversion=conversion))
+    return driven(file=file, wires=wire("c.v", "inverter.demand"))
+
+
+GEARS = {1: "first", 2: "second", 3: "Error", 15: "SNA"}
+
+
+@pytest.mark.parametrize(
+    ("raw", "names", "factor", "unit", "values"),
+    [
+        ([3600, 65535, 3600], {65535: "not available"}, 0.01, "km/h", [36, 36]),
+        ([3600, 65534, 3600], {65534: "Error"}, 0.01, "", [36, 36]),
+        ([36, 255, 36], {255: "SNA"}, None, "km/h", [36, 36]),
+        ([36, 0, 36], {0: "Init"}, 1.0, "km/h", [36, 36]),
+        ([3600, 0, 3600], {0: "standstill"}, 0.01, "km/h", [36, 0, 36]),
+        ([1, 15, 2], GEARS, None, "", [1, 2]),
+        ([1, 3, 2], GEARS, None, "", [1, 3, 2]),
+        ([0, 4, 5], {0: "neutral"}, 1.0, "", [0, 4, 5]),
+        ([1, 0, 1], {0: "invalid", 1: "valid"}, None, "", [1, 0, 1]),
+    ],
+)
+def test_a_code_for_no_value_is_left_out_and_a_state_is_kept(tmp_path, raw, names, factor, unit, values):
+    [plan] = plans(tmp_path, coded(tmp_path, raw, names, factor, unit))
+    assert floats(plan.tables[0].values) == values
+
+
+def test_any_other_name_among_measured_values_is_refused(tmp_path):
+    said = refusal(tmp_path, coded(tmp_path, [3600, 65000, 3600], {65000: "above range"}, 0.01))
+    assert 'channel "v": its code 65000 stands for "above range"' in said
+    assert "has no valid sample" in refusal(tmp_path, coded(tmp_path, [9, 9, 9], {9: "SNA"}, 0.01))
+
+
+def test_mdf_3_scales_the_codes_that_it_does_not_name(tmp_path):
+    ranges = {"lower_0": 65535, "upper_0": 65535, "text_0": b"SNA", "default_addr": b'{X} "0.01*{X}+0"'}
+    conversion = ChannelConversion(conversion_type=12, ref_param_nr=2, **ranges)
+    speed = Signal(np.array([3600, 65535, 3600], "u2"), np.arange(3.0), "km/h", "v", conversion=conversion)
+    [plan] = plans(tmp_path, driven(file=record(tmp_path, speed, version="3.30")))
+    assert floats(plan.tables[0].values) == [36, 36]
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [('time_unit = "ms"', 'in both "s" and "ms"'), ('time = "clock"', 'not over "clock"'),
+     ('sheet = "Data"', "has no sheet")],
+)  # fmt: skip
+def test_a_key_that_a_measurement_contradicts_is_refused(tmp_path, options, message):
+    file = record(tmp_path, Signal(np.array([0.0, 72]), np.array([0.0, 2000]), "km/h", "v"))
+    assert message in refusal(tmp_path, driven(options, file))
+    assert plans(tmp_path, driven('time_unit = "s"\ntime = "time"', file))
 
 
 def test_a_dat_file_may_be_mdf_or_text(tmp_path):

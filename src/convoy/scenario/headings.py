@@ -60,12 +60,12 @@ def unit(heading: str, target: Variable, mentions: Sequence[Mention] = ()) -> st
     name = _own_unit(heading, target)
     taken = Variable("", unit=name) if name else target
     for mention in mentions:
-        if (mention.by_name or not name) and _is_other_unit(mention.unit, taken, mention.by_name):
+        if (mention.by_name or not name) and is_other_unit(mention.unit, taken, mention.by_name):
             raise Refused(f"{quoted(mention.unit)} in line {mention.line} may be the column's unit")
     return name
 
 
-def _is_other_unit(text: str, target: Variable, if_unknown: bool = False) -> bool:
+def is_other_unit(text: str, target: Variable, if_unknown: bool = False) -> bool:
     """Whether the text is a unit of the target's quantity, but not the target's."""
     if text == target.unit:
         return False
@@ -167,7 +167,7 @@ def _doubts(heading: str, words: list[str], own: set[str], target: Variable) -> 
         doubts.append(words[last])
     doubts += [word for word in words if not _is_plain(word, own) and _holds_unit(word, target)]
     # A letter alone may be a symbol, but also a unit such as the F of a temperature.
-    if len(words) == 1 and words[0].isupper() and words[0] != "T" and _is_other_unit(words[0], target):
+    if len(words) == 1 and words[0].isupper() and words[0] != "T" and is_other_unit(words[0], target):
         doubts.append(words[0])
     return doubts
 
@@ -180,8 +180,8 @@ def _holds_unit(word: str, target: Variable) -> bool:
         if (
             (cut > 1 and head.casefold() in _QUANTITIES and is_unit)
             or (len(tail) > 2 and measures.spelled_as(tail, target))
-            or (len(tail) > 1 and not tail.islower() and _is_other_unit(tail, target))
-            or (cut > 1 and tail.casefold() in _QUANTITIES and _is_other_unit(head, target))
+            or (len(tail) > 1 and not tail.islower() and is_other_unit(tail, target))
+            or (cut > 1 and tail.casefold() in _QUANTITIES and is_other_unit(head, target))
         ):
             return True
     return False

@@ -31,15 +31,26 @@ def seems_label(heading: str, cells: Iterable[str]) -> bool:
     return not any(len(cell) < 100 and _LIKE_A_VALUE.fullmatch(cell) for cell in cells)
 
 
+def are_row_names(cells: Sequence[str]) -> bool:
+    """Whether a first column without a heading is like those in which pandas and R number or name rows."""
+    if all(cell.isdigit() for cell in cells):
+        return len(set(cells)) == len(cells)
+    return seems_label("", cells)
+
+
 def check(scenario: Scenario, interfaces: Sequence[Interface]) -> None:
-    """Refuses a column that only seemed a label, as it is named like a parameter."""
+    """Refuses a column that only seemed a label, as it is named like a parameter or holds a model."""
     size_bytes = sum(len(heading) + len(text) for heading, text in scenario.labels.items())
     limits.require(size_bytes, limits.LABEL_CHARACTERS, "characters of labels")
-    if seeming := {_folded(heading): heading for heading in scenario.seeming_labels}:
+    if seeming := {folded(heading): heading for heading in scenario.seeming_labels}:
         for unit, interface in zip(scenario.units, interfaces, strict=True):
             for name in (parameter.name for parameter in interface.parameters):
-                if heading := seeming.get(_folded(name)) or seeming.get(_folded(unit + name)):
+                if heading := seeming.get(folded(name)) or seeming.get(folded(unit + name)):
                     meant = quoted(f"{unit}.{name}")
+                    raise Refused(f"column {quoted(heading)}: did you mean {meant}?{advice(heading)}")
+            for heading in seeming.values():
+                if scenario.labels.get(heading, "").startswith(f"{interface.supplier}/"):
+                    meant = quoted(f"{unit}.model")
                     raise Refused(f"column {quoted(heading)}: did you mean {meant}?{advice(heading)}")
 
 
@@ -47,5 +58,5 @@ def advice(heading: str) -> str:
     return f" If it is only a label, add labels = [{quoted(heading)}] to [sweep]"
 
 
-def _folded(name: str) -> str:
+def folded(name: str) -> str:
     return re.sub(r"[\W_]", "", name.casefold())

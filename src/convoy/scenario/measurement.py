@@ -1,54 +1,67 @@
 """Reading an input table from the channels of an MDF file."""
 
+import re
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from asammdf import MDF
 from numpy.typing import NDArray
 
 from convoy.errors import Refused
-from convoy.scenario import headings, limits, measures
+from convoy.scenario import headings, limits, measures, spreadsheet
 from convoy.scenario.definition import Series, at
 from convoy.scenario.wording import printable, quoted, suggestion
 
 _TIME_SYNC = 1  # an MDF 4 master channel may also count an angle, a distance or an index
+_MISSING = re.compile(
+    r"(?i)not[ _]?avail|unavail|n/a|(?<![a-z])(sna|snv|na|nan)(?![a-z])|invalid|not[ _]?valid"
+    r"|no[ _]?(value|data|signal)|nicht[ _]?(verf|vorh)|ung(ü|ue)ltig"
+)
+_FAULTY = re.compile(r"(?i)error|fault|fail|(?<![a-z])init|unknown|undefined|reserved|fehler")
+
+
+class _Channel(NamedTuple):
+    times_s: NDArray[np.float64]
+    values: NDArray[np.float64]
+    unit: str | None
 
 
 def read(
-    path: Path, columns: tuple[str, ...], interpolation: Literal["linear", "hold"], extend: bool
+    path: Path,
+    columns: tuple[str, ...],
+    interpolation: Literal["linear", "hold"],
+    extend: bool,
+    time: str | None,
+    time_unit: str | None,
 ) -> Series:
-    """The channels over all the times at which any of them has a sample."""
+    """Each channel keeps its own times, so that none depends on which others are read."""
     with at(str(path)):
         try:
             with path.open("rb") as file, MDF(file) as mdf:
-                signals = [_signal(mdf, name) for name in columns]
+                channels = [_channel(mdf, name, time, time_unit) for name in columns]
         except Refused:
             raise
         except OSError as error:
             raise Refused(f"cannot be read: {error.strerror or error}") from None
         except Exception as error:  # the library has no one kind of error for a damaged file
             raise Refused(f"cannot be read as MDF: {printable(str(error))}") from None
-        times_s = signals[0].timestamps
-        if not all(np.array_equal(each.timestamps, times_s) for each in signals):
-            times_s = np.unique(np.concatenate([each.timestamps for each in signals]))
-            if not extend:  # the table then covers only what every channel does
-                times_s = times_s[times_s >= max(each.timestamps[0] for each in signals)]
-            if not extend and interpolation == "linear":
-                times_s = times_s[times_s <= min(each.timestamps[-1] for each in signals)]
-            if not len(times_s):
-                raise Refused(
-                    "the connected channels share no span of time; add extend = true to hold their ends"
-                )
-        limits.require(len(times_s) * (len(columns) + 1), limits.TABLE_CELLS, "numbers", "use fewer samples")
-        values = np.column_stack([_sampled(each, times_s, interpolation) for each in signals]).astype("<f8")
-    units = tuple(measures.bare(each.unit.strip()) or None for each in signals)
+        lengths: tuple[int, ...] = ()
+        if all(np.array_equal(each.times_s, channels[0].times_s) for each in channels):
+            times_s, values = channels[0].times_s, np.column_stack([each.values for each in channels])
+        else:
+            lengths = tuple(len(each.times_s) for each in channels)
+            times_s = np.concatenate([each.times_s for each in channels])
+            values = np.concatenate([each.values for each in channels])
+        limits.require(times_s.size + values.size, limits.TABLE_CELLS, "numbers", "use fewer samples")
+    units = tuple(each.unit for each in channels)
     return Series(
-        columns, units, times_s.astype("<f8").tobytes(), values.tobytes(), interpolation, extend, columns
+        columns, units, times_s.tobytes(), values.tobytes(), interpolation, extend, columns, lengths=lengths
     )
 
 
-def _signal(mdf: Any, name: str) -> Any:
+def _channel(mdf: Any, name: str, time: str | None, time_unit: str | None) -> _Channel:
     places = mdf.channels_db.get(name, ())
     if not places:
         raise Refused(f"has no channel {quoted(name)}{suggestion(name, mdf.channels_db)}")
@@ -57,28 +70,88 @@ def _signal(mdf: Any, name: str) -> Any:
             raise Refused(f"lies in {len(places)} channel groups; save a file with only one of them")
         group, index = places[0]
         limits.require(mdf.groups[group].channel_group.cycles_nr, limits.TABLE_CELLS, "samples")
-        master = mdf.groups[group].channels[mdf.masters_db[group]] if group in mdf.masters_db else None
-        if master is None or getattr(master, "sync_type", _TIME_SYNC) != _TIME_SYNC:
-            raise Refused("is not recorded over time")
-        unit = measures.bare(mdf.get_channel_unit(group=group, index=mdf.masters_db[group])) or "s"
-        if not (time_unit := measures.spelled_as(unit, headings.SECONDS)):
-            raise Refused(f"its times are in {quoted(unit)}, which is no unit of time")
+        seconds = _seconds(mdf, group, time, time_unit)
         [raw] = mdf.select([(name, group, index)], raw=True, validate=True)
-        signal = raw.physical(ignore_value2text_conversions=True)
-        if np.array_equal(signal.samples, raw.samples):
-            signal.samples = raw.samples  # whole numbers that have names stay whole
-        if signal.samples.ndim != 1 or signal.samples.dtype.kind not in "biuf" or not len(signal.samples):
+        if raw.samples.ndim != 1 or raw.samples.dtype.kind not in "biuf" or not len(raw.samples):
             raise Refused("holds no plain numbers")
-        signal.timestamps = signal.timestamps * measures.COMMON[time_unit].factor
-        if not np.isfinite(signal.samples).all() or not (np.diff(signal.timestamps) >= 0).all():
+        own_unit = getattr(mdf.groups[group].channels[index], "unit", "")
+        stated = (raw.unit, own_unit, *(each.unit for each in _conversions(raw.conversion)))
+        unit = spreadsheet.one_unit(name, *(measures.bare(each.strip()) for each in stated))
+        values, valid = _physical(raw, unit)
+        if not valid.any():
+            raise Refused("has no valid sample")
+        times_s, values = raw.timestamps[valid].astype("<f8") * seconds, values[valid]
+        if not np.isfinite(values).all() or not (np.diff(times_s) >= 0).all():
             raise Refused("has a value that is not finite, or times that go back")
-        return signal
+        return _Channel(times_s, values, unit)
 
 
-def _sampled(signal: Any, times_s: NDArray[np.float64], interpolation: str) -> Any:
-    """Between its own samples, a channel of whole numbers keeps its last value."""
-    if np.array_equal(signal.timestamps, times_s):
-        return signal.samples
-    if interpolation == "linear" and signal.samples.dtype.kind == "f":
-        return np.interp(times_s, signal.timestamps, signal.samples)
-    return signal.samples[np.maximum(np.searchsorted(signal.timestamps, times_s, side="right") - 1, 0)]
+def _seconds(mdf: Any, group: int, time: str | None, chosen: str | None) -> float:
+    """What one unit of the group's times lasts. `time` and `chosen` are the scenario's."""
+    master = mdf.groups[group].channels[mdf.masters_db[group]] if group in mdf.masters_db else None
+    if master is None or getattr(master, "sync_type", _TIME_SYNC) != _TIME_SYNC:
+        raise Refused("is not recorded over time")
+    if time and time.casefold() != master.name.casefold():
+        raise Refused(f"is recorded over {quoted(master.name)}, not over {quoted(time)}; remove the key time")
+    names = []
+    for unit in measures.bare(mdf.get_channel_unit(group=group, index=mdf.masters_db[group])), chosen:
+        names.append(unit and measures.spelled_as(unit, headings.SECONDS))
+        if unit and not names[-1]:
+            raise Refused(f"its times are in {quoted(unit)}, which is no unit of time")
+    with at("time_unit"):
+        return measures.COMMON[spreadsheet.one_unit(master.name, *names) or "s"].factor
+
+
+def _conversions(conversion: Any) -> Iterator[Any]:
+    """A table of names may hand the codes that it lacks to another conversion."""
+    if hasattr(conversion, "convert"):
+        yield conversion
+        for inner in (conversion.referenced_blocks or {}).values():
+            yield from _conversions(inner)
+
+
+def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+    """The converted samples, and which of them are values. A conversion may give a code a name instead."""
+    conversion, every = raw.conversion, np.ones(len(raw.samples), bool)
+    if not conversion:
+        return raw.samples.astype("<f8"), every
+    codes, places = np.unique(raw.samples, return_inverse=True)
+    converted = conversion.convert(codes.copy(), as_object=True)
+    if converted.dtype.kind in "biuf" and not np.isnan(converted).any():
+        return converted.astype("<f8")[places], every
+    meanings = list(zip(codes.tolist(), converted.tolist(), strict=True))
+    meanings = [(code, _range_name(conversion, code) if each != each else each) for code, each in meanings]
+    numbers = np.array([code if isinstance(each, bytes) else each for code, each in meanings], "<f8")
+    names = {code: each for code, each in meanings if isinstance(each, bytes) and each.strip(b"\0 ")}
+    default = (conversion.referenced_blocks or {}).get("default_addr")
+    measured = unit not in (None, "-") or (numbers != codes).any() or _scales(default)
+    zero_is_zero = all(each.convert(np.zeros(1))[0] == 0 for each in _conversions(default))
+    left_out = []
+    for code, name in names.items():
+        text = name.decode(errors="replace").strip("\0 ")
+        is_flag = not measured and code in (0, 1)  # as in a channel that says whether another is valid
+        is_state = not measured and len(names) == len(codes)
+        if not is_flag and (_MISSING.search(text) or (_FAULTY.search(text) and not is_state)):
+            left_out.append(code)
+        elif measured and not (code == 0 and zero_is_zero):
+            raise Refused(
+                f"its code {code} stands for {quoted(text)}, which is neither a value nor known to mean that "
+                "there is none; save the channel with those samples marked invalid, or as numbers"
+            )
+    return numbers[places], ~np.isin(raw.samples, left_out)
+
+
+def _scales(conversion: Any) -> bool:
+    if not hasattr(conversion, "convert"):
+        return isinstance(conversion, bytes) and b"{X}" in conversion  # MDF 3 has a formula in this text
+    return bool(conversion.convert(np.arange(2.0)).tolist() != [0, 1])
+
+
+def _range_name(conversion: Any, code: float) -> bytes | float:
+    """In MDF 3, the library gives NaN for a named range of codes where the others have a formula."""
+    for key, name in (conversion.referenced_blocks or {}).items():
+        number = key.removeprefix("text_")
+        lower, upper = (getattr(conversion, f"{end}_{number}", np.nan) for end in ("lower", "upper"))
+        if isinstance(name, bytes) and lower <= code <= upper:
+            return name
+    return np.nan

@@ -7,7 +7,7 @@ from typing import Literal
 from convoy.errors import Refused
 from convoy.scenario.spreadsheet import Sheet
 from convoy.scenario.wording import quoted
-from convoy.scenario.workbook import Stored
+from convoy.scenario.workbook import Stored, clear
 
 Mark = Literal[".", ","]
 
@@ -29,7 +29,7 @@ def number(text: str, mark: Mark) -> int | float | None:
     """The number that the text spells, if any. Whole numbers stay exact."""
     if isinstance(text, Stored):
         return text.number
-    if not _NUMBER[mark].fullmatch(text):
+    if not _NUMBER[mark].fullmatch(clear(text)):
         return None
     plain = text.translate(_TO_PLAIN[mark])
     return int(plain) if plain.lstrip("+-").isdigit() else float(plain)
@@ -41,7 +41,7 @@ def decimal_mark(sheet: Sheet, columns: Sequence[int]) -> Mark:
     doubt = None
     for line, cells in sheet.rows:
         for column in columns:
-            text = cells[column]
+            text = clear(cells[column])
             if isinstance(text, Stored):
                 continue
             if ("," not in text or "," in proofs) and ("." not in text or "." in proofs):

@@ -5,12 +5,12 @@ import csv
 import io
 import itertools
 import re
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario import limits, measures, toml_file, workbook
+from convoy.scenario import limits, measures, toml_file, unit_words, workbook
 from convoy.scenario.wording import listed, quoted, suggestion
 
 # The comma comes last: where one column leaves a tie, a comma in a value is a decimal mark.
@@ -18,6 +18,10 @@ _SEPARATORS = ";\t|,"
 _HEADER_SEARCH_ROWS = 100
 _ENCODINGS = ["utf-8", "cp1252"]  # tried in this order on a file with no byte-order mark
 _WITH_UNIT = re.compile(r"(.+?)(?: ?\[([^\[\]]*)\]| ?\(([^()]*)\)| / (\S+)| in (\S+)|, ([^\s,\[\]()]+))")
+_NUMBER_LIKE = re.compile(r"[-+\u2212]?[.,]?\d[\d.,]*([eE][-+]?\d+)?")
+_WITH_COMMA = re.compile(
+    r"[-+\u2212]?(\d+|\d{1,3}([. ']\d{3})+),(\d+|\d{3}\.\d+)([eE][-+]?\d+)?( ?[^\d\s,.]\S*)?"
+)
 COMMENT = re.compile(r"#+( |$)")  # "#DIV/0!" is no comment
 
 
@@ -34,7 +38,8 @@ class Sheet(NamedTuple):
     separator: str  # none in a workbook
     header: Row
     rows: list[Row]  # those that are not empty, each at least as wide as the header
-    above: Row | None = None  # the last row before the header
+    above: list[Row]  # those before the header
+    overlong: bool  # every row ends in more separators than the header does
 
 
 def read(path: Path, is_heading: Callable[[str], bool], worksheet: str | None = None) -> Sheet:
@@ -57,7 +62,7 @@ def _read_workbook(path: Path, is_heading: Callable[[str], bool], wanted: str | 
         raise Refused(f"{path}: has no sheet {quoted(wanted)}{suggestion(wanted, book.names)}")
     headers = {}
     for name in book.visible if wanted is None else [wanted]:
-        if top := list(map(Row._make, itertools.islice(book.rows(name), _HEADER_SEARCH_ROWS))):
+        if top := list(map(Row._make, itertools.islice(book.top_rows(name), _HEADER_SEARCH_ROWS))):
             headers[name] = max(top, key=lambda row: _likelihood(row, is_heading))
     if not headers:
         raise Refused(f"{path}: has no header and no rows")
@@ -66,7 +71,7 @@ def _read_workbook(path: Path, is_heading: Callable[[str], bool], wanted: str | 
     rivals = [name for name, fit in fits.items() if fit and fit >= min(fits[best], 2)]
     if len(rivals) > 1:
         raise Refused(f'{path}: several sheets could be meant ({listed(rivals)}); add sheet = "NAME"')
-    return _under(headers[best], map(Row._make, book.rows(best)), "", path)
+    return _under(headers[best], map(Row._make, book.rows(best, headers[best].line)), "", path)
 
 
 def _read_csv(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
@@ -92,29 +97,58 @@ def _read_csv(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
 
 
 def _under(header: Row, every_row: Iterator[Row], separator: str, path: Path) -> Sheet:
+    above = []
+    for row in every_row:
+        if row.line == header.line:
+            header = header if separator else row  # with its merged cells
+            break
+        above.append(row)
+    header_length = len(header.cells)
     while not header.cells[-1]:
         header.cells.pop()
     width = len(header.cells)
     most_rows = min(limits.TABLE_CELLS, limits.CSV_CELLS // width)
-    rows, above = [], None
+    rows, lengths = [], []
     for row in every_row:
-        if row.line <= header.line:
-            above = row if row.line < header.line else above
-            continue
         if separator and any(row.cells[width:]):
-            raise Refused(
-                f"{path}: line {row.line}: has more values than the {width} headings of line {header.line}; "
-                f"is {quoted(separator)} both the separator and part of a value?"
-            )
+            raise _too_long(row, header, separator, path)
+        if separator and not COMMENT.match(row.cells[0]):
+            lengths.append((len(row.cells), row))
         row.cells.extend([""] * (width - len(row.cells)))
         rows.append(row)
         if len(rows) > most_rows:
             raise Refused(f"{path}: has more than the limit of {most_rows:,} rows of {width:,} columns")
     if not rows:
         raise Refused(f"{path}: has no rows under the header in line {header.line}")
+    shortest = min((length for length, _ in lengths), default=0)
+    for length, row in lengths:
+        if length > max(shortest, header_length) and _may_be_shifted(row.cells[:width], separator):
+            raise _too_long(row, header, separator, path)
     if separator == "," and not any(row.cells[-1] for row in rows):
         _refuse_split_headings(header, path)
-    return Sheet(separator, header, rows, above)
+    return Sheet(separator, header, rows, above, shortest > header_length)
+
+
+def _too_long(row: Row, header: Row, separator: str, path: Path) -> Refused:
+    return Refused(
+        f"{path}: line {row.line}: has more values than the {len(header.cells)} headings of line "
+        f"{header.line}; is {quoted(separator)} both the separator and part of a value? "
+        "Put that value in quotes, or remove the extra separator"
+    )
+
+
+def _may_be_shifted(cells: list[str], separator: str) -> bool:
+    """Whether the extra separator of a row that ends in empty cells could lie among its values."""
+    for before, cell in itertools.pairwise(cells):
+        is_number = _NUMBER_LIKE.fullmatch(cell)
+        if cell and (not before or not is_number or (separator == "," and splits_number(before, cell))):
+            return True
+    return False
+
+
+def splits_number(before: str, after: str) -> bool:
+    """Whether two cells may be one number with a comma in it."""
+    return _WITH_COMMA.fullmatch(f"{before},{after}") is not None
 
 
 def _spaced_headings(row: Row, count: int, is_heading: Callable[[str], bool]) -> Row | None:
@@ -141,32 +175,15 @@ def _refuse_split_headings(header: Row, path: Path) -> None:
             )
 
 
-def units_beside(row: Row | None, places: Collection[int]) -> dict[int, str]:
-    """The units in a title row or a comment that lies next to the header, if it is a row of units."""
-    if row is None:
-        return {}
-    if len(list(filter(None, row.cells))) == 1 and not measures.usual(row.cells[0].lstrip("# ") or "s"):
-        return {}
-    cells = {p: row.cells[p].lstrip("# ") for p in places if p < len(row.cells)}
-    if any(re.fullmatch(r"[-+\d.,]*\d[.,\d]*", cell) and cell != "1" for cell in cells.values()):
-        return {}  # such as "min,0"
-    labelled = {p: unit for p, cell in cells.items() if measures.usual(unit := split_unit(cell)[1] or "")}
-    if any(map(_can_only_be_a_unit, cells.values())):
-        alone = {p: measures.bare(cell) for p, cell in cells.items() if not re.match(r"(?i)units?\b|$", cell)}
-        return alone | labelled
-    return labelled
-
-
-def _can_only_be_a_unit(cell: str) -> bool:
-    """Most single letters may just number the columns."""
-    return cell != measures.bare(cell) or cell in ("s", "h") or bool(measures.usual(cell) and cell[1:])
+def holds_number(row: Row) -> bool:
+    return any(_NUMBER_LIKE.fullmatch(cell) or re.fullmatch(r"\d+:[\d:.,]+", cell) for cell in row.cells)
 
 
 def one_unit(heading: str, *units: str | None) -> str | None:
     """A column's unit, where several places may state it."""
     stated = [unit for unit in units if unit and unit != "-"] or [unit for unit in units if unit]
     for other in stated[1:]:
-        if other != stated[0] and (measures.usual(other) or other) != measures.usual(stated[0]):
+        if not unit_words.same(other, stated[0]):
             both = f"{quoted(stated[0])} and {quoted(other)}"
             raise Refused(f"column {quoted(heading)} is said to be in both {both}; keep one")
     return stated[0] if stated else None

@@ -2,28 +2,40 @@
 
 import itertools
 import math
+import os
 import re
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from pathlib import Path, PurePosixPath
 from typing import Any, Literal, NamedTuple
 
 from msgspec import Struct
 
 from convoy.errors import Refused
-from convoy.scenario import case_names, labels, limits, measures, numerals, plain, spreadsheet, toml_file
+from convoy.scenario import (
+    case_names,
+    case_sheet,
+    labels,
+    limits,
+    measures,
+    numerals,
+    plain,
+    spreadsheet,
+    titles,
+    toml_file,
+)
+from convoy.scenario.case_sheet import NAME_HEADINGS, QUANTITY
 from convoy.scenario.definition import CONSTANTS, at
 from convoy.scenario.interface import Value, Variable
 from convoy.scenario.numerals import Mark
 from convoy.scenario.parameters import scalar
 from convoy.scenario.wording import quoted, suggestion
-from convoy.scenario.workbook import Stored
+from convoy.scenario.workbook import Stored, clear
 
-_NAME_HEADINGS = ("name", "case", "run")
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
 _RESOLUTIONS = "resolutions"
 _TEXT_KINDS = ("model", "version", "file")
-_QUANTITY = re.compile(r"(.*\d)\s([^\s\d]\S*|1/\S+)")  # as a spreadsheet's number format writes it
+_TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".xlsx", ".xlsm", ".mf4", ".mdf", ".dat")
 
 Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter", "resolution"]
 
@@ -80,6 +92,11 @@ class Keys:
         self._constants = {f"{CONSTANTS}.{name}": Key("constant", CONSTANTS, name) for name in constants}
         self._units, self._tables = units, tables
         self._folded = {name.casefold(): name for name in (*units, *tables)}
+        self._by_bare_name = {
+            labels.folded(name): form.format(name)
+            for names, form in ((constants, CONSTANTS + ".{}"), (units, "{}.model"), (tables, "{}.file"))
+            for name in names
+        }
 
     def find(self, text: str) -> Key | None:
         if text.lower() in ("step", "stop"):
@@ -99,8 +116,15 @@ class Keys:
             return Key("model" if rest.lower() == "model" else "version", owner)
         return Key("parameter", owner, rest.removeprefix("parameters."))
 
-    def is_constant(self, name: str) -> bool:
-        return f"{CONSTANTS}.{name}" in self._constants
+    def meant(self, heading: str, cells: Iterable[str], written_in: Path) -> str | None:
+        """What a column that sets nothing may be meant to set, going by its heading and its cells."""
+        if found := self._by_bare_name.get(labels.folded(heading)):
+            return found
+        files = {cell for cell in cells if cell.lower().endswith(_TABLE_SUFFIXES)} if self._tables else set()
+        named = [table for table in self._tables if labels.folded(table) in labels.folded(heading)]
+        if files and (named or any(os.path.isfile(toml_file.beside(written_in, file)) for file in files)):
+            return f"{next(iter(named or self._tables))}.file"
+        return None
 
     def get(self, text: str) -> Key:
         if key := self.find(text):
@@ -193,14 +217,16 @@ def _word(key: Key, value: Value) -> str:
 def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
     sheet = spreadsheet.read(
         path,
-        lambda cell: cell.lower() in _NAME_HEADINGS or keys.find(_split(cell)[0]) is not None,
+        lambda cell: cell.lower() in NAME_HEADINGS or keys.find(case_sheet.split(cell)[0]) is not None,
         entry.sheet,
     )
     with at(str(path)):
         limits.require(len(sheet.rows), limits.SCENARIOS, "cases")
         with at(f"line {sheet.header.line}"):
-            name_place, columns, label_places, seeming = _columns(sheet, keys, entry.labels)
-        beside = [spreadsheet.units_beside(sheet.above, columns)]
+            name_place, columns, label_places, seeming = _columns(sheet, keys, entry.labels, path)
+        case_sheet.refuse_other_headers(sheet, columns, keys.find)
+        case_sheet.refuse_split_numbers(sheet, columns, label_places)
+        beside, prose = titles.rows_of_units(sheet.above, sheet.above[-1:], sheet.header, columns)
         if name_place is not None and len(sheet.rows) > 1 and _is_units(sheet.rows[0], name_place, columns):
             beside.append(dict(enumerate(map(measures.bare, sheet.rows.pop(0).cells))))
         columns = {
@@ -208,11 +234,13 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
             for p, (key, unit) in columns.items()
         }
         numeric = [place for place, (key, _) in columns.items() if key.kind not in _TEXT_KINDS]
+        times = [place for place in numeric if columns[place][0].kind in ("step", "stop")]
+        case_sheet.refuse_stray_units(sheet, prose, {place: columns[place][1] for place in numeric}, times)
         unitless = [row._replace(cells=list(map(_without_usual_unit, row.cells))) for row in sheet.rows]
         mark = entry.decimal or numerals.decimal_mark(sheet._replace(rows=unitless), numeric)
         found = []
         lines: dict[str, int] = {}
-        written = [row.cells[name_place] for row in sheet.rows] if name_place is not None else []
+        written = [clear(row.cells[name_place]) for row in sheet.rows] if name_place is not None else []
         names = case_names.distinct(written)
         for number, (line, cells) in enumerate(sheet.rows, 1):
             with at(f"line {line}"):
@@ -244,12 +272,7 @@ def _is_units(row: spreadsheet.Row, name_place: int, places: Collection[int]) ->
     return nameless and bool(cells) and all(measures.usual(cell) and cell != "1" for cell in cells)
 
 
-def _split(heading: str) -> tuple[str, str | None]:
-    """Parameters' names hold brackets of their own, so here a unit must follow a space."""
-    return spreadsheet.split_unit(heading) if re.search(r"\s", heading) else (heading, None)
-
-
-def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str]) -> _Columns:
+def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str], path: Path) -> _Columns:
     label_places: dict[int, str] = {}
     seeming: list[str] = []
     declared = {heading.casefold() for heading in (*declared, *labels.REMARKS)}
@@ -258,18 +281,22 @@ def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str]) ->
     seen: set[Key] = set()
     unheaded = max(len(row.cells) for row in sheet.rows) - len(sheet.header.cells)
     for place, heading in enumerate([*sheet.header.cells, *[""] * unheaded]):
-        if heading.lower() in _NAME_HEADINGS and name_place is None:
+        if clear(heading).lower() in NAME_HEADINGS and name_place is None:
             name_place = place
         elif not heading:
-            # The first column is where pandas and R put their row numbers.
-            if place and any(any(row.cells[place : place + 1]) for row in sheet.rows):
+            filled = [cell for row in sheet.rows for cell in row.cells[place : place + 1] if cell]
+            if filled and (place or not labels.are_row_names(filled)):
                 raise Refused(f"column {place + 1} has values but no heading")
         elif heading.casefold() in declared:
             label_places[place] = str(heading)
         else:
-            text, unit = _split(heading)
-            is_free = not keys.find(text) and not keys.is_constant(text)
-            if is_free and labels.seems_label(text, (row.cells[place] for row in sheet.rows)):
+            text, unit = case_sheet.split(heading)
+            cells = [row.cells[place] for row in sheet.rows]
+            if not keys.find(text) and (meant := keys.meant(text, cells, path)):
+                raise Refused(
+                    f"cannot set {quoted(text)}; did you mean {quoted(meant)}?{labels.advice(heading)}"
+                )
+            if not keys.find(text) and labels.seems_label(text, cells):
                 label_places[place] = str(heading)
                 seeming.append(text)
                 continue
@@ -287,20 +314,18 @@ def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str]) ->
 
 
 def _without_usual_unit(text: str) -> str:
-    quantity = _QUANTITY.fullmatch(text)
+    quantity = QUANTITY.fullmatch(text)
     return quantity[1] if quantity and measures.usual(quantity[2]) else text
 
 
 def _cell(text: str, key: Key, unit: str | None, mark: Mark) -> Value:
     if key.kind in _TEXT_KINDS:
-        return str(text)
+        return str(clear(text))
     if isinstance(text, Stored):
         unit = spreadsheet.one_unit(_spelled(key), unit, text.unit)
     number = numerals.number(text, mark)
     if number is None:
-        if (quantity := _QUANTITY.fullmatch(text)) and (
-            own := numerals.number(quantity[1], mark)
-        ) is not None:
+        if (quantity := QUANTITY.fullmatch(text)) and (own := numerals.number(quantity[1], mark)) is not None:
             return f"{own!r} {quantity[2]}"
         return {"true": True, "false": False}.get(text.lower(), text)
     if unit and unit not in ("-", "1"):

@@ -1,26 +1,30 @@
 """Reading an input table from a CSV file or a workbook. Only the columns that are connected are read."""
 
+import itertools
 import re
 import unicodedata
 from array import array
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from convoy.errors import Refused
-from convoy.scenario import headings, limits, measures, numerals, spreadsheet
-from convoy.scenario.definition import Series, at
+from convoy.scenario import headings, limits, measures, numerals, spreadsheet, titles, unit_words
+from convoy.scenario.definition import Mention, Series, at
 from convoy.scenario.interface import Value
 from convoy.scenario.numerals import Mark
 from convoy.scenario.parameters import QUANTITY
 from convoy.scenario.spreadsheet import COMMENT, Row, Sheet
 from convoy.scenario.wording import listed, quoted, suggestion
-from convoy.scenario.workbook import Stored
+from convoy.scenario.workbook import Clock, Stored
 
 _TIME_NAMES = ("time", "time_s", "zeit", "t")
 _CLOCK = re.compile(r"(\d{1,6}):([0-5]\d):([0-5]\d(?:[.,]\d+)?)", re.ASCII)
+_CLOCK_FIELDS = re.compile(r"(?i)(?<![a-z])(d+|h+|m+|min|s+)(?::[a-z]{1,3})+(?![a-z])")  # as in mm:ss
 _MDF_SUFFIXES = (".mf4", ".mdf")
 _TRUTH = {"true": 1.0, "false": 0.0}
 
@@ -50,24 +54,32 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
     if _is_mdf(entry.file):
         from convoy.scenario import measurement  # imports asammdf
 
-        return measurement.read(entry.file, columns, entry.interpolation, entry.extend)
+        if entry.sheet is not None:
+            raise Refused(f"{entry.file}: is no .xlsx workbook, so it has no sheet {quoted(entry.sheet)}")
+        return measurement.read(
+            entry.file, columns, entry.interpolation, entry.extend, entry.time, entry.time_unit
+        )
     time_names = (entry.time,) if entry.time else _TIME_NAMES
     expected = {_folded(name) for name in (*time_names, *columns)}
-    sheet = spreadsheet.read(
-        entry.file,
-        lambda cell: not expected.isdisjoint(map(_folded, (cell, spreadsheet.split_unit(cell)[0]))),
-        entry.sheet,
-    )
+
+    def is_heading(cell: str) -> bool:
+        return not expected.isdisjoint(map(_folded, (cell, spreadsheet.split_unit(cell)[0])))
+
+    sheet = spreadsheet.read(entry.file, is_heading, entry.sheet)
     with at(str(entry.file)):
+        _refuse_earlier_header(sheet, is_heading)
         header = _Headings(sheet.header)
         places = [header.column(name) for name in columns]
         places.insert(0, header.column(entry.time) if entry.time else header.time_column(places))
-        rows = [
-            row for row in sheet.rows if any(row.cells[p] for p in places) and not COMMENT.match(row.cells[0])
-        ]
+        rows: list[Row] = []
+        remarks: list[Row] = []
+        for row in sheet.rows:
+            has_values = any(row.cells[p] for p in places) and not COMMENT.match(row.cells[0])
+            (rows if has_values else remarks).append(row)
         limits.require(len(rows) * len(places), limits.TABLE_CELLS, "numbers", "use fewer rows")
         has_unit_row = rows and measures.spelled_as(measures.bare(rows[0].cells[places[0]]), headings.SECONDS)
-        units = _stated_units(sheet, rows.pop(0) if has_unit_row else None, places, ("", *columns))
+        unit_row = rows.pop(0) if has_unit_row else None
+        units, prose = _stated_units(sheet, unit_row, remarks, places, ("", *columns))
         if not rows:
             raise Refused("has no values in the connected columns")
         found = {
@@ -75,9 +87,13 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
             for p, unit in dict(zip(places, units, strict=True)).items()
         }
         units = [unit or found[place] for place, unit in zip(places, units, strict=True)]
+        said = titles.mentions(prose, sheet.header, places, wary=places[1:])
+        for place, unit in zip(places[1:], units[1:], strict=True):
+            if unit:
+                titles.require_agreement(sheet.header.cells[place], unit, said[place])
         sheet = sheet._replace(rows=rows)
         mark = entry.decimal or numerals.decimal_mark(sheet, places)
-        times_s = _times(sheet, places[0], units[0], entry.time_unit, mark)
+        times_s = _times(sheet, places[0], units[0], entry.time_unit, mark, said[places[0]])
         values = array("d", (_value(sheet, row, place, mark) for row in rows for place in places[1:]))
     return Series(
         columns,
@@ -87,6 +103,7 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         entry.interpolation,
         entry.extend,
         tuple(sheet.header.cells[place] for place in places[1:]),
+        tuple(said[place] for place in places[1:]),
     )
 
 
@@ -110,12 +127,24 @@ def _folded(name: str) -> str:
     return "_".join(unicodedata.normalize("NFC", name).casefold().split())
 
 
+def _refuse_earlier_header(sheet: Sheet, is_heading: Callable[[str], bool]) -> None:
+    """A header with rows of its own is no title."""
+    for row, following in itertools.pairwise(sheet.above):
+        has_rows = spreadsheet.holds_number(following) and not spreadsheet.holds_number(row)
+        if sum(map(is_heading, row.cells)) > 1 and has_rows:
+            raise Refused(
+                f"has headers in both line {row.line} and line {sheet.header.line}; put all rows under one"
+            )
+
+
 def _stated_units(
-    sheet: Sheet, unit_row: Row | None, places: list[int], names: tuple[str, ...]
-) -> list[str | None]:
-    """The units that stand apart from the columns' names: in the headings, or in a row next to them."""
-    comment = sheet.rows[0] if COMMENT.match(sheet.rows[0].cells[0]) else None
-    beside = [spreadsheet.units_beside(row, places) for row in (sheet.above, comment)]
+    sheet: Sheet, unit_row: Row | None, remarks: list[Row], places: list[int], names: tuple[str, ...]
+) -> tuple[list[str | None], list[Row]]:
+    """The units in the headings or in rows of units, and the titles and remarks that are no such row."""
+    comment = [row for row in sheet.rows[:1] if COMMENT.match(row.cells[0])]
+    beside, prose = titles.rows_of_units(
+        [*sheet.above, *remarks], [*sheet.above[-1:], *comment], sheet.header, places
+    )
     if unit_row:
         beside.append({place: measures.bare(unit_row.cells[place]) for place in places})
     units = []
@@ -125,7 +154,7 @@ def _stated_units(
         if unit not in measures.COMMON and _folded(name) == _folded(heading):
             unit = None  # the bracket of "speed (front)" is judged with the heading's other words
         units.append(spreadsheet.one_unit(heading, unit, *(row.get(place) for row in beside)))
-    return units
+    return units, prose
 
 
 def _strip_unit(rows: list[Row], place: int, heading: str, stated: str | None) -> str | None:
@@ -181,7 +210,7 @@ class _Headings:
         return found[0]
 
 
-def _seconds(heading: str, stated: str | None, chosen: str | None) -> float:
+def _seconds(heading: str, stated: str | None, chosen: str | None, said: tuple[Mention, ...]) -> float:
     """What one unit of the time column lasts. `chosen` is the scenario's `time_unit`."""
     try:
         shown = measures.spelled_as(stated, headings.SECONDS) if stated else headings.time_unit(heading)
@@ -193,17 +222,51 @@ def _seconds(heading: str, stated: str | None, chosen: str | None) -> float:
                 f'column {quoted(heading)}: {doubt}; add time_unit = "s", "ms", "min" or "h"'
             ) from None
         shown = None
+    is_stated = shown and (stated or headings.unit(heading, headings.SECONDS))
     if chosen:
         if not (name := measures.spelled_as(chosen, headings.SECONDS)):
             raise Refused(f"time_unit: {quoted(chosen)} is no unit of time; use s, ms, min or h")
-        is_stated = shown and (stated or headings.unit(heading, headings.SECONDS))
         shown = spreadsheet.one_unit(heading, name, shown if is_stated else None)
+    if shown and (chosen or is_stated):
+        titles.require_agreement(heading, shown, said)
+    else:
+        for unit, line, by_name in map(astuple, said):
+            if headings.is_other_unit(unit, headings.SECONDS, by_name):
+                raise Refused(
+                    f"column {quoted(heading)}: {quoted(unit)} in line {line} may be its unit; "
+                    'add time_unit = "s", "ms", "min" or "h"'
+                )
     return measures.COMMON[shown or "s"].factor
 
 
-def _times(sheet: Sheet, place: int, stated: str | None, chosen: str | None, mark: Mark) -> "array[float]":
-    all_clocks = all(_CLOCK.fullmatch(row.cells[place]) for row in sheet.rows)
-    scale = 1.0 if all_clocks else _seconds(sheet.header.cells[place], stated, chosen)
+def _check_clocks(clocks: list[str], heading: str, units: list[str]) -> None:
+    """A spreadsheet takes a typed 2:30 for hours and minutes, whatever the column is said to hold."""
+    hours_first = [each for each in clocks if not isinstance(each, Clock) or each.shows_hours]
+    if not hours_first:
+        return
+    whole_minutes = not any(each.rpartition(":")[2].strip("0.,") for each in hours_first)
+    hides_seconds = any(isinstance(each, Clock) and not each.shows_seconds for each in hours_first)
+    for unit in units:
+        if fields := _CLOCK_FIELDS.search(unit):
+            disagrees = fields[1][0] not in "hH" and (whole_minutes or fields[0].count(":") > 1)
+        else:
+            name = measures.spelled_as(unit, headings.SECONDS)
+            disagrees = hides_seconds and name is not None and not unit_words.same(name, "h")
+        if disagrees:
+            raise Refused(
+                f"column {quoted(heading)} is said to be in {quoted(fields[0] if fields else unit)}, but its "
+                "cells hold hours and minutes; write the times as h:mm:ss and say so, or as plain numbers"
+            )
+
+
+def _times(
+    sheet: Sheet, place: int, stated: str | None, chosen: str | None, mark: Mark, said: tuple[Mention, ...]
+) -> "array[float]":
+    heading = sheet.header.cells[place]
+    clocks = [row.cells[place] for row in sheet.rows if _CLOCK.fullmatch(row.cells[place])]
+    units = (heading, stated, chosen, *(each.unit for each in said if each.by_name))
+    _check_clocks(clocks, heading, list(filter(None, units)))
+    scale = 1.0 if len(clocks) == len(sheet.rows) else _seconds(heading, stated, chosen, said)
     times_s = array("d")
     for row in sheet.rows:
         if clock := _CLOCK.fullmatch(row.cells[place]):

@@ -1,8 +1,10 @@
 """Input tables: what they must satisfy, and their values at each step."""
 
+from contextlib import nullcontext
 from typing import Literal
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
 from convoy.errors import Refused
@@ -15,20 +17,14 @@ from convoy.scenario.wording import quoted
 # k * step_s can fall just short of a table's time that means the same instant: 3 * 0.3 < 0.9.
 _SAME_INSTANT_STEPS = 1e-6
 
+_Floats = NDArray[np.float64]
+
 
 def table_rows(table: Table, step_s: float, first_step: int, count: int) -> bytes:
     """Rows `first_step` onwards, one cell a column. A row depends on nothing but its own step."""
-    times, values = _arrays(table)
     now = np.arange(first_step, first_step + count, dtype=np.float64) * step_s
-    slack_s = step_s * _SAME_INSTANT_STEPS
-    before = np.searchsorted(times, now + slack_s, side="right") - 1
-    held = values[np.maximum(before, 0)]
-    rows = held.copy()
-    if table.interpolation == "linear":
-        between = np.flatnonzero((before >= 0) & (before < len(times) - 1) & (now - times[before] > slack_s))
-        left = before[between]
-        share = (now[between] - times[left]) / (times[left + 1] - times[left])
-        rows[between] = values[left] + (values[left + 1] - values[left]) * share[:, np.newaxis]
+    parts = [_sampled(*part, now, step_s, table.interpolation) for part in _parts(table)]
+    held, rows = parts[0] if len(parts) == 1 else map(np.hstack, zip(*parts, strict=True))
     cells = rows.view("<i8")
     for column, kind in enumerate(table.types):
         if kind == "Float32":
@@ -36,6 +32,22 @@ def table_rows(table: Table, step_s: float, first_step: int, count: int) -> byte
         elif kind != "Float64":
             cells[:, column] = held[:, column]
     return rows.tobytes()
+
+
+def _sampled(
+    times: _Floats, values: _Floats, now: _Floats, step_s: float, interpolation: str
+) -> tuple[_Floats, _Floats]:
+    """The values at the times `now`: held, and as the table interpolates them."""
+    slack_s = step_s * _SAME_INSTANT_STEPS
+    before = np.searchsorted(times, now + slack_s, side="right") - 1
+    held = values[np.maximum(before, 0)]
+    rows = held.copy()
+    if interpolation == "linear":
+        between = np.flatnonzero((before >= 0) & (before < len(times) - 1) & (now - times[before] > slack_s))
+        left = before[between]
+        share = (now[between] - times[left]) / (times[left + 1] - times[left])
+        rows[between] = values[left] + (values[left + 1] - values[left]) * share[:, np.newaxis]
+    return held, rows
 
 
 def all_rows(plan: Plan, first_step: int, count: int) -> NDArray[np.uint64]:
@@ -46,26 +58,30 @@ def all_rows(plan: Plan, first_step: int, count: int) -> NDArray[np.uint64]:
 
 def checked(name: str, series: Series, inputs: dict[str, list[Variable]], step_s: float, steps: int) -> Table:
     """The table of a plan. `inputs` holds what each column feeds."""
-    width = len(series.columns)
+    width, lengths = len(series.columns), series.lengths
+    fit = len(lengths) == width and min(lengths, default=0) > 0 and sum(lengths) * 8 == len(series.times_s)
     if (
         not width
         or len(set(series.columns)) != width
         or not series.times_s
         or len(series.times_s) % 8
-        or len(series.values) != len(series.times_s) * width
+        or len(series.values) != len(series.times_s) * (1 if lengths else width)
+        or (lengths and not fit)
     ):
         raise Refused("needs at least one row, columns of different names, and a value for each")
-    times, values = _arrays(series)
-    if not (np.abs(times).max() < limits.TABLE_MAGNITUDE and np.abs(values).max() < limits.TABLE_MAGNITUDE):
-        raise Refused("holds a number that is not finite")
-    if (times[1:] < times[:-1]).any():
-        raise Refused("its times go backwards")
-    if not series.extend:
-        _check_cover(times, series.interpolation, step_s, steps)
+    parts = _parts(series)
+    for index, (times, values) in enumerate(parts):
+        with at(f"column {quoted(series.columns[index])}") if lengths else nullcontext():
+            if not all(np.abs(each).max() < limits.TABLE_MAGNITUDE for each in (times, values)):
+                raise Refused("holds a number that is not finite")
+            if (times[1:] < times[:-1]).any():
+                raise Refused("its times go backwards")
+            if not series.extend:
+                _check_cover(times, series.interpolation, step_s, steps)
     types: list[VariableType] = []
-    for index, column in enumerate(series.columns):
+    for column, numbers in zip(series.columns, (each for _, part in parts for each in part.T), strict=True):
         with at(f"column {quoted(column)}"):
-            types.append(_column_type(values[:, index], inputs.get(column, [])))
+            types.append(_column_type(numbers, inputs.get(column, [])))
     all_plain = set(types) == {"Float64"}
     return Table(
         name,
@@ -74,13 +90,17 @@ def checked(name: str, series: Series, inputs: dict[str, list[Variable]], step_s
         series.values,
         series.interpolation,
         () if all_plain else (*types,),
+        lengths or UNSET,
     )
 
 
-def _arrays(table: Table | Series) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    return np.frombuffer(table.times_s, "<f8"), np.frombuffer(table.values, "<f8").reshape(
-        -1, len(table.columns)
-    )
+def _parts(table: Table | Series) -> list[tuple[_Floats, _Floats]]:
+    """Times with a row of values for each: of the whole table, or of each column if it has its own."""
+    times, values = np.frombuffer(table.times_s, "<f8"), np.frombuffer(table.values, "<f8")
+    if not table.lengths:
+        return [(times, values.reshape(-1, len(table.columns)))]
+    cuts = np.cumsum(table.lengths[:-1], dtype=int)
+    return list(zip(np.split(times, cuts), np.split(values[:, np.newaxis], cuts), strict=True))
 
 
 def _check_cover(

@@ -3,6 +3,7 @@
 import itertools
 
 from convoy.scenario import measures
+from convoy.scenario.interface import Variable
 
 PREFIXES = "kMGmuμnh"
 PREFIXED = ("W", "V", "A", "N", "Nm", "J", "Wh", "Ah", "Pa", "bar", "Ohm", "Hz", "s")
@@ -34,3 +35,11 @@ def quantity(word: str) -> tuple[int, ...] | None:
 
 def same(first: str, second: str) -> bool:
     return (measures.usual(first) or first) == (measures.usual(second) or second)
+
+
+def named(words: str) -> str | None:
+    """The usual name of a unit that is written out, as in `miles per hour` or `degrees Celsius`."""
+    if not measures.is_spelling(words):
+        return None
+    names = (measures.spelled_as(words, Variable("", unit=name)) for name in measures.COMMON)
+    return next(filter(None, names), None)

@@ -35,7 +35,7 @@ def load_scenarios(sources: Source | Iterable[Source]) -> list[Scenario]:
 
 
 def _files(path: Path) -> list[Path]:
-    files = sorted(path.glob("[!.]*.toml")) if os.path.isdir(path) else [path]
+    files = sorted(path.glob("[!.]*.[tT][oO][mM][lL]")) if os.path.isdir(path) else [path]
     if not files:
         raise Refused(f"{path}: this folder holds no .toml file")
     return files

@@ -1,0 +1,172 @@
+"""What the titles and comments of a sheet say about its columns' units.
+
+A row of units, one over each column, is used. A unit in running text may be about anything, so it is only a
+`Mention`: it is never used, and the sheet is refused where it may disagree with how a column is read.
+"""
+
+import re
+import unicodedata
+from collections.abc import Collection, Iterable, Iterator
+
+from convoy.errors import Refused
+from convoy.scenario import measures, unit_words
+from convoy.scenario.definition import Mention
+from convoy.scenario.spreadsheet import Row, split_unit
+from convoy.scenario.wording import quoted
+
+_LABEL = re.compile(r"(?i)^[# ]*(?:(?:units?|einheit(?:en)?) ?[:=] ?)?")
+_TOKEN = re.compile(
+    r"\[[^\[\]]{1,40}\]|mm?:ss|1/[a-z]+|\d+(?:[./]\d+)?|(?:°|[^\W\d])[\w°]*(?:[/.·^][\w°]+)*|\S"
+)
+_UNIT_WORDS = 4  # as in "metres per second squared"
+_BEFORE_A_UNIT = {"in", "unit", "units", "einheit", "(", ":", "=", ",", "/"}
+_BETWEEN = _BEFORE_A_UNIT | {"is", "are", "given", "measured", "values", "column", "-", '"', "'"}
+_JOINERS = ("and", ",", "&", "+", "/")
+_ALSO_WORDS = re.compile(
+    r"(?i).|as|us|in|ps|mins?|secs?|(second|minute|hour|day|week|mile|degree|amp|knot|ton)s?|bar|feet|inch"
+    r"|watt|volt|newton|pascal|ampere|kelvin"
+)
+_SCALE = re.compile(r"0\.0*1|(1/)?10+")
+_PER_COLUMN = 20  # different units; a real title has a few
+
+
+def rows_of_units(
+    rows: Iterable[Row], nearest: list[Row], header: Row, places: Collection[int]
+) -> tuple[list[dict[int, str]], list[Row]]:
+    """The units in each row of units, by column, and the other rows. `nearest` lie next to the header."""
+    found: list[dict[int, str]] = []
+    prose = []
+    for row in rows:
+        only_units = _has_only_units(row, header)
+        units = _units_beside(row, header, places) if only_units or row in nearest else {}
+        if units and units not in found[-1:]:
+            found.append(units)
+        if not only_units:
+            rest = ["" if place in units else cell for place, cell in enumerate(row.cells)]
+            prose.append(row._replace(cells=rest))
+    return found, prose
+
+
+def _units_beside(row: Row, header: Row, places: Collection[int]) -> dict[int, str]:
+    texts = [_LABEL.sub("", cell) for cell in row.cells]
+    if len(list(filter(None, row.cells))) == 1 and not measures.usual(texts[0] or "s"):
+        return {}
+    cells = {p: texts[p] for p in places if p < len(texts)}
+    if any(re.fullmatch(r"[-+\d.,]*\d[.,\d]*", cell) and cell != "1" for cell in cells.values()):
+        return {}  # such as "min,0"
+    labelled, names = {}, [split_unit(cell)[0].casefold() for cell in header.cells]
+    for place, (name, unit) in zip(cells, map(split_unit, cells.values()), strict=True):
+        is_of_another = name.casefold() in names and name.casefold() != names[place]
+        if unit and measures.usual(unit) and not is_of_another:
+            labelled[place] = unit
+    if any(map(_can_only_be_a_unit, cells.values())):
+        alone = {p: measures.bare(cell) for p, cell in cells.items() if not re.match(r"(?i)units?\b|$", cell)}
+        return alone | labelled
+    return labelled
+
+
+def _can_only_be_a_unit(cell: str) -> bool:
+    """Most single letters may just number the columns."""
+    is_unit = unit_words.quantity(cell) is not None
+    return cell != measures.bare(cell) or cell in ("s", "h") or (is_unit and len(cell) > 1)
+
+
+def _has_only_units(row: Row, header: Row) -> bool:
+    """Such a row counts at any distance from the header."""
+    cells = [_LABEL.sub("", cell) for cell in row.cells]
+    filled = [cell for cell in cells if cell and cell.lower() not in ("unit", "units")]
+    return (
+        (len(filled) > 1 or not cells[0])
+        and not any(cells[len(header.cells) :])
+        and all(cell != measures.bare(cell) or unit_words.quantity(cell) is not None for cell in filled)
+        and any(map(_can_only_be_a_unit, filled))
+    )
+
+
+def mentions(
+    rows: Iterable[Row], header: Row, places: Collection[int], wary: Collection[int] = ()
+) -> dict[int, tuple[Mention, ...]]:
+    """For each of those columns, the units in the rows' text that are not said to be another column's.
+
+    The unit of a figure, as in "Top speed [mph]: 60", counts only for the `wary` ones.
+    """
+    by_word: dict[str, set[int]] = {}
+    for place, heading in enumerate(header.cells):
+        for word in re.findall(r"[^\W_]+", split_unit(heading)[0].casefold()):
+            by_word.setdefault(word, set()).add(place)
+    found: dict[int, dict[tuple[str, bool], Mention]] = {place: {} for place in places}
+    seen = set()
+    for row in rows:
+        for said in _units_in(" , ".join(filter(None, row.cells))):
+            if said in seen:
+                continue
+            seen.add(said)
+            unit, subject, has_figure = said
+            owners = by_word.get(subject) or by_word.get(subject.removesuffix("s")) or set()
+            if not owners and unit_words.quantity(unit.rpartition(" ")[2]) is None:
+                continue
+            by_name = len(owners) == 1 and not has_figure
+            for place in (owners or found.keys()) & set(wary if has_figure else found):
+                found[place].setdefault((unit, by_name), Mention(unit, row.line, by_name))
+                if len(found[place]) > _PER_COLUMN:
+                    raise Refused(f"line {row.line}: titles and comments name over {_PER_COLUMN} units")
+    return {place: tuple(each.values()) for place, each in found.items()}
+
+
+def require_agreement(heading: str, unit: str, said: Iterable[Mention]) -> None:
+    """Refuses a column that has a unit, if a title gives it another by name."""
+    for mention in said:
+        comparable = unit_words.quantity(mention.unit) == unit_words.quantity(unit) is not None
+        if mention.by_name and comparable and not unit_words.same(unit, mention.unit):
+            both = f"{quoted(unit)} and, in line {mention.line}, {quoted(mention.unit)}"
+            raise Refused(f"column {quoted(heading)} is said to be in both {both}; keep one")
+
+
+def _units_in(text: str) -> Iterator[tuple[str, str, bool]]:
+    """Each unit that follows no number, the one word that it is said of, and whether a figure follows."""
+    tokens = ["", "", "", *_TOKEN.findall(unicodedata.normalize("NFKC", text)), "", "", "", ""]
+    place, last_end = 3, 0
+    while tokens[place]:
+        start, (unit, place) = place, _unit_at(tokens, place)
+        if not unit:
+            continue
+        if _is_number(tokens[start - 1]):
+            if not (_SCALE.fullmatch(tokens[start - 1]) and tokens[start - 2] in ("in", "(")):
+                continue  # as in "at 20 °C"
+            start -= 1
+            unit = f"{tokens[start]} {unit}"
+        while start > last_end and tokens[start - 1].casefold() in _BETWEEN:
+            start -= 1
+        earlier = tokens[start - 2].casefold()
+        if earlier in _JOINERS:  # "speed and wind in mph" is about both
+            is_alone = start - 3 <= last_end
+        else:
+            is_alone = not earlier.isalpha() or earlier in ("all", "the")
+        subject = re.split(r"[._]", tokens[start - 1].casefold())[-1] if is_alone else ""
+        after = [token for token in tokens[place : place + 4] if token not in (":", "=", ",", ")")]
+        yield unit, subject, bool(after) and _is_number(after[0]) and not "".join(after[1:2]).isalpha()
+        last_end = place
+
+
+def _unit_at(tokens: list[str], place: int) -> tuple[str | None, int]:
+    """The unit that starts here, if any, and the place after it."""
+    token = tokens[place]
+    if token[0] == "[" and len(token) > 1:
+        return None if _is_number(token[1:-1]) or token == "[-]" else token[1:-1].strip(), place + 1
+    for end in range(place + _UNIT_WORDS, place + 1, -1):
+        words = tokens[place:end]
+        is_long = "per" in words[1:-1] or token.casefold() in ("deg", "degree", "degrees", "°")
+        if is_long and words[-1].isalpha() and (name := unit_words.named(" ".join(words))):
+            return name, end
+    is_announced = tokens[place - 1].casefold() in _BEFORE_A_UNIT or _is_number(tokens[place - 1])
+    if unit_words.quantity(token) is None or token in ("1", "-", "US"):
+        is_unit = ":s" in token or (tokens[place - 1] == "in" and ("/" in token or token in ("C", "F")))
+        return {"C": "°C", "F": "°F"}.get(token, token) if is_unit else None, place + 1
+    is_word = _ALSO_WORDS.fullmatch(token) and token != "%"
+    if is_word and (not is_announced or (tokens[place - 1] != "in" and tokens[place + 1].isalnum())):
+        return None, place + 1
+    return token, place + 1
+
+
+def _is_number(token: str) -> bool:
+    return re.fullmatch(r"\d+([./]\d+)?", token) is not None

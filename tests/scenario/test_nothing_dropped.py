@@ -1,0 +1,158 @@
+"""What a sheet says beside its cells is used or refused: titles, comments, other headers and extra cells."""
+
+import random
+
+import pytest
+from support.scenario import feed, floats, plans, refusal, unit, vehicle, wire
+
+from convoy.client.api.submitting import load_scenarios
+from convoy.scenario import titles
+from convoy.scenario.spreadsheet import Row
+
+ROWS = "\n0,10\n2000,10\n"
+CASES = '[sweep]\ncases = "cases.csv"\n'
+CYCLE = '[tables.cycle]\nfile = "wltp.csv"\n' + wire("cycle.speed", "inverter.demand")
+
+
+def driven(folder, csv, rest="", options=""):
+    (folder / "c.csv").write_text(csv, encoding="utf-8")
+    return vehicle(f'[tables.c]\nfile = "c.csv"\n{options}\n' + wire("c.speed", "inverter.speed", rest))
+
+
+def swept(folder, csv, rest=""):
+    (folder / "cases.csv").write_text(csv, encoding="utf-8")
+    for name in ("wltp.csv", "city.csv"):
+        (folder / name).write_text("time,speed\n0,1\n9,1\n")
+    return vehicle(CYCLE + CASES + rest)
+
+
+@pytest.mark.parametrize(
+    "title",
+    ["Highway cycle - speed in mph", "# Units: time [s] and speed [mph]\n# exported by the bench",
+     "Highway cycle (MPH)", "All speeds are in miles per hour", "speed,mph\nfrom the track", "kph cycle",
+     "Speed over time in km/h", "Geschwindigkeit in km/h", "speed in mph, 1 Hz", "speed and time in mph",
+     "speed [furlongs]", "speed in 0.1 m/s", "Cycle (mph), 2024", "Unit: fps", "speed in yd/fortnight"],
+)  # fmt: skip
+def test_a_unit_in_a_title_is_not_passed_over(tmp_path, title):
+    csv = f"{title}\ntime,speed{ROWS}"
+    for rest in ("", "convert = true"):
+        assert "in line 1 may be the column's unit" in refusal(tmp_path, driven(tmp_path, csv, rest))
+    assert plans(tmp_path, driven(tmp_path, csv, "factor = 2"))
+
+
+@pytest.mark.parametrize("csv", [f"time,speed{ROWS}# speed in mph", f"time,speed,note{ROWS},,all in mph"])
+def test_nor_is_one_below_the_header(tmp_path, csv):
+    assert '"mph" in line 4 may be' in refusal(tmp_path, driven(tmp_path, csv))
+
+
+@pytest.mark.parametrize(
+    "title",
+    ["Speed over time, winter", "speed in m/s, time in s", "Cycle at 20 °C, up to 131 km/h", "US cycle (US)",
+     "Second day: min and max of test A", "Sample time [ms],10\nMass [kg],1500\nBy the track", "Torque in Nm",
+     "Duration: 30 min", "Speed in winter (measured)", "(C) 2024 the track", "Date,2024-01-02\nTime,12:00\nx",
+     "wind in mph", "Recorded in Munich as a reference", "Cycle [draft]"],
+)  # fmt: skip
+def test_a_title_that_agrees_or_is_about_something_else_changes_nothing(tmp_path, title):
+    [plan] = plans(tmp_path, driven(tmp_path, f"{title}\ntime,speed,wind{ROWS}"))
+    assert (floats(plan.tables[0].times_s), feed(plan, "inverter.speed").conversion) == ([0, 2000], None)
+
+
+@pytest.mark.parametrize(
+    "top",
+    ["ms,km/h\nElapsed,Target of the driver\ntime,speed", "# units: ms, km/h\ntime,speed",
+     "time,speed\n# Units: ms, km/h", "time,speed\n# exported today\n# [ms], [km/h]",
+     "Speed in km/h and time in ms\ntime [ms],speed [km/h]"],
+)  # fmt: skip
+def test_a_row_of_units_counts_wherever_it_lies(tmp_path, top):
+    [plan] = plans(tmp_path, driven(tmp_path, top + ROWS, "convert = true"))
+    assert (floats(plan.tables[0].times_s), feed(plan, "inverter.speed").conversion) == ([0, 2], (1 / 3.6, 0))
+
+
+@pytest.mark.parametrize("title", ["# time in ms", "Logged in milliseconds", "Times are in minutes"])
+def test_a_unit_of_time_in_a_title_needs_time_unit(tmp_path, title):
+    csv = f"{title}\ntime,speed{ROWS}"
+    assert "in line 1 may be its unit; add time_unit" in refusal(tmp_path, driven(tmp_path, csv))
+    chosen = "min" if "minutes" in title else "ms"
+    [plan] = plans(tmp_path, driven(tmp_path, csv, options=f'time_unit = "{chosen}"'))
+    assert floats(plan.tables[0].times_s)[1] == {"min": 120_000, "ms": 2}[chosen]
+
+
+@pytest.mark.parametrize(
+    ("csv", "message"),
+    [
+        (f"speed in mph\ntime,speed [km/h]{ROWS}", 'in both "km/h" and, in line 1, "mph"'),
+        (f"time in ms\ntime [s],speed{ROWS}", 'in both "s" and, in line 1, "ms"'),
+        ("time [mm:ss],speed\n0:00:00,1\n25:30:00,2", 'is said to be in "mm:ss"'),
+        ("time (mm:ss:ff),speed\n0:00:00,1\n0:02:15,2", 'is said to be in "mm:ss:ff"'),
+        ("time,speed\n0,1\n5,1\n\ntime,speed,gear\n0,2,1\n5,2,1", "headers in both line 1 and line 5"),
+        ("time,speed,note\n0,1,\n5,2,5,\n", "line 3: has more values than the 3 headings"),
+    ],
+)
+def test_a_table_that_contradicts_itself_is_refused(tmp_path, csv, message):
+    assert message in refusal(tmp_path, driven(tmp_path, csv))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_any_title_can_be_searched(seed):
+    rng = random.Random(seed)
+    words = [*"()[],:=-/°%C", "in", "[ ]", "[s]", "and", "per", "deg", "10", "1/s", "mph", "speed", "mm:ss"]
+    for _ in range(300):
+        title = " ".join(rng.choices(words, k=rng.randint(0, 7)))
+        found = titles.mentions([Row(1, [title])], Row(2, ["time", "speed"]), [0, 1])
+        assert all(each.unit and each.line == 1 for said in found.values() for each in said), title
+
+
+@pytest.mark.parametrize(
+    ("csv", "message"),
+    [
+        ("Winter\nname,pack.T0\nfrost,250\n\nname,pack.T0,stop\nheat,310,2", "both line 2 and line 5"),
+        ("name,comment\nbuilt,as is\nname,pack.T0\nheat,310", "both line 1 and line 3"),
+        ("pack.T0\n250\npack.T0,stop\n310,2", "both line 1 and line 3"),
+        ("pack.soc0,0.5\nname,pack.T0\nheat,310", "both line 1 and line 2"),
+        ("name,pack.label,pack.key\na,x,00\nname,pack.label\nb,y", "both line 3 and line 1"),
+        ("name,pack.soc0,comment\nlow,0.2,\nhigh,0,8,", "line 3: has more values"),
+        ("name,pack.soc0,comment\nlow,0,2,\nhigh,0,8,", "line 2: has more cells than the header; if 0,2"),
+        ("name,pack.soc0,comment,\nlow,0.2,,\nhigh,0,8,,", "line 3: has more values"),
+        ("name;note;pack.soc0;pack.T0\na;;1;\nb;wet; cold;1;", "line 3: has more values"),
+        ("name,pack.soc0,comment\nlow,0.2,\nhigh,,0.8,", "line 3: has more values"),
+        ("Temperatures in °C\nname,pack.T0\nwarm,20", '"°C" may be the unit of "pack.T0"'),
+        ("T0 in deg F\nname,pack.T0\nwarm,20", 'may be the unit of "pack.T0"'),
+        ("stop in min\nname,stop\nwarm,20", '"min" may be the unit of "stop"'),
+        ("T0 in °F\nname,pack.T0 [°C]\nwarm,20", 'in both "°C" and, in line 1, "°F"'),
+        (",name,stop\n-20,cold,1\n2.5,warm,1", "column 1 has values but no heading"),
+    ],
+)
+def test_a_sheet_that_would_lose_a_case_or_a_value_is_refused(tmp_path, csv, message):
+    assert message in refusal(tmp_path, swept(tmp_path, csv))
+
+
+@pytest.mark.parametrize(
+    "csv",
+    ["Name,Winter study\nMass [kg],1500\nBy us\nname,pack.T0\na,300",
+     "pack.T0 sweep\nat 20 °C\nname,pack.T0\na,300",
+     "Temperatures in K\nname,pack.T0 [K],stop\na,300,1", ",K\nDraft\nname,pack.T0 [K]\na,300",
+     "name,pack.T0,comment\na,300,dry,", ",name,pack.T0\n0,a,300", "name,pack.T0,Source\na,300,spec.xlsx"],
+)  # fmt: skip
+def test_an_ordinary_sheet_of_cases_is_still_read(tmp_path, csv):
+    [plan] = plans(tmp_path, swept(tmp_path, csv))
+    assert unit(plan, "pack").parameters == {"T0": 300}
+
+
+@pytest.mark.parametrize(
+    ("heading", "cell", "meant"),
+    [("cycle", "city.csv", "cycle.file"), ("Cycle", "city", "cycle.file"),
+     ("route", "city.csv", "cycle.file"),
+     ("Drive cycle", "new.MF4", "cycle.file"), ("pack", "cells_lfp", "pack.model"),
+     ("battery", "voltcell/cells_lfp", "pack.model")],
+)  # fmt: skip
+def test_a_column_of_files_or_models_is_no_label_until_declared(tmp_path, heading, cell, meant):
+    csv = f"name,{heading}\na,{cell}"
+    assert f'did you mean "{meant}"? If it is only a label' in refusal(tmp_path, swept(tmp_path, csv))
+    [plan] = plans(tmp_path, swept(tmp_path, csv, f'labels = ["{heading}"]'))
+    assert plan.stated.labels[heading] == cell
+
+
+def test_a_folder_holds_scenarios_in_any_letter_case(tmp_path):
+    for name in ("COLD.TOML", "Mild.Toml", "warm.toml", ".hidden.TOML"):
+        (tmp_path / name).write_text(vehicle())
+    assert [each.name for each in load_scenarios(tmp_path)] == ["COLD", "Mild", "warm"]
