@@ -129,7 +129,8 @@ def test_a_full_disk_stops_that_replica_only():
     assert cluster.demand(rq.GetBrokers(), "b2").brokers[0].state == "disk failed"
     runs += cluster.submit([ring(2)], "b2")
     cluster.until(lambda: all(cluster["b2"].logs.ended(run) for run in runs))
-    assert {status.state for status in cluster.status(runs[:3], "b1")} == {"finished"}
+    assert {status.state for status in cluster.status(runs[:3], "b2")} == {"finished"}
+    assert cluster.ask(rq.GetStatus(runs[:3]), "b1") == rq.Failure("its disk takes no writes", refused=False)
     cluster["b1"].disk.full = False
     cluster.until(lambda: all(cluster["b1"].logs.ended(run) for run in runs))
 

@@ -374,6 +374,26 @@ def a_deleted_batch_comes_back(record, _):
     afterwards(record, Delete, target=finished(record).batch)
 
 
+def deleted_meanwhile(record):
+    """Nothing shows the batch afterwards. Gives its runs."""
+    runs = [run for run in record.final_runs() if run.batch == finished(record).batch]
+    for status in record.all(Status):
+        if status.final or status.alone:
+            status.runs = [run for run in status.runs if run.batch != runs[0].batch]
+    afterwards(record, Delete, target=runs[0].batch)
+    return runs
+
+
+def a_deleted_batch_shows_once_more(record, _):
+    afterwards(record, Status, targets=[], runs=deleted_meanwhile(record))
+
+
+def a_deleted_run_is_exported(record, _):
+    run = deleted_meanwhile(record)[0].id
+    fetch = next(fetch for fetch in record.all(Rows) if fetch.run == run and fetch.final)
+    afterwards(record, Rows, run=run, whole=True, count=fetch.count, pieces=fetch.pieces)
+
+
 def a_batch_goes_although_its_deletion_was_refused(record, _):
     record.events.append(
         Delete(asked_s=0, answered_s=0, target=finished(record).batch, error="no", refused=True)
@@ -452,6 +472,8 @@ def a_host_listens(record, _):
         (nobody_submitted_a_run, "changes name their makers"),
         (nobody_cancelled_a_run, "changes name their makers"),
         (a_deleted_batch_comes_back, "deletions hold"),
+        (a_deleted_batch_shows_once_more, "deletions hold"),
+        (a_deleted_run_is_exported, "deletions hold"),
         (a_batch_goes_although_its_deletion_was_refused, "acknowledgements hold"),
         (a_late_copy_is_granted, "refusals hold"),
         (a_refused_batch_is_accepted_later, "refusals hold"),

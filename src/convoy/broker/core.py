@@ -7,7 +7,7 @@ from typing import Any, Protocol, TypeVar
 
 import msgspec
 
-from convoy.broker import batches, census, entries, halt
+from convoy.broker import batches, census, entries, freshness, halt
 from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
 from convoy.broker.catalogue import Catalogue, check_offer
@@ -384,39 +384,40 @@ class Broker:
         await self._probation.over()
         if self._logs.losses and not isinstance(request, _WHILE_HALTED):
             raise Unavailable(halt.explanation(self._logs))
+        doubt = await freshness.establish(self._directory_log, request, gone)
         customer, customers, tickets = customer_of(who), self._customers, self._tickets
         match request:
             case rq.GetTicket():
-                return await tickets.issue(request)
+                return tickets.issue(request)
             case rq.Submit():
                 await tickets.decide(who, request, lambda: self._submissions.prepare(who, request, gone))
                 return self._submissions.accepted(who.company, request.key)
             case rq.Check():
                 return await self._submissions.check(who.company, request, gone)
             case rq.GetStatus():
-                return await customers.status(who, request)
+                return await customers.status(who, request, doubt)
             case rq.GetRows():
                 return await customers.rows(customer, request)
             case rq.GetJob():
                 return await customers.job(customer, request)
             case rq.GetVerdicts():
-                await customers.require_runs(customer, request.last_steps)
+                customers.require_runs(customer, request.last_steps)
                 return await self.verdicts.answer(request)
             case rq.GetTable():
-                await customers.require_runs(customer, [request.run])
+                customers.require_runs(customer, [request.run])
                 return rq.SharedTable(
                     await self.held.tables.numbers(batches.split(request.run)[0], request.number)
                 )
             case rq.GetRunIds():
-                return await customers.run_ids(customer, request)
+                return customers.run_ids(customer, request)
             case rq.GetBatches():
-                return await customers.batches(customer, request)
+                return customers.batches(customer, request)
             case rq.GetModels():
-                return await customers.models(customer)
+                return customers.models(customer)
             case rq.GetHosts():
                 return customers.hosts(customer)
             case rq.GetBrokers():
-                return await self._operators.brokers()
+                return self._operators.brokers(current=doubt is None)
             case rq.Cancel():
                 await tickets.decide(who, request, lambda: customers.prepare_cancel(who, request))
                 return await customers.cancelled(customer, request)

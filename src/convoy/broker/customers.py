@@ -1,7 +1,8 @@
 """Customers' requests about runs, models and hosts.
 
 `customer` is the asker's company, or None for an operator, who sees all. Another company's run is
-refused in the same words as one that does not exist.
+refused in the same words as one that does not exist. `freshness` has seen to it that the directory is
+current, except where a method is told otherwise.
 """
 
 import statistics
@@ -15,9 +16,10 @@ from convoy.broker import batches
 from convoy.broker.batches import Batch
 from convoy.broker.cluster import Cluster
 from convoy.broker.entries import Cancelled, Deleted
-from convoy.broker.status import RIDE_OUT_S, Surveyor
+from convoy.broker.status import RIDE_OUT_S, Surveyor, outline
 from convoy.broker.tickets import Proposal
 from convoy.errors import Refused, Unavailable
+from convoy.log.model import DIRECTORY
 from convoy.scenario import limits
 from convoy.scenario.wording import listed, quoted
 from convoy.wire import requests as rq
@@ -41,6 +43,10 @@ def _not_a_run(batch: str) -> Refused:
     return Refused(f"{batch} is a batch; name one of its runs, such as {batches.run_id(batch, 0)}")
 
 
+def _lacks_brokers(status: RunStatus) -> bool:
+    return status.state == "stalled" and status.saved_step is None
+
+
 class CustomerRequests:
     """Shows, reads, cancels and deletes a company's runs, and lists the models and hosts open to it."""
 
@@ -54,13 +60,10 @@ class CustomerRequests:
     def _batches(self, customer: str | None) -> list[Batch]:
         return [b for b in self._directory.batches.values() if b.packed and customer in (None, b.customer)]
 
-    async def _find(self, customer: str | None, target: str) -> list[str]:
+    def _find(self, customer: str | None, target: str) -> list[str]:
         """The runs that an id names; none if they are deleted."""
         batch_id, index = batches.split(target)
         batch = self._directory.batches.get(batch_id)
-        if batch_id and (batch is None or customer not in (None, batch.customer)):
-            await self._cluster.directory_log.catch_up()  # it may have been committed a moment ago
-            batch = self._directory.batches.get(batch_id)
         if batch is None or customer not in (None, batch.customer) or (index or 0) >= batch.runs:
             raise Refused(
                 f"there is no run or batch with the id {quoted(target)}; `convoy status` lists yours"
@@ -69,8 +72,8 @@ class CustomerRequests:
             return self._directory.runs_of(batch)
         return [target] if self._directory.fate(target) == "committed" else []
 
-    async def _existing(self, customer: str | None, target: str) -> list[str]:
-        if runs := await self._find(customer, target):
+    def _existing(self, customer: str | None, target: str) -> list[str]:
+        if runs := self._find(customer, target):
             return runs
         if act := self._directory.deletion(target):
             moment = time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(act.at))
@@ -92,42 +95,52 @@ class CustomerRequests:
         await self._cluster.tasks.sliced(statuses, 2000, add_names)
         return statuses
 
-    async def status(self, who: Identity, request: rq.GetStatus) -> rq.Statuses:
-        customer = customer_of(who)
-        if request.targets in ([], ["last"]):
-            return await self._newest(who, bool(request.targets), request.brief)
+    async def status(self, who: Identity, request: rq.GetStatus, doubt: Unavailable | None) -> rq.Statuses:
+        """With a `doubt` about the directory, the only thing worth saying is that runs lack their brokers."""
+        try:
+            runs, older_runs = self._select(who, request.targets)
+        except Refused as refusal:
+            raise (doubt or refusal) from None
+        statuses = await self._gather(runs, brief=request.brief)
+        if doubt:
+            if not any(map(_lacks_brokers, statuses)):
+                raise doubt
+            statuses = [self._unproven(s) for s in statuses if self._directory.fate(s.id) == "committed"]
+        return rq.Statuses(statuses, older_runs, stale=bool(doubt), asker=who.name)
+
+    def _unproven(self, status: RunStatus) -> RunStatus:
+        """Without a current directory, the run may have been cancelled or deleted, or its asker revoked."""
+        if _lacks_brokers(status):
+            return status
+        stalled = outline(self._directory, status.id)
+        stalled.submitted_by = status.submitted_by
+        stalled.waiting_for = sorted(
+            self._cluster.directory_log.lacking() or self._cluster.logs.members(DIRECTORY)
+        )
+        return stalled
+
+    def _select(self, who: Identity, targets: list[str]) -> tuple[list[str], int]:
+        """In the order of submission, and with the number of older runs that were left out."""
+        if targets in ([], ["last"]):
+            newest, older_runs = self._newest_runs(who, only_last=bool(targets))
+            if targets and not newest:
+                raise Refused(
+                    f'there is no batch yet of {who.name} for "last" to stand for; `convoy batches` lists all'
+                )
+            return newest, older_runs
         runs: dict[str, None] = {}
-        for target in dict.fromkeys(request.targets):
-            runs.update(dict.fromkeys(await self._existing(customer, target)))
+        for target in dict.fromkeys(targets):
+            runs.update(dict.fromkeys(self._existing(customer_of(who), target)))
             limits.require(len(runs), _MAX_STATUS_RUNS, "runs in one status")
-        if len(request.targets) == 1:
-            return rq.Statuses(await self._gather(list(runs), brief=request.brief))
+        if len(targets) == 1:
+            return list(runs), 0
         order = {batch: number for number, batch in enumerate(self._directory.batches)}
 
         def submitted(run: str) -> tuple[int, int | None]:
             batch, index = batches.split(run)
             return order[batch], index
 
-        return rq.Statuses(await self._gather(sorted(runs, key=submitted), brief=request.brief))
-
-    async def _newest(self, who: Identity, only_last: bool, brief: bool) -> rq.Statuses:
-        """The directory seldom has news, so the survey does not wait to hear that."""
-        catching_up = self._cluster.tasks.spawn(self._cluster.directory_log.try_to_catch_up())
-        known, _ = self._newest_runs(who, only_last)
-        statuses = await self._gather(known, brief=brief)
-        current = await catching_up
-        runs, older_runs = self._newest_runs(who, only_last)
-        if only_last and not current:
-            raise Unavailable("it cannot reach a majority of the brokers, so it cannot tell the last batch")
-        if not (runs or current):
-            raise Unavailable("it cannot reach a majority of the brokers, and knows of no runs")
-        if only_last and not runs:
-            raise Refused(
-                f'there is no batch yet of {who.name} for "last" to stand for; `convoy batches` lists all'
-            )
-        if runs != known:
-            statuses = await self._gather(runs, brief=brief)
-        return rq.Statuses(statuses, older_runs, stale=not current, asker=who.name)
+        return sorted(runs, key=submitted), 0
 
     def _newest_runs(self, who: Identity, only_last: bool) -> tuple[list[str], int]:
         """With the number of older runs."""
@@ -138,12 +151,10 @@ class CustomerRequests:
             runs[:0] = self._directory.runs_of(older.pop())
         return runs, sum(map(self._directory.count_runs, older))
 
-    async def run_ids(self, customer: str | None, request: rq.GetRunIds) -> rq.RunIds:
-        return rq.RunIds(await self._existing(customer, request.target))
+    def run_ids(self, customer: str | None, request: rq.GetRunIds) -> rq.RunIds:
+        return rq.RunIds(self._existing(customer, request.target))
 
-    async def batches(self, customer: str | None, request: rq.GetBatches) -> rq.Batches:
-        if not (await self._cluster.directory_log.try_to_catch_up() or self._batches(customer)):
-            raise Unavailable("it cannot reach a majority of the brokers, and knows of no batches")
+    def batches(self, customer: str | None, request: rq.GetBatches) -> rq.Batches:
         directory = self._directory
 
         def describe(batch: Batch) -> rq.BatchStatus:
@@ -156,8 +167,7 @@ class CustomerRequests:
         own = (batch for batch in directory.batches.values() if customer in (None, batch.customer))
         return rq.Batches([describe(batch) for batch in own if batch.packed or request.deleted])
 
-    async def models(self, customer: str | None) -> rq.Models:
-        await self._cluster.directory_log.try_to_catch_up()
+    def models(self, customer: str | None) -> rq.Models:
         catalogue = self._cluster.catalogue
         visible = catalogue.visible(customer)
         return rq.Models(
@@ -186,9 +196,9 @@ class CustomerRequests:
         data = await self._read(customer, ReadJob(request.run), bytes)
         return rq.RunJob(msgspec.msgpack.decode(data, type=Job))
 
-    async def require_runs(self, customer: str | None, runs: Iterable[str]) -> None:
+    def require_runs(self, customer: str | None, runs: Iterable[str]) -> None:
         for run in runs:
-            if await self._existing(customer, run) != [run]:
+            if self._existing(customer, run) != [run]:
                 raise _not_a_run(run)
 
     async def rows(self, customer: str | None, request: rq.GetRows) -> rq.Rows:
@@ -207,7 +217,7 @@ class CustomerRequests:
         """Ask the run's replicas in turn, and wait out a failover."""
         cluster, run = self._cluster, question.run
         deadline_s = cluster.tasks.now_s + RIDE_OUT_S
-        while await self._existing(customer, run) == [run] and batches.split(run)[1] is not None:
+        while self._existing(customer, run) == [run] and batches.split(run)[1] is not None:
             holds = cluster.logs.holds(run)
             members = cluster.logs.members(run) if holds else self._directory.slot(run)[1].members
             own = [cluster.name] if holds and here_first else []
@@ -227,15 +237,15 @@ class CustomerRequests:
         return rq.Act(f"operator {who.name}" if who.role == "operator" else who.name, self._cluster.unix_s())
 
     async def prepare_cancel(self, who: Identity, request: rq.Cancel) -> Proposal:
-        await self._existing(customer_of(who), request.target)
+        self._existing(customer_of(who), request.target)
         return Proposal(Cancelled(*batches.split(request.target), self._act(who)))
 
     async def cancelled(self, customer: str | None, request: rq.Cancel) -> rq.Statuses:
         """The reply, once the request has been granted."""
-        return rq.Statuses(await self._gather(await self._find(customer, request.target), cancel=True))
+        return rq.Statuses(await self._gather(self._find(customer, request.target), cancel=True))
 
     async def prepare_delete(self, who: Identity, request: rq.Delete) -> Proposal:
-        statuses = await self._surveyor.gather(await self._find(customer_of(who), request.target))
+        statuses = await self._surveyor.gather(self._find(customer_of(who), request.target))
         if not statuses:
             return Proposal(None, f"{request.target} is deleted")
         owner = self._directory.batches[batches.split(request.target)[0]].submitted_by

@@ -23,6 +23,7 @@ _READ_BYTES = 1 << 20
 _TRY_S = 2.0
 _RETRY_S = 0.05
 _HOPELESS_S = 0.5
+_CATCH_UP_S = 6.0  # longer than the worst failover
 _decode = msgspec.msgpack.Decoder(AnyEntry).decode
 
 
@@ -55,6 +56,7 @@ class DirectoryLog:
         self._applied = applied
         self._applied_epoch = 0
         self._changed = Signal(tasks)
+        self._next_round: Future[str | None] | None = None  # of catching up, until it begins
 
     def follow(self) -> None:
         """Apply the entries that have been saved since the last call."""
@@ -107,21 +109,31 @@ class DirectoryLog:
             if len(up) < majority(members) and self._tasks.now_s - started_s > _HOPELESS_S:
                 break
             await self._tasks.sleep(_RETRY_S)
-        down = [name for name in self._logs.members(DIRECTORY) if name not in self._peers.ready()]
-        waiting_for = ", ".join(self._logs.waiting_for(DIRECTORY) or down) or "a new master"
+        waiting_for = ", ".join(self.lacking()) or "a new master"
         raise Unavailable(f"a majority of the brokers is out of reach; waiting for {waiting_for}")
 
-    async def catch_up(self) -> None:
-        """Apply all that was saved before now, or raise Unavailable."""
-        await self.propose(None)
+    def lacking(self) -> list[str]:
+        """The brokers that the directory seems to wait for, if it has no master."""
+        down = [name for name in self._logs.members(DIRECTORY) if name not in self._peers.ready()]
+        return self._logs.waiting_for(DIRECTORY) or down
 
-    async def try_to_catch_up(self) -> bool:
-        """For answers that are worth giving even from an old directory."""
+    async def catch_up(self) -> None:
+        """Apply all that was saved before now, or raise Unavailable.
+
+        Callers share a round that has yet to begin. One that is under way may have its answer already.
+        """
+        if self._next_round is None:
+            self._next_round = self._tasks.spawn(self._round())
+        if problem := await self._next_round:
+            raise Unavailable(problem)
+
+    async def _round(self) -> str | None:
+        self._next_round = None
         try:
-            await self.propose(None, timeout_s=4.0)
-        except Unavailable:
-            return False
-        return True
+            await self.propose(None, _CATCH_UP_S)
+        except Unavailable as error:
+            return str(error)
+        return None
 
     async def serve(self, question: Propose) -> int | None:
         epoch = self.epoch

@@ -23,8 +23,7 @@ class Membership:
         self._directory = cluster.directory
         self._propose = cluster.directory_log.propose
 
-    async def listing(self) -> rq.Members:
-        await self._cluster.directory_log.catch_up()
+    def listing(self) -> rq.Members:
         directory, now_s = self._directory, self._cluster.unix_s()
         members: dict[tuple[str, str, str], rq.Member] = {}
 

@@ -10,6 +10,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from convoy.broker.core import Broker
+from convoy.errors import Unavailable
 from convoy.wire.http import Request, Response
 
 _HOST_GAUGES = {
@@ -37,6 +38,7 @@ class Monitor(Collector):
         self._states: Counter[str] = Counter()
         self._stalled: Counter[str] = Counter()
         self._steps_per_s = 0.0
+        self._with_runs_and_hosts = False
         self._registry = CollectorRegistry(auto_describe=False)
         self._registry.register(self)
         ProcessCollector(registry=self._registry)
@@ -45,15 +47,23 @@ class Monitor(Collector):
         state = self._broker.state
         return Response(200 if state == "up" else 503, f"{state}\n".encode())
 
-    def may_scrape(self, request: Request) -> bool:
-        wanted = self._broker.cluster.directory.metrics_token_sha256
-        scheme, _, token = request.headers.get("authorization", "").partition(" ")
-        given = hashlib.sha256(token.strip().encode()).hexdigest()
-        return wanted is not None and scheme.lower() == "bearer" and hmac.compare_digest(given, wanted)
+    async def metrics(self, request: Request) -> Response:
+        """A coroutine for the broker's own scheduler.
 
-    async def metrics(self) -> Response:
-        """A coroutine for the broker's own scheduler."""
+        Without a majority the token may have been replaced, so it opens only the broker's own health.
+        """
         cluster = self._broker.cluster
+        scheme, _, token = request.headers.get("authorization", "").partition(" ")
+        if scheme.lower() != "bearer":
+            return _unauthorised()
+        try:
+            await cluster.directory_log.catch_up()
+        except Unavailable as error:
+            if not self._is_token(token):
+                return Response(503, f"This broker cannot check the token: {error}\n".encode())
+            return self._page(with_runs_and_hosts=False)
+        if not self._is_token(token):
+            return _unauthorised()
         states = Counter({"queued": 0, "running": 0, "stalled": 0})
         stalled: Counter[str] = Counter()
         paces: list[float] = []
@@ -66,18 +76,29 @@ class Monitor(Collector):
 
         await cluster.tasks.sliced(list(self._broker.held.led), _RUNS_A_SLICE, count)
         self._states, self._stalled, self._steps_per_s = states, stalled, sum(paces)
+        return self._page(with_runs_and_hosts=True)
+
+    def _is_token(self, token: str) -> bool:
+        wanted = self._broker.cluster.directory.metrics_token_sha256
+        given = hashlib.sha256(token.strip().encode()).hexdigest()
+        return wanted is not None and hmac.compare_digest(given, wanted)
+
+    def _page(self, with_runs_and_hosts: bool) -> Response:
+        self._with_runs_and_hosts = with_runs_and_hosts
         return Response(200, generate_latest(self._registry), CONTENT_TYPE_LATEST)
 
     def collect(self) -> Iterator[Metric]:
+        yield from self._health()
+        if self._with_runs_and_hosts:
+            yield from self._runs_and_hosts()
+
+    def _health(self) -> Iterator[Metric]:
         cluster = self._broker.cluster
         beat = cluster.peers.beats[cluster.name]
         scrubs, damaged = cluster.logs.scrub_counts()
         up = {name: name in cluster.peers.beats for name in cluster.directory.brokers}
-        yield _labelled("runs", "Runs that this broker leads", "state", self._states)
-        yield _labelled("stalled_runs", "Of those, how many wait for whom", "waiting_for", self._stalled)
         yield _labelled("broker_up", "1 if this broker hears that one", "peer", up)
         for name, text, value in (
-            ("steps_per_second", "Steps saved lately by the runs that it leads", self._steps_per_s),
             ("caught_up", "1 if it holds all that it should", beat.state == "up"),
             ("disk_failed", "1 if its disk takes no writes", beat.state == "disk failed"),
             ("data_lost", "1 if the brokers have halted for missing data", beat.state == "data lost"),
@@ -90,13 +111,24 @@ class Monitor(Collector):
         yield CounterMetricFamily("convoy_loop_late_seconds", "How late its ticks came", value=self.late_s)
         yield CounterMetricFamily("convoy_internal_errors", "Bugs that it met and logged", value=self.errors)
         yield CounterMetricFamily("convoy_scrubs", "Passes over all its stored records", value=scrubs)
-        hosts = cluster.masters.hosts.status()
+
+    def _runs_and_hosts(self) -> Iterator[Metric]:
+        yield _labelled("runs", "Runs that this broker leads", "state", self._states)
+        yield _labelled("stalled_runs", "Of those, how many wait for whom", "waiting_for", self._stalled)
+        pace = "Steps saved lately by the runs that it leads"
+        yield GaugeMetricFamily("convoy_steps_per_second", pace, value=self._steps_per_s)
+        hosts = self._broker.cluster.masters.hosts.status()
         for family, table in ((GaugeMetricFamily, _HOST_GAUGES), (CounterMetricFamily, _HOST_COUNTERS)):
             for field, (name, text) in table.items():
                 metric = family(f"convoy_host_{name}", text, labels=["supplier", "host"])
                 for host in hosts:
                     metric.add_metric([host.supplier, host.name], getattr(host, field))
                 yield metric
+
+
+def _unauthorised() -> Response:
+    advice = b"Send the token from `convoy broker metrics-token` as a bearer token\n"
+    return Response(401, advice, headers={"WWW-Authenticate": "Bearer"})
 
 
 def _labelled(name: str, text: str, label: str, values: dict[str, int] | dict[str, bool]) -> Metric:

@@ -31,8 +31,7 @@ class OperatorRequests:
         self._directory = cluster.directory
         self.membership = Membership(cluster)
 
-    async def brokers(self) -> rq.BrokerList:
-        current = await self._cluster.directory_log.try_to_catch_up()
+    def brokers(self, current: bool) -> rq.BrokerList:
         rows = []
         for name, site in sorted(self._directory.brokers.items()):
             row = rq.BrokerStatus(name, site.public_address or site.address, site.machine, "down")
@@ -49,7 +48,7 @@ class OperatorRequests:
 
     async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Reply:
         if isinstance(request, rq.GetMembers):
-            return await self.membership.listing()
+            return self.membership.listing()
         log.info("operator request", extra={"operator": operator.name, "request": repr(request)[:500]})
         if isinstance(request, rq.Override):
             return rq.Done(await self._tickets.decide_here(request, lambda: self._override(request)))

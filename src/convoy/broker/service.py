@@ -192,10 +192,7 @@ class Service:
             return self._monitor.health()
         if request.path != "/metrics":
             return await self._dashboard(request)
-        if not self._monitor.may_scrape(request):
-            advice = b"Send the token from `convoy broker metrics-token` as a bearer token\n"
-            return Response(401, advice, headers={"WWW-Authenticate": "Bearer"})
-        return await outcome(self.broker.cluster.tasks.spawn(self._monitor.metrics()))
+        return await outcome(self.broker.cluster.tasks.spawn(self._monitor.metrics(request)))
 
     # Shell
 

@@ -83,7 +83,6 @@ class Submissions:
         self._settled_s = cluster.tasks.now_s + _SETTLING_S
 
     async def check(self, customer: str, request: Check, gone: Gone) -> Checked:
-        await self._cluster.directory_log.try_to_catch_up()
         parcel = unpack_scenarios(request.scenarios)
         runs, said = await self._resolve(customer, "", parcel, 0, request.scouts, gone)
         await self._place("", [*runs, *_tables(parcel)])

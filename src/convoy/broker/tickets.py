@@ -37,7 +37,7 @@ class Overtaken(ConvoyError):
 
 
 class Tickets:
-    """Issues tickets, and sees each request that has one through to its outcome."""
+    """Issues tickets, and sees each request that has one through to its outcome. Catch up first."""
 
     def __init__(self, cluster: Cluster, random: Random) -> None:
         self._cluster = cluster
@@ -45,13 +45,11 @@ class Tickets:
         self._local: dict[str, float] = {}  # when each expires
         self._local_outcomes: dict[str, Outcome] = {}
 
-    async def issue(self, request: rq.GetTicket) -> rq.Issued:
+    def issue(self, request: rq.GetTicket) -> rq.Issued:
         cluster, nonce = self._cluster, f"{self._random.getrandbits(96):024x}"
-        if not request.local:
-            await cluster.directory_log.catch_up()
-        elif cluster.name not in cluster.directory.brokers and len(cluster.peers.beats) > 1:
-            raise Unavailable("it has not been added yet, so the others may not hear of an override")
-        else:
+        if request.local:
+            if cluster.name not in cluster.directory.brokers and len(cluster.peers.beats) > 1:
+                raise Unavailable("it has not been added yet, so the others may not hear of an override")
             now_s = cluster.tasks.now_s
             self._local = {each: until_s for each, until_s in self._local.items() if until_s > now_s}
             self._local[nonce] = now_s + _LOCAL_LIFE_S
@@ -64,7 +62,6 @@ class Tickets:
         cluster, ticket = self._cluster, _ticket_of(request)
         subject = _subject(who, request)[:_MAX_SUBJECT_LENGTH]
         claim = Claim(f"{who.company} {who.name} {ticket.nonce}", subject, ticket.version)
-        await cluster.directory_log.catch_up()
         if cluster.directory.decisions.standing(claim) == "open":
             try:
                 effect, text = await prepare()

@@ -1,8 +1,9 @@
 """Rules for what must be true once every fault is healed, and the cluster has had time to settle."""
 
+import math
 from collections.abc import Iterator
 
-from convoy.checker.events import Delete, Hosts, Inspection, Status, told
+from convoy.checker.events import Delete, Hosts, Inspection, Rows, Status, told
 from convoy.checker.record import Record
 
 
@@ -24,17 +25,24 @@ def brokers_agree(record: Record) -> Iterator[str]:
 
 
 def deletions_hold(record: Record) -> Iterator[str]:
-    """A broker that was away may show a deleted batch until it has caught up."""
+    """At once, and at every broker. One without a majority cannot know, and says so with null."""
     deleted = {call.target: call for call in record.all(Delete) if not call.error}
     for status in record.all(Status):
         if status.final or status.alone:
             for batch in sorted({run.batch for run in status.runs} & set(deleted)):
                 yield f"{batch} was deleted by {told(deleted[batch])}, and is shown by {told(status)}"
-    for seen in record.sightings().values():
-        for call, run in seen:
-            if run.batch in deleted and deleted[run.batch].answered_s < call.asked_s and run.is_under_way:
-                yield f"{run.id} is {run.state}, from {told(call)}, and was deleted before that"
+    sightings = record.sightings()
+    deleted_s = {
+        id: deleted[run.batch].answered_s for id, [(_, run), *_] in sightings.items() if run.batch in deleted
+    }
+    for id, since_s in deleted_s.items():
+        for call, run in sightings[id]:
+            if since_s < call.asked_s and (run.state, run.saved_step) != ("stalled", None):
+                yield f"{id} is {run.state}, from {told(call)}, and was deleted before that"
                 break
+    for fetch in record.all(Rows):
+        if not fetch.error and deleted_s.get(fetch.run, math.inf) < fetch.asked_s:
+            yield f"{fetch.run} has rows, from {told(fetch)}, and was deleted before that"
 
 
 def hosts_end_empty(record: Record) -> Iterator[str]:

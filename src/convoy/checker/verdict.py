@@ -62,7 +62,7 @@ def judge(record: Record, expected: dict[Path, lockstep.Columns] | None = None) 
     ranked = every and record.setup.notes_priorities
     tally: Counter[str] = Counter()
     rules |= {
-        "deletions hold": aftermath.deletions_hold(record) if alone else None,
+        "deletions hold": aftermath.deletions_hold(record) if alone or record.all(Delete) else None,
         "brokers agree in the end": aftermath.brokers_agree(record) if alone else None,
         "hosts end empty": aftermath.hosts_end_empty(record) if record.all(Hosts) else None,
         "minorities show null": outages.minorities_show_null(record, tally) if some else None,

@@ -85,7 +85,7 @@ def list_brokers(profile: Profile = None, json: Json = False) -> None:
         if broker.waits_because:
             complain(_delay(broker))
     if json:
-        print_json({"brokers": brokers})
+        print_json({"brokers": brokers, "stale": True} if reply.stale else {"brokers": brokers})
         return
     table(
         ["broker", "state", "address", "machine", ">leads", ">holds", ">free"],
@@ -139,7 +139,7 @@ def replace(
     profile: Profile = None,
 ) -> None:
     """Add a broker, then remove another."""
-    known = [broker.name for broker in _brokers(profile).brokers]
+    known = [broker.name for broker in _ask(profile, rq.GetBrokers(current=True), rq.BrokerList).brokers]
     if old == name or old not in known:
         raise Refused(f"OLD must be one of {', '.join(known)}, and NEW another name")
     add(name, address, machine, public_address, profile)
@@ -169,7 +169,7 @@ def retention(
 ) -> None:
     """Delete old batches by themselves. Off until it is set. With no argument, show the setting."""
     if days is None:
-        now = _brokers(profile).retention_days
+        now = _ask(profile, rq.GetBrokers(current=True), rq.BrokerList).retention_days
         say("off" if now is None else f"{now:g} days")
         return
     try:

@@ -46,7 +46,7 @@ def invite(
     ca_der = Credentials.load(profiles.load(profile).credentials).ca.public_bytes(Encoding.DER)
     token, expires_unix_s = joining.new_token(), time.time() + hours * 3600
     with Client(profile) as client:
-        listing = client.session.ask(requests.GetBrokers(), requests.BrokerList)
+        listing = client.session.ask(requests.GetBrokers(current=True), requests.BrokerList)
         client.request(requests.Invite(token_sha256(token), role, company, expires_unix_s, uses))
     brokers = {broker.name: broker.address for broker in listing.brokers if not broker.leaving}
     text = joining.Invitation(role, company, token, expires_unix_s, brokers, ca_der).text()

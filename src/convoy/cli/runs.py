@@ -152,7 +152,7 @@ def status(
 
     With --wait, the exit status is 1 unless every run finished and passed its checks.
     """
-    older_runs, verdicts, timeout_s = 0, None, seconds(timeout)
+    older_runs, stale, verdicts, timeout_s = 0, False, None, seconds(timeout)
     with Client(profile) as client:
         if wait or timeout_s:
             runs, verdicts = _wait(client, targets or (), timeout_s)
@@ -160,11 +160,12 @@ def status(
             runs = client.status(*targets, brief=not as_json)
         else:
             newest = client.statuses(brief=not as_json)
-            runs, older_runs = newest.runs, newest.older_runs
-            if newest.stale:
+            runs, older_runs, stale = newest.runs, newest.older_runs, newest.stale
+            if stale:
                 complain("The broker that answered has no majority, so the newest batches may be missing.")
     if as_json:
-        print_json({"runs": runs, "older_runs": older_runs} if older_runs else {"runs": runs})
+        remarks = {"older_runs": older_runs, "stale": stale}
+        print_json({"runs": runs} | {key: value for key, value in remarks.items() if value})
     elif not runs:
         say("There are no runs. Start some with: convoy submit FILE...")
     elif targets and len(runs) == 1:

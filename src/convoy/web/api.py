@@ -110,9 +110,10 @@ class Api:
                 document = self._nights.night(client, _read(query, _Target).id)
             case "/api/load":
                 brokers = client.session.ask(GetBrokers(), BrokerList)
-                document = {"hosts": client.hosts(), "brokers": brokers.brokers, "stale": brokers.stale}
+                hosts = [] if brokers.stale else client.hosts()
+                document = {"hosts": hosts, "brokers": brokers.brokers, "stale": brokers.stale}
             case "/api/run":
-                document = self._run(client, _status(client, _read(query, _Target).id))
+                document = self._run(client, _status(client, _read(query, _Target).id, current=False))
             case "/api/outline":
                 status = _status(client, _read(query, _Target).id)
                 document = outline.outline(self._job(client, status).plan)
@@ -205,8 +206,9 @@ class Api:
         return Response(200, b"", "application/octet-stream", headers, file=path)
 
 
-def _status(client: Client, run: str) -> RunStatus:
-    if "-" not in run or not (runs := client.statuses([run]).runs):  # a batch's id has no dash
+def _status(client: Client, run: str, current: bool = True) -> RunStatus:
+    """Only a `current` one proves that the run still exists, and that its user may still see it."""
+    if "-" not in run or not (runs := client.statuses([run], current=current).runs):  # a batch has no dash
         raise Refused(f"there is no run with the id {quoted(run)}")
     return runs[0]
 

@@ -83,6 +83,12 @@ class Site:
             return failure(429, f"{who.company} has {_OPEN_ERRANDS} requests open on this broker")
         visit = Visit(request.path, request.query, "gzip" in request.headers.get("accept-encoding", ""))
         response = await self._liaison.run(who, visit)
+        try:
+            self._holder(request)  # the broker has caught up meanwhile, perhaps with a revocation
+        except Denied:
+            if response:
+                _discard(response)
+            raise
         return response or failure(503, "the dashboard's process ended; it starts again")
 
     def _file(self, name: str, status: int = 200) -> Response:

@@ -135,6 +135,7 @@ class GetStatus(Request):
 
     targets: list[str] = []
     brief: bool = False  # of several runs, leave out the units, loops and moves, which are most of the work
+    current: bool = False  # fail rather than give a stale answer
 
 
 class Statuses(Reply):
@@ -142,7 +143,7 @@ class Statuses(Reply):
 
     runs: list[RunStatus]  # in the order of submission
     older_runs: int = 0  # left out of an answer without targets
-    stale: bool = False  # the broker has no majority, so it may not know the newest batches
+    stale: bool = False  # the broker has no majority: all runs show as stalled, and the list may be old
     asker: str = ""  # the name that `submitted_by` has for the asker's own runs
 
 
@@ -215,6 +216,8 @@ class Hosts(Reply):
 
 class GetBrokers(Request):
     """Reply: BrokerList."""
+
+    current: bool = False  # fail rather than give a stale answer
 
 
 class BrokerStatus(Struct):

@@ -66,17 +66,22 @@ class Following:
         """
         words = [_word(target) for target in targets]
         try:
-            return self.statuses(words, brief=brief).runs
+            return self.statuses(words, brief=brief, current=not words).runs
         except Refused:
             ids = [self._id_of(word) for word in words]
             if ids == words:
                 raise
         return self.statuses(ids, brief=brief).runs
 
-    def statuses(self, ids: Sequence[str] = (), *, brief: bool = False) -> requests.Statuses:
-        """Like `status`, for ids only, and with the number of older runs that were left out."""
+    def statuses(
+        self, ids: Sequence[str] = (), *, brief: bool = False, current: bool = False
+    ) -> requests.Statuses:
+        """Like `status`, for ids only, and with the number of older runs that were left out.
+
+        Without a majority the reply is `stale`, and may lack the newest batches. `current` raises instead.
+        """
         return self.session.ask(
-            requests.GetStatus(list(ids), brief),
+            requests.GetStatus(list(ids), brief, current),
             requests.Statuses,
             doubtful=lambda reply: reply.stale or any(run.saved_step is None for run in reply.runs),
         )
@@ -84,7 +89,7 @@ class Following:
     def _id_of(self, target: str) -> str:
         if target == "last":
             return self.statuses([target], brief=True).runs[0].batch
-        newest = self.statuses(brief=True)
+        newest = self.statuses(brief=True, current=True)
         named = [run for run in newest.runs if run.name == target]
         own = [run for run in named if run.submitted_by == newest.asker]
         return (own or named)[-1].id if named else target

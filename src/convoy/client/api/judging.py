@@ -11,7 +11,7 @@ from convoy.client.api.following import Target
 from convoy.client.api.reading import Reading, patterns_of
 from convoy.client.parallel import RUNS_AT_ONCE, in_parallel
 from convoy.client.tolerances import Amounts, Tolerances
-from convoy.errors import Refused
+from convoy.errors import Refused, Unavailable
 from convoy.scenario.definition import placed
 from convoy.scenario.rules import Rules
 from convoy.wire import requests
@@ -34,7 +34,12 @@ class Judging(Reading):
 
     def failed(self, target: Target, *, limits: bool = False) -> list[RunStatus]:
         """The runs that ended without finishing; with `limits`, also those that broke one. For `rerun`."""
-        runs = [run for run in self.status(target, brief=True) if run.state in ENDED]
+        runs = self.status(target, brief=True)
+        if unknown := next((run for run in runs if run.saved_step is None and run.state not in ENDED), None):
+            raise Unavailable(
+                f"{unknown.name} may have failed: it waits for {', '.join(unknown.waiting_for)}"
+            )
+        runs = [run for run in runs if run.state in ENDED]
         finished = [run for run in runs if run.state == "finished"]
         good = (
             {each.id for each in self.verdicts(finished).runs if each.passed}

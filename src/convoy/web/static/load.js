@@ -115,7 +115,7 @@ export function loadPage(view, signal) {
       view,
       h(".line.wrap", h("h1", "Suppliers"), dim("All customers' load, as this broker hears of it")),
       stale &&
-        h("p.notice.stalled", "This broker cannot reach a majority of the others, so its list may be old."),
+        h("p.notice.stalled", "This broker has no majority, so it lists no hosts, and its brokers may be old."),
       h(
         ".card.figures",
         figure(
