@@ -5,9 +5,10 @@ from contextlib import ExitStack, contextmanager
 from random import Random
 from threading import Event
 
+from msgspec.structs import replace
 from support.checker import assert_promises_kept, under_way, until
 
-from convoy.client.api import Client
+from convoy.client.api import Client, load_scenarios
 from convoy.fleet.chaos import Options, stage
 from convoy.wire.requests import BrokerList, GetBrokers
 
@@ -51,21 +52,36 @@ def brokers(faults):
 
 
 def test_a_broker_that_lagged_and_one_with_an_old_disk_are_no_majority(tmp_path):
-    """Only broker-2 holds the newest steps, and it is away while the other two find each other."""
+    """Only broker-2 holds the newest steps, and it is away while the other two find each other.
+
+    The customers cancel and delete their runs, and submit new ones of which only broker-2 would know. So the
+    run that is watched here is the test's own, and older than the old disk.
+    """
     with stage(tmp_path, Options("exact", steps=1000, open_runs=3)) as faults, ExitStack() as away:
-        under_way(faults)
-        faults.outage(Random(1), 0.0, ["broker-1"], "kill")  # its disk is copied
-        until(lambda: {broker.state for broker in brokers(faults).values()} == {"up"})
+        [scenario] = load_scenarios(sorted((tmp_path / "scenarios").glob("*.toml"))[:1])
         with Client(faults.fleet.profile) as client:
+
+            def saved_step():
+                return client.run(run).saved_step or 0
+
+            run = client.submit([replace(scenario, stop_s=1000 * scenario.stop_s)], scouts=False).runs[0].id
+            until(lambda: saved_step() > 0)
+            under_way(faults)
+            faults.outage(Random(1), 0.0, ["broker-1"], "kill")  # its disk is copied
+            until(lambda: {broker.state for broker in brokers(faults).values()} == {"up"})
             with killed(faults, "broker-3"):
-                run = under_way(faults).id
-                lagging_step = until(lambda: client.status(run)[0].saved_step)
-                until(lambda: (client.status(run)[0].saved_step or 0) > lagging_step)
+                under_way(faults)
+                lagging_step = until(saved_step)
+                newest_step = until(lambda: (step := saved_step()) > lagging_step and step)
                 away.enter_context(killed(faults, "broker-2"))
                 faults.swap_disk(Random(1), 0.0, "broker-1", "an old")
             until(lambda: [each.state == "down" for each in brokers(faults).values()] == [False, True, False])
             until(lambda: client.status(run)[0].waiting_for == ["broker-2"])
             assert client.status(run)[0].saved_step is None
+            away.close()
+            assert until(saved_step) >= newest_step
+            until(lambda: saved_step() > newest_step)
+            client.cancel(run)
     assert_promises_kept(tmp_path)
 
 
