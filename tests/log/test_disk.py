@@ -1,6 +1,8 @@
 """The real store, its witness, and the driver that runs the log on it."""
 
 import asyncio
+import errno
+import os
 import resource
 import shutil
 import sqlite3
@@ -147,6 +149,79 @@ def test_damage_anywhere_never_gives_a_wrong_or_skipped_record(tmp_path):
             with opened(folder) as (_, stored):
                 assert (stored.heads, stored.current) == ({}, False)
         shutil.rmtree(folder)
+
+
+def test_a_second_damaged_store_does_not_replace_the_first(tmp_path):
+    for garbage in b"first", b"second":
+        with opened(tmp_path) as (disk, _):
+            disk.commit(batch(record(1)))
+        (tmp_path / "data" / "logs.sqlite").write_bytes(garbage * 10_000)
+    with opened(tmp_path):
+        kept = {path.name: path.read_bytes()[:5] for path in (tmp_path / "data").glob("damaged*.sqlite")}
+    assert kept == {"damaged.sqlite": b"first", "damaged-2.sqlite": b"secon"}
+
+
+def test_a_sound_store_is_kept_whatever_its_note_says(tmp_path):
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1)))
+    (note := tmp_path / "data" / "logs.damaged").write_text("database disk image is malformed\n")
+    with opened(tmp_path) as (disk, stored):
+        assert stored.current and disk.record("run", 1) == record(1)
+    assert not note.exists()
+
+
+@pytest.mark.parametrize("failing_share", [1.0, 0.05])
+def test_a_store_that_fails_its_check_is_kept_while_the_disk_fails_reads(
+    tmp_path, monkeypatch, failing_share
+):
+    random, pread = Random(1), os.pread
+
+    def failing(*arguments):
+        if random.random() < failing_share:
+            raise OSError(errno.EIO, "Input/output error")
+        return pread(*arguments)
+
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data" / "logs.sqlite").write_bytes(b"garbage" * 1000)
+    monkeypatch.setattr(os, "pread", failing)
+    for _ in range(20):
+        with pytest.raises(Damaged, match="cannot be read"), opened(tmp_path):
+            pass
+    assert not list((tmp_path / "data").glob("damaged*"))
+
+
+def test_a_commit_between_the_readings_of_the_two_indexes_is_no_damage(tmp_path):
+    def commit_before_the_second(statement):
+        if "by_mark_again" in statement and not committed:
+            committed.append(disk.commit(Batch([Cut("run", 1)], {}, None)))
+
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1), record(2)))
+        committed = []
+        disk._reader.set_trace_callback(commit_before_the_second)
+        assert disk.find_last("run", Kind.ROWS, 2) == (2, 20)
+        assert committed and disk.find_last("run", Kind.ROWS, 2) is None
+
+
+def test_the_folder_is_closed_to_other_users_also_if_it_exists(tmp_path):
+    (tmp_path / "old" / "data").mkdir(parents=True)
+    (tmp_path / "old" / "data").chmod(0o755)
+    for folder in tmp_path / "new", tmp_path / "old":
+        with opened(folder):
+            assert (folder / "data").stat().st_mode & 0o777 == 0o700
+
+
+@pytest.mark.parametrize("size", [3, 300, 30_000])
+def test_no_file_keeps_the_bytes_of_a_deleted_log(tmp_path, size):
+    with opened(tmp_path) as (disk, _):
+        for index in range(1, 200):
+            disk.commit(batch(record(index, b"secret" * size)))
+            disk.commit(batch(record(index, b"public" * size), log="other"))
+        disk.commit(Batch([Cut("run", 1)], {}, None))
+        while disk.litter:
+            disk.commit(NOTHING)
+        stored = b"".join(path.read_bytes() for path in (tmp_path / "data").iterdir())
+    assert b"public" in stored and not stored.count(b"secret")
 
 
 def test_dropped_records_are_removed_bit_by_bit_even_over_a_restart(tmp_path):

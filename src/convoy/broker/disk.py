@@ -9,6 +9,7 @@ import json
 import logging
 import os
 import sqlite3
+import stat
 import struct
 import zlib
 from collections.abc import Iterator, Sequence
@@ -18,13 +19,14 @@ from pathlib import Path
 from typing import Any
 
 from convoy.broker.commit_count import CommitCount
+from convoy.broker.damage import lasting_flaw, set_aside
 from convoy.broker.witness import Witness
 from convoy.errors import ConvoyError, Refused
 from convoy.log.model import Batch, Put, Record, Stored
 
 FORMAT_VERSION = 1
 STAMP_BYTES = 16
-SWEEP_BYTES = 16 << 20
+SWEEP_BYTES = 4 << 20  # wiping writes as much again
 _SWEEP_ROWS = 512
 _SWEEP_LOGS = 8
 _STATEMENT_ROWS = 1024
@@ -51,7 +53,7 @@ logger = logging.getLogger(__name__)
 
 
 class Damaged(ConvoyError):
-    """The database itself is broken, and not just a record in it."""
+    """The database itself failed, and not just a record in it. `Disk.open` finds out whether that lasts."""
 
 
 class Disk:
@@ -60,7 +62,7 @@ class Disk:
     def __init__(
         self, name: str, folder: Path, witness: Witness | None, count: CommitCount | None = None
     ) -> None:
-        folder.mkdir(parents=True, exist_ok=True)
+        _make_private(folder)
         self._name = name
         self._path = folder / "logs.sqlite"
         self._damage_note = folder / "logs.damaged"
@@ -72,6 +74,9 @@ class Disk:
         self._put_since_failing: dict[tuple[str, int], bool] = {}  # records that could not be read
         self.litter: dict[str, int] = {}  # for each log, the index from which its rows are yet to be removed
         self.damage: Damaged | None = None
+        self._wiping = True  # off from a failed commit until the litter is gone, since wiping takes room
+        self._swept = False  # rows were removed, of which the write-ahead log may still have copies
+        self._store_fd: int | None = None
         self._folder_fd = os.open(folder, os.O_RDONLY)
         try:
             fcntl.flock(self._folder_fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -80,36 +85,62 @@ class Disk:
             raise Refused(f"{folder} is in use by another broker; give each its own data folder") from None
 
     def open(self) -> Stored:
-        """Reads the heads, but no record. A damaged database is set aside, and counts as an empty one."""
-        if not self._damage_note.exists():
-            try:
-                return self._load()
-            except (Damaged, UnicodeDecodeError):  # the last: SQLite's complaint quoted a damaged schema
-                pass
-            except sqlite3.DatabaseError as error:
-                if _code(error) not in (*_DAMAGE_CODES, sqlite3.SQLITE_ERROR):  # the last: no such table
-                    raise ConvoyError(f"{self._path} cannot be opened: {error}") from error
-            self._writer.close()
-        logger.error("%s is damaged; it is set aside, and will be filled again from the peers", self._path)
-        for suffix in ("-shm", "-wal", ""):
-            with suppress(FileNotFoundError):
-                os.replace(f"{self._path}{suffix}", self._path.with_name(f"damaged.sqlite{suffix}"))
+        """Reads the heads, but no record. A damaged database is set aside, and counts as an empty one.
+
+        Raises Damaged, and changes nothing, while the disk cannot be read.
+        """
+        try:
+            if not self._damage_note.exists():
+                with suppress(Damaged):
+                    return self._load()
+                self._disconnect()
+            if flaw := lasting_flaw(self._path, self._flaw):
+                logger.error(
+                    "%s is damaged (%s); it is set aside as %s, and will be filled again from the peers",
+                    self._path, flaw, set_aside(self._path).name,
+                )  # fmt: skip
+        except OSError as error:
+            raise Damaged(
+                f"{self._path} cannot be read ({error}); if that lasts, give this broker another disk"
+            ) from None
         self._damage_note.unlink(missing_ok=True)
         return self._load()
 
-    def close(self) -> None:
+    def _flaw(self) -> str | None:
+        """The first that a check of the whole database finds."""
+        try:
+            self._load()
+            [(verdict,)] = self._reader.execute(
+                "SELECT CAST(integrity_check AS BLOB) FROM pragma_integrity_check(1)"
+            )
+            return None if verdict == b"ok" else " ".join(verdict.decode(errors="replace").split())
+        except (Damaged, sqlite3.DatabaseError) as error:
+            return str(error)
+        finally:
+            self._disconnect()
+
+    def _disconnect(self) -> None:
         for connection in ("_reader", "_writer"):
             if hasattr(self, connection):
                 getattr(self, connection).close()
+        if self._store_fd is not None:  # last, since closing it drops SQLite's locks too
+            os.close(self._store_fd)
+            self._store_fd = None
+
+    def close(self) -> None:
+        self._disconnect()
         os.close(self._folder_fd)
 
     def commit(self, batch: Batch) -> None:
         """Makes a batch durable with one fsync. After an OSError the same batch may be tried again."""
+        if self.damage:
+            raise self.damage  # a failed read may have cut short the work that this batch is of
         stamp, litter = os.urandom(STAMP_BYTES), dict(self.litter)
         try:
             with self._writer:
                 self._write(batch, stamp, litter)
         except sqlite3.DatabaseError as error:
+            self._wiping = False
             raise self._failure(error) from error
         self.litter = litter
         for change in batch.changes if self._put_since_failing else ():
@@ -120,6 +151,11 @@ class Disk:
         self._stamp, self._commits = stamp, self._commits + 1
         if self._count:
             self._count.write(self._commits)
+        if not litter:
+            if self._swept:
+                with suppress(sqlite3.DatabaseError):
+                    self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+            self._wiping, self._swept = True, False
 
     def unused_bytes(self) -> int:
         """Room for more records in the pages that deleted logs have left."""
@@ -153,12 +189,25 @@ class Disk:
         sql = (
             "SELECT DISTINCT mark, idx FROM records INDEXED BY {} WHERE log = ? AND kind = ? AND idx <= ? {}"
         )
-        rows = self._query(sql.format("by_mark", rest), *parameters)
-        if rows != self._query(sql.format("by_mark_again", rest), *parameters):
+        self._query("BEGIN")  # or a commit could come between the two
+        with self._reader:
+            rows = self._query(sql.format("by_mark", rest), *parameters)
+            again = self._query(sql.format("by_mark_again", rest), *parameters)
+        if rows != again:
             raise self._note_damage("its indexes disagree")
         return rows
 
     def _load(self) -> Stored:
+        try:
+            return self._connect()
+        except UnicodeDecodeError:  # SQLite's complaint quoted it
+            raise Damaged("its schema is damaged") from None
+        except sqlite3.DatabaseError as error:
+            if _code(error) in (*_DAMAGE_CODES, sqlite3.SQLITE_ERROR) or _is_failed_read(error):
+                raise Damaged(str(error)) from None  # SQLITE_ERROR: no such table
+            raise ConvoyError(f"{self._path} cannot be opened: {error}") from error
+
+    def _connect(self) -> Stored:
         self._writer = writer = sqlite3.connect(self._path, check_same_thread=False)
         writer.execute("PRAGMA synchronous = FULL")
         version = writer.execute("PRAGMA user_version").fetchone()[0]
@@ -174,8 +223,8 @@ class Disk:
         if {sql for (sql,) in tables} != {
             line for line in _SCHEMA.encode().splitlines() if b"CREATE" in line
         }:
-            raise Damaged(f"{self._path} has a damaged schema")
-        writer.execute("PRAGMA secure_delete = OFF")  # or deleting a log would write it all once more
+            raise Damaged("its schema is damaged")
+        writer.execute("PRAGMA secure_delete = ON")
         writer.execute(f"PRAGMA journal_size_limit = {64 << 20}")
         heads, own = self._intact_rows("heads"), self._intact_rows("broker")
         if own.get("name", self._name.encode()) != self._name.encode():
@@ -185,6 +234,7 @@ class Disk:
         self._logs = set(heads)
         self.litter = {log: int(index) for log, index in self._intact_rows("litter").items()}
         self._reader = sqlite3.connect(self._path)
+        self._store_fd = os.open(self._path, os.O_RDONLY)
         whole = own.get("logs") == b"%d" % len(heads) and "ledger" in own
         # A crash between a commit and its witness leaves the witness one behind, with nothing acknowledged.
         stamps = [own[key] for key in ("stamp", "stamp before") if key in own]
@@ -227,6 +277,9 @@ class Disk:
     def _sweep(self, litter: dict[str, int]) -> None:
         """Removes some dropped records. All at once, a deleted night would hold up every commit for long."""
         execute, budget_bytes = self._writer.execute, SWEEP_BYTES
+        if litter:
+            execute(f"PRAGMA secure_delete = {'ON' if self._wiping else 'FAST'}")
+            self._swept = True
         for log, first_index in list(litter.items())[:_SWEEP_LOGS]:
             dropped = f"SELECT rowid, data FROM records WHERE log = ? AND idx >= ? LIMIT {_SWEEP_ROWS}"
             sql = f"SELECT json_group_array(json_array(rowid, length(data))) FROM ({dropped})"
@@ -261,21 +314,41 @@ class Disk:
             raise self._failure(error) from error
 
     def _failure(self, error: sqlite3.DatabaseError) -> Exception:
-        return (
-            self._note_damage(str(error))
-            if _code(error) in _DAMAGE_CODES
-            else OSError(f"{self._path}: {error}")
-        )
+        if _code(error) in _DAMAGE_CODES or _is_failed_read(error):
+            return self._note_damage(str(error))
+        return OSError(f"{self._path}: {error}")
 
     def _note_damage(self, error: str) -> Damaged:
+        """The note has the next `open` check the whole store. That takes long, so a disk that plainly fails
+        its reads gets none: if the store is damaged as well, that shows again.
+        """
         with suppress(OSError):
+            assert self._store_fd is not None
+            os.pread(self._store_fd, 1, 0)
             self._damage_note.write_text(f"{error}\n")
-        self.damage = Damaged(f"{self._path} is damaged ({error}); start the broker again to refill it")
+        self.damage = Damaged(f"{self._path} is damaged, or its disk fails ({error})")
         return self.damage
+
+
+def _make_private(folder: Path) -> None:
+    folder.mkdir(0o700, parents=True, exist_ok=True)
+    if (mode := stat.S_IMODE(folder.stat().st_mode)) & 0o077:
+        try:
+            folder.chmod(mode & ~0o077)
+        except OSError as error:
+            raise Refused(
+                f"{folder} is open to other users, and cannot be closed: {error.strerror}; "
+                "make the broker's user its owner"
+            ) from None
 
 
 def _code(error: sqlite3.DatabaseError) -> int:
     return getattr(error, "sqlite_errorcode", 0) & 0xFF
+
+
+def _is_failed_read(error: sqlite3.DatabaseError) -> bool:
+    codes = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
+    return getattr(error, "sqlite_errorcode", 0) in codes
 
 
 def _crc(key: bytes, data: bytes) -> int:

@@ -70,11 +70,13 @@ class PeerLinks:
         self.broker.peer_connected(link.peer.name)
 
     def received(self, link: Link, message: Envelope | PeerMessage) -> None:
-        if isinstance(message, Envelope):
-            self.broker.cluster.logs.receive(link.peer.name, message)
-            return
         try:
-            self.broker.from_peer(link.peer.name, message)
+            if isinstance(message, Envelope):
+                self.broker.cluster.logs.receive(link.peer.name, message)
+            else:
+                self.broker.from_peer(link.peer.name, message)
+        except Damaged:
+            link.close("the broker's store is damaged")
         except Refused as error:
             log.error("%s", error)
             link.close(str(error))
@@ -139,7 +141,7 @@ class HostLinks:
             self.broker.from_host(link.peer, message, now_s)
         except Refused as error:
             link.close(str(error))
-        except Damaged:  # no bug: the disk's driver ends the broker, and says why
+        except Damaged:  # no bug: the disk's driver has the broker begin again, and says why
             link.close("the broker's store is damaged")
         except Exception:
             link.handler_failed()

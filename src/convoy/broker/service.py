@@ -1,6 +1,8 @@
 """Runs a `Broker` under asyncio, on real sockets, a real disk and the real clock."""
 
 import asyncio
+import contextlib
+import gc
 import logging
 import resource
 import secrets
@@ -11,7 +13,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from convoy.broker import receipts
+from convoy.broker import damage, receipts
 from convoy.broker.config import BrokerConfig
 from convoy.broker.core import TICK_S, Broker
 from convoy.broker.directory import Directory
@@ -39,6 +41,8 @@ T = TypeVar("T")
 
 _SLOW_TICK_S = 0.5
 _LONGEST_WORK_S = 0.05
+_REOPEN_S = 1.0
+_ROOM_REVIEW_S = 2.0
 
 Dashboard = Callable[
     [Credentials, Callable[[Identity, AnyRequest], Awaitable[Reply]], Callable[[Certificate], bool]], Http
@@ -113,6 +117,7 @@ class Service:
             log.info("listening", extra={"broker": self._config.name, "address": self._server.address})
             jobs += map(asyncio.create_task, (self._disk.run(), self._tick(), self._stop_on(stop)))
             jobs.append(asyncio.create_task(self._judge.sweep(self.broker.cluster.directory)))
+            jobs.append(asyncio.create_task(self._free_damaged_stores()))
             done, _ = await asyncio.wait(jobs, return_when=asyncio.FIRST_COMPLETED)
             for job in done:
                 job.result()
@@ -132,6 +137,20 @@ class Service:
         log.info("stopping", extra={"runs": len(self.broker.held.led)})
         await outcome(self.broker.stop())
         log.info("stopped", extra={"runs_not_handed_over": len(self.broker.held.led)})
+
+    async def _free_damaged_stores(self) -> None:
+        """Only for want of room, and only once nothing that was saved depends on them."""
+        cluster, data = self.broker.cluster, self._config.data
+        while True:
+            await asyncio.sleep(_ROOM_REVIEW_S)
+            with contextlib.suppress(OSError):
+                files = await asyncio.to_thread(damage.crowding_files, data, self._disk.free_bytes())
+                if not files:
+                    continue
+                if await outcome(cluster.tasks.spawn(damage.all_logs_are_held(cluster))):
+                    for file in files:
+                        log.warning("removing %s for room, as the brokers hold every log", file)
+                        await asyncio.to_thread(file.unlink)
 
     async def _tick(self) -> None:
         due_s = time.monotonic()
@@ -214,7 +233,7 @@ class Service:
 
     def crashed(self, error: Exception) -> None:
         if isinstance(error, Damaged):
-            return  # no bug: the disk's driver ends the broker, and says why
+            return  # no bug: the disk's driver has the broker begin again, and says why
         self._monitor.errors += 1
         log.error("internal error", exc_info=error)
 
@@ -265,15 +284,24 @@ async def _collect(broker: Broker) -> None:
 def serve(config: BrokerConfig, dashboard: Dashboard) -> None:
     """Run a broker as this process's only job, until SIGTERM or SIGINT."""
 
-    async def main() -> None:
+    async def main() -> bool:
+        """Whether to begin again. A failed read may have cut any work short, so nothing in memory is kept."""
         stop = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
-        service = Service(config, dashboard)
-        collecting = asyncio.create_task(_collect(service.broker))
-        await service.run(stop)
-        collecting.cancel()
+        try:
+            service = Service(config, dashboard)
+            collecting = asyncio.create_task(_collect(service.broker))
+            await service.run(stop)
+            collecting.cancel()
+        except Damaged as error:
+            log.error("this broker passes for dead until it has opened its store again: %s", error)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(stop.wait(), _REOPEN_S)
+        return not stop.is_set()
 
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each host and client
-    uvloop.run(main())
+    while uvloop.run(main()):
+        gc.unfreeze()
+        gc.collect()

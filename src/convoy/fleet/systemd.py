@@ -28,6 +28,7 @@ Restart=always
 RestartSec=1
 LimitNOFILE=65536
 NoNewPrivileges=yes
+UMask=0077
 {special}
 [Install]
 WantedBy=multi-user.target
