@@ -62,3 +62,24 @@ def test_a_snapshot_holds_the_next_event_and_the_last_inputs(lab, bench, tmp_pat
     rows = [floats(group.advance(pack([7.0] * 9), 9, math.inf)[1]) for group in (first, second)]
     assert rows[0] == rows[1]
     assert len(set(rows[0])) == 5
+
+
+@pytest.mark.parametrize("flags", [EVENTS, IN_PARTS])
+@pytest.mark.parametrize("first", [0, 0.02, -0.04])
+def test_every_time_event_that_is_due_has_been_handled(lab, flags, first):
+    event = f"if (V[4]++ && m->time >= m->next - 1e-9) m->next = {first} + 0.02 * ++V[3]"
+    lab.model("m", [COUNT, CLOCK], flags=flags, new=f"m->next = {first}", event=event)
+    assert lab.run({"a": "m"})["a.count"] == [5 * k + 1 - round(first / 0.02) for k in range(11)]
+
+
+def test_so_has_one_that_a_change_of_input_makes_due(lab):
+    lab.model("lever", [Y], step="V[2] = t > 0.25")
+    event = "if (m->time >= m->next) V[3]++, m->next = 99; if (V[1] > V[4]) V[4] = 1, m->next = m->time"
+    variables = [var("u", 1, "input", variability="discrete"), Y, CLOCK]
+    lab.model("m", variables, flags=IN_PARTS, new="m->next = 99", event=event, step="V[2] = V[3]")
+    assert lab.run({"a": "lever", "b": "m"}, [("a.y", "b.u")])["b.y"] == [0] * 5 + [1] * 6
+
+
+def test_a_model_that_keeps_naming_a_past_time_gets_one_event_a_step(lab):
+    lab.model("m", [COUNT, CLOCK], flags=EVENTS, new="m->next = 0.25", event="V[3]++")
+    assert lab.run({"a": "m"})["a.count"] == [1, 1, 1, *range(2, 10)]

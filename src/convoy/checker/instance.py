@@ -36,6 +36,7 @@ class Instance:
         self._step, self._start = self._own_time(step_s), 0.0
         self.has_ended = False
         self._next_event = math.inf
+        self._time = 0.0  # at which the next step begins; kept only for events
         self._inputs: dict[str, Any] = {}
         self._started = False
         self._slave = (FMU2Slave if self._version_2 else FMU3Slave)(
@@ -89,7 +90,7 @@ class Instance:
         elif self._has_events:
             self._slave.enterEventMode()
             self._set(inputs)
-            self._settle()
+            self._settle(self._time)
         else:
             self._set(inputs)
 
@@ -97,7 +98,8 @@ class Instance:
         self._slave.exitInitializationMode()
         self._started = True
         if self._has_events:
-            self._settle()
+            self._time = self._start
+            self._settle(self._start)
 
     def step(self, k: int) -> None:
         time, length = self._start + (k - 1) * self._step, self._step
@@ -110,7 +112,7 @@ class Instance:
                     raise
             return
         end = time + length
-        slack = 1e-9 * length + 4 * _EPSILON * abs(end)
+        slack = self._slack(end)
         while length > 0 and not self.has_ended:
             due = self._next_event
             cuts = self._cuts_steps and time + slack < due < end - slack
@@ -121,8 +123,9 @@ class Instance:
             time = reached if early else due if cuts else end
             if self._has_events and not self.has_ended and (event or due <= time + slack):
                 self._slave.enterEventMode()
-                self._settle()
+                self._settle(time)
             length = end - time
+        self._time = self._start + k * self._step
 
     def _own_time(self, time_s: float) -> float:
         return float(time_s if self._unit_s == 1 else f"{time_s / self._unit_s:.15g}")
@@ -132,7 +135,19 @@ class Instance:
             setter, reference = self.access("set", self.variables[name])
             setter(reference, [value])
 
-    def _settle(self) -> None:
+    def _slack(self, time: float) -> float:
+        return 1e-9 * self._step + 4 * _EPSILON * abs(time)
+
+    def _settle(self, now: float) -> None:
+        """Goes on to each further time event that is due, for as long as the model names another."""
+        while True:
+            named = self._next_event
+            self._settle_one()
+            if self.has_ended or self._next_event == named or not self._next_event <= now + self._slack(now):
+                return
+            self._slave.enterEventMode()
+
+    def _settle_one(self) -> None:
         again = True
         while again:
             again, self.has_ended, *_, has_next, due = self._slave.updateDiscreteStates()

@@ -61,12 +61,13 @@ static bool set_inputs(Loop *loop, Unit *unit) {
 }
 
 /* A discrete input is set only when it changes, and then in event mode if the unit uses that. */
-static bool set_inputs_for_step(Loop *loop, Unit *unit) {
+static bool set_inputs_for_step(Loop *loop, Unit *unit, double time) {
     if (!loop->applied) return set_inputs(loop, unit);
     for (Batch *batch = unit->inputs; batch; batch = batch->next) {
         if (!batch->discrete || (unit->events.has_inputs && !batch_differs(batch, loop->staged, loop->applied))) continue;
         if (!unit->uses_events) return set_inputs(loop, unit);
-        return unit_call(loop, unit, "EnterEventMode") && set_inputs(loop, unit) && unit_settle_events(loop, unit, false);
+        return unit_call(loop, unit, "EnterEventMode") && set_inputs(loop, unit) &&
+               unit_settle_events(loop, unit, time, false);
     }
     for (Batch *batch = unit->inputs; batch; batch = batch->next)
         if (!batch->discrete && !batch_set(loop, unit, batch, loop->staged)) return false;
@@ -117,7 +118,7 @@ bool loop_step(Loop *loop, const char *input_row, char *output_row) {
         if (unit->ended) continue;
         volatile double time = unit->start + (double)loop->step * unit->step; /* rounded here, not in its modes */
         unit_enter(loop, unit);
-        bool ok = set_inputs_for_step(loop, unit) && (unit->ended || unit_step(loop, unit, time)) &&
+        bool ok = set_inputs_for_step(loop, unit, time) && (unit->ended || unit_step(loop, unit, time)) &&
                   get_outputs(loop, unit);
         unit_leave(loop, unit);
         if (!ok) return false;

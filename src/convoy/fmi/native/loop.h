@@ -150,7 +150,7 @@ bool unit_call(Loop *, Unit *, const char *name); /* one that takes only the ins
 bool unit_set_up(Loop *, Unit *); /* FMI 2.0 only */
 bool unit_initialise(Loop *, Unit *);
 bool unit_start(Loop *, Unit *);
-bool unit_settle_events(Loop *, Unit *, bool step_is_done); /* from event mode to step mode */
+bool unit_settle_events(Loop *, Unit *, double now, bool step_is_done); /* from event mode to step mode */
 bool unit_step(Loop *, Unit *, double time);
 bool unit_serialize(Loop *, Unit *, char **bytes, size_t *size); /* the caller frees *bytes */
 bool unit_deserialize(Loop *, Unit *, const char *bytes, size_t size);

@@ -160,7 +160,10 @@ static bool asked_to_end(Loop *loop, Unit *unit, bool step_is_done) {
 /* Loosely, since some models add up their own time. */
 static bool has_reached(const Unit *unit, double reached, double end) { return reached >= end - 1e-3 * unit->step; }
 
-bool unit_settle_events(Loop *loop, Unit *unit, bool step_is_done) {
+/* Times that are closer than this are the same. */
+static double slack_at(const Unit *unit, double time) { return 1e-9 * unit->step + 4 * DBL_EPSILON * fabs(time); }
+
+static bool settle_one_event(Loop *loop, Unit *unit, bool step_is_done) {
     for (int round = 0; round < MOST_ROUNDS; round++) {
         bool again = false, ends = false, has_next = false, unused[2];
         double next_time = INFINITY;
@@ -174,9 +177,21 @@ bool unit_settle_events(Loop *loop, Unit *unit, bool step_is_done) {
     return unit_fail(loop, unit, "error", "its events did not settle in %d rounds", MOST_ROUNDS);
 }
 
+/* Several time events may be due by now. One that a model names again, once it has had its turn, gets no other. */
+bool unit_settle_events(Loop *loop, Unit *unit, double now, bool step_is_done) {
+    for (int round = 0; round < MOST_ROUNDS; round++) {
+        double named = unit->events.next_time;
+        if (!settle_one_event(loop, unit, step_is_done)) return false;
+        double next = unit->events.next_time;
+        if (unit->ended || next == named || !(next <= now + slack_at(unit, now))) return true;
+        if (!unit_call(loop, unit, "EnterEventMode")) return false;
+    }
+    return unit_fail(loop, unit, "error", "over %d of its time events were due at once", MOST_ROUNDS);
+}
+
 bool unit_start(Loop *loop, Unit *unit) {
     return unit_call(loop, unit, "ExitInitializationMode") &&
-           (!unit->uses_events || unit_settle_events(loop, unit, false));
+           (!unit->uses_events || unit_settle_events(loop, unit, unit->start, false));
 }
 
 /* DoStep's last input, as FMPy passes it. It holds: a state is only ever restored into a new instance, and a
@@ -220,8 +235,7 @@ static double length_to(double from, double to) {
  * Early return is never allowed. A model that returns early all the same is given the rest of its step. */
 static bool step3(Loop *loop, Unit *unit, double time) {
     typedef Status DoStep(void *, double, double, bool, bool *, bool *, bool *, double *);
-    double from = time, length = unit->step, end = time + length;
-    double slack = 1e-9 * length + 4 * DBL_EPSILON * fabs(end); /* times that are closer are the same */
+    double from = time, length = unit->step, end = time + length, slack = slack_at(unit, end);
     for (int round = 0; round < MOST_ROUNDS; round++) {
         double next = unit->events.next_time;
         bool cuts = unit->varies_steps && next > from + slack && next < end - slack;
@@ -237,7 +251,8 @@ static bool step3(Loop *loop, Unit *unit, double time) {
             return unit_fail(loop, unit, "drifted", "it reached the time %g, and was asked for %g", reached, to);
         from = early ? reached : to;
         if (unit->uses_events && (event || next <= from + slack) &&
-            !(unit_call(loop, unit, "EnterEventMode") && unit_settle_events(loop, unit, has_reached(unit, from, end))))
+            !(unit_call(loop, unit, "EnterEventMode") &&
+              unit_settle_events(loop, unit, from, has_reached(unit, from, end))))
             return false;
         if (unit->ended || (length = end - from) <= 0) return true;
     }
