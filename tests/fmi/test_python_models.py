@@ -60,7 +60,7 @@ def test_each_runs_its_own_code_with_its_own_globals(tmp_path, habit):
     ("step", "scouted"),
     [
         ("logging.warning('at %s', current_time)", True),
-        ("f = open('own.log', 'a'); print(time.ctime(), self.y, file=f); f.close()", True),
+        ("f = open('own.log', 'a'); print(time.ctime(), self.y, file=f); f.close()", False),
         ("open(__file__).read()", False),
     ],
 )

@@ -295,20 +295,23 @@ def test_a_model_that_reaches_outside_its_memory_gets_no_scouts_and_no_harm(benc
 
 LOGS = {
     "kept open": 'fprintf(kept, "%g", t); fflush(kept); fsync(fileno(kept));',
-    "appended": 'FILE *f = fopen("own.log", "a"); if (!f || fprintf(f, "%g", t) < 0 || fclose(f)) return 3;',
-    "replaced": 'FILE *f = fopen("own.log", "w+"); if (!f || fprintf(f, "%g", t) < 0 || fclose(f)) return 3;',
-    "raw": 'int f = open("own.log", O_WRONLY | O_APPEND); struct iovec v[] = {{"ab", 2}, {"c", 1}};'
-    'if (flock(f, LOCK_EX) || writev(f, v, 2) != 3 || write(f, "d", 1) != 1 || close(f)) return 3;',
+    "raw": 'struct iovec v[] = {{"ab", 2}, {"c", 1}}; y += writev(raw, v, 2) + write(raw, "d", 1);',
+    "its position": 'dprintf(raw, "%g", u), fprintf(kept, "%g", u), y = lseek(raw, 0, SEEK_CUR);',
+    "its size": 'struct stat s; dprintf(raw, "%g", u), fstat(raw, &s), y = s.st_size;',
 }
 
 
 @pytest.mark.usefixtures("either_way")
 @pytest.mark.parametrize("habit", LOGS)
 def test_a_model_that_writes_a_log_has_scouts_and_they_leave_nothing_in_it(bench, tmp_path, habit):
-    start, step = 'kept = fopen("own.log", "w");', f"y += u; {LOGS[habit]}"
-    model = unpack(snippets.build(tmp_path / "m.fmu", "FILE *kept;", start, step), tmp_path / "m")
+    top = "#include <sys/stat.h>\nFILE *kept; int raw;"
+    start = 'kept = fopen("own.log", "w"), raw = open("raw.log", O_WRONLY | O_APPEND);'
+    model = unpack(snippets.build(tmp_path / "m.fmu", top, start, f"y += u; {LOGS[habit]}"), tmp_path / "m")
     logs = []
     for scouts_wanted in (False, True):
+        Path("own.log").unlink(missing_ok=True)
+        Path("raw.log").unlink(missing_ok=True)
+        Path("raw.log").write_text("earlier")
         group = started(bench.group(unit(model)))
         for first in range(0, 20, 4):
             window = INPUTS[first : first + 4]
@@ -318,8 +321,8 @@ def test_a_model_that_writes_a_log_has_scouts_and_they_leave_nothing_in_it(bench
             else:
                 take(group, window)
         group.close()
-        logs.append(Path("own.log").read_bytes())
-    assert logs[0] == logs[1] != b""
+        logs.append(Path("own.log").read_bytes() + Path("raw.log").read_bytes())
+    assert logs[0] == logs[1] != b"earlier"
     assert not group.scouts_off
 
 
@@ -332,6 +335,10 @@ def test_a_model_that_writes_a_log_has_scouts_and_they_leave_nothing_in_it(bench
         'y = open("other", O_WRONLY | O_CREAT | O_EXCL, 0600);',
         'y = access("data", F_OK);',
         'truncate("data", 0);',
+        'y = !fopen("missing/log", "a");',
+        'y = unlink("missing") + rename("missing", "other");',
+        'y = mkdir("data", 0700);',
+        'y = write(999, "x", 1);',
     ],
 )
 def test_a_scout_that_would_learn_from_a_file_or_empty_one_is_ended(bench, tmp_path, deed):
@@ -347,17 +354,19 @@ def test_a_scout_that_would_learn_from_a_file_or_empty_one_is_ended(bench, tmp_p
     ("deed", "goes_on"),
     [
         ('dprintf(kept, "guess");', True),
-        ('pwrite(kept, "guess", 5, 0);', True),
-        ("ftruncate(kept, 0);", True),
-        ("lseek(kept, 0, SEEK_SET);", True),
-        ("close(kept);", True),
-        ('close(creat("data", 0600)), close(creat("other", 0600));', True),
+        ("fsync(kept);", True),
+        ('pwrite(kept, "guess", 5, 0);', False),
+        ("ftruncate(kept, 0);", False),
+        ("lseek(kept, 0, SEEK_SET);", False),
+        ("close(kept);", False),
+        ("flock(kept, LOCK_EX);", False),
+        ('close(creat("data", 0600)), close(creat("other", 0600));', False),
         ('write(kept, "guess", 5), pread(kept, &y, 1, 0);', False),
         ("fallocate(kept, 0, 0, 100);", False),
         ("mmap(0, 1, PROT_WRITE, MAP_SHARED, kept, 0);", False),
-        ('if (rename("data", "other") || renameat(AT_FDCWD, "data", AT_FDCWD, "other")) return 3;', True),
-        ('if (unlink("data") || unlinkat(AT_FDCWD, "data", 0) || remove("data")) return 3;', True),
-        ('if (mkdir("other", 0700) || mkdirat(AT_FDCWD, "other", 0700)) return 3;', True),
+        ('rename("data", "other");', False),
+        ('unlink("data");', False),
+        ('mkdir("other", 0700);', False),
     ],
 )
 def test_what_a_scout_does_to_a_file_that_its_unit_holds_open_reaches_neither(bench, tmp_path, deed, goes_on):
@@ -370,6 +379,24 @@ def test_what_a_scout_does_to_a_file_that_its_unit_holds_open_reaches_neither(be
     assert take(group, [2.0, 3.0]) == [3, 6]
     group.close()
     assert Path("data").read_text() == "1,2,3," and not Path("other").exists()
+
+
+@pytest.mark.usefixtures("either_way")
+@pytest.mark.parametrize(
+    "step",
+    [
+        "y += getpid() + gettid();",
+        "volatile double root = sqrt(u); y += fetestexcept(FE_ALL_EXCEPT);",
+        "volatile long double root = sqrtl(u); y += fetestexcept(FE_ALL_EXCEPT);",
+    ],
+)
+def test_a_scout_has_its_units_process_number_and_floating_point_flags(bench, tmp_path, step):
+    fmu = snippets.build(tmp_path / "m.fmu", "#include <fenv.h>\n#include <math.h>", step=step, link=["-lm"])
+    group = started(bench.group(unit(unpack(fmu, tmp_path / "m"))))
+    for window in [4.0, 9.0], [4.0, -1.0], [4.0, 9.0]:
+        scouted(group, [-1.0, 2.0])
+        assert scouted(group, window) == take(group, window)
+    group.close()
 
 
 def test_a_model_that_keeps_a_thread_gets_no_scouts(bench):

@@ -98,9 +98,11 @@ def test_the_evidence_says_why_a_model_gets_no_scouts(bench):
     assert qualify.evidence(bench.model("writes_file"), steps=20).scouts_off is None
 
 
-def test_a_model_whose_outputs_show_that_its_writes_went_nowhere_gets_no_scouts(tmp_path):
-    start, step = 'file = creat("log", 0600);', 'write(file, "x", 1), y = lseek(file, 0, SEEK_CUR);'
-    model = unpack(snippets.build(tmp_path / "m.fmu", "int file;", start, step), tmp_path / "m")
+def test_a_model_whose_outputs_show_that_it_is_a_copy_gets_no_scouts(tmp_path):
+    top = "#include <sys/mman.h>\nchar *mark;"
+    start = """mark = mmap(0, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        *mark = 1, madvise(mark, 1, MADV_WIPEONFORK);"""
+    model = unpack(snippets.build(tmp_path / "m.fmu", top, start, "y = *mark;"), tmp_path / "m")
     assert "other outputs" in qualify.evidence(model, steps=20).scouts_off
 
 

@@ -33,7 +33,6 @@ class Loop:
         token: str,
         resources: str | None,
         uses_events: bool,
-        draws_random: bool,
         pace: Pace,
         /,
     ) -> None: ...
@@ -74,11 +73,15 @@ class Loop:
     ) -> tuple[int, bytes]: ...
     def failure(self) -> tuple[int, int, str, str] | None:
         """The unit's index, the step, the kind and the detail."""
-    def serialize(self, unit: int, /) -> bytes: ...
+    def serialize(self, unit: int, /) -> bytes:
+        """In a sealed copy of this process, so the unit is not disturbed. Raises ValueError and OSError."""
     def deserialize(self, unit: int, state: bytes, /) -> None: ...
     def get_state(self) -> bytes:
         """All that the loop holds outside its FMUs: the step, the history and each unit's surroundings."""
     def set_state(self, state: bytes, /) -> None: ...
+    def get_random48(self, unit: int, /) -> bytes:
+        """The state of its `drand48`. It is empty in a process that does not follow its units."""
+    def set_random48(self, unit: int, state: bytes, /) -> None: ...
     def close(self) -> None: ...
 
 class Line:

@@ -21,8 +21,8 @@ from convoy.scenario.plan import GroupSpec, UnitSpec
 
 def assemble(
     spec: GroupSpec, models: Sequence[Model], work_dir: Path, progress_fd: int, care: Care
-) -> tuple[Loop, list[Member]]:
-    """The group's loop, with every unit in initialisation mode."""
+) -> tuple[Loop, list[Member], list[python_modules.Modules | None]]:
+    """The group's loop, with every unit in initialisation mode, and each Python unit's modules."""
     if [unit.sha256 for unit in spec.units] != [model.sha256 for model in models]:
         raise ValueError("its units do not match the models given")
     pairs = [(u, fitting.fitted(m, u.parameters, u.may_end)) for u, m in zip(spec.units, models, strict=True)]
@@ -36,11 +36,12 @@ def assemble(
     loop = Loop(spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd)
     for member in members:
         _add_feeds(loop, member.unit, member.model, member.fed())
+    modules = []
     for index, member in enumerate(members):
         unit, model = member.unit, member.model
         pace = _pace(member, spec.step_s, care, index in care.told_stop)
         with noting_full_disk(progress_fd):
-            _instantiate(loop, unit, model, work_dir, pace)
+            modules.append(_instantiate(loop, unit, model, work_dir, pace))
         _set_parameters(loop, index, unit, model)
         _add_inputs(loop, index, model, member.inputs)
         for batch in _output_batches(model, member.kept, member.others):
@@ -49,7 +50,7 @@ def assemble(
     loop.initialise()
     for index, (unit, model, *_) in enumerate(members):  # FMI 2.0 allows these no earlier
         _assign(loop, index, unit, model, [each for each in model.inputs if each.name in unit.parameters])
-    return loop, members
+    return loop, members, modules
 
 
 def _pace(member: Member, step_s: float, care: Care, told_stop: bool) -> Pace:
@@ -137,18 +138,21 @@ def _add_feeds(loop: Loop, unit: UnitSpec, model: Model, inputs: list[Placed]) -
         )  # fmt: skip
 
 
-def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, pace: Pace) -> None:
+def _instantiate(
+    loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, pace: Pace
+) -> python_modules.Modules | None:
     own = quarters(model, work_dir)
     folder = own.resources
     resources: str | None = folder.as_uri()
     if model.major_version == 3:
         resources = f"{folder}/" if folder.is_dir() else None
-    python_modules.prepare(folder)
+    modules = python_modules.prepare(folder)
     loop.add_unit(
         os.fsencode(own.folder), os.fsencode(own.library), own.own_namespace,
         model.binary.prefix, model.major_version, unit.instance_name,
-        model.guid, resources, model.uses_events, model.binary.draws_random, pace,
+        model.guid, resources, model.uses_events, pace,
     )  # fmt: skip
+    return modules
 
 
 def _set_parameters(loop: Loop, index: int, unit: UnitSpec, model: Model) -> None:

@@ -11,7 +11,6 @@ _MACHINE = os.uname().machine
 _FOLDERS = [f"{_MACHINE}-linux", "linux64"]
 _ELF_MACHINES = {"x86_64": 62, "aarch64": 183}
 _DO_STEP = (b"fmi2DoStep", b"fmi3DoStep")
-_RANDOM = {b"rand", b"srand", b"random", b"srandom"}
 
 
 def find(folder: Path, description: Description) -> Binary:
@@ -50,7 +49,6 @@ def _inspect(folder: Path, path: Path) -> Binary:
     return Binary(
         path=str(path.relative_to(folder)),
         prefix=min(do_steps, key=len, default=b"")[: -len(_DO_STEP[0])].decode(errors="replace"),
-        draws_random=any(each.name in _RANDOM and not each.is_defined for each in symbols),
         has_unique_symbols=any(each.is_unique for each in symbols),
         allocators=tuple(
             str(each.relative_to(folder)) for each in sorted(path.parent.rglob("*")) if _has_allocator(each)

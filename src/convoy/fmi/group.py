@@ -58,7 +58,7 @@ class Group:
         other_threads, care = thread_ids(), care or Care()
         try:
             with self._naming_failures():
-                self._loop, members = assemble(
+                self._loop, members, self._modules = assemble(
                     spec, models, work_dir, -1 if progress_fd is None else progress_fd, care
                 )
                 self._waking = Waking(self._loop, members, care.asleep)
@@ -156,9 +156,9 @@ class Group:
         self._scouts.drop()
 
     def save(self, path: Path) -> int:
-        """Gives the file's size in bytes."""
+        """Gives the file's size in bytes. It disturbs no unit, even if it raises state.Unsaved or OSError."""
         with self._naming_failures():
-            state.save(self._loop, self._spec, path)
+            state.save(self._loop, self._spec, self._modules, path)
         return path.stat().st_size
 
     def restore(self, path: Path) -> None:
@@ -168,7 +168,7 @@ class Group:
         """
         self._scouts.drop()
         with self._naming_failures():
-            state.restore(self._loop, self._spec, path)
+            state.restore(self._loop, self._spec, self._modules, path)
 
     def close(self) -> None:
         """Terminates, frees and unloads the units. A model may block here."""

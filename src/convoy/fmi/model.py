@@ -13,7 +13,6 @@ class Binary(Struct, frozen=True, omit_defaults=True):
 
     path: str  # within the model's folder
     prefix: str = ""  # of its functions' names, which a library built from sources may have
-    draws_random: bool = False  # it calls rand() or random()
     has_unique_symbols: bool = False  # of C++, which the loader merges across libraries
     allocators: tuple[str, ...] = ()  # those of its libraries that define malloc
 

@@ -6,6 +6,7 @@ modules are therefore in `sys.modules` at a time: those of the last that was cre
 """
 
 import builtins
+import importlib
 import os
 import sys
 from pathlib import Path
@@ -15,8 +16,10 @@ from typing import Any
 _STATEFUL = {"random"}  # of the standard library, with globals that models do rely on
 _plain_import = builtins.__import__
 
+RandomState = tuple[int, tuple[int, ...], float | None]
 
-class _Unit:
+
+class Modules:
     """The modules that belong to one unit."""
 
     def __init__(self, resources: Path) -> None:
@@ -38,6 +41,16 @@ class _Unit:
         sys.path[:0] = self._entries
         sys.modules.update(self.modules)
 
+    def random_state(self) -> RandomState | None:
+        """Of its `random`, if that has been imported."""
+        module = (sys.modules if self is _current else self.modules).get("random")
+        return module.getstate() if module else None
+
+    def set_random_state(self, state: RandomState) -> None:
+        if self is not _current:
+            _switch_to(self)
+        importlib.import_module("random").setstate(state)
+
     def _owns(self, entry: str) -> bool:
         return (os.path.normpath(entry).lstrip("/") + "/").startswith(self._resources + "/")
 
@@ -48,23 +61,25 @@ class _Unit:
         return file if isinstance(file, str) and file.startswith(tuple(self._entries)) else ""
 
 
-_current: _Unit | None = None
-_by_globals: dict[int, _Unit] = {}
+_current: Modules | None = None
+_by_globals: dict[int, Modules] = {}
 
 
 def is_python_model(resources: Path) -> bool:
     return (resources / "slavemodule.txt").is_file()
 
 
-def prepare(resources: Path) -> None:
+def prepare(resources: Path) -> Modules | None:
     """Call it before a unit is instantiated. It does nothing for other exporters' models."""
-    if is_python_model(resources):
-        if _current:
-            builtins.__import__ = _import
-        _switch_to(_Unit(resources))
+    if not is_python_model(resources):
+        return None
+    if _current:
+        builtins.__import__ = _import
+    _switch_to(unit := Modules(resources))
+    return unit
 
 
-def _switch_to(unit: _Unit) -> None:
+def _switch_to(unit: Modules) -> None:
     global _current
     if _current:
         _current.step_aside()

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from convoy.fmi._native import Line
 
 LONGEST_WAIT_S = 30.0  # for a scout that gets no core
+_ANY_CHILD = 0x40000000  # __WALL: a plain wait overlooks a child that sends no signal as it ends
 
 
 class Ending(enum.IntEnum):
@@ -74,7 +75,7 @@ class ScoutProcess(Line):
     def reap(self, wait: bool) -> float | None:
         """After `kill`: the CPU time that no answer has counted, or None while it is still exiting."""
         try:
-            pid, _, usage = os.wait4(self.pid, 0 if wait else os.WNOHANG)
-        except ChildProcessError:  # this process ignores SIGCHLD
+            pid, _, usage = os.wait4(self.pid, _ANY_CHILD | (0 if wait else os.WNOHANG))
+        except ChildProcessError:  # a model has waited for every kind of child
             return 0.0
         return max(usage.ru_utime + usage.ru_stime - self.counted_cpu_s, 0.0) if pid else None

@@ -1,41 +1,61 @@
-"""A group's state in a file: a header, then the loop's part and each unit's, with sizes and checksums."""
+"""A group's state in a file: a header, then the loop's parts and each unit's, with sizes and checksums."""
 
 import os
 import struct
 import zlib
+from collections.abc import Sequence
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
 
-from convoy.errors import Refused
+from convoy.errors import ConvoyError, Refused
 from convoy.fmi._native import Loop
+from convoy.fmi.python_modules import Modules, RandomState
 from convoy.scenario.plan import GroupSpec
 
-_MAGIC = b"convoy-state-1\0\0"
+_MAGIC = b"convoy-state-2\0\0"
+_MAGIC_WITHOUT_GENERATORS = b"convoy-state-1\0\0"  # up to release 0.4.0
 _PART = struct.Struct("<QI4x")  # size, CRC-32
 
+_Generators = list[tuple[bytes, RandomState | None]]  # each unit's drand48, and its Python `random`
 
-def save(loop: Loop, spec: GroupSpec, path: Path) -> None:
+
+class Unsaved(ConvoyError):
+    """A unit did not give its state. The message may quote its log, so it is for the model's owner alone."""
+
+
+def save(loop: Loop, spec: GroupSpec, modules: Sequence[Modules | None], path: Path) -> None:
+    generators = [(loop.get_random48(at), own and own.random_state()) for at, own in enumerate(modules)]
     with path.open("wb") as file:
         file.write(_MAGIC)
         _write(file, _identity(spec))
         _write(file, loop.get_state())
-        for index in range(len(spec.units)):
-            _write(file, loop.serialize(index))
+        for index, unit in enumerate(spec.units):
+            try:
+                _write(file, loop.serialize(index))
+            except ValueError as error:
+                raise Unsaved(f"{unit.name} gave no state at step {loop.step}: {error}") from None
+        _write(file, msgspec.msgpack.encode(generators))
 
 
-def restore(loop: Loop, spec: GroupSpec, path: Path) -> None:
+def restore(loop: Loop, spec: GroupSpec, modules: Sequence[Modules | None], path: Path) -> None:
     """Checks the whole file before any model sees a byte of it."""
     with path.open("rb") as file:
-        if file.read(len(_MAGIC)) != _MAGIC or _read(file, path) != _identity(spec):
+        magic = file.read(len(_MAGIC))
+        if magic not in (_MAGIC, _MAGIC_WITHOUT_GENERATORS) or _read(file, path) != _identity(spec):
             raise Refused(f"{path}: this is not a saved state of this group")
         own, *units = (_read(file, path) for _ in range(1 + len(spec.units)))
+        generators = msgspec.msgpack.decode(_read(file, path), type=_Generators) if magic == _MAGIC else []
     if len(own) != len(loop.get_state()):
         raise Refused(f"{path}: this state was saved by a release that kept less of it")
     for index, state in enumerate(units):
         loop.deserialize(index, state)
     loop.set_state(own)
+    for index, (random48, random) in enumerate(generators):
+        loop.set_random48(index, random48)
+        if random and (python := modules[index]):
+            python.set_random_state(random)
 
 
 def _identity(spec: GroupSpec) -> bytes:

@@ -61,6 +61,7 @@ class Saved(Message):
     step: int | None  # None if the file could not be written
     size_bytes: int
     took_s: float
+    problem: str = ""  # why it could not
 
 
 class Broke(Message):

@@ -4,6 +4,7 @@ A large copy also keeps its *origin*: its state at step 0. Every copy of a group
 so whatever a snapshot has in common with it need not be fetched.
 """
 
+import logging
 from collections.abc import Callable, Sequence
 from enum import Enum, auto
 from pathlib import Path
@@ -16,6 +17,8 @@ from convoy.host.recovery_cost import RecoveryCost
 from convoy.host.shell import Shell
 from convoy.vault.series import WHOLE_BYTES
 from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS, Reserve
+
+logger = logging.getLogger(__name__)
 
 _CPU_SHARE = 0.02  # of the time, at most, goes into writing snapshots
 _RETRY_S = 2.0  # after the vault or the disk has failed
@@ -65,6 +68,7 @@ class Snapshotting:
         self._file: Path | None = None  # while FETCHING, WRITING or UNSAVED
         self._written = _Written()
         self._on_written: Callable[[Saved], None] = lambda saved: None
+        self._has_warned = False
         self._wants_origin = allowed and place.memory_bytes >= _ORIGIN_FROM_BYTES
         self._origin: Path | None = None
         # The vault keeps two. They lie a margin apart, so that one of them can always be restored.
@@ -142,6 +146,9 @@ class Snapshotting:
 
     def note_written(self, saved: Saved) -> None:
         assert self.writing
+        if saved.problem and not self._has_warned:
+            self._has_warned = True
+            logger.warning("run %s: a snapshot could not be taken: %s", self._place.run, saved.problem)
         self._state, self.cost.size_bytes, self.cost.write_s = State.IDLE, saved.size_bytes, saved.took_s
         self._on_written(saved)
 

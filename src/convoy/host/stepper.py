@@ -2,12 +2,13 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from itertools import zip_longest
 from pathlib import Path
 
 from convoy.errors import Refused
 from convoy.fmi.group import Group, ModelError
+from convoy.fmi.state import Unsaved
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Save, Saved, ToWorker
 from convoy.host.rounds import Rounds, Routine
 from convoy.scenario.interface import CELL_BYTES
@@ -40,11 +41,12 @@ class Stepper:
         send: Callable[[FromWorker], None],
         cpu_s: Callable[[], float],
         caught_up: Callable[[], None] = lambda: None,
+        children_cpu_s: Callable[[], float] = lambda: 0.0,
     ) -> None:
         """`caught_up` is called once: when no run waits for its replay any longer, and before any scout."""
         self._copy, self._turn, self._spec = create.start.copy, create.start.turn, create.spec
         self._send = send
-        self._cpu_s = cpu_s
+        self._cpu_s, self._children_cpu_s = cpu_s, children_cpu_s
         self._queue: deque[Inputs | Guess] = deque()
         self._rounds: Rounds | None = None  # once it has had a guess
         self._restored_step = 0
@@ -164,12 +166,14 @@ class Stepper:
             self._send(self._broke)
 
     def _save(self, path: Path) -> None:
-        """A model that fails here ends the worker, as its state may be anything afterwards."""
-        began_s, step, size_bytes = self._cpu_s(), None, 0
+        """Copies of this process are asked for the states, so a failure costs only the snapshot."""
+        began_s, step, size_bytes, problem = self._cpu_s() + self._children_cpu_s(), None, 0, ""
         if not (self._broke or self.group.has_ended):
-            with suppress(OSError):  # a full disk costs only the snapshot
+            try:
                 size_bytes, step = self.group.save(path), self.group.step
-        self._send(Saved(step, size_bytes, self._cpu_s() - began_s))
+            except (Unsaved, OSError) as error:
+                problem = str(error)
+        self._send(Saved(step, size_bytes, self._cpu_s() + self._children_cpu_s() - began_s, problem))
 
     @property
     def idle(self) -> bool:

@@ -1,6 +1,7 @@
 """A worker process: one Stepper, and a socket to its agent. It ends when the agent closes that."""
 
 import os
+import resource
 import select
 import signal
 import socket
@@ -82,6 +83,7 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
             lambda reply: outbox.extend(frame(reply)),
             time.process_time,
             _give_way,
+            lambda: sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]),
         )
 
     def send() -> None:

@@ -76,13 +76,13 @@ static bool remember_inputs(Loop *loop) {
 PyObject *add_unit(LoopObject *self, PyObject *args) {
     Loop *loop = &self->loop;
     const char *folder, *library, *prefix, *name, *token, *resources;
-    int version, own_namespace, uses_events, draws_random, varies_steps;
+    int version, own_namespace, uses_events, varies_steps;
     double step, internal_step, start, stop, tolerance;
     long long last_step;
     Py_ssize_t ended_cell;
-    if (!PyArg_ParseTuple(args, "yypsisszpp(ddpdddLn)", &folder, &library, &own_namespace, &prefix,
+    if (!PyArg_ParseTuple(args, "yypsisszp(ddpdddLn)", &folder, &library, &own_namespace, &prefix,
                           &version, &name, &token, &resources,
-                          &uses_events, &draws_random, &step, &internal_step, &varies_steps,
+                          &uses_events, &step, &internal_step, &varies_steps,
                           &start, &stop, &tolerance, &last_step, &ended_cell) ||
         !ready(self, ASSEMBLING))
         return NULL;
@@ -96,7 +96,7 @@ PyObject *add_unit(LoopObject *self, PyObject *args) {
     Unit *unit = malloc(sizeof *unit);
     if (!unit) return PyErr_NoMemory();
     *unit = (Unit){.index = (int)loop->unit_count, .version = version, .uses_events = uses_events && version == 3,
-                   .draws_random = draws_random, .prefix = strdup(prefix), .name = strdup(name),
+                   .prefix = strdup(prefix), .name = strdup(name),
                    .token = strdup(token), .step = step, .internal_step = internal_step,
                    .varies_steps = varies_steps, .events.next_time = INFINITY,
                    .start = start, .stop = stop, .tolerance = tolerance, .last_step = last_step,

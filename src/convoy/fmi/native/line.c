@@ -161,9 +161,10 @@ static bool start(Line *line) {
     line->start_step = scout->loop->step;
     *scout->board = line->board = (Board){.done = line->start_step, .base = line->start_step};
     if (!open_pipe(&scout->request_fd, &line->requests_fd) || !open_pipe(&line->replies_fd, &scout->reply_fd) ||
-        fcntl(line->replies_fd, F_SETFL, O_NONBLOCK) || (line->pid = scout_fork(*scout)) < 0)
+        (line->pid = scout_fork(*scout, line->replies_fd)) < 0)
         return false;
-    close(scout->reply_fd), scout->reply_fd = -1;
+    scout->reply_fd = -1;
+    fcntl(line->replies_fd, F_SETFL, O_NONBLOCK);
     return true;
 }
 

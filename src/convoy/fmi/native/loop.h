@@ -71,7 +71,7 @@ typedef struct {
 /* A unit's times are in its model's own unit of time. */
 typedef struct {
     int index, version;
-    bool uses_events, draws_random, varies_steps;
+    bool uses_events, varies_steps;
     double step, internal_step; /* the second is 0 unless it is fixed */
     double start, stop, tolerance; /* it is told no stop that is NaN, and no tolerance that is 0 */
     int64_t last_step;             /* it may ask to end after this one */
@@ -86,6 +86,7 @@ typedef struct {
     Place *place;
     Surroundings own;
     uint64_t outer_float_modes;
+    char *random_state; /* the one in `own`, unless the model has given another to initstate */
     char *outer_random_state;
 } Unit;
 

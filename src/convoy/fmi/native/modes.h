@@ -1,4 +1,5 @@
-/* The floating-point control bits: rounding, flush to zero, x87 precision and exception masks.
+/* The floating-point modes (rounding, flush to zero, x87 precision and exception masks), and the flags that
+ * tell which exceptions have occurred. Snapshots hold this number.
  *
  * fegetenv and fesetenv would do, but cost more than a cheap model's whole step.
  */
@@ -11,17 +12,23 @@
 
 #define DEFAULT_FLOAT_MODES (0x037full << 32 | 0x1f80)
 
+enum { X87_FLAGS = 0x3f };
+
 static inline uint64_t float_modes(void) {
     uint32_t sse;
-    uint16_t x87;
-    __asm__ volatile("stmxcsr %0; fnstcw %1" : "=m"(sse), "=m"(x87) : : "memory");
-    return (uint64_t)x87 << 32 | (sse & 0xffc0);
+    uint16_t control, status;
+    __asm__ volatile("stmxcsr %0; fnstcw %1; fnstsw %2" : "=m"(sse), "=m"(control), "=m"(status) : : "memory");
+    return (uint64_t)(status & X87_FLAGS) << 48 | (uint64_t)control << 32 | (sse & 0xffff);
 }
 
 static inline void set_float_modes(uint64_t modes) {
-    uint32_t sse = modes & 0xffc0;
-    uint16_t x87 = (uint16_t)(modes >> 32);
-    __asm__ volatile("ldmxcsr %0; fnclex; fldcw %1" : : "m"(sse), "m"(x87) : "memory");
+    uint32_t sse = modes & 0xffff;
+    __asm__ volatile("ldmxcsr %0" : : "m"(sse) : "memory");
+    if (modes >> 32 == float_modes() >> 32) return;
+    uint16_t x87[14]; /* its flags can be set only with its whole environment, which is slow */
+    __asm__ volatile("fnclex; fnstenv %0" : "=m"(x87) : : "memory");
+    x87[0] = (uint16_t)(modes >> 32), x87[2] |= modes >> 48 & X87_FLAGS;
+    __asm__ volatile("fldenv %0" : : "m"(x87) : "memory");
 }
 
 #elif defined(__aarch64__)
@@ -29,13 +36,13 @@ static inline void set_float_modes(uint64_t modes) {
 #define DEFAULT_FLOAT_MODES 0
 
 static inline uint64_t float_modes(void) {
-    uint64_t modes;
-    __asm__ volatile("mrs %0, fpcr" : "=r"(modes) : : "memory");
-    return modes;
+    uint64_t control, status;
+    __asm__ volatile("mrs %0, fpcr; mrs %1, fpsr" : "=r"(control), "=r"(status) : : "memory");
+    return status << 32 | control;
 }
 
 static inline void set_float_modes(uint64_t modes) {
-    __asm__ volatile("msr fpcr, %0" : : "r"(modes) : "memory");
+    __asm__ volatile("msr fpcr, %0; msr fpsr, %1" : : "r"(modes & 0xffffffff), "r"(modes >> 32) : "memory");
 }
 
 #else

@@ -121,20 +121,6 @@ static PyObject *advance(LoopObject *self, PyObject *args) {
     return result;
 }
 
-static PyObject *serialize(LoopObject *self, PyObject *args) {
-    Py_ssize_t index;
-    Unit *unit;
-    if (!PyArg_ParseTuple(args, "n", &index) || !ready(self, STEPPING) || !(unit = unit_at(self, index))) return NULL;
-    char *bytes = NULL;
-    size_t size = 0;
-    unit_enter(&self->loop, unit);
-    bool ok = unit_serialize(&self->loop, unit, &bytes, &size);
-    unit_leave(&self->loop, unit);
-    PyObject *result = ok ? PyBytes_FromStringAndSize(bytes, (Py_ssize_t)size) : outcome(self, false);
-    free(bytes);
-    return result;
-}
-
 static PyObject *deserialize(LoopObject *self, PyObject *args) {
     Py_ssize_t index;
     PyObject *state;
@@ -187,6 +173,26 @@ static PyObject *set_state(LoopObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *get_random48(LoopObject *self, PyObject *args) {
+    Py_ssize_t index;
+    Unit *unit;
+    if (!PyArg_ParseTuple(args, "n", &index) || !ready(self, STEPPING) || !(unit = unit_at(self, index))) return NULL;
+    Random48 state = unit->place ? place_random48(unit->place) : (Random48){{0}};
+    return PyBytes_FromStringAndSize((char *)&state, unit->place ? sizeof state : 0);
+}
+
+static PyObject *set_random48(LoopObject *self, PyObject *args) {
+    Py_ssize_t index, size;
+    const char *bytes;
+    Unit *unit;
+    Random48 state;
+    if (!PyArg_ParseTuple(args, "ny#", &index, &bytes, &size) || !ready(self, STEPPING) || !(unit = unit_at(self, index)))
+        return NULL;
+    if ((size_t)size != (unit->place ? sizeof state : 0)) return invalid("the state has the wrong size");
+    if (size) memcpy(&state, bytes, sizeof state), place_set_random48(unit->place, state);
+    Py_RETURN_NONE;
+}
+
 static PyObject *close_units(LoopObject *self, PyObject *unused) {
     Loop *loop = &self->loop;
     if (!in_phase(self, loop->phase)) return NULL;
@@ -223,6 +229,8 @@ static PyMethodDef METHODS[] = {
     METHOD("deserialize", deserialize, METH_VARARGS),
     METHOD("get_state", get_state, METH_NOARGS),
     METHOD("set_state", set_state, METH_VARARGS),
+    METHOD("get_random48", get_random48, METH_VARARGS),
+    METHOD("set_random48", set_random48, METH_VARARGS),
     METHOD("close", close_units, METH_NOARGS),
     {NULL},
 };

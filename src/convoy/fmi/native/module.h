@@ -35,6 +35,7 @@ PyObject *set_up(LoopObject *, PyObject *);
 PyObject *configure(LoopObject *, PyObject *);
 PyObject *initialise(LoopObject *, PyObject *);
 
+PyObject *serialize(LoopObject *, PyObject *);
 PyObject *maths_features(PyObject *, PyObject *);
 
 #endif

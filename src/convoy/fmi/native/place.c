@@ -7,6 +7,7 @@
 
 #include <fcntl.h>
 #include <limits.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -15,7 +16,7 @@
 struct Place {
     int work_fd;
     bool may_have_moved; /* a model may change its working folder before its first step */
-    unsigned short random48[3]; /* while another unit runs; zeros are what a new process has */
+    Random48 random48; /* while another unit runs */
     size_t length;
     char folder[];
 };
@@ -24,6 +25,8 @@ static const struct {
     const char *name, *folder;
 } VARIABLES[] = {{"HOME=", "/home"}, {"TMPDIR=", "/tmp"}, {"TMP=", "/tmp"}, {"TEMP=", "/tmp"}};
 enum { VARIABLE_COUNT = sizeof VARIABLES / sizeof *VARIABLES, FOLDER_FLAGS = O_PATH | O_DIRECTORY | O_CLOEXEC };
+
+static const Random48 OF_A_NEW_PROCESS = {{0, 0, 0, 0xe66d, 0xdeec, 0x5, 0xb}};
 
 static char entries[VARIABLE_COUNT][PATH_MAX + 32]; /* the environment points at these */
 static bool follows, sealed;
@@ -44,7 +47,7 @@ bool place_new(const char *folder, Place **made) {
     int fd = open(work, FOLDER_FLAGS); /* fails if the path is too long */
     if (fd < 0) return false;
     if (!(*made = malloc(sizeof(Place) + strlen(folder) + 1))) return close(fd), false;
-    **made = (Place){.work_fd = fd, .length = strlen(folder)};
+    **made = (Place){.work_fd = fd, .random48 = OF_A_NEW_PROCESS, .length = strlen(folder)};
     strcpy((*made)->folder, folder);
     return true;
 }
@@ -70,12 +73,34 @@ static void change_folders(Place *place) {
     }
 }
 
+/* No call gives the factor and the addend, but one draw from 0 and one from 1 show them. It resets the generator. */
+static Random48 take_random48(void) {
+    unsigned short from_0[4] = {0}, from_1[4] = {1};
+    nrand48(from_0), nrand48(from_1);
+    uint64_t factor;
+    memcpy(&factor, from_1, sizeof factor), factor -= from_0[0];
+    unsigned short *value = seed48(from_1);
+    return (Random48){{value[0], value[1], value[2], factor, factor >> 16, factor >> 32, from_0[0]}};
+}
+
+Random48 place_random48(const Place *place) {
+    if (place != current) return place->random48;
+    Random48 state = take_random48();
+    lcong48(state.parts);
+    return state;
+}
+
+void place_set_random48(Place *place, Random48 state) {
+    place->random48 = state;
+    if (place == current) lcong48(state.parts);
+}
+
 void place_enter(Place *place, bool stepping) {
     if (!place) return;
     if (place != current) {
         if (!sealed) change_folders(place); /* a scout reaches no file, so it may as well name the wrong ones */
-        unsigned short *random48 = seed48(place->random48);
-        if (current) memcpy(current->random48, random48, sizeof current->random48);
+        if (current) current->random48 = take_random48();
+        lcong48(place->random48.parts);
         current = place;
     }
     if (!stepping) place->may_have_moved = true;

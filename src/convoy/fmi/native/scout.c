@@ -158,15 +158,10 @@ static __attribute__((noinline)) void serve(Scout scout, Probe *probe) {
     }
 }
 
-static __attribute__((noinline, noreturn)) void live(Scout scout, pid_t worker) {
-    board = scout.board;
-    if (prctl(PR_SET_PDEATHSIG, SIGKILL) || getppid() != worker) scout_end(NOT_SEALED, errno);
+static __attribute__((noinline, noreturn)) void live(Scout scout) {
     prctl(PR_SET_NAME, "convoy-scout");
     setpriority(PRIO_PROCESS, 0, NICENESS);
     sched_setscheduler(0, SCHED_BATCH, &(struct sched_param){0}); /* being woken, it interrupts nobody */
-    replace_signal_handlers();
-    scout.loop->progress = &scout.loop->unshared_progress;
-    if (!seal_memory_and_files(&scout)) scout_end(NOT_SEALED, errno);
     Probe *probe = scout.rewinds ? probe_new(&scout) : NULL;
     if ((scout.rewinds && !rewind_begin(&scout, __builtin_frame_address(0))) || !seal_calls(&scout))
         scout_end(NOT_SEALED, errno);
@@ -190,8 +185,34 @@ size_t scout_lay_out(Scout *scout, char *shared) {
     return head_bytes + (numbers + inputs + 2 * signals) * sizeof(Cell);
 }
 
-pid_t scout_fork(Scout scout) {
-    pid_t worker = getpid(), child = fork();
-    if (child == 0) live(scout, worker);
+bool read_all(int fd, void *buffer, size_t size) {
+    while (size) {
+        ssize_t done = read(fd, buffer, size);
+        if (done > 0) buffer = (char *)buffer + done, size -= done;
+        else if (!done || errno != EINTR) return false;
+    }
+    return true;
+}
+
+/* A fork would show: it runs the models' fork handlers here, and its end sends SIGCHLD and answers their wait().
+ * A clone with no exit signal does none of that. This waits until the copy has let go of the models' files, as a lock
+ * or a pipe that one of them closes must be free at once. */
+pid_t scout_clone(const Scout *scout, int replies_fd) {
+    pid_t worker = getpid(), thread = syscall(SYS_gettid), child = syscall(SYS_clone, 0L, 0L, 0L, 0L, 0L);
+    char ready = 0;
+    if (child > 0) close(scout->reply_fd), read_all(replies_fd, &ready, 1);
+    if (child) return child;
+    board = scout->board;
+    if (prctl(PR_SET_PDEATHSIG, SIGKILL) || getppid() != worker) scout_end(NOT_SEALED, errno);
+    replace_signal_handlers();
+    scout->loop->progress = &scout->loop->unshared_progress;
+    seal_pass_for(worker, thread);
+    if (!seal_memory_and_files(scout) || write(scout->reply_fd, &ready, 1) != 1) scout_end(NOT_SEALED, errno);
+    return 0;
+}
+
+pid_t scout_fork(Scout scout, int replies_fd) {
+    pid_t child = scout_clone(&scout, replies_fd);
+    if (child == 0) live(scout);
     return child;
 }

@@ -55,7 +55,10 @@ static inline Cell *scout_inputs(const Scout *scout, int64_t step) {
 
 /* scout.c */
 size_t scout_lay_out(Scout *, char *shared); /* gives that memory's size, and sets the pointers into it if it is there */
-pid_t scout_fork(Scout);
+/* These two close this process's `reply_fd`, unless they fail. `replies_fd` is its other end, and must block. */
+pid_t scout_clone(const Scout *, int replies_fd); /* returns 0 in the copy, where seal_calls is still to come */
+pid_t scout_fork(Scout, int replies_fd);
+bool read_all(int fd, void *buffer, size_t size);
 void scout_end(Ending, int64_t detail) __attribute__((noreturn));
 
 /* probe.c */
@@ -86,8 +89,13 @@ typedef struct {
 } Mapping;
 bool each_mapping(bool (*visit)(Mapping, void *), void *argument);
 bool protect(uintptr_t start, uintptr_t end, int protection); /* the only mprotect that the seal allows */
+void seal_pass_for(pid_t process, pid_t thread);
 bool seal_memory_and_files(const Scout *);
 bool seal_calls(const Scout *);
+
+/* logs.c */
+void logs_note(int fd); /* before it is closed */
+bool logs_answer(int call, const long argument[3], long *result); /* false if the answer is not known */
 
 /* rewind.c. The stack below `live_stack` belongs to the scout itself, and is never rewound. */
 enum { CHECKPOINTS = 8, BLOCK_START = CHECKPOINTS, BLOCK_END, SLOTS }; /* the last two slots serve a probe */

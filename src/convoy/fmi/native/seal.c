@@ -1,10 +1,11 @@
-/* Seals a scout: it can change nothing outside its own memory,. An attempt to write to a file, as to a
- * log, seems to succeed and does nothing. Any other attempt ends it, and so does reading from a file.
+/* Seals a scout: it can change nothing outside its own memory. What it prints or writes to an open log is
+ * dropped. Any other attempt ends it, as does any question whose answer might not be the one that its real unit gets.
  *
  * This keeps an honest model from harming its real instance. It is no sandbox for a hostile one, which
  * already runs unsealed in the worker.
  */
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/audit.h>
@@ -16,10 +17,8 @@
 #include <string.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/param.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <ucontext.h>
 #include <unistd.h>
 
@@ -34,10 +33,6 @@
 #define ARCHITECTURE AUDIT_ARCH_AARCH64
 #define ARGUMENTS(m) {m.regs[0], m.regs[1], m.regs[2]}
 #define RESULT(m) m.regs[0]
-#endif
-
-#ifndef SYS_close_range
-#define SYS_close_range 436
 #endif
 
 /* In mprotect's unused fourth argument. Without it, a model could make a shared mapping writable again. */
@@ -77,58 +72,46 @@ static bool freeze_if_shared(Mapping mapping, void *board) {
     return protect(mapping.start, mapping.end, mapping.protection & ~PROT_WRITE);
 }
 
-static void close_between(unsigned first, unsigned last) {
-    if (first > last || !syscall(SYS_close_range, first, last, 0)) return;
-    for (unsigned fd = first; fd <= last && fd < 4096; fd++) close(fd); /* before Linux 5.9 */
+static bool close_files(const Scout *scout) {
+    DIR *folder = opendir("/proc/self/fd");
+    if (!folder) return false;
+    for (struct dirent *entry; (entry = readdir(folder));) {
+        int fd = atoi(entry->d_name);
+        if (fd <= STDERR_FILENO || fd == dirfd(folder) || fd == scout->request_fd || fd == scout->reply_fd) continue;
+        logs_note(fd);
+        close(fd);
+    }
+    close(STDIN_FILENO);
+    return !closedir(folder);
 }
 
 /* What a scout prints is dropped, so that a talkative model can have scouts too. */
 bool seal_memory_and_files(const Scout *scout) {
-    unsigned low = scout->request_fd, high = scout->reply_fd;
-    if (low > high) low = scout->reply_fd, high = scout->request_fd;
-    if (low <= STDERR_FILENO) return errno = EBADF, false;
+    if (scout->request_fd <= STDERR_FILENO || scout->reply_fd <= STDERR_FILENO) return errno = EBADF, false;
     int null = open("/dev/null", O_WRONLY);
     if (null < 0 || dup2(null, STDOUT_FILENO) < 0 || dup2(null, STDERR_FILENO) < 0) return false;
     places_seal();
-    close(STDIN_FILENO);
-    close_between(STDERR_FILENO + 1, low - 1);
-    close_between(low + 1, high - 1);
-    close_between(high + 1, ~0u);
-    return each_mapping(freeze_if_shared, (void *)scout->board);
+    if (null > STDERR_FILENO) close(null);
+    return close_files(scout) && each_mapping(freeze_if_shared, (void *)scout->board);
 }
 
 static bool map_is_fixed;
 
-/* Whatever a scout opens for writing. No file has this number, as the seal has closed them. */
-static int pretended_fd;
+static pid_t real_process, real_thread;
 
-/* A model that opens a file in any other way wants to know whether it is there, or what it holds. */
-static bool opens_to_write(long flags) {
-    if (flags & O_EXCL) return false;
-    return (flags & O_ACCMODE) == O_WRONLY || ((flags & O_ACCMODE) == O_RDWR && flags & O_CREAT);
-}
+void seal_pass_for(pid_t process, pid_t thread) { real_process = process, real_thread = thread; }
 
 /* Answers in the kernel's place. The call itself is never made. */
-static bool pretend(int call, const long argument[3], long *result) {
-    switch (call) {
-    case SYS_write: case SYS_pwrite64: return *result = argument[2], true;
-    case SYS_writev: case SYS_pwritev:
-        *result = 0;
-        for (int i = 0; i < (int)argument[2]; i++) *result += ((const struct iovec *)argument[1])[i].iov_len;
-        return true;
-    case SYS_openat: return *result = pretended_fd, opens_to_write(argument[2]);
-#if defined(__x86_64__)
-    case SYS_open: return *result = pretended_fd, opens_to_write(argument[1]);
-    case SYS_creat: return *result = pretended_fd, true;
-#endif
-    }
-    return false;
+static bool answer(int call, const long argument[3], long *result) {
+    if (call == SYS_getpid) return *result = real_process, true;
+    if (call == SYS_gettid) return *result = real_thread, true;
+    return logs_answer(call, argument, result);
 }
 
 static void on_forbidden_call(int signal, siginfo_t *call, void *context) {
     ucontext_t *caller = context;
     long result;
-    if (call->si_arch == ARCHITECTURE && pretend(call->si_syscall, (long[])ARGUMENTS(caller->uc_mcontext), &result)) {
+    if (call->si_arch == ARCHITECTURE && answer(call->si_syscall, (long[])ARGUMENTS(caller->uc_mcontext), &result)) {
         RESULT(caller->uc_mcontext) = result;
         return;
     }
@@ -153,7 +136,6 @@ static void on_forbidden_call(int signal, siginfo_t *call, void *context) {
 
 bool seal_calls(const Scout *scout) {
     const uint32_t allow = SECCOMP_RET_ALLOW, end = SECCOMP_RET_TRAP, fail = SECCOMP_RET_ERRNO | ENOTTY;
-    const uint32_t succeed = SECCOMP_RET_ERRNO; /* gives 0, and does not make the call */
     const uint32_t unless_fixed = scout->rewinds ? end : allow;
     struct sock_filter rules[] = {
         LOAD(arch),
@@ -167,30 +149,10 @@ bool seal_calls(const Scout *scout) {
         ALWAYS(exit_group, allow),
         ON_OUTPUT(write, allow),
         ON_OUTPUT(writev, allow),
-        ALWAYS(fstat, fail), /* stdio asks before its first write */
-        WHEN(newfstatat, 3, AT_EMPTY_PATH, AT_EMPTY_PATH, fail),
-        ON_OUTPUT(ioctl, fail),
-        WHEN(ioctl, 1, ~0u, TCGETS, fail),
-        ALWAYS(close, succeed),
-        ALWAYS(lseek, succeed),
-        ALWAYS(fsync, succeed),
-        ALWAYS(fdatasync, succeed),
-        ALWAYS(ftruncate, succeed),
-        ALWAYS(flock, succeed),
-        ALWAYS(renameat, succeed), /* these rotate a log */
-        ALWAYS(renameat2, succeed),
-        ALWAYS(unlinkat, succeed),
-        ALWAYS(mkdirat, succeed),
-#if defined(__x86_64__)
-        ALWAYS(rename, succeed),
-        ALWAYS(unlink, succeed),
-        ALWAYS(mkdir, succeed),
-#endif
-        WHEN(fcntl, 1, ~0u, F_GETFD, succeed),
-        WHEN(fcntl, 1, ~0u, F_SETFD, succeed),
-        WHEN(fcntl, 1, ~0u, F_SETLK, succeed),
-        WHEN(fcntl, 1, ~0u, F_SETLKW, succeed),
-        WHEN(ioctl, 1, ~0u, FIOCLEX, succeed),
+        ON_OUTPUT(lseek, allow),
+        ON_OUTPUT(fstat, fail), /* stdio asks before its first write */
+        ON_OUTPUT(newfstatat, fail),
+        WHEN(ioctl, 1, ~0u, TCGETS, fail), /* no file of a worker's is a terminal */
         ALWAYS(brk, unless_fixed),
         ALWAYS(munmap, unless_fixed),
         ALWAYS(mremap, unless_fixed),
@@ -207,12 +169,9 @@ bool seal_calls(const Scout *scout) {
         ALWAYS(nanosleep, allow),
         ALWAYS(restart_syscall, allow),
         ALWAYS(sched_yield, allow),
-        ALWAYS(getpid, allow),
-        ALWAYS(gettid, allow),
         RETURN(end),
     };
     map_is_fixed = scout->rewinds;
-    pretended_fd = MAX(scout->request_fd, scout->reply_fd) + 1;
     struct sigaction action = {.sa_sigaction = on_forbidden_call, .sa_flags = SA_SIGINFO | SA_ONSTACK};
     struct sock_fprog program = {sizeof rules / sizeof *rules, rules};
     return !sigaction(SIGSYS, &action, NULL) && !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) &&

@@ -46,7 +46,7 @@ void unit_enter(Loop *loop, Unit *unit) {
     loop->progress->unit_index = unit->index;
     place_enter(unit->place, loop->phase == STEPPING);
     if (any_has_logged) gravest.status = OK, gravest.text[0] = 0;
-    if (unit->draws_random) unit->outer_random_state = setstate((char *)unit->own.random_state);
+    unit->outer_random_state = setstate(unit->random_state);
     unit->outer_float_modes = float_modes();
     if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->own.float_modes);
 }
@@ -54,7 +54,7 @@ void unit_enter(Loop *loop, Unit *unit) {
 void unit_leave(Loop *loop, Unit *unit) {
     unit->own.float_modes = float_modes();
     if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->outer_float_modes);
-    if (unit->draws_random) setstate(unit->outer_random_state);
+    unit->random_state = setstate(unit->outer_random_state);
     loader_follow_up(unit->library);
     loop->progress->unit_index = -1;
 }
@@ -130,8 +130,8 @@ static bool instantiate(Loop *loop, Unit *unit) {
 
 bool unit_instantiate(Loop *loop, Unit *unit, const char *library, bool own_namespace) {
     unit->own.float_modes = DEFAULT_FLOAT_MODES;
-    if (unit->draws_random) /* seed 1 and 128 bytes are what a new process has */
-        setstate(initstate(1, (char *)unit->own.random_state, sizeof unit->own.random_state));
+    /* Seed 1 and 128 bytes are what a new process has. */
+    unit->random_state = setstate(initstate(1, (char *)unit->own.random_state, sizeof unit->own.random_state));
     unit_enter(loop, unit);
     bool ok = load(loop, unit, library, own_namespace) && instantiate(loop, unit);
     unit_leave(loop, unit);
@@ -284,6 +284,7 @@ void unit_close(Loop *loop, Unit *unit) {
     bool failed = loop->failure.kind && loop->failure.unit_index == unit->index;
     if (!unit->library || (failed && loop->failure.fatal)) return; /* after Fatal no call is legal */
     unit_enter(loop, unit);
+    setstate((char *)unit->own.random_state); /* a state that the model gave is about to be freed */
     if (unit->instance) {
         Status (*terminate)(void *) = unit_function(loop, unit, "Terminate");
         void (*release)(void *) = unit_function(loop, unit, "FreeInstance");
