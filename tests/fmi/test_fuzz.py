@@ -113,7 +113,6 @@ def test_the_native_loop_checks_a_batch_itself(bench, batch):
         model.guid,
         f"{model.folder}/resources/",
         False,
-        False,
         model.pace(0.01),
     )
     for gets in (False, True):
