@@ -1,6 +1,7 @@
 """Models that cannot pass the plain initialisation."""
 
 import pytest
+from msgspec.structs import replace
 from support.tiny import U, Y, var
 
 from convoy.client.selection import Selection
@@ -8,7 +9,7 @@ from convoy.fmi import qualify
 from convoy.fmi.group import ModelError
 from convoy.reference.results import reference_results
 from convoy.scenario import file
-from convoy.scenario.initialisation import Treatments
+from convoy.scenario.initialisation import Rounds, Treatments
 
 DIVIDES = {
     "error": "if (!V[1] || V[9]) return V[9] = 1, ERROR; V[2] = 1000 / V[1]",
@@ -117,3 +118,25 @@ def test_qualify_measures_what_becomes_of_a_last_bit(lab, step, grows, monkeypat
     growth = dict(qualify.evidence(model, 700).growth)
     assert list(growth) == [100, 500]
     assert growth[500] > 1e-3 if grows else growth[500] < 1e-14
+
+
+def chain(lab):
+    """Three connections between two units, each of which waits for the one before."""
+    lab.model("pack", [U, Y, var("heat", 3, "output")], get="V[2] = 400; V[3] = V[1] * V[1] / 10")
+    load = [U, Y, var("heat", 3, "input"), var("coolant", 4, "output")]
+    lab.model("load", load, get="V[2] = V[1] / 4; V[4] = 20 + V[3] / 50")
+    return {"a": "pack", "b": "load"}, [("a.y", "b.u"), ("b.y", "a.u"), ("a.heat", "b.heat")]
+
+
+def test_initial_values_pass_every_connection_however_few_the_units_are(lab):
+    assert lab.run(*chain(lab))["b.coolant"][0] == 40
+
+
+def test_a_plan_of_an_earlier_release_keeps_a_round_for_each_unit(lab):
+    def rounds(plan):
+        exchange = Rounds(plan, Treatments())
+        return len(list(iter(lambda: exchange.go_on(changed=True), False)))
+
+    plan = lab.plan(*chain(lab))
+    assert (rounds(plan), rounds(replace(plan, edition=0))) == (4, 2)
+    assert rounds(replace(plan, connections=plan.connections * 50)) == 100

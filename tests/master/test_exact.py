@@ -28,11 +28,11 @@ class Bench:
         self.truth = toys.lockstep(scenario)
         self.exact = exact = ExactRun(plan, None, -1, {})
         self.toys = [toys.ToyGroup(group.spec, {}) for group in plan.groups]
-        for round_ in range(len(plan.units) + 1):
+        for round_ in range(toys.most_rounds(scenario) + 1):
             readings = [toy.read() for toy in self.toys]
             for marks, (row, _) in zip(exact.groups, readings, strict=True):
                 exact.take_first_row(marks, row)
-            if round_ == len(plan.units) or not any(changed for _, changed in readings):
+            if round_ == toys.most_rounds(scenario) or not any(changed for _, changed in readings):
                 break
             for index, toy in enumerate(self.toys):
                 toy.set(exact.sheet.inputs(index, 0, 1))

@@ -75,7 +75,7 @@ def run(
             )
 
         reading = read()
-        for _ in units:
+        for _ in range(max(len(units), min(len(links) + 1, 100))):
             for link in links:
                 feed(link, reading)
             before, reading = reading, read()

@@ -89,6 +89,11 @@ def carried(scenario, wire, rows, k):
     return rows[row][wire.source]
 
 
+def most_rounds(scenario):
+    """Of the exchange before row 0."""
+    return max(len(scenario.units), min(len(scenario.connections) + 1, 100))
+
+
 def lockstep(scenario):
     """Rows 0 to N, each a dict by UNIT.VARIABLE."""
     toys = {name: Toy(unit.parameters) for name, unit in scenario.units.items()}
@@ -102,7 +107,7 @@ def lockstep(scenario):
             toys[unit].inputs[variable] = carried(scenario, wire, rows, k)
 
     reading = read()
-    for _ in toys:
+    for _ in range(most_rounds(scenario)):
         set_inputs([reading], 0)
         before, reading = reading, read()
         if before == reading:

@@ -24,6 +24,7 @@ class _Search:
         ends = [
             (w["from"].partition(".")[0], w["to"].partition(".")[0]) for w in scenario.get("connections", [])
         ]
+        self._rounds = max(len(scenario["units"]), min(len(ends) + 1, 100))
         self._fed = {consumer for _, consumer in ends}
         self._upstream = {name: {name} for name in scenario["units"]}
         for _ in self._upstream:
@@ -55,7 +56,7 @@ class _Search:
         return reading
 
     def _settle(self, system: System, reading: Row, asleep: list[str]) -> Row:
-        for _ in system.units:
+        for _ in range(self._rounds):
             system.set_inputs([reading], 0, asleep)
             before, reading = reading, self._read(system, asleep)
             if repr(before) == repr(reading):  # unlike ==, it tells 0.0 from -0.0

@@ -49,6 +49,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
     _refuse_addresses(public)
     roles: dict[str, list[Variable]] = {"input": [], "output": [], "parameter": []}
     references: dict[str, int] = {}
+    alias_groups = _alias_groups(public)
     for source in public:
         # A fault in an inner variable is no reason to refuse a model.
         with suppress(ValueError) if source.causality == "local" else source.blamed():
@@ -59,6 +60,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
             if source.causality == "output":
                 roles["output"].append(replace(variable, display_units=()))
             if source.causality != "output" or source.has_settable_start:
+                variable = replace(variable, alias_group=alias_groups.get(source.name, 0))
                 roles["input" if source.causality == "input" else "parameter"].append(variable)
     changing = [source.name for source in public if source.causality == "input" and not source.is_continuous]
     tunable = [variable.name for variable in roles["parameter"] if variable.tunable]
@@ -97,6 +99,21 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
         description=root.get("description", ""),
         tool=root.get("generationTool", ""),
     )
+
+
+def _alias_groups(public: list[Declared]) -> dict[str, int]:
+    """A number for each name of a variable that can be set under several.
+
+    In FMI 2.0 each type has references of its own, and an enumeration is an Integer.
+    """
+    names: dict[tuple[str, int], list[str]] = {}
+    for source in public:
+        if source.causality != "output" or source.has_settable_start:
+            with suppress(ValueError):  # it is named when the variable is converted
+                kind = "Int32" if source.type == "Enumeration" else source.type
+                names.setdefault((kind, source.reference), []).append(source.name)
+    groups = (group for group in names.values() if len(group) > 1)
+    return {name: number for number, group in enumerate(groups, 1) for name in group}
 
 
 def _check_clocks(description: Description) -> bool:

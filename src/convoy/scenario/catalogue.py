@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
 from convoy.errors import Refused
 from convoy.scenario import elements, fitting
 from convoy.scenario.definition import Unit
@@ -33,6 +35,14 @@ class Entry:
         if (key := (may_end, *sorted(sizes.items()))) not in self._fitted:
             self._fitted[key] = Entry(fitting.fitted(self.interface, sizes, may_end))
         return self._fitted[key]
+
+    def without_aliases(self) -> "Entry":
+        """With each name as a variable of its own, as edition 0 had it."""
+        inputs, parameters = (
+            tuple(replace(each, alias_group=0) if each.alias_group else each for each in variables)
+            for variables in (self.interface.inputs, self.interface.parameters)
+        )
+        return Entry(replace(self.interface, inputs=inputs, parameters=parameters))
 
     def variable(self, unit: str, kind: str, name: str) -> Variable:
         """The "input", "output" or "parameter" of that name.
@@ -80,6 +90,10 @@ class Catalogue:
         if key not in self._found:
             self._found[key] = Entry(self._choose(unit))
         return self._found[key]
+
+    def build(self, model: str, sha256: str) -> Entry | None:
+        """None unless it is still on offer."""
+        return next((Entry(each) for each in self._versions.get(model, ()) if each.sha256 == sha256), None)
 
     def _choose(self, unit: Unit) -> Interface:
         offered = self._versions.get(unit.model)

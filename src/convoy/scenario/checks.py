@@ -2,19 +2,21 @@
 
 import math
 import re
+import struct
 from collections.abc import Collection
+from contextlib import suppress
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import elements, limits, measures, parameters
+from convoy.scenario import elements, enumerations, limits, measures, parameters
 from convoy.scenario.definition import at
 from convoy.scenario.interface import FLOATS, Variable, VariableType
 from convoy.scenario.plan import STEP_TOLERANCE, Column, Plan
 from convoy.scenario.rules import Check, Figure, Level, Rule, Rules, Take, Time
-from convoy.scenario.table_columns import table_columns
+from convoy.scenario.table_columns import compared, require_alike, table_columns
 from convoy.scenario.wording import quoted, suggestion
 
 Number = int | float
@@ -41,6 +43,7 @@ class Probe(Struct, frozen=True, array_like=True):
     signal: Cells
     minus: Cells | None = None
     conversion: tuple[float, float] | None = None
+    narrow: bool = False  # one is a Float32 and the other a table's column, so what rounds alike is equal
 
 
 class Watch(Struct, frozen=True, array_like=True):
@@ -95,14 +98,21 @@ def column_name(signal: str, names: Collection[str]) -> str:
 
 
 def level(value: Level, variable: Variable) -> Number:
-    """A limit in the variable's own unit. On whole numbers, a whole limit stays exact."""
+    """A limit in the variable's own unit, and for a Float32 as nearly as that can hold it.
+
+    On whole numbers, a whole limit stays exact.
+    """
     if isinstance(value, bool) and variable.type != "Boolean":
         raise Refused(f"must be a number, not {quoted(value)}")
     if variable.items and isinstance(value, str):
         return int(parameters.scalar(value, variable))
     if isinstance(value, int) and variable.type not in FLOATS and -(1 << 63) <= value < 1 << 64:
         return int(value)
-    return float(parameters.scalar(value, replace(variable, type="Float64", minimum=None, maximum=None)))
+    limit = float(parameters.scalar(value, replace(variable, type="Float64", minimum=None, maximum=None)))
+    if variable.type == "Float32":
+        with suppress(OverflowError):  # a limit that is too large or too small for the type stays as it is
+            return float(struct.unpack("<f", struct.pack("<f", limit))[0]) or limit
+    return limit
 
 
 def _check_name(name: str) -> None:
@@ -114,7 +124,7 @@ def _check_name(name: str) -> None:
 
 
 def _check(check: Check, plan: Plan, columns: dict[str, Column]) -> Watch:
-    probe, variable = _probe(check, columns)
+    probe, variable = _probe(check, plan, columns)
     low, high = _level("min", check.min, variable), _level("max", check.max, variable)
     if low is None and high is None:
         raise Refused("has no limit; give min, max or both")
@@ -130,7 +140,7 @@ def _check(check: Check, plan: Plan, columns: dict[str, Column]) -> Watch:
 
 
 def _figure(figure: Figure, plan: Plan, columns: dict[str, Column]) -> Watch:
-    probe, variable = _probe(figure, columns)
+    probe, variable = _probe(figure, plan, columns)
     if probe.signal.count > 1 and figure.take not in ("min", "max", "crossing"):
         raise Refused(
             f"{figure.signal} is an array; name an element, as in {_first(figure.signal, variable)}"
@@ -162,8 +172,9 @@ def _integrated(variable: Variable) -> Variable:
     """A variable in the unit of this one's integral over time."""
     if not variable.unit:
         return _SECONDS if variable.type == "Boolean" else Variable("")
-    base = variable.base_unit or measures.usual(variable.unit)
-    if base is not None:
+    base = None
+    with suppress(Refused):
+        base = measures.defined(replace(variable, relative=True))
         powers = [
             power + (name == "s") for name, power in zip(measures.DIMENSIONS, base.exponents, strict=True)
         ]
@@ -177,7 +188,7 @@ def _level(key: str, value: Level | None, variable: Variable) -> Number | None:
         return None if value is None else level(value, variable)
 
 
-def _probe(rule: Rule, columns: dict[str, Column]) -> tuple[Probe, Variable]:
+def _probe(rule: Rule, plan: Plan, columns: dict[str, Column]) -> tuple[Probe, Variable]:
     """With a variable that has the unit of its values."""
     with at("signal"):
         cells, variable = _find(rule.signal, columns)
@@ -187,9 +198,21 @@ def _probe(rule: Rule, columns: dict[str, Column]) -> tuple[Probe, Variable]:
         other_cells, other = _find(rule.minus, columns)
         if other_cells.count not in (1, cells.count):
             raise Refused(f"{rule.minus} has {other_cells.count} elements, and {rule.signal} {cells.count}")
+        in_table, other_in_table = (each.first >= plan.row_cells for each in (cells, other_cells))
+        if in_table:
+            variable = compared(plan, rule.signal, variable, other)
+        if other_in_table:
+            other = compared(plan, rule.minus, other, variable)
+        if in_table and other_in_table and not variable.unit:
+            variable = compared(plan, rule.signal, variable, other)
+            if not (variable.unit and other.unit):
+                require_alike(plan, (rule.signal, rule.minus))
+        if why := enumerations.disagreement(other, variable):
+            raise Refused(f"{rule.minus} and {rule.signal} number their items differently: {why}")
         conversion = measures.conversion(other, variable)
+    narrow = (other_in_table and variable.type == "Float32") or (in_table and other.type == "Float32")
     difference = replace(variable, type="Float64", relative=True, items=())
-    return Probe(cells, other_cells, conversion), difference
+    return Probe(cells, other_cells, conversion, narrow), difference
 
 
 def _find(signal: str, columns: dict[str, Column]) -> tuple[Cells, Variable]:

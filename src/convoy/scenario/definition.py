@@ -1,5 +1,6 @@
 """A scenario as the engineer stated it, with every file read. It travels to the broker unresolved."""
 
+import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Literal
@@ -8,11 +9,28 @@ from msgspec import Struct, field
 
 from convoy.errors import Refused
 from convoy.scenario.interface import Value
+from convoy.scenario.plan import Mention as Mention
+from convoy.scenario.plan import Stated
 from convoy.scenario.rules import Check, Rules
 from convoy.scenario.wording import printable
 
 CONSTANTS = "constants"
 """The table of one row that holds a file's `[constants]`."""
+
+
+class Origin(Struct, frozen=True, array_like=True):
+    """Where the files gave a parameter its value. It says nothing about a value that code has put there."""
+
+    checksum: int  # of the value
+    swept: bool = False  # by a sweep, and not by its vehicle
+    cell: str | None = None  # a sheet's cell as typed, since only the model knows if 007 is text
+
+    @classmethod
+    def of(cls, value: Value, swept: bool = False, cell: str | None = None) -> "Origin":
+        return cls(zlib.crc32(ascii(value).encode()), swept, cell)
+
+    def gave(self, value: Value) -> bool:
+        return self.checksum == self.of(value).checksum
 
 
 class Unit(Struct, frozen=True, omit_defaults=True):
@@ -22,12 +40,11 @@ class Unit(Struct, frozen=True, omit_defaults=True):
     parameters: dict[str, Value] = {}
     version: str | None = None  # the model's version text, or the start of its SHA-256
     platform: str | None = None
-    spelled: dict[
-        str, str
-    ] = {}  # parameters from CSV cells as typed, since only the model knows if 007 is text
+    origins: dict[str, Origin] = {}  # of its parameters, if a sweep has set any
     start_s: float = 0.0  # what the model's own clock shows at row 0
     tolerance: float | None = None  # for its solver
     may_end: bool = False  # its request to end finishes the run
+    numbered_for: str | None = None  # the build for which a plan of edition 0 held these values
 
 
 class Wire(Struct, frozen=True, omit_defaults=True):
@@ -43,13 +60,10 @@ class Wire(Struct, frozen=True, omit_defaults=True):
     resolution: float | None = None
     map: tuple[tuple[Value, Value], ...] = ()  # an output's value, and what the input gets for it
 
-
-class Mention(Struct, frozen=True):
-    """A unit that a sheet's title or comment names, and that may be a column's."""
-
-    unit: str
-    line: int
-    by_name: bool = False  # the text names the column too
+    @property
+    def has_factor(self) -> bool:
+        """Then the engineer vouches for what its numbers mean."""
+        return self.factor is not None or self.offset is not None
 
 
 class Series(Struct, frozen=True):
@@ -82,6 +96,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     resolutions: dict[str, float] = {}  # by a pattern for UNIT.INPUT
     labels: dict[str, str] = {}  # what describes the case and sets nothing, by heading
     seeming_labels: tuple[str, ...] = ()  # the headings that nobody declared to be labels
+    earlier: Stated | None = None  # of the plan of edition 0 that this repeats, by that edition's rules
 
 
 @contextmanager

@@ -9,8 +9,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import checks, form, limits, plain, sweep, table_file, toml_file
-from convoy.scenario.definition import CONSTANTS, Series, Unit, Wire, at
+from convoy.scenario import checks, form, limits, patterns, plain, sweep, table_file, toml_file
+from convoy.scenario.definition import CONSTANTS, Origin, Series, Unit, Wire, at
 from convoy.scenario.definition import Scenario as Scenario
 from convoy.scenario.rules import Check, Figure, Rules
 from convoy.scenario.sweep import Case, SweepEntry
@@ -105,7 +105,7 @@ def _read(path: Path, document: dict[str, Any]) -> tuple[_VehicleFile, Path]:
             raise Refused(f"{outer.base} has a sweep of its own")
     for key in document.keys() - {"base"}:
         value = getattr(outer, key)
-        setattr(file, key, getattr(file, key) | value if isinstance(value, dict) else value)
+        setattr(file, key, getattr(file, key) | value if key in ("checks", "figures", "stops") else value)
     return file, outer.base
 
 
@@ -144,6 +144,11 @@ class _Vehicle:
                 entry.model, parameters, entry.version, entry.platform,
                 start_s=entry.start, tolerance=entry.tolerance, may_end=entry.may_end,
             )  # fmt: skip
+        self._origins = {
+            name: {key: Origin.of(value) for key, value in unit.parameters.items()}
+            for name, unit in (self._units.items() if file.sweep else ())
+        }
+        self._effective_patterns: set[str] = set()
         wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
         self._rules = Rules(file.checks, file.figures)
         kept = (name for name in file.keep or () if "*" not in name and "?" not in name)
@@ -175,6 +180,9 @@ class _Vehicle:
             elif kind == "constant":
                 constants[parameter] = value
             elif kind == "resolution":
+                with at(case.origin):
+                    self._require_effect(parameter)
+                resolutions.pop(parameter, None)  # the last pattern wins
                 resolutions[parameter] = value
             elif kind == "file":
                 entries[owner] = replace(entries[owner], file=value)
@@ -184,11 +192,11 @@ class _Vehicle:
                 if value != units[owner].model:  # the vehicle's pin belongs to the vehicle's model
                     units[owner] = replace(units[owner], model=value, version=None)
             else:
-                unit = units[owner]
+                unit, origin = units[owner], Origin.of(value, swept=True, cell=spelled)
                 units[owner] = replace(
                     unit,
                     parameters={**unit.parameters, parameter: value},
-                    spelled=unit.spelled if spelled is None else {**unit.spelled, parameter: spelled},
+                    origins={**(unit.origins or self._origins[owner]), parameter: origin},
                 )
         with at(case.origin):
             tables = {name: self._table(name, entry) for name, entry in entries.items()}
@@ -215,6 +223,17 @@ class _Vehicle:
             )
             form.check(scenario)
         return scenario
+
+    def _require_effect(self, pattern: str) -> None:
+        """Of a pattern whose resolution a sweep sets."""
+        if pattern not in self._effective_patterns:
+            wires = [wire for wire in self._file.connections if patterns.fits(wire.target, [pattern])]
+            if wires and all(wire.resolution is not None for wire in wires):
+                raise Refused(
+                    f"resolutions: {quoted(pattern)} would change nothing, as the connection to "
+                    f"{wires[0].target} has a resolution of its own; move that to [resolutions]"
+                )
+            self._effective_patterns.add(pattern)
 
     def _table(self, name: str, entry: TableEntry) -> Series:
         key = (entry, self._columns[name])

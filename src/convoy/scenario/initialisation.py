@@ -15,6 +15,8 @@ from convoy.scenario.plan import Plan
 CURABLE = ("error", "discard", "nan", "crashed")
 """The kinds of failure that another treatment may avoid."""
 
+_ROUNDS_FOR_CONNECTIONS = 100  # at most, so that a loop which never settles costs few round trips
+
 Moment = Literal["setup", "reading", "leaving"]
 
 
@@ -97,11 +99,14 @@ class Rounds:
         self.settled = False
         self._plan = plan
         self._count = 0
+        # A value can pass one connection a round, and one more round shows that nothing changes.
+        for_connections = min(len(plan.connections) + 1, _ROUNDS_FOR_CONNECTIONS) if plan.edition else 0
+        self._most = max(len(plan.units), for_connections)
 
     def go_on(self, changed: bool) -> bool:
         """After a reading: whether inputs are to be set and read again."""
         self.settled = self._count > 0 and not changed
-        if self.settled or self._count == len(self._plan.units):
+        if self.settled or self._count == self._most:
             if not self.asleep:
                 return False
             self.asleep.pop(0)

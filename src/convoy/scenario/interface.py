@@ -61,6 +61,17 @@ class Variable(Struct, frozen=True, omit_defaults=True):
     sized_by: tuple[str, ...] = ()  # for each dimension, the parameter that gives its length, or ""
     tunable: bool = False  # a parameter that a connection can feed
     local: bool = False  # a parameter that is the start value of an inner variable
+    alias_group: int = 0  # shared by the names of one input or parameter. A name would show a hidden one.
+
+    @property
+    def identity(self) -> str | int:
+        """Equal for all the names by which a model's variable can be set."""
+        return self.alias_group or self.name
+
+    @property
+    def measure(self) -> "Variable":
+        """Only its unit."""
+        return Variable("", unit=self.unit, base_unit=self.base_unit, relative=self.relative)
 
 
 class Timing(Struct, frozen=True, omit_defaults=True):

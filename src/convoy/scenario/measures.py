@@ -3,8 +3,9 @@
 import math
 import re
 import unicodedata
-from contextlib import suppress
 from functools import partial
+
+from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.interface import BaseUnit, Variable
@@ -65,6 +66,8 @@ _ANY_CASE = {
 # Beside an input of the right quantity these are units. Elsewhere C is a coulomb, and F a farad.
 _SHORT = {"C": "degC", "F": "degF", "t": "tonnes", "d": "day", "in": "inch", "kn": "kt", "1/min": "rpm"}
 
+_RATIO = re.compile(r"(?i)(.+)/\1|p\.?u\.?|fraction|ratio")  # names for 1 that no heading is searched for
+
 
 def _squashed(spelling: str) -> str:
     """What is left of a unit in a name that can hold no slash: `km/h`, `km_h` and `km per h` are `kmh`."""
@@ -84,7 +87,7 @@ def is_spelling(text: str) -> bool:
 
 def spelled_as(text: str, target: Variable) -> str | None:
     """The unit of the target's quantity that the text spells, however loosely: for a speed, `ms` is m/s."""
-    wanted, squashed = target.base_unit or usual(target.unit or ""), _squashed(text)
+    wanted, squashed = likely(target), _squashed(text)
     for exact, name in _SPELLINGS.get(squashed.casefold(), ()):
         milli_or_mega = name[0] in "mM" and name[1:] in COMMON and name not in ("ms", "mm", "mbar")
         same_quantity = wanted and COMMON[name].exponents == wanted.exponents
@@ -104,34 +107,46 @@ def usual(unit: str) -> BaseUnit | None:
 
 
 def is_temperature(variable: Variable) -> bool:
-    base = variable.base_unit or usual(variable.unit or "")
+    base = likely(variable)
     return base is not None and base.exponents == COMMON["K"].exponents
 
 
 def conversion(source: Variable, target: Variable) -> tuple[float, float] | None:
-    """The factor and offset from the source's unit to the target's; None if the value passes unchanged."""
+    """The factor and offset from the source's unit to the target's; None if the value passes unchanged.
+
+    A source with neither a name nor a base unit is a typed value, which is a difference if its target is.
+    """
+    if not source.unit or not target.unit:
+        return None
+    both_say = (source.name and target.name) or (source.base_unit and target.base_unit)
+    if both_say and source.relative != target.relative:
+        raise Refused("one is a difference (relativeQuantity) and the other is not")
     shown = (each for each in target.display_units if each.name == source.unit != target.unit)
     if source.base_unit or not (own := next(shown, None)):
         return _by_base_units(source, target)
     if own.inverse:
         raise Refused(f"{quoted(source.unit)} is the inverse of {quoted(target.unit)}")
-    defined = 1 / own.factor, 0.0 if target.relative else 0.0 - own.offset / own.factor
-    with suppress(Refused):  # where the model means the usual unit, our constants have more digits
+    stated = 1 / own.factor, 0.0 if target.relative else 0.0 - own.offset / own.factor
+    try:
         change = _by_base_units(source, target)
-        if all(map(partial(math.isclose, rel_tol=1e-4), change or (1.0, 0.0), defined)):
-            return change
-    return None if defined == (1.0, 0.0) else defined
+    except Refused:  # so only the model defines it
+        return None if stated == (1.0, 0.0) else stated
+    if not all(map(_is_near, change or (1.0, 0.0), stated)):
+        raise Refused(_contradiction(source.unit, "DisplayUnit"))
+    # Where the model means the usual unit, our constants have more digits.
+    is_usual = all(map(partial(math.isclose, rel_tol=1e-4), change or (1.0, 0.0), stated))
+    return change if is_usual else stated
 
 
 def _by_base_units(source: Variable, target: Variable) -> tuple[float, float] | None:
-    if not source.unit or not target.unit:
+    if source.unit == target.unit and not (source.base_unit and target.base_unit):
         return None
-    if source.base_unit and target.base_unit:
-        if source.relative != target.relative:
-            raise Refused("one is a difference (relativeQuantity) and the other is not")
-    elif source.unit == target.unit:
-        return None
-    given, wanted = _defined(source), _defined(target)
+    try:
+        given, wanted = defined(source), defined(target)
+    except Refused:
+        if _is_named_alike(source, target):
+            return None
+        raise
     if given.exponents != wanted.exponents:
         raise Refused(f"{quoted(source.unit)} and {quoted(target.unit)} measure different quantities")
     # Exporters print the same constant with different numbers of digits.
@@ -142,8 +157,51 @@ def _by_base_units(source: Variable, target: Variable) -> tuple[float, float] | 
     return given.factor / wanted.factor, 0.0 if same_zero else (given.offset - wanted.offset) / wanted.factor
 
 
-def _defined(variable: Variable) -> BaseUnit:
-    base = variable.base_unit or usual(variable.unit or "")
-    if base is None or base.factor == 0 or not math.isfinite(base.factor + base.offset):
+def _is_named_alike(source: Variable, target: Variable) -> bool:
+    """An offset that the name lacks was put there on purpose, as for a gauge pressure in "bar"."""
+    named = usual(source.unit or "")
+    if source.unit != target.unit and not (named and named == usual(target.unit or "")):
+        return False
+    offsets = {each.base_unit.offset if each.base_unit else 0.0 for each in (source, target)}
+    return len(offsets) == 1 or bool(named and named.offset)
+
+
+def defined(variable: Variable) -> BaseUnit:
+    """What its unit means. Refused if nothing says so, or if its name and its BaseUnit disagree.
+
+    Some exporters know no offsets and no radian, and some leave BaseUnit empty for a name they do not know.
+    """
+    unit = variable.unit or ""
+    base, named = variable.base_unit, usual(unit)
+    if base == COMMON["1"] and not named and not _RATIO.fullmatch(bare(unit)):
+        base = None
+    if (base := base or named) is None or base.factor == 0 or not math.isfinite(base.factor + base.offset):
         raise Refused(f"nothing defines the unit {quoted(variable.unit)}")
-    return base
+    if named is None or (base.exponents[:-1] != named.exponents[:-1] and base != COMMON["1"]):
+        return base  # its name means another quantity here, as "g" may an acceleration
+    radians = base.exponents[-1] - named.exponents[-1]
+    if base.exponents[:-1] == named.exponents[:-1] and (
+        variable.relative or _is_near(base.offset, named.offset)
+    ):
+        if abs(radians) <= 1 and _is_near(base.factor, named.factor * math.tau**radians):
+            return base  # a turn counts as 1 or as 2 pi
+        if _is_near(base.factor, named.factor) and "hz" not in unit.casefold():
+            return base if base.exponents[-1] else replace(base, exponents=named.exponents)
+    raise Refused(_contradiction(unit, "BaseUnit"))
+
+
+def likely(variable: Variable) -> BaseUnit | None:
+    """Like `defined`, but in doubt it goes by the name. It tells the quantity, and must convert nothing."""
+    try:
+        return defined(variable)
+    except Refused:
+        return usual(variable.unit or "")
+
+
+def _is_near(stated: float, known: float) -> bool:
+    """Within what rounding a constant to a few digits explains."""
+    return math.isclose(stated, known, rel_tol=2e-3)
+
+
+def _contradiction(unit: str, element: str) -> str:
+    return f"the model's {element} for {quoted(unit)} contradicts what that name usually means"

@@ -18,13 +18,12 @@ QUANTITY = re.compile(r"([+-]?\d+(?:\.\d+)?(?:[eE][+-]?\d+)?) (\S+)", re.ASCII)
 _SPACED_QUANTITY = re.compile(QUANTITY.pattern.replace(r"\S+", ".+"), re.ASCII)  # as in "5 N m"
 
 
-def typed(value: Value, variable: Variable, spelled: str | None = None) -> Value:
+def typed(value: Value, variable: Variable) -> Value:
     """The value as the model takes it. An array becomes a flat list, row-major."""
     if not variable.shape:
         if variable.type not in ("String", "Binary"):
             value = _without_dash(value, variable)
-        is_text = variable.type in ("String", "Binary") or any(spelled == name for name, _ in variable.items)
-        return scalar(spelled if is_text and spelled is not None else value, variable)
+        return scalar(value, variable)
     return [scalar(element, variable) for element in _elements(value, variable.shape)]
 
 
@@ -32,7 +31,7 @@ def _without_dash(value: Value, variable: Variable) -> Value:
     """A sheet's unit `-` may mean a fraction, or that no unit is given. That matters only to a percentage."""
     if not (isinstance(value, str) and (quantity := QUANTITY.fullmatch(value)) and quantity[2] == "-"):
         return value
-    base = variable.base_unit or measures.usual(variable.unit or "")
+    base = measures.likely(variable)
     if base and not any(base.exponents) and base.factor != 1:
         raise Refused(
             f'is in {quoted(variable.unit)}, but its value is in "-"; give it in {quoted(variable.unit)}'

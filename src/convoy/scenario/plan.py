@@ -13,6 +13,9 @@ from convoy.scenario.rules import Check, Rules
 
 STEP_TOLERANCE = 1e-6  # of a step: a time typed as 0.3 means the row at 3 * 0.1
 
+EDITION = 1
+"""Of the rules by which plans are made. Those of releases up to 0.4 have edition 0."""
+
 
 class Feed(Struct, frozen=True, omit_defaults=True):
     """Where a connected input finds its value.
@@ -155,16 +158,38 @@ class Ending(Struct, frozen=True):
     allowed_steps: int = 0
 
 
+class Mention(Struct, frozen=True):
+    """A unit that a sheet's title or comment names, and that may be a column's."""
+
+    unit: str
+    line: int
+    by_name: bool = False  # the text names the column too
+
+
+class Heading(Struct, frozen=True, omit_defaults=True):
+    """All that tells the unit of a table's column; see `table_columns`."""
+
+    text: str | None = None  # as its sheet has it
+    unit: str | None = None  # one that is set apart, as in "speed [km/h]"
+    mentions: tuple[Mention, ...] = ()
+    fed: tuple[Variable, ...] = ()  # the measures of the inputs that get it with no stated factor
+
+
 class Stated(Struct, frozen=True, omit_defaults=True):
-    """What people wrote, and no host needs. With its units of measure, a rerun converts afresh."""
+    """What people wrote, and no host needs. A rerun resolves it afresh."""
 
     converted: tuple[str, ...] = ()  # each UNIT.INPUT whose connection says `convert = true`
-    column_units: dict[str, str] = {}  # by TABLE.COLUMN
-    quantities: dict[str, dict[str, Value]] = {}  # parameters such as "20 degC", by unit
+    column_units: dict[str, str] = {}  # by TABLE.COLUMN: as stated, or as a connection read it
+    quantities: dict[str, dict[str, Value]] = {}  # parameters such as "20 degC", by unit; only in edition 0
     versions: dict[str, str] = {}  # what suppliers call their models' builds, by unit
     remarks: tuple[str, ...] = ()  # where the run departs from what a model's description suggests
     stops: dict[str, Check] = {}
     labels: dict[str, str] = {}  # what describes the case and sets nothing, by heading
+    parameters: dict[str, dict[str, dict[str, Value]]] = {}  # by unit; see `assignment.Assigned.written`
+    parameter_units: dict[str, Variable] = {}  # the measure of each UNIT.PARAMETER that has one
+    headings: dict[str, Heading] = {}  # by TABLE.COLUMN
+    maps: dict[str, tuple[tuple[Value, Value], ...]] = {}  # those that name items, by UNIT.INPUT
+    keep: tuple[str, ...] | None = None
 
 
 class Plan(Struct, frozen=True):
@@ -181,6 +206,7 @@ class Plan(Struct, frozen=True):
     stated: Stated = field(default_factory=Stated)
     rules: Rules = field(default_factory=Rules)
     endings: tuple[Ending, ...] = ()  # the first of those that one row meets gives the reason
+    edition: int = 0
 
     @property
     def row_cells(self) -> int:

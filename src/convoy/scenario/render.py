@@ -1,7 +1,9 @@
 """From a plan back to a scenario, to run it again."""
 
 from convoy.scenario.definition import Scenario, Series, Unit, Wire
-from convoy.scenario.plan import Connection, Plan, Table
+from convoy.scenario.interface import Value
+from convoy.scenario.plan import Connection, Plan, Stated, Table, UnitSpec
+from convoy.scenario.table_columns import heading_of
 
 
 def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
@@ -9,49 +11,63 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
 
     With `current_models`, nothing is pinned: it is the same experiment on what suppliers offer today.
     """
-    stated, converted = plan.stated, set(plan.stated.converted)
+    # Today's rules may read a plan of edition 0 otherwise, so to repeat it takes its numbers as they are.
+    repeats_earlier = not plan.edition and not current_models
+    stated = Stated() if repeats_earlier else plan.stated
+    converted = set(stated.converted)
     units = {
         unit.name: Unit(
-            f"{group.supplier}/{unit.model}",
-            unit.parameters | stated.quantities.get(unit.name, {}),
+            f"{supplier}/{unit.model}",
+            _parameters(unit, stated),
             version=None if current_models else unit.sha256,
             platform=None if current_models else unit.platform,
             start_s=unit.start_s,
             tolerance=unit.tolerance,
             may_end=unit.may_end,
+            numbered_for=unit.sha256 if current_models and not plan.edition else None,
         )
-        for group in plan.groups
-        for unit in group.spec.units
+        for supplier, unit in plan.unit_specs()
     }
     return Scenario(
         name=plan.name,
         origin=f"run {plan.name}",
         step_s=plan.step_s,
         stop_s=plan.steps * plan.step_s,
-        units={name: units[name] for name in plan.units},
-        connections=tuple(_wire(each, each.target in converted) for each in plan.connections),
-        tables={table.name: _series(table, stated.column_units) for table in plan.tables},
-        keep=tuple(column.name for column in plan.columns) or None,
+        units=units,
+        connections=tuple(_wire(each, each.target in converted, stated) for each in plan.connections),
+        tables={table.name: _series(table, plan) for table in plan.tables},
+        keep=stated.keep if plan.edition else tuple(column.name for column in plan.columns) or None,
         rules=plan.rules or None,
-        stops=stated.stops,
-        labels=stated.labels,
+        stops=plan.stated.stops,
+        labels=plan.stated.labels,
+        earlier=plan.stated if repeats_earlier else None,
     )
 
 
-def _series(table: Table, column_units: dict[str, str]) -> Series:
-    units = tuple(column_units.get(f"{table.name}.{column}") for column in table.columns)
+def _parameters(unit: UnitSpec, stated: Stated) -> dict[str, Value]:
+    written = stated.parameters.get(unit.name, {})
+    found: dict[str, Value] = {}
+    for name, value in unit.parameters.items():
+        found |= written.get(name, {name: value})
+    return found | stated.quantities.get(unit.name, {})
+
+
+def _series(table: Table, plan: Plan) -> Series:
+    headings = [heading_of(plan, f"{table.name}.{column}") for column in table.columns]
     return Series(
         table.columns,
-        units,
+        tuple(each.unit for each in headings),
         table.times_s,
         table.values,
         table.interpolation,
-        True,
+        extend=True,
+        headings=tuple(each.text or "" for each in headings),
+        mentions=tuple(each.mentions for each in headings),
         lengths=table.lengths or (),
     )
 
 
-def _wire(connection: Connection, convert: bool) -> Wire:
+def _wire(connection: Connection, convert: bool, stated: Stated) -> Wire:
     factor, offset = (None, None) if convert else connection.conversion or (None, None)
     return Wire(
         connection.source,
@@ -62,5 +78,5 @@ def _wire(connection: Connection, convert: bool) -> Wire:
         factor=factor,
         offset=offset,
         resolution=connection.resolution,
-        map=connection.map,
+        map=stated.maps.get(connection.target, connection.map),
     )

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from convoy.errors import Refused
 from convoy.scenario import (
     checks,
-    elements,
     endings,
     fitting,
     form,
@@ -15,16 +14,18 @@ from convoy.scenario import (
     limits,
     parameters,
     patterns,
+    renumbering,
     resolutions,
     timing,
     wiring,
 )
+from convoy.scenario.assignment import Assigned, assign
 from convoy.scenario.catalogue import Catalogue, Entry
 from convoy.scenario.definition import Scenario, Unit, at, placed
-from convoy.scenario.interface import FLOATS, Interface, Value, Variable
+from convoy.scenario.interface import Interface, Variable
 from convoy.scenario.layout import Layout, Member
-from convoy.scenario.plan import Connection, Group, Plan, Stated, Table
-from convoy.scenario.table_columns import table_columns
+from convoy.scenario.plan import EDITION, Connection, Group, Heading, Plan, Stated, Table
+from convoy.scenario.table_columns import headings_of, table_columns
 from convoy.scenario.wording import listed
 
 
@@ -79,24 +80,30 @@ def notes(plan: Plan) -> list[str]:
 def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str, float]) -> Plan:
     steps = form.check(scenario)
     entries: dict[str, Entry] = {}
-    members, quantities = [], {}
+    members, assigned = [], {}
     for name, unit in scenario.units.items():
         try:
-            entry = entries[name] = _fitted(name, unit, catalogue.find(unit))
+            entry = catalogue.find(unit)
+            renumbering.require_same_numbers(scenario, name, catalogue)
+            entry = entries[name] = _fitted(
+                name, unit, entry.without_aliases() if scenario.earlier else entry
+            )
             timing.check(scenario.step_s, entry.interface)
-            values, measured = _parameters(name, unit, entry)
+            assigned[name] = assign(name, unit, entry)
         except Refused as error:
             raise placed(f"units.{name}", error) from None
-        members.append(Member(name, entry.interface, values, unit))
-        if measured:
-            quantities[name] = measured
+        members.append(Member(name, entry.interface, assigned[name].values, unit))
+    given = {
+        name: [entries[name].variable(name, "parameter", key) for key in each.values]
+        for name, each in assigned.items()
+    }
     variables = sum(len(each.interface.inputs) + len(each.interface.outputs) for each in members)
     limits.require(variables, limits.VARIABLES, "inputs and outputs")
     size_bytes = sum(parameters.size_bytes(value) for each in members for value in each.parameters.values())
     limits.require(size_bytes, limits.PARAMETER_BYTES, "bytes of parameters")
     labels.check(scenario, [each.interface for each in members])
     couplings = wiring.couple(scenario, entries)
-    wiring.check_parts(couplings, {each.name: each.parameters for each in members})
+    wiring.check_parts(couplings, {name: {v.identity: v.name for v in given[name]} for name in given})
     with at("resolutions"):
         couplings = resolutions.applied(scenario.resolutions, couplings)
     tables = _tables(scenario, couplings, steps)
@@ -114,35 +121,17 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
         for coupling in couplings.values()
         for wire in [coupling.wire]
     )
-    stated = Stated(
-        tuple(target for target, coupling in couplings.items() if coupling.wire.convert),
-        {
-            f"{name}.{column}": unit
-            for name, table in scenario.tables.items()
-            for column, unit in zip(table.columns, table.column_units, strict=False)
-            if unit
-        }
-        | {
-            c.wire.source: c.output.unit
-            for c in couplings.values()
-            if c.output.unit and c.producer not in entries
-        },
-        quantities,
-        {
-            each.name: each.interface.version[: limits.NAME_BYTES]
-            for each in members
-            if each.interface.version
-        },
-        tuple(said for each in members for said in _remarks(scenario.step_s, each, couplings)),
-        scenario.stops,
-        scenario.labels,
-    )
+    stated = _stated(scenario, members, assigned, given, couplings)
     plan = Plan(
         scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns,
-        connections, stated,
+        connections, stated, edition=0 if scenario.earlier else EDITION,
     )  # fmt: skip
     if scenario.rules:
-        checks.resolve(plan := replace(plan, rules=scenario.rules), scenario.rules)
+        plan = replace(plan, rules=scenario.rules)
+        if scenario.earlier:  # a rule that no longer fits leaves it unjudged, like the run that it repeats
+            checks.require_few(plan.rules)
+        else:
+            checks.resolve(plan, plan.rules)
     if scenario.stops or layout.ended_cells:
         ended_cells = {name: layout.ended_cells[name] for name in entries if name in layout.ended_cells}
         plan = replace(plan, endings=endings.resolve(plan, scenario.stops, ended_cells))
@@ -151,52 +140,63 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
 
 def _fitted(name: str, unit: Unit, entry: Entry) -> Entry:
     """Sizes come first, as they decide what the other values must look like."""
-    if not entry.size_names:
-        return entry.fitted({}, unit.may_end)
-    given = {
-        key: value for key, value in unit.parameters.items() if entry.as_spelled(key) in entry.size_names
+    sizes = assign(name, unit, entry, entry.size_names).values if entry.size_names else {}
+    return entry.fitted(sizes, unit.may_end)
+
+
+def _stated(
+    scenario: Scenario,
+    members: list[Member],
+    assigned: dict[str, Assigned],
+    given: dict[str, list[Variable]],
+    couplings: dict[str, wiring.Coupling],
+) -> Stated:
+    """`given` has the variables that each unit's parameters set."""
+    headings = {
+        f"{name}.{column}": heading
+        for name, table in scenario.tables.items()
+        for column, heading in headings_of(table).items()
     }
-    return entry.fitted(_parameters(name, replace(unit, parameters=given), entry)[0], unit.may_end)
+    column_units = {signal: heading.unit for signal, heading in headings.items() if heading.unit}
+    for coupling in (each for each in couplings.values() if each.producer in scenario.tables):
+        heading, measure = headings[coupling.signal], coupling.input.measure
+        if coupling.output.unit:
+            column_units[coupling.signal] = coupling.output.unit
+        if measure.unit and not coupling.wire.has_factor and measure not in heading.fed:
+            headings[coupling.signal] = replace(heading, fed=(*heading.fed, measure))
+    fed = {(each.consumer, each.target.whole.identity) for each in couplings.values() if not each.target.at}
+    stated = Stated(
+        column_units=column_units,
+        versions={m.name: m.interface.version[: limits.NAME_BYTES] for m in members if m.interface.version},
+        remarks=tuple(said for m in members for said in _remarks(scenario.step_s, m, given[m.name], fed)),
+        stops=scenario.stops,
+        labels=scenario.labels,
+    )
+    if earlier := scenario.earlier:
+        remark = "it is read as the earlier release read it; submit its file again to have today's checks"
+        return replace(
+            stated,
+            converted=earlier.converted,
+            quantities=earlier.quantities,
+            remarks=(*stated.remarks, remark),
+        )
+    return replace(
+        stated,
+        converted=tuple(target for target, each in couplings.items() if each.wire.convert),
+        parameters={name: each.written for name, each in assigned.items() if each.written},
+        parameter_units={f"{name}.{v.name}": v.measure for name in given for v in given[name] if v.unit},
+        headings={signal: heading for signal, heading in headings.items() if heading != Heading()},
+        maps={target: each.wire.map for target, each in couplings.items() if each.wire.map != each.map},
+        keep=scenario.keep,
+    )
 
 
-def _remarks(step_s: float, member: Member, couplings: dict[str, wiring.Coupling]) -> Iterator[str]:
+def _remarks(
+    step_s: float, member: Member, given: list[Variable], fed: set[tuple[str, str | int]]
+) -> Iterator[str]:
     yield from timing.remarks(step_s, member.name, member.interface, member.stated.start_s)
-    for signal in (f"{member.name}.{key}" for key in member.parameters):
-        if signal in couplings:
-            yield f"{signal} is connected, so the value in its unit's parameters is only a first guess"
-
-
-def _parameters(name: str, unit: Unit, entry: Entry) -> tuple[dict[str, Value], dict[str, Value]]:
-    """All as the model takes them, and those that have a unit of measure as they were written."""
-    values: dict[str, Value] = {}
-    measured = {}
-    parts = {
-        key: entry.part(name, "parameter", entry.as_spelled(key) if key in unit.spelled else key)
-        for key in unit.parameters
-    }
-    for key in sorted(parts, key=lambda key: len(parts[key].at)):  # an element wins over its array
-        (whole, index, variable, span), value = parts[key], unit.parameters[key]
-        try:
-            typed = parameters.typed(value, variable, unit.spelled.get(key))
-            if not index:
-                values[whole.name] = typed
-            elif whole.name in values or elements.has_start(whole):
-                if whole.name not in values:
-                    values[whole.name] = parameters.typed(list(whole.start), whole)
-                values[whole.name][span] = typed if variable.shape else [typed]
-            else:
-                raise Refused(f"{whole.name} has no start value for its other elements; give it one too")
-        except Refused as error:
-            raise placed(f"parameter {key}", error) from None
-        if variable.type in FLOATS and _holds_text(value):
-            measured[variable.name] = value
-        elif index and any(elements.named(whole.name, index[:n]) in measured for n in range(len(index))):
-            measured[variable.name] = value  # or a rerun would lose it under its array's
-    return values, measured
-
-
-def _holds_text(value: Value) -> bool:
-    return any(map(_holds_text, value)) if isinstance(value, list) else isinstance(value, str)
+    for signal in (f"{member.name}.{each.name}" for each in given if (member.name, each.identity) in fed):
+        yield f"{signal} is connected, so the value in its unit's parameters is only a first guess"
 
 
 def _tables(scenario: Scenario, couplings: dict[str, wiring.Coupling], steps: int) -> tuple[Table, ...]:
@@ -249,11 +249,12 @@ def _with_kept_tables(plan: Plan, scenario: Scenario) -> Plan:
 
 def unconnected_inputs(plans: Sequence[Plan], models: Sequence[Interface]) -> list[str]:
     """The inputs, as UNIT.VARIABLE, that keep their start values in any plan: a forgotten wire shows here."""
-    inputs = {(model.supplier, model.name, model.sha256): model.inputs for model in models}
+    builds = {(model.supplier, model.name, model.sha256): model for model in models}
     found: dict[str, None] = {}
     for group in (group for plan in plans for group in plan.groups):
         for unit in group.spec.units:
-            fed = {feed.variable for feed in unit.feeds} | unit.parameters.keys()
-            offered = inputs.get((group.supplier, unit.model, unit.sha256), ())
-            found.update((f"{unit.name}.{each.name}", None) for each in offered if each.name not in fed)
+            if model := builds.get((group.supplier, unit.model, unit.sha256)):
+                names = {feed.variable for feed in unit.feeds} | unit.parameters.keys()
+                fed = {each.identity for each in fitting.settable(model) if each.name in names}
+                found.update((f"{unit.name}.{v.name}", None) for v in model.inputs if v.identity not in fed)
     return list(found)

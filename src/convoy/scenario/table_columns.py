@@ -1,16 +1,135 @@
-"""Tables' columns as signals. They are never saved: their cells are computed, and follow a saved row's."""
+"""Tables' columns as signals, and the one place that says what unit a column is in.
 
+They are never saved: their cells are computed, and follow a saved row's. A column has no type of its own,
+and its heading can be read only beside the signal that it meets: `v_ms` is in m/s beside a speed.
+"""
+
+import functools
+import re
 from collections.abc import Iterator
+from contextlib import suppress
+from itertools import zip_longest
 
+from msgspec.structs import replace
+
+from convoy.errors import Refused
+from convoy.scenario import headings, measures
+from convoy.scenario.definition import Series
 from convoy.scenario.interface import Variable
-from convoy.scenario.plan import Column, Plan
+from convoy.scenario.plan import Column, Heading, Plan
+from convoy.scenario.wording import quoted
+
+_QUANTITIES = {base.exponents: Variable("", unit=name) for name, base in measures.COMMON.items()}.values()
+_WORD = re.compile(r"[^\s_.,/()\[\]-]+")
+_PLAIN_WORD = re.compile(r"[a-z]|(?i:mins?|in|us|as)")  # besides being a unit
+_PLAIN_WORD_ALONE = re.compile(r"[A-Za-z]|(?i:mins?|in|us|as|bar|days?|weeks?|second)")
+
+# No unit, in the heading of a column that is compared with a signal.
+_LIMIT_WORDS = (
+    "limits bound bounds band threshold ceiling floor high low highest lowest maximum minimum allowed "
+    "tolerance margin envelope curve expected wanted goal top bottom baseline"
+)
 
 
 def table_columns(plan: Plan) -> Iterator[Column]:
     cell = plan.row_cells
     for table in plan.tables:
         for index, name in enumerate(table.columns):
-            unit = plan.stated.column_units.get(f"{table.name}.{name}")
+            signal = f"{table.name}.{name}"
+            unit = plan.stated.column_units.get(signal) or _evident(heading_of(plan, signal).text or name)
             kind = table.types[index] if table.types else "Float64"
             yield Column(table.name, Variable(name, kind, unit=unit), cell + index)
         cell += len(table.columns)
+
+
+def headings_of(table: Series) -> dict[str, Heading]:
+    """By column."""
+    return {
+        name: Heading(text or None, unit, mentions or ())
+        for name, unit, text, mentions in zip_longest(
+            table.columns, table.column_units, table.headings, table.mentions
+        )
+        if name is not None
+    }
+
+
+def heading_of(plan: Plan, signal: str) -> Heading:
+    """A plan of edition 0 has only the units that its headings stated or its connections found."""
+    if plan.edition:
+        return plan.stated.headings.get(signal, Heading())
+    return Heading(unit=plan.stated.column_units.get(signal))
+
+
+def unit_beside(name: str, heading: Heading, other: Variable) -> str | None:
+    """The unit that a column shows, read as one of the other's quantity. Refused if a word leaves a doubt."""
+    if not other.unit:
+        return heading.unit
+    if heading.unit:
+        is_known = heading.unit == other.unit or measures.usual(heading.unit)
+        return heading.unit if is_known else measures.spelled_as(heading.unit, other) or heading.unit
+    if heading.text:
+        return headings.unit(heading.text, other, heading.mentions)
+    # A constant or a channel is named freely, so only a unit that fits counts in its name.
+    if name.endswith(f".{other.name}") or name == other.name:
+        return None
+    try:
+        return headings.unit(name, other)
+    except Refused:
+        if any(measures.spelled_as(w, other) for w in _WORD.findall(name) if not _PLAIN_WORD.fullmatch(w)):
+            raise
+        return None
+
+
+def compared(plan: Plan, signal: str, column: Variable, other: Variable) -> Variable:
+    """The column with the unit that it has beside another signal, in a check or a figure."""
+    heading, column = heading_of(plan, signal), replace(column, relative=other.relative)
+    if found := plan.stated.column_units.get(signal):
+        return replace(column, unit=unit_beside(column.name, Heading(unit=found), other))
+    advice = 'state its unit, as in the heading "limit [degC]" or the constant "20 degC"'
+    try:
+        unit = unit_beside(column.name, heading, replace(other, name=f"{other.name} {_LIMIT_WORDS}"))
+    except Refused as doubt:
+        raise Refused(f"{signal}: {doubt}; {advice}") from None
+    if unit:
+        spelled = _spelled_by(_PLAIN_WORD, heading.text or column.name, other)
+        if unit in spelled and measures.conversion(Variable("", unit=unit), other):
+            raise Refused(f"{signal}: its name may say that it is in {quoted(unit)}; {advice}")
+        return replace(column, unit=unit)
+    if column.unit or not heading.fed:
+        return column
+    # It reaches inputs unchanged, so it is in their unit.
+    first, *others = heading.fed
+    if any(measures.conversion(each, first) for each in others):
+        raise Refused(f"{signal}: feeds inputs in different units; {advice}")
+    return replace(column, unit=first.unit, base_unit=first.base_unit)
+
+
+def require_alike(plan: Plan, signals: tuple[str, str]) -> None:
+    """Refuses two columns of unknown units whose names may show different ones, as `a_C` and `b_K` do."""
+    first, second = (_readings(heading_of(plan, each).text or each.partition(".")[2]) for each in signals)
+    for quantity in first.keys() & second.keys():
+        if measures.COMMON[first[quantity]] != measures.COMMON[second[quantity]]:
+            raise Refused(f'{" and ".join(signals)} may be in different units; state them, as in "t [degC]"')
+
+
+@functools.lru_cache(maxsize=4096)
+def _readings(heading: str) -> dict[Variable, str]:
+    """The unit that the heading would have beside a signal of each quantity."""
+    found = {}
+    for quantity in _QUANTITIES:
+        with suppress(Refused):
+            if unit := headings.unit(heading, quantity):
+                found[quantity] = unit
+    return found
+
+
+def _evident(heading: str) -> str | None:
+    """The heading's unit, if it can be read in only one way."""
+    if len(readings := _readings(heading)) != 1:
+        return None
+    ((quantity, unit),) = readings.items()
+    return None if unit in _spelled_by(_PLAIN_WORD_ALONE, heading, quantity) else unit
+
+
+def _spelled_by(words: re.Pattern[str], heading: str, quantity: Variable) -> set[str | None]:
+    return {measures.spelled_as(word, quantity) for word in _WORD.findall(heading) if words.fullmatch(word)}

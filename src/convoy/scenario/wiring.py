@@ -1,17 +1,17 @@
 """Checking connections against the models: both ends exist, and their types and units agree."""
 
 from collections import defaultdict
-from itertools import zip_longest
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import elements, headings, limits, measures, parameters
+from convoy.scenario import elements, enumerations, limits, measures, parameters, table_columns
 from convoy.scenario.catalogue import Entry
-from convoy.scenario.definition import Mention, Scenario, Series, Wire, at, placed
+from convoy.scenario.definition import Scenario, Wire, at, placed
 from convoy.scenario.elements import Part
-from convoy.scenario.interface import FLOATS, Value, Variable
+from convoy.scenario.interface import FLOATS, Variable
+from convoy.scenario.plan import Heading
 from convoy.scenario.wording import listed, quoted, suggestion
 
 
@@ -45,26 +45,26 @@ class Coupling(NamedTuple):
         return self.conversion if self.input.type in FLOATS else None
 
 
-class _Column(NamedTuple):
-    """What a table's heading says about its column's unit."""
-
-    unit: str | None  # one that is set apart, as in "speed [km/h]"
-    heading: str | None
-    mentions: tuple[Mention, ...]
-
-
 def couple(scenario: Scenario, entries: dict[str, Entry]) -> dict[str, Coupling]:
     """The connections in the file's order, by the UNIT.INPUT that each feeds."""
-    columns = {name: _columns(table) for name, table in scenario.tables.items()}
+    columns = {name: table_columns.headings_of(table) for name, table in scenario.tables.items()}
     couplings: dict[str, Coupling] = {}
+    first_by_variable: dict[tuple[str, str | int], Coupling] = {}
     for number, wire in enumerate(scenario.connections, 1):
         try:
-            coupling = _couple(wire, entries, columns)
+            coupling = _couple(wire, entries, columns, scenario.earlier is not None)
             wire = coupling.wire
             if earlier := couplings.get(wire.target):
                 raise Refused(
                     f"{wire.target} is wired twice: connection {list(couplings).index(wire.target) + 1} "
                     f"already feeds it from {earlier.wire.source}"
+                )
+            whole = coupling.target.whole
+            first = first_by_variable.setdefault((coupling.consumer, whole.identity), coupling)
+            if first.target.whole.name != whole.name:
+                raise Refused(
+                    f"{wire.target} is wired twice: {first.wire.source} already feeds it as "
+                    f"{first.wire.target}, another name of the same variable"
                 )
             couplings[wire.target] = coupling
         except Refused as error:
@@ -80,8 +80,11 @@ def by_input(couplings: dict[str, Coupling]) -> dict[tuple[str, str], list[Coupl
     return dict(found)
 
 
-def check_parts(couplings: dict[str, Coupling], given: dict[str, dict[str, Value]]) -> None:
-    """Each element of an array that is fed in parts needs one value. `given` has the units' parameters."""
+def check_parts(couplings: dict[str, Coupling], given: dict[str, dict[str | int, str]]) -> None:
+    """Each element of an array that is fed in parts needs one value.
+
+    `given` has the names of each unit's parameters, by their identities.
+    """
     if not any(coupling.target.at for coupling in couplings.values()):
         return
     for (unit, name), feeding in by_input(couplings).items():
@@ -89,31 +92,20 @@ def check_parts(couplings: dict[str, Coupling], given: dict[str, dict[str, Value
         if both := elements.clash(indices):
             larger, smaller = (elements.named(f"{unit}.{name}", index) for index in both)
             raise Refused(f"{smaller} is wired twice: {couplings[larger].wire.source} feeds all of {larger}")
-        if not (elements.fill(whole.shape, indices) or elements.has_start(whole) or name in given[unit]):
+        if elements.fill(whole.shape, indices):
+            continue
+        if (set_as := given[unit].get(whole.identity)) not in (None, name):
+            raise Refused(f"{unit}.{name} is partly connected, and is also set as {set_as}; use one name")
+        if not (set_as or elements.has_start(whole)):
             raise Refused(
                 f"{unit}.{name} is only partly connected, and has no start value for the rest; "
                 f"give one in units.{unit}.parameters"
             )
 
 
-def _columns(table: Series) -> dict[str, _Column]:
-    return {
-        name: _Column(unit, heading, mentions or ())
-        for name, unit, heading, mentions in zip_longest(
-            table.columns, table.column_units, table.headings, table.mentions
-        )
-        if name is not None
-    }
-
-
-def _column_unit(wire: Wire, column: _Column, target: Variable) -> str | None:
-    if not target.unit or wire.factor is not None or wire.offset is not None:
-        return column.unit
-    if column.unit:
-        is_known = column.unit == target.unit or measures.usual(column.unit)
-        return column.unit if is_known else measures.spelled_as(column.unit, target) or column.unit
+def _column_unit(wire: Wire, name: str, heading: Heading, target: Variable) -> str | None:
     try:
-        return headings.unit(column.heading, target, column.mentions) if column.heading else None
+        return table_columns.unit_beside(name, heading, target)
     except Refused as doubt:
         raise Refused(
             f"{wire.source}: {doubt}, and {wire.target} is in {quoted(target.unit)}; end the heading with "
@@ -121,7 +113,11 @@ def _column_unit(wire: Wire, column: _Column, target: Variable) -> str | None:
         ) from None
 
 
-def _couple(wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, _Column]]) -> Coupling:
+def _couple(
+    wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, Heading]], as_stated: bool
+) -> Coupling:
+    """`as_stated`: the connection has been run before, and what its numbers mean is not judged again."""
+    as_stated = as_stated or wire.has_factor
     producer, _, output_name = wire.source.partition(".")
     consumer, _, input_name = wire.target.partition(".")
     if producer not in entries and producer not in tables:
@@ -141,8 +137,11 @@ def _couple(wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, _
     if producer in tables:
         # A column has no type of its own: it takes that of the input, if numbers can be of that type.
         kind = "Float64" if target.type in ("String", "Binary") else target.type
-        unit = _column_unit(wire, tables[producer][output_name], target)
-        read = elements.part(Variable(output_name, kind, unit=unit, items=target.items))
+        heading = tables[producer][output_name]
+        unit = heading.unit if as_stated else _column_unit(wire, output_name, heading, target)
+        read = elements.part(
+            Variable(output_name, kind, unit=unit, relative=target.relative, items=target.items)
+        )
     source = read.variable
     if read.at or fed.at:  # one spelling of the brackets
         wire = replace(wire, source=f"{producer}.{source.name}", target=f"{consumer}.{target.name}")
@@ -152,7 +151,13 @@ def _couple(wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, _
         raise Refused(
             f"{wire.target} is {target.type}, and only a floating-point input can have a resolution"
         )
-    return Coupling(wire, producer, read, consumer, fed, _conversion(wire, source, target), (*pairs.items(),))
+    if not as_stated and (why := enumerations.disagreement(source, target, pairs)):
+        raise Refused(
+            f"{wire.source} and {wire.target} number their items differently: {why}; "
+            "pair them with map, or add factor = 1 if their numbers mean the same"
+        )
+    conversion = _stated_conversion(wire, target) if as_stated else _conversion(wire, source, target)
+    return Coupling(wire, producer, read, consumer, fed, conversion, (*pairs.items(),))
 
 
 def _pairs(wire: Wire, source: Variable, target: Variable) -> dict[int, int]:
@@ -204,10 +209,12 @@ def _type_name(variable: Variable) -> str:
     return f"{variable.type}{list(variable.shape) or ''}"
 
 
+def _stated_conversion(wire: Wire, target: Variable) -> tuple[float, float] | None:
+    stated = (1.0 if wire.factor is None else wire.factor, 0.0 if wire.offset is None else wire.offset)
+    return _for_floats(stated, wire, target) if wire.has_factor else None
+
+
 def _conversion(wire: Wire, source: Variable, target: Variable) -> tuple[float, float] | None:
-    if wire.factor is not None or wire.offset is not None:
-        stated = (1.0 if wire.factor is None else wire.factor, 0.0 if wire.offset is None else wire.offset)
-        return _for_floats(stated, wire, target)
     if wire.convert and not (source.unit and target.unit):
         bare = wire.target if source.unit else wire.source
         raise Refused(f"convert = true, but {bare} declares no unit; remove it, or give factor and offset")

@@ -1,0 +1,50 @@
+"""A Float32 that comes as near to its limit as it can is inside it."""
+
+import struct
+from array import array
+
+import pytest
+from support.scenario import interface
+
+from convoy.judge.hearing import judge
+from convoy.judge.notes import Notes
+from convoy.scenario.definition import Scenario, Series, Unit
+from convoy.scenario.interface import Variable
+from convoy.scenario.lookout import Lookout
+from convoy.scenario.resolve import resolve
+from convoy.scenario.rules import Check, Figure, Rules
+from convoy.wire.verdicts import Case
+
+MODEL = interface("s/m", outputs=(Variable("duty", "Float32"),))
+
+
+def outcome(value, limit):
+    """Whether each way to state the limit finds the value outside."""
+    table = Series(("limit",), (None,), bytes(8), array("d", [limit]).tobytes(), "hold")
+    within = Check(signal="a.duty", min=limit, max=limit)
+    checks = {
+        "plain": within,
+        "curve": Check(signal="a.duty", minus="c.limit", min=0, max=0),
+        "turned": Check(signal="c.limit", minus="a.duty", min=0, max=0),
+    }
+    figures = {side: Figure(signal="a.duty", take="crossing", **{side: limit}) for side in ("above", "below")}
+    scenario = Scenario(
+        "n", "n", 1.0, 1.0, {"a": Unit("s/m")}, (), {"c": table}, None, Rules(checks, figures), {"s": within}
+    )
+    plan, rows = resolve(scenario, [MODEL]), struct.pack("<f4x", value) * 2
+    found = judge(Case("b-1", 1), plan, lambda step, cells: [(0, 2, rows)], Notes())
+    (lookout := Lookout(plan)).take(rows)
+    crossed = any(each.value is not None for each in found.figures)
+    return {*(not each.passed for each in found.checks), crossed, lookout.stop is not None}
+
+
+@pytest.mark.parametrize("limit", [0.8, 0.7, -0.1, 318.15])
+def test_the_nearest_float32_is_inside_and_the_next_is_outside(limit):
+    assert outcome(limit, limit) == {False}
+    (bits,) = struct.unpack("<i", struct.pack("<f", limit))
+    for step in (-1, 1):
+        assert outcome(struct.unpack("<f", struct.pack("<i", bits + step))[0], limit) == {True}
+
+
+def test_a_limit_beyond_the_type_is_not_rounded_to_infinity():
+    assert outcome(float("inf"), 1e100) == {True}
