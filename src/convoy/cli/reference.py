@@ -11,6 +11,7 @@ from convoy.errors import ConvoyError, Refused
 from convoy.reference.process import HANG_TIMEOUT_S
 
 if TYPE_CHECKING:
+    from convoy.client.files import Written
     from convoy.client.result import Result
 
 
@@ -42,7 +43,7 @@ def reference(
     from convoy.cli.output import show_notes
     from convoy.cli.results import report_written
     from convoy.client.api import load_scenarios
-    from convoy.client.files import Written
+    from convoy.client.files import Written, is_one_table
     from convoy.client.folder import Owner, destinations
     from convoy.client.parallel import in_parallel
     from convoy.client.selection import Selection
@@ -50,7 +51,8 @@ def reference(
 
     selection = Selection(tuple(signals or ()), start_s, stop_s, every)
     scenarios = load_scenarios(files)
-    paths = destinations(output, [Owner(scenario.name) for scenario in scenarios], format)
+    one_table = is_one_table(output, len(scenarios), format)
+    paths = [] if one_table else destinations(output, [Owner(each.name) for each in scenarios], format)
 
     def write(result: "Result", path: Path) -> Written:
         try:
@@ -64,8 +66,37 @@ def reference(
         scenarios, models or _models_near(files[0]), selection, hang_timeout_s, jobs
     ) as results:
         show_notes([*dict.fromkeys(said for result in results for said in result.plan.stated.remarks)])
-        written = in_parallel(write, results, paths, at_once=jobs or len(os.sched_getaffinity(0)))
+        at_once = jobs or len(os.sched_getaffinity(0))
+        if one_table:
+            written = _write_table(results, output, at_once)
+        else:
+            written = in_parallel(write, results, paths, at_once=at_once)
     report_written(written, output, as_json)
+
+
+def _write_table(results: list["Result"], output: Path, at_once: int) -> list["Written"]:
+    """Of the runs that finish. A failure shows only as rows are computed, and the table starts over."""
+    from convoy.client.batch_table import BatchTable
+    from convoy.client.files import Written
+    from convoy.client.parallel import in_parallel
+
+    def failure(result: "Result") -> Written | None:
+        try:
+            for _ in result.batches():
+                pass
+        except ConvoyError as error:
+            return Written(result.plan.name, None, error=str(error))
+        return None
+
+    try:
+        return BatchTable(results).write(output)
+    except Refused:
+        raise
+    except ConvoyError:
+        failures = in_parallel(failure, results, at_once=at_once)
+    sound = [result for result, failed in zip(results, failures, strict=True) if not failed]
+    done = iter(BatchTable(sound).write(output) if sound else ())
+    return [failed or next(done) for failed in failures]
 
 
 def _models_near(path: Path) -> Path:

@@ -13,7 +13,7 @@ from convoy.client.files import Written, atomic, format_of
 from convoy.client.result import BATCH_BYTES, LEAST_BATCH_ROWS, Result
 from convoy.errors import Refused
 from convoy.scenario.interface import Variable
-from convoy.scenario.settings import Setting, settings, varied
+from convoy.scenario.settings import Setting, aligned, basis, settings, varied
 from convoy.scenario.wording import quoted
 
 if TYPE_CHECKING:
@@ -118,7 +118,7 @@ def _signal_fields(results: Sequence[Result]) -> dict[str, pa.Field]:
 
 def _leading_columns(results: Sequence[Result], taken: set[str]) -> dict[str, pa.Array]:
     """A value for each run: its name, its labels, its parameters, and any other setting that varies."""
-    runs = [settings(result.plan) for result in results]
+    runs = aligned([(settings(result.plan), basis(result.plan)) for result in results])
     wanted = set(varied(runs))
     for plan in (result.plan for result in results):
         wanted.update(plan.stated.labels)
@@ -128,7 +128,8 @@ def _leading_columns(results: Sequence[Result], taken: set[str]) -> dict[str, pa
         "run_id": pa.array([result.run for result in results], pa.string()),
     }
     taken = taken | columns.keys()
-    for name in filter(wanted.__contains__, dict.fromkeys(name for run in runs for name in run)):
+    names = dict.fromkeys(name for run in runs for name in run)
+    for name in (name for name in names if name in wanted or name.rpartition(" [")[0] in wanted):
         heading = name
         while heading.casefold() in taken:  # DuckDB ignores letter case
             heading += " (setting)"

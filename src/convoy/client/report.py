@@ -6,9 +6,10 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from convoy.client.verdict import RunReport, run_report
-from convoy.scenario.settings import varied
+from convoy.scenario.settings import aligned, varied
 from convoy.wire.status import RunStatus
 from convoy.wire.verdicts import Judgement
 
@@ -40,6 +41,8 @@ class Report(Struct):
 
 def assemble(runs: Sequence[RunStatus], judgement_of: Callable[[str], Judgement | None]) -> Report:
     judgements = [judgement_of(run.id) or Judgement() for run in runs]
+    alike = aligned([(each.settings, each.basis) for each in judgements])
+    judgements = [replace(each, settings=own) for each, own in zip(judgements, alike, strict=True)]
     known = [each.settings for each in judgements if each.settings]
     shown = varied(known) if len(runs) > 1 else [name for each in known for name in each]
     return Report([run_report(*pair, shown) for pair in zip(runs, judgements, strict=True)])

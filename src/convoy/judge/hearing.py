@@ -18,7 +18,7 @@ from convoy.scenario import checks
 from convoy.scenario.checks import Cells, Probe, Watch
 from convoy.scenario.plan import Plan
 from convoy.scenario.rules import Check
-from convoy.scenario.settings import settings
+from convoy.scenario.settings import basis, settings
 from convoy.scenario.tables import all_rows
 from convoy.wire.verdicts import Case, CheckResult, FigureResult, Judgement, Plot
 
@@ -37,7 +37,7 @@ def judge(case: Case, plan: Plan, blocks: Blocks, notes: Notes) -> Judgement:
     """Adds to the notes, which stay right if it is interrupted."""
     rules = plan.rules if case.rules is None else case.rules
     limits, figures = checks.resolve(plan, rules)
-    found = Judgement(plan.step_s, settings(plan))
+    found = Judgement(plan.step_s, settings(plan), basis=basis(plan))
     if case.survey:
         with np.errstate(all="ignore"):
             _Hearing(plan, blocks, notes, case.last_step + 1, []).survey()

@@ -1,6 +1,7 @@
 """Scenarios resolved against a folder of FMUs, as results like a cluster's."""
 
 import os
+import re
 import tempfile
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -10,15 +11,21 @@ from pathlib import Path
 
 from convoy.client.result import Result
 from convoy.client.selection import Selection
-from convoy.errors import Refused
+from convoy.errors import ConvoyError, Refused
 from convoy.fmi.describe import unpack
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
 from convoy.reference.process import HANG_TIMEOUT_S, blocks, find_stop
 from convoy.scenario.definition import Scenario
 from convoy.scenario.interface import Interface
+from convoy.scenario.lookout import Stop
+from convoy.scenario.plan import Plan
 from convoy.scenario.resolve import resolve_all
 from convoy.scenario.wording import quoted, suggestion
+
+_USUAL_TEXT_BYTES = 256
+_MOST_TEXT_BYTES = 65_536  # that a supplier can allow
+_TOO_LONG = re.compile(r"a (?:String|Binary) of (\d+) bytes is over the limit")
 
 
 @contextmanager
@@ -31,22 +38,60 @@ def reference_results(
 ) -> Iterator[list[Result]]:
     """A result for each scenario, which is computed as it is read. `folder` holds SUPPLIER/MODEL.fmu.
 
-    A result knows its length, so a scenario that can end early is first run to find that.
+    A result knows its length, so a scenario that can end early is first run to find that. So is one
+    with texts in its rows, to find the room that they need: no supplier's `text_bytes` is known here.
     """
     with tempfile.TemporaryDirectory(prefix="convoy-models-") as scratch:
         fmus = _find_fmus(scenarios, folder)
-        models = {name: unpack(fmu, Path(scratch, str(n))) for n, (name, fmu) in enumerate(fmus.items())}
-        plans = resolve_all(scenarios, [_interface(name, model) for name, model in models.items()])
-        by_hash = {model.sha256: model for model in models.values()}
         with ThreadPoolExecutor(jobs or len(os.sched_getaffinity(0))) as pool:
-            stops = list(pool.map(lambda plan: find_stop(plan, by_hash, hang_timeout_s), plans))
+            text_bytes = _USUAL_TEXT_BYTES
+            plans, by_hash = _resolved(scenarios, fmus, Path(scratch), text_bytes)
+            while True:
+                tried = list(pool.map(partial(_try, by_hash, hang_timeout_s), plans))
+                needed_bytes = max((size for _, size in tried if size <= _MOST_TEXT_BYTES), default=0)
+                if needed_bytes <= text_bytes:
+                    break
+                text_bytes = 1 << (needed_bytes - 1).bit_length()
+                try:
+                    plans, by_hash = _resolved(scenarios, fmus, Path(scratch), text_bytes)
+                except Refused:  # no row has that much room, so those runs fail and say why
+                    break
         yield [
             Result(
                 plan, partial(blocks, plan, by_hash, hang_timeout_s), last_step, selection, stopped_by=reason
             )
-            for plan, stop in zip(plans, stops, strict=True)
+            for plan, (stop, _) in zip(plans, tried, strict=True)
             for last_step, reason in [stop or (plan.steps, None)]
         ]
+
+
+def _resolved(
+    scenarios: Sequence[Scenario], fmus: dict[str, Path], scratch: Path, text_bytes: int
+) -> tuple[list[Plan], dict[str, Model]]:
+    """The plans, and their models by SHA-256."""
+    models = {
+        name: unpack(fmu, scratch / f"{number}-{text_bytes}", text_bytes)
+        for number, (name, fmu) in enumerate(fmus.items())
+    }
+    plans = resolve_all(scenarios, [_interface(name, model) for name, model in models.items()])
+    return plans, {model.sha256: model for model in models.values()}
+
+
+def _try(models: dict[str, Model], hang_timeout_s: float, plan: Plan) -> tuple[Stop | None, int]:
+    """Where the run ends early, if it does, and the size of the text for which it lacks room, or 0."""
+    stop = find_stop(plan, models, hang_timeout_s)
+    has_text = any(
+        each.type in ("String", "Binary") and each.name in unit.outputs
+        for _, unit in plan.unit_specs()
+        for each in models[unit.sha256].outputs
+    )
+    try:
+        for _ in blocks(plan, models, hang_timeout_s, 0) if has_text and not stop else ():
+            pass
+    except ConvoyError as error:
+        if too_long := _TOO_LONG.search(str(error)):
+            return None, int(too_long[1])
+    return stop, 0
 
 
 def _find_fmus(scenarios: Sequence[Scenario], folder: Path) -> dict[str, Path]:

@@ -1,5 +1,6 @@
 """Reading scenario files, with the tables and sweeps that they name."""
 
+from collections import Counter
 from collections.abc import Iterable
 from contextlib import nullcontext
 from pathlib import Path
@@ -119,6 +120,7 @@ def _load(path: Path, tables_read: _TablesRead) -> list[Scenario]:
     if file.sweep is None:
         return [vehicle.scenario(Case(name, str(path), ()))]
     cases = sweep.cases(file.sweep, sweep.Keys(file.units, file.tables, vehicle.constants), name, path)
+    vehicle.file_labels = _file_labels({s.value for c in cases for s in c.settings if s.key.kind == "file"})
     # A fault may lie in the case or in the vehicle, so a message names both.
     prefix = f"{vehicle.path} with "
     return [
@@ -127,6 +129,16 @@ def _load(path: Path, tables_read: _TablesRead) -> list[Scenario]:
         )
         for c in cases
     ]
+
+
+def _file_labels(paths: set[Path]) -> dict[Path, str]:
+    """Each file's name, with as many of its folders as tell it from the others."""
+    labels: dict[Path, str] = {}
+    for depth in range(1, max((len(path.parts) for path in paths), default=0) + 1):
+        tails = {path: Path(*path.parts[-depth:]).as_posix() for path in paths}
+        uses = Counter(tails.values())
+        labels = {path: tail for path, tail in tails.items() if uses[tail] == 1} | labels
+    return labels
 
 
 class _Vehicle:
@@ -148,6 +160,7 @@ class _Vehicle:
             name: {key: Origin.of(value) for key, value in unit.parameters.items()}
             for name, unit in (self._units.items() if file.sweep else ())
         }
+        self.file_labels: dict[Path, str] = {}  # of the tables that a sweep chooses
         self._effective_patterns: set[str] = set()
         wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
         self._rules = Rules(file.checks, file.figures)
@@ -218,7 +231,11 @@ class _Vehicle:
                     p: form.check_resolution(f"resolutions: {quoted(p)}", r) for p, r in resolutions.items()
                 },
                 labels=case.labels
-                | {f"{key.owner}.file": value.name for key, value, _ in case.settings if key.kind == "file"},
+                | {
+                    f"{key.owner}.file": self.file_labels[value]
+                    for key, value, _ in case.settings
+                    if key.kind == "file"
+                },
                 seeming_labels=case.seeming_labels,
             )
             form.check(scenario)

@@ -2,9 +2,10 @@
 
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from convoy.scenario.rules import Rules
+from convoy.scenario.settings import Basis
 
 
 class Case(Struct):
@@ -58,3 +59,4 @@ class Judgement(Struct):
     figures: list[FigureResult] = []
     error: str | None = None  # why there are none
     refused: bool = False  # so that asking again will not help
+    basis: Basis = field(default_factory=Basis)  # of the settings

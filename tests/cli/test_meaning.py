@@ -1,0 +1,30 @@
+"""Reports, tables and `reference` keep what a scenario's values mean."""
+
+import json
+
+import pyarrow.parquet as pq
+import pytest
+from support.lab import var
+
+
+@pytest.mark.parametrize("size", [280, 5000])
+def test_reference_makes_room_for_a_long_text(lab, size):
+    getter = f"static char text[{size + 1}]; memset(text, 'a', {size}); x[0] = text; return 0;"
+    head = "int fmi3GetBinary(Model *m, unsigned *r, size_t n, size_t *sizes, char **x)"
+    top = f"{head} {{ sizes[0] = {size}; {getter} }}"
+    lab.fmu("talker", [var("data", 4, "output", kind="Binary")], 3, top=top)
+    done = lab.convoy("reference", lab.scenario("car", {"a": "talker"}), "-o", "out.parquet")
+    assert done.returncode == 0, done.stderr
+    assert pq.read_table(lab.folder / "out.parquet")["a.data"].to_pylist() == [b"a" * size] * 11
+
+
+def test_reference_writes_the_runs_that_finish_into_one_table(lab):
+    variables = [var("u", 1, "input", 0, attrs='unit="K"'), var("y", 2, "output")]
+    lab.fmu("echo", variables, get="R[2] = R[1] > 400 ? NAN : R[1];")
+    more = '[constants]\nt = 0\n[sweep.grid]\nconstants.t = ["20 degC", "500 K", "253.15 K"]'
+    night = lab.scenario("night", {"a": "echo"}, [("constants.t", "a.u", "convert = true")], more=more)
+    done = lab.convoy("reference", night, "-o", "night.csv", "--from", 1, "--json")
+    assert done.returncode == 1
+    assert [bool(each.get("error")) for each in json.loads(done.stdout)["results"]] == [False, True, False]
+    columns = lab.read("night.csv")
+    assert (columns["constants.t [degC]"], columns["a.y"]) == ([20, -20], [293.15, 253.15])
