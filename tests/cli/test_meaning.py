@@ -28,3 +28,26 @@ def test_reference_writes_the_runs_that_finish_into_one_table(lab):
     assert [bool(each.get("error")) for each in json.loads(done.stdout)["results"]] == [False, True, False]
     columns = lab.read("night.csv")
     assert (columns["constants.t [degC]"], columns["a.y"]) == ([20, -20], [293.15, 253.15])
+
+
+def test_a_report_does_not_judge_by_another_limit_than_its_file_names(lab):
+    lab.fmu("pack", [var("heat", 1, "output", attrs='unit="K"')], get="R[1] = 320;")
+    rule = '[checks.cool]\nsignal = "a.heat"\nminus = "constants.highest"\nmax = 0\n'
+    car = f'{rule}[constants]\nhighest = "330 K"\n'
+    grid = '[sweep.grid]\nconstants.highest = ["330 K", "60 degC"]'
+    night = lab.scenario("night", {"a": "pack"}, more=car + grid)
+    lab.up()
+    assert lab.convoy("submit", night, "--wait").returncode == 0
+
+    def report(scenario):
+        return lab.convoy("report", "last", "--json", "--checks", scenario)
+
+    runs = json.loads(report(night).stdout)["runs"]
+    assert [(run["verdict"], run["parameters"]) for run in runs] == [
+        ("passed", {"constants.highest [K]": 330}),
+        ("passed", {"constants.highest [degC]": 60}),
+    ]
+    runs = json.loads(report(lab.scenario("car", {"a": "pack"}, more=car)).stdout)["runs"]
+    assert [run["verdict"] for run in runs] == ["passed", "not judged"]
+    stricter = report(lab.scenario("stricter", {"a": "pack"}, more=car.replace("330", "310")))
+    assert stricter.returncode == 2 and "is not as it was submitted" in " ".join(stricter.stderr.split())

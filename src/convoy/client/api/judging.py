@@ -7,6 +7,8 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from convoy.client.api.following import Target
 from convoy.client.api.reading import Reading, patterns_of
 from convoy.client.parallel import RUNS_AT_ONCE, in_parallel
@@ -101,10 +103,15 @@ class Judging(Reading):
         """
         from convoy.client.report import assemble
         from convoy.scenario.file import load_rules
+        from convoy.scenario.rule_tables import RuleTables
 
         rules = checks if checks is None or isinstance(checks, Rules) else load_rules(Path(checks))
         runs = self.status(target, brief=True)
         found = self.judge(runs, rules)
+        if rules and isinstance(checks, str | PathLike) and (tables := RuleTables(Path(checks), rules)):
+            for job in self.jobs([run for run in runs if run.id in found]):
+                if why := tables.difference(job.plan):
+                    found[job.id] = replace(found[job.id], checks=[], figures=[], error=why, refused=True)
         if rules and found and all(each.refused for each in found.values()):
             place = "checks" if isinstance(checks, Rules) else str(checks)
             raise placed(place, Refused(next(iter(found.values())).error))
