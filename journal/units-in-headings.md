@@ -15,4 +15,5 @@ has to happen on the broker, which knows the input, so a table now carries its h
 unit other than the input's is refused until the connection says `convert = true`.
 
 **What it costs, and what it misses.** A harmless unknown word at the end (`speed_wltp`) is refused, and the message gives the two
-ways out. A heading of one unknown word (`furlongs`) is taken for a name, and so is a unit in a title's running text.
+ways out. A heading of one unknown word (`furlongs`) is taken for a name. Units that Convoy knows but cannot convert
+([042](bugs/042-heading-prefix.md)) and units in titles ([041](bugs/041-stated-units.md)) are refused.

@@ -323,13 +323,14 @@ def test_a_variant_of_a_plain_description_is_refused(tmp_path):
         imported(tmp_path, ssd(system(pack())), variant="winter.ssd")
 
 
-def test_libcosims_step_is_found_and_a_late_start_is_reported(tmp_path):
+def test_libcosims_step_is_found_and_a_late_start_is_every_units(tmp_path):
     step = '<Annotations><Annotation><A><Fixed baseStepSize="1e-1"/></A></Annotation></Annotations>'
     experiment = f'<DefaultExperiment startTime="5" stopTime="6">{step}</DefaultExperiment>'
     (tmp_path / "car.ssd").write_text(ssd(system(pack()), experiment))
     result = import_ssp(tmp_path / "car.ssd", MODELS)
-    assert plans(tmp_path, result.toml)[0].steps == 10
-    assert result.notes == ["a run starts at 0, not at the system's start time: 5 s"]
+    [plan] = plans(tmp_path, result.toml)
+    assert (plan.steps, unit(plan, "pack").start_s) == (10, 5)
+    assert result.notes == ["the result counts time from 0, and the models from the start time: 5 s"]
 
 
 def test_a_models_temperature_difference_takes_values_without_an_offset(tmp_path):
@@ -417,3 +418,182 @@ def test_a_tunable_parameter_may_be_fed_by_another_component(tmp_path):
     (tmp_path / "car.toml").write_text(imported(tmp_path, text, models).toml)
     (plan,) = resolve_all(load(tmp_path / "car.toml"), models)
     assert [(each.source, each.target) for each in plan.connections] == [("drive.current", "pack.T0")]
+
+
+OFFLINE = {"models": [], "mapping": {"cells": "voltcell/cells"}}
+
+
+def port(name: str, kind: str, unit: str) -> str:
+    typed = f'<Real unit="{unit}"/>' * bool(unit)
+    return f'<Connectors><Connector name="{name}" kind="{kind}">{typed}</Connector></Connectors>'
+
+
+def renamed(*entries: tuple[str, str, str]) -> str:
+    each = "".join(
+        f'<MappingEntry source="{s}" target="{t}">{inside}</MappingEntry>' for s, t, inside in entries
+    )
+    return f"<ParameterMapping><ParameterMapping>{each}</ParameterMapping></ParameterMapping>"
+
+
+def changed(kind: str, *pairs: tuple[object, object]) -> str:
+    entries = "".join(f'<MapEntry source="{source}" target="{target}"/>' for source, target in pairs)
+    return f"<{kind}MappingTransformation>{entries}</{kind}MappingTransformation>"
+
+
+def airy(value: str, unit: str = "", change: str = "", own: str = "", name: str = "top") -> str:
+    """A system whose connector `air` has a value, and feeds pack.T0."""
+    inside = port("air", "parameter", unit) + bound({"air": value})
+    return system(pack(own), connection("air", "pack.T0", change), inside, name)
+
+
+@pytest.mark.parametrize("name", ["sub.pack.T0", "sub.air", "outer"])
+def test_an_extra_file_wins_wherever_it_meets_a_values_way(tmp_path, name):
+    own = connectors(outer="parameter") + bound({"outer": real(280)})
+    text = system(
+        airy(real(290), own=bound({"T0": real(1)}), name="sub"), connection("outer", "sub.air"), own
+    )
+    assert unit(plan_of(tmp_path, text), "sub_pack").parameters == {"T0": 280}
+    (tmp_path / "winter.ssv").write_text(ssv({name: real(250)}))
+    plan = plan_of(tmp_path, text, parameter_files=[tmp_path / "winter.ssv"])
+    assert unit(plan, "sub_pack").parameters == {"T0": 250}
+
+
+def test_a_higher_binding_and_a_connection_must_agree(tmp_path):
+    text = system(airy(real(290), name="sub"), own=bound({"sub.pack.T0": real(250)}))
+    with pytest.raises(
+        Refused, match=r'sets "sub\.pack\.T0", but a connection gives it the value of "sub\.air"'
+    ):
+        imported(tmp_path, text)
+    assert unit(plan_of(tmp_path, text.replace('"250"', '"290"')), "sub_pack").parameters == {"T0": 290}
+
+
+def test_values_that_the_standard_does_not_apply_are_named(tmp_path):
+    own = connectors(air="parameter", idle="parameter") + bound(
+        dict.fromkeys(["air", "idle"], real(3)) | {"pack.T0": real(4)}
+    )
+    inside = bound({"full": real(1), "spare": real(2)}, mapping=renamed(("full", "soc0", "")))
+    result = imported(tmp_path, system(pack(inside), connection("air", "pack.T0"), own))
+    assert [note.rpartition(": ")[2] for note in result.notes] == ["spare (pack)", "pack.T0", "idle"]
+    assert unit(plans(tmp_path, result.toml)[0], "pack").parameters == {"T0": 3, "soc0": 1}
+
+
+ITEMS = '<Enumerations><Enumeration name="e"><Item name="eco" value="10"/></Enumeration></Enumerations>'
+ECO = '<Enumeration name="e" value="eco"/>'
+
+
+def test_an_integer_mapping_applies_to_an_item(tmp_path):
+    inside = bound({"m": ECO}, mapping=renamed(("m", "mode", changed("Integer", (10, 20)))))
+    plan = plan_of(tmp_path, system(pack(inside.replace("<Units>", ITEMS + "<Units>"))))
+    assert unit(plan, "pack").parameters == {"mode": 20}
+
+
+@pytest.mark.parametrize(
+    ("values", "entries", "message"),
+    [
+        ({"air": real(1)}, [("Air", "T0", "")], 'no value is called "Air", and no entry maps air'),
+        ({"a": real(1), "b": real(2)}, [("a", "T0", ""), ("b", "T0", "")], 'a second value to "T0"'),
+        ({"m": ECO}, [("m", "mode", changed("Integer", (10, 20)))], 'cannot map "eco"'),
+        ({"m": '<Integer value="10"/>'}, [("m", "mode", changed("Enumeration", ("eco", "sport")))], "map 10"),
+        ({"m": real(1)}, [("m", "T0", changed("Integer", (1, 2)))], "cannot map a floating-point value"),
+        ({"m": '<Integer value="1"/>'}, [("m", "seed", changed("Integer", (1, 2), (1, 3)))], "a second time"),
+    ],
+)
+def test_a_mapping_that_would_lose_a_value_is_refused(tmp_path, values, entries, message):
+    with pytest.raises(Refused, match=message):
+        imported(tmp_path, system(pack(bound(values, mapping=renamed(*entries)))))
+
+
+def test_so_are_two_values_of_one_name_and_an_integer_that_needs_converting(tmp_path):
+    with pytest.raises(Refused, match='gives "T0" a second value'):
+        imported(tmp_path, system(pack(bound({"T0": real(1), "T1": real(2)}).replace("T1", "T0"))))
+    with pytest.raises(Refused, match="only a floating-point value can change its unit"):
+        imported(tmp_path, airy('<Integer value="20"/>', "celsius"))
+
+
+def test_offline_a_value_keeps_the_unit_of_the_last_connector_on_its_way(tmp_path):
+    assert unit(plan_of(tmp_path, airy(real(20), "degC"), **OFFLINE), "pack").parameters == {"T0": 293.15}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        system(pack(bound({"air": real(20, "degC")}, mapping=renamed(("air", "T0", DOUBLED))))),
+        airy(real(20), "degC", DOUBLED),
+        both(connection("pack.T", "drive.coolant", DOUBLED)),
+    ],
+    ids=range(3),
+)
+def test_offline_a_transformation_needs_the_unit_that_it_works_in(tmp_path, text):
+    mapping = {"pack": "voltcell/cells"}
+    with pytest.raises(Refused, match="which only its model knows; import without --offline"):
+        imported(tmp_path, text, [], mapping=mapping, supplier="driveline")
+    suppressed = text.replace(">" + DOUBLED, ' suppressUnitConversion="true">' + DOUBLED)
+    offline = plan_of(tmp_path, suppressed, models=[], mapping=mapping, supplier="driveline")
+    assert offline.groups == plan_of(tmp_path, suppressed).groups
+
+
+def test_a_connected_inputs_value_is_its_first_guess(tmp_path):
+    text = both(connection("pack.T", "drive.coolant"))
+    plan = plan_of(
+        tmp_path, text.replace("<Elements>", bound({"drive.coolant": real(300, "K")}) + "<Elements>")
+    )
+    assert unit(plan, "drive").parameters == {"coolant": 300 - 273.15}
+    assert [(c.source, c.target) for c in plan.connections] == [("pack.T", "drive.coolant")]
+
+
+@pytest.mark.parametrize("where", ["entry", "file", "connector"])
+@pytest.mark.parametrize("target", ["demand", "coolant"])
+def test_a_signal_takes_the_unit_that_its_dictionary_gives_it(tmp_path, where, target):
+    typed = '<Real unit="celsius"/>' if where != "connector" else "<Real/>"
+    entries = (
+        f'<SignalDictionary><DictionaryEntry name="heat">{typed}</DictionaryEntry>{UNITS}</SignalDictionary>'
+    )
+    (tmp_path / "bus.ssb").write_text(entries)
+    inside = ' source="bus.ssb">' if where == "file" else f">{entries}"
+    own = f'<SignalDictionaries><SignalDictionary name="can"{inside}</SignalDictionary></SignalDictionaries>'
+    ports = port("heat", "inout", "celsius" * (where == "connector"))
+    bus = f'<SignalDictionaryReference name="bus" dictionary="can">{ports}</SignalDictionaryReference>'
+    wires = connection("pack.T", "bus.heat", DOUBLED) + connection("bus.heat", f"drive.{target}")
+    plan = plan_of(tmp_path, system(pack() + INVERTER + bus, wires, own))
+    assert feed(plan, f"drive.{target}").conversion == (2, 1 - 2 * 273.15)
+
+
+@pytest.mark.parametrize("packed", [False, True])
+@pytest.mark.parametrize("rear", ["rear/cells.fmu", "0002_cells.fmu"])
+def test_different_fmus_of_one_name_need_a_mapping_but_copies_do_not(tmp_path, packed, rear):
+    text = ssd(system(pack(name="front") + pack(name="rear").replace("0001_cells.fmu", rear)))
+
+    def models(contents, **options):
+        files = {
+            "SystemStructure.ssd": text,
+            "resources/0001_cells.fmu": "100",
+            f"resources/{rear}": contents,
+        }
+        (tmp_path / "car.ssp").write_bytes(package(files))
+        zipfile.ZipFile(tmp_path / "car.ssp").extractall(tmp_path)
+        path = tmp_path / ("car.ssp" if packed else "SystemStructure.ssd")
+        [plan] = plans(tmp_path, import_ssp(path, MODELS, step_s=1, **options).toml)
+        return [unit(plan, name).model for name in plan.units]
+
+    assert models("100") == ["cells", "cells"]
+    with pytest.raises(
+        Refused, match=r"may be different FMUs.*--map COMPONENT=SUPPLIER/MODEL for front, rear"
+    ):
+        models("250")
+    assert models("250", mapping={"rear": "voltcell/cells_lfp"}) == ["cells", "cells_lfp"]
+    assert models("250", mapping=dict.fromkeys(["front", "rear"], "voltcell/cells")) == ["cells", "cells"]
+
+
+def test_offline_a_unit_on_the_way_leaves_the_conversion_to_the_models(tmp_path):
+    inner = system(pack(), connection("pack.T", "out"), port("out", "output", "celsius"), "a")
+    text = system(inner + INVERTER, connection("a.out", "drive.coolant"))
+    options = {**OFFLINE, "supplier": "driveline"}
+    assert feed(plan_of(tmp_path, text, **options), "drive.coolant").conversion == (1, -273.15)
+    with pytest.raises(Refused, match="declares no unit"):
+        plan_of(tmp_path, text.replace('endConnector="coolant"', 'endConnector="demand"'), **options)
+
+
+def test_an_entry_with_no_source_and_a_doubled_value_that_nothing_uses_do_no_harm(tmp_path):
+    values = {"full": real(1), "x1": real(2), "x2": real(3)}
+    inside = bound(values, mapping=renamed(("full", "soc0", ""), ("", "T0", ""))).replace("x2", "x1")
+    assert unit(plan_of(tmp_path, system(pack(inside))), "pack").parameters == {"soc0": 1}

@@ -3,10 +3,11 @@
 import lzma
 import math
 import posixpath
+import sys
 import zipfile
 import zlib
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import IO, NamedTuple
 from urllib.parse import unquote
@@ -130,6 +131,21 @@ class Documents(ExitStack):
             return base.beside(referrer.need("source"))
         except Refused as error:
             raise Refused(f"{referrer}: {error}") from None
+
+    def fingerprint(self, component: XmlNode) -> tuple[int, int] | None:
+        """The size and the checksum of a component's file, if it is there. A package's directory has both."""
+        with suppress(Refused, OSError):
+            place = self.follow(component)
+            if isinstance(place.root, zipfile.ZipFile):
+                member = _member(place.root, place, sys.maxsize)
+                return member.file_size, member.CRC
+            if (path := place.root / place.name).is_file():
+                checksum = 0
+                with path.open("rb") as file:
+                    while block := file.read(1 << 20):
+                        checksum = zlib.crc32(block, checksum)
+                    return file.tell(), checksum
+        return None
 
     def _inside(self, archive: Place, name: str) -> Place:
         if archive not in self._packages:

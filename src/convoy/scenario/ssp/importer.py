@@ -21,12 +21,25 @@ from convoy.scenario.ssp.values import IDENTITY, Bound, Hop
 from convoy.scenario.wiring import mixes_enumeration
 from convoy.scenario.wording import listed, printable, quoted
 
+_OVER_THE_SYSTEM = 1  # the level of the parameter files that a person adds
+
 
 class Imported(NamedTuple):
     """The text of the scenario file."""
 
     toml: str
     notes: list[str]  # what the scenario leaves out; the file repeats them as comments
+
+
+class _Offer(NamedTuple):
+    """A value on the way to a variable, or on the variable itself."""
+
+    holder: End
+    bound: Bound
+    hops: list[Hop]
+
+    def delivered(self) -> list[Value]:
+        return values.delivered(self.bound, self.hops)
 
 
 def import_ssp(
@@ -53,14 +66,14 @@ def import_ssp(
     with Documents() as documents:
         description = documents.system_description(on_disk(path), variant)
         structure = Structure(description, documents)
-        for file in parameter_files:
+        for place, file in enumerate(parameter_files):
             contents = documents.read(on_disk(file), "ParameterSet")
             for name, bound in values.parameter_set(contents, structure.units).items():
-                structure.bind(structure.top, name, bound)
-    with at(str(path)):
-        if not structure.components:
-            raise Refused("has no components")
-        matches = matching.match(structure.components, models, mapping or {}, supplier)
+                structure.bind(structure.top, name, bound._replace(rank=(_OVER_THE_SYSTEM, place)))
+        with at(str(path)):
+            if not structure.components:
+                raise Refused("has no components")
+            matches = matching.match(structure.components, models, mapping or {}, supplier, documents)
     draft = _Draft(structure, matches, counting.first_index(structure, matches, first_index))
     times = _times(description, step_s, stop_s, draft)
     notes = [f"{problem}: {listed(names)}" for problem, names in draft.problems.items() if names]
@@ -87,7 +100,11 @@ class _Draft:
         }
         self.constants: dict[str, Value] = {}
         self.connections: list[dict[str, Any]] = []
-        self.problems: dict[str, list[str]] = {"values that fit no element are left out": [*structure.unused]}
+        self.problems: dict[str, list[str]] = {
+            "values that fit no element are left out": [*structure.unused],
+            "values that their mapping does not name are left out": [*structure.unmapped],
+        }
+        self._unreached = dict(structure.valued)
         self._reads, self._matches, self._first_index = structure.reads, matches, first_index
         for model in dict.fromkeys(each.model for each in matches.values() if each.variables is None):
             self.note("not on offer, so variables and units are unchecked", model)
@@ -95,6 +112,8 @@ class _Draft:
             for name in {**component.kinds, **component.bound}:
                 for way in structure.trace(End(component, name)):
                     self._feed(End(component, name), way)
+        for end in self._unreached:
+            self.note("values on connectors that lead to no component are left out", str(end))
 
     def note(self, problem: str, name: str) -> None:
         self.problems.setdefault(problem, []).append(name)
@@ -136,23 +155,48 @@ class _Draft:
         hops = [hop for *_, hop in reversed(chain)]
         if hops:
             hops[-1] = hops[-1]._replace(unit=self._unit(end))
-        if chain and chain[-1][0].element.is_component:
+        is_wired = bool(chain) and chain[-1][0].element.is_component
+        if is_wired:
             self._connect(*chain[-1][:2], end, index, hops)
-            return
-        # A value on a system's connector reaches all that it feeds. The outermost one wins.
+        offers = []  # A value on a system's connector reaches all that it feeds. The outermost comes first.
         for skipped, (source, part, _) in enumerate(reversed(chain)):
-            if bound := source.element.bound.get(source.connector):
+            if not source.element.is_component and (bound := source.element.bound.get(source.connector)):
+                self._unreached.pop(source, None)
                 first = bound.hop._replace(unit=source.unit)
-                self._set(end, index, self._part_of(bound, source, part), [first, *hops[skipped:]])
-                return
-        if bound := end.element.bound.get(end.connector):
-            if not index:
-                self._set(end, (), bound, [bound.hop._replace(unit=self._unit(end))])
+                offers.append(_Offer(source, self._part_of(bound, source, part), [first, *hops[skipped:]]))
+        if (own := end.element.bound.get(end.connector)) and (offers or not index):
+            offers.append(
+                _Offer(end, self._part_of(own, end, index), [own.hop._replace(unit=self._unit(end))])
+            )
+        if offers:
+            self._set(end, index, self._chosen(offers, is_wired), is_wired)
+        elif own or is_wired:
+            return
         elif chain and self._published(end)[0] == "input" and chain[-1][0] not in self._reads:
             problem = "inputs that nothing in the system feeds keep their start values"
             self.note(problem, self._name(end, index))
 
-    def _set(self, end: End, index: Index, bound: Bound, hops: list[Hop]) -> None:
+    def _chosen(self, offers: list[_Offer], is_wired: bool) -> _Offer:
+        """SSP lets the higher binding win, but also lets a connection overrule the variable that it feeds."""
+        outermost, strongest = offers[0], max(offers, key=lambda offer: offer.bound.rank)
+        is_settled = is_wired or strongest is outermost or strongest.bound.rank[0] == _OVER_THE_SYSTEM
+        if not is_settled and strongest.delivered() != outermost.delivered():
+            raise Refused(
+                f"{strongest.bound.hop.node}: sets {quoted(str(strongest.holder))}, but a connection gives "
+                f"it the value of {quoted(str(outermost.holder))} ({outermost.bound.hop.node}); remove one"
+            )
+        for offer in offers:
+            if offer.bound.rank == strongest.bound.rank and offer.delivered() != strongest.delivered():
+                self.note("values that a connection overrules are left out", str(offer.holder))
+        return strongest
+
+    def _lacks_unit(self, end: End) -> bool:
+        """Whether only the model, which is not on offer, could tell the variable's unit."""
+        return self._matches[end.element].variables is None and not end.unit
+
+    def _set(self, end: End, index: Index, offer: _Offer, is_wired: bool) -> None:
+        """The value of a wired input is its first guess."""
+        _, bound, hops = offer
         (kind, variable), name = self._published(end), self._name(end, index)
         given = values.delivered(bound, hops)
         if variable and variable.type != "String" and (kind == "input" or not variable.items):
@@ -161,7 +205,12 @@ class _Draft:
         is_array = bool(variable and variable.shape[len(index) :]) or bool(bound.shape)
         is_number = not is_array and isinstance(given[0], int | float)
         # With neither the model nor a connector to say which unit it needs, `check` must convert it later.
-        unit = None if variable else values.unconverted_unit(bound, hops)
+        unit = None
+        if self._lacks_unit(end) and isinstance(given[0], float):
+            last, blind = values.last_unit(bound, hops)
+            if blind:
+                raise _needs_unit(end, blind)
+            unit = last and last.unit
         shifts = not variable and isinstance(bound.values[0], float) and values.shifts_zero(bound.unit, hops)
         if shifts:
             given, unit = bound.values, values.usual_name(bound.unit)
@@ -170,7 +219,7 @@ class _Draft:
         if unit:
             given = [f"{element!r} {unit}" for element in given]
         value = given if is_array else given[0]
-        if kind == "parameter" or (kind == "input" and not is_number):
+        if kind == "parameter" or (kind == "input" and (is_wired or not is_number)):
             owner, _, parameter = name.partition(".")
             self.units[owner].setdefault("parameters", {})[parameter] = value
         elif kind == "input":
@@ -196,6 +245,10 @@ class _Draft:
             if not values.only_converts(hops):
                 raise _may_be_a_difference(target, hops)
             connection["convert"] = True  # by the models' own units, once they are known
+        elif blind := self._unconvertible(source, target, hops, change):
+            if not values.only_converts(hops):
+                raise _needs_unit(*blind)
+            connection["convert"] = True
         elif change != needed:
             connection["factor"], connection["offset"] = change
         elif change != IDENTITY:
@@ -203,6 +256,24 @@ class _Draft:
         if pairs := values.mapped(hops):
             connection["map"] = [list(pair) for pair in pairs.items()]
         self.connections.append(connection)
+
+    def _unconvertible(
+        self, source: End, target: End, hops: list[Hop], change: tuple[float, float]
+    ) -> tuple[End, Hop] | None:
+        """An end whose unknown unit matters. Later, `check` compares only the ends of a plain connection."""
+        if change != IDENTITY or any(hop.unit for hop in hops[:-1]):
+            for end, hop in (source, hops[0]), (target, hops[-1]):
+                if self._lacks_unit(end) and not hop.node.flag("suppressUnitConversion"):
+                    return end, hop
+        return None
+
+
+def _needs_unit(end: End, hop: Hop) -> Refused:
+    return Refused(
+        f"{hop.node}: the value depends on the unit of {quoted(str(end))}, which only its model knows; "
+        "import without --offline once the model is on offer, or state the unit on that connector, "
+        'or add suppressUnitConversion="true" here'
+    )
 
 
 def _may_be_a_difference(end: End, hops: list[Hop]) -> Refused:
@@ -238,7 +309,9 @@ def _times(
     experiment = description.first("DefaultExperiment")
     start_s = experiment.number(experiment.get("startTime", "0")) if experiment else 0.0
     if start_s:
-        draft.note("a run starts at 0, not at the system's start time", f"{start_s:g} s")
+        for unit in draft.units.values():
+            unit["start"] = start_s
+        draft.note("the result counts time from 0, and the models from the start time", f"{start_s:g} s")
     if stop_s is None:
         if not experiment or not experiment.get("stopTime"):
             raise Refused(f"{description.place}: states no stop time; give one with --stop")

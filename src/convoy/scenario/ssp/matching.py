@@ -9,6 +9,7 @@ from urllib.parse import unquote
 from convoy.errors import Refused
 from convoy.scenario.definition import CONSTANTS
 from convoy.scenario.interface import Interface, Variable
+from convoy.scenario.ssp.documents import Documents
 from convoy.scenario.ssp.structure import Element
 from convoy.scenario.wording import listed, quoted, suggestion
 
@@ -28,6 +29,7 @@ def match(
     models: Sequence[Interface],
     mapping: Mapping[str, str],
     supplier: str | None,
+    documents: Documents,
 ) -> dict[Element, Match]:
     """A component's model is what `mapping` gives for it or its FMU, or else the one named like its FMU."""
     known = {name: None for each in components for name in (each.name, *_fmu_names(each))}
@@ -62,7 +64,36 @@ def match(
         raise Refused(
             f"cannot tell the model of {listed(unmatched)}; give each --map COMPONENT=SUPPLIER/MODEL"
         )
+    _refuse_namesakes(matches, mapping, documents)
     return matches
+
+
+def _refuse_namesakes(
+    matches: dict[Element, Match], mapping: Mapping[str, str], documents: Documents
+) -> None:
+    """Different files do not become one model just because their names are alike."""
+    alike: dict[tuple[str, str], list[Element]] = {}
+    for component, each in matches.items():
+        if component.node.get("source"):
+            alike.setdefault((each.model, _fmu_names(component)[1]), []).append(component)
+    for (model, _), components in alike.items():
+        by_name = [each for each in components if mapping.keys().isdisjoint((each.name, *_fmu_names(each)))]
+        files = {_file(each, documents): each for each in components}
+        if by_name and len(files) > 1:
+            contents = {documents.fingerprint(each.node) or file for file, each in files.items()}
+            if len(contents) > 1:
+                sources = listed(f"{each.name} ({each.node.get('source')})" for each in files.values())
+                raise Refused(
+                    f"{sources} may be different FMUs, but are all named like {model}; "
+                    f"give --map COMPONENT=SUPPLIER/MODEL for {listed(each.name for each in by_name)}"
+                )
+
+
+def _file(component: Element, documents: Documents) -> str:
+    try:
+        return str(documents.follow(component.node))
+    except Refused:  # it lies outside the package
+        return component.node.get("source")
 
 
 def _fmu_names(component: Element) -> list[str]:

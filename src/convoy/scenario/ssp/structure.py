@@ -1,7 +1,7 @@
 """An SSP system, flattened: its components, their values, and what each connector reads."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from convoy.errors import Refused
@@ -16,6 +16,7 @@ from convoy.scenario.wording import quoted, suggestion
 
 _DEEPEST = 50
 _SUBSYSTEMS = ("application/x-ssp-definition", "application/x-ssp-package")
+_DICTIONARY = "application/x-ssp-signal-dictionary"
 
 # Whether a connector gives (1) or takes (-1), as its element's neighbours see it. Other kinds do either.
 _FLOW = {
@@ -41,6 +42,7 @@ class Element:
     children: dict[str, "Element"] = field(default_factory=dict)
     bound: dict[str, Bound] = field(default_factory=dict)
     dictionary: "Element | None" = None  # the one that it refers to
+    inlet: "Element | None" = None  # a reference's connectors as they are written to, rather than read
 
 
 class End(NamedTuple):
@@ -79,6 +81,8 @@ class Structure:
         self.components: list[Element] = []
         self.reads: dict[End, dict[Index, Link]] = {}  # by the connector and the part that is fed
         self.unused: dict[str, None] = {}  # parameters that fit no element
+        self.unmapped: dict[str, None] = {}  # parameters that their binding's mapping leaves out
+        self.valued: dict[End, None] = {}  # the connectors outside components that have a value
         self.units = values.Units()
         self._documents = documents
         self._items = 0
@@ -90,7 +94,7 @@ class Structure:
     def bind(self, element: Element, name: str, bound: Bound) -> None:
         """Gives the value to every variable of that hierarchical name, over any that it had."""
         self._count(element.node)
-        if not _bind(element, name, bound):
+        if not _bind(element, name, bound, self.valued):
             self.unused[str(End(element, name))] = None
 
     def trace(self, end: End) -> Iterator[Way]:
@@ -143,6 +147,10 @@ class Structure:
                 )
             element = Element(name, node, dictionary=dictionaries[wanted])
             self._connectors(element, node)
+            element.units |= {
+                key: unit for key, unit in dictionaries[wanted].units.items() if not element.units.get(key)
+            }
+            element.inlet = replace(element)
         elif node.get("type") in _SUBSYSTEMS or node.get("source").startswith("#"):
             element = self._element(self._referenced(node), name, dictionaries, depth + 1)
         else:
@@ -151,8 +159,12 @@ class Structure:
             self.components.append(element)
             with at(str(node)):
                 limits.require(len(self.components), limits.UNITS, "components")
-        for target, bound in values.bindings(node, self._documents, self.units):
-            self.bind(element, target, bound)
+        for target, bound in values.bindings(node, -depth, self._documents, self.units):
+            if bound:
+                self.bind(element, target, bound)
+            else:
+                self._count(node)
+                self.unmapped[f"{target} ({name or 'the system'})"] = None
         return element
 
     def _referenced(self, component: XmlNode) -> XmlNode:
@@ -171,11 +183,24 @@ class Structure:
             element.shapes[connector.need("name")] = values.shape_of(connector)
             element.units[connector.need("name")] = self.units.of(connector, node.top())
 
+    def _dictionary(self, node: XmlNode) -> Element:
+        if node.get("type", _DICTIONARY) != _DICTIONARY:
+            raise Refused(f"{node}: a dictionary of type {quoted(node.get('type'))} cannot be read; use SSB")
+        contents = node.first("SignalDictionary") or node
+        if node.get("source"):
+            contents = self._documents.read(self._documents.follow(node), "SignalDictionary")
+        dictionary = Element(node.need("name"), node)
+        for entry in contents.all("DictionaryEntry"):
+            self._count(entry)
+            dictionary.shapes[entry.need("name")] = values.shape_of(entry)
+            dictionary.units[entry.need("name")] = self.units.of(entry, contents)
+        return dictionary
+
     def _system(self, node: XmlNode, name: str, dictionaries: dict[str, Element], depth: int) -> Element:
         system = Element(name, node)
         self._connectors(system, node)
         own = node.all("SignalDictionaries/SignalDictionary")
-        dictionaries = dictionaries | {each.need("name"): Element(each.need("name"), each) for each in own}
+        dictionaries = dictionaries | {each.need("name"): self._dictionary(each) for each in own}
         for child in node.all("Elements/*"):
             local = child.need("name")
             if local in system.children:
@@ -199,7 +224,15 @@ class Structure:
             )
         if gives < takes:
             start, end, source_index, index = end, start, index, source_index
-        link = Link(start, source_index, connection)
+        # A signal passes a reference's connector on its way into a dictionary, and another on its way out.
+        if dictionary := start.element.dictionary:
+            self._link(start, (), Link(End(dictionary, start.connector), (), start.element.node))
+        if (dictionary := end.element.dictionary) and end.element.inlet:
+            end = End(end.element.inlet, end.connector)
+            self._link(End(dictionary, end.connector), index, Link(end, index, end.element.node))
+        self._link(end, index, Link(start, source_index, connection))
+
+    def _link(self, end: End, index: Index, link: Link) -> None:
         earlier = self.reads.setdefault(end, {}).setdefault(index, link)
         if earlier[:2] != link[:2]:
             raise _wired_twice(end, link, earlier)
@@ -231,18 +264,21 @@ def _end(system: Element, connection: XmlNode, side: str) -> tuple[End, int]:
             + suggestion(connector, element.kinds)
         )
     flow = _FLOW.get(element.kinds.get(connector, ""), 0)
-    return End(element.dictionary or element, connector), flow if name else -flow
+    return End(element, connector), flow if name else -flow
 
 
-def _bind(element: Element, name: str, bound: Bound) -> bool:
+def _bind(element: Element, name: str, bound: Bound, valued: dict[End, None]) -> bool:
     """Elements' names may hold dots too, so one name can fit several variables, and then it sets them all."""
     fits = element.is_component or name in element.kinds
     if fits:
-        element.bound[name] = bound
+        holder = element.dictionary or element
+        holder.bound[name] = bound
+        if not element.is_component:
+            valued[End(holder, name)] = None
     dots = (
         [place for place, character in enumerate(name[:1000]) if character == "."] if element.children else []
     )
     for dot in dots:
         if child := element.children.get(name[:dot]):
-            fits |= _bind(child, name[dot + 1 :], bound)
+            fits |= _bind(child, name[dot + 1 :], bound, valued)
     return fits

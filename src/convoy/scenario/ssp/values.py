@@ -13,7 +13,7 @@ from convoy.scenario import measures
 from convoy.scenario.definition import at
 from convoy.scenario.interface import BaseUnit, Value, Variable
 from convoy.scenario.ssp.documents import Documents, XmlNode
-from convoy.scenario.wording import quoted
+from convoy.scenario.wording import listed, quoted
 
 _REALS = ("Real", "Float64", "Float32")
 _INTEGERS = ("Integer", *(f"{sign}Int{bits}" for sign in ("", "U") for bits in (8, 16, 32, 64)))
@@ -41,6 +41,8 @@ class Bound(NamedTuple):
     unit: Variable | None
     hop: Hop  # its mapping entry, or else the parameter itself
     items: tuple[tuple[str, int], ...] = ()  # of the enumeration that it names
+    rank: tuple[int, int] = (0, 0)  # its binding's level, which is 0 at the top and less below, and its place
+    rival: XmlNode | None = None  # a parameter of the same set and name, with another value
 
 
 class Units:
@@ -131,8 +133,13 @@ def usual_name(unit: Variable | None) -> str | None:
 
 def delivered(bound: Bound, hops: Sequence[Hop]) -> list[Value]:
     """The values at the end of the hops."""
+    if bound.rival:
+        raise Refused(f"{bound.rival}: gives {quoted(bound.rival.get('name'))} a second value; keep one")
     values = bound.values
     if all(isinstance(value, float) for value in values):
+        for change in (hop.transformation for hop in hops):
+            if change and change.tag != "LinearTransformation":
+                raise Refused(f"{change}: {change.tag} cannot map a floating-point value")
         factor, offset = linear(bound.unit, hops)
         return values if (factor, offset) == IDENTITY else [factor * value + offset for value in values]
     for hop in hops:
@@ -140,34 +147,59 @@ def delivered(bound: Bound, hops: Sequence[Hop]) -> list[Value]:
             if change.tag == "LinearTransformation":
                 raise Refused(f"{change}: a LinearTransformation needs a floating-point value")
             table = mapping(change)
+            values = [_as_mapped(value, bound, change) for value in values]
             values = [table.get(value, value) for value in values]
+    if linear(bound.unit, hops) != IDENTITY:
+        raise Refused(f"{bound.hop.node}: only a floating-point value can change its unit; make it a Real")
     return values
+
+
+def _as_mapped(value: Value, bound: Bound, change: XmlNode) -> Value:
+    """The value in the terms of a mapping. An enumeration's item has both a name and a number."""
+    kind = change.tag.removesuffix("MappingTransformation")
+    if type(value) is {"Boolean": bool, "Integer": int, "Enumeration": str}.get(kind):
+        return value
+    for name, number in bound.items if kind != "Boolean" else ():
+        if value in (name, number):
+            return number if kind == "Integer" else name
+    raise Refused(
+        f"{change}: {change.tag} cannot map {quoted(value)}; give the value and the mapping the same type, "
+        "or define the value's enumeration in its parameter set"
+    )
 
 
 def mapping(transformation: XmlNode) -> dict[Value, Value]:
     """What a Boolean, integer or enumeration mapping changes. Any other value passes as it is."""
     kind = transformation.tag.removesuffix("MappingTransformation")
-    return {
-        _value(entry, kind, entry.need("source")): _value(entry, kind, entry.need("target"))
-        for entry in transformation.all("MapEntry")
-    }
+    table: dict[Value, Value] = {}
+    for entry in transformation.all("MapEntry"):
+        source, target = (_value(entry, kind, entry.need(end)) for end in ("source", "target"))
+        if table.setdefault(source, target) != target:
+            raise Refused(f"{entry}: maps {quoted(source)} a second time; keep one entry")
+    return table
 
 
 def mapped(hops: Sequence[Hop]) -> dict[Value, Value]:
     """What all the mappings on a way change, one after another."""
     whole: dict[Value, Value] = {}
-    for hop in hops:
-        if (change := hop.transformation) and change.tag != "LinearTransformation":
-            pairs = mapping(change)
-            whole = pairs | {first: pairs.get(value, value) for first, value in whole.items()}
+    changes = [each for hop in hops if (each := hop.transformation) and each.tag != "LinearTransformation"]
+    for change in changes:
+        if change.tag != changes[0].tag:
+            raise Refused(f"{change}: follows a {changes[0].tag} on the same signal; use one kind for both")
+        pairs = mapping(change)
+        whole = pairs | {first: pairs.get(value, value) for first, value in whole.items()}
     return whole
 
 
-def unconverted_unit(bound: Bound, hops: Sequence[Hop]) -> str | None:
-    """The value's own unit, if nothing on its way names another, changes the value or forbids converting."""
-    if any(hop.unit for hop in hops) or not only_converts(hops):
-        return None
-    return bound.unit.unit if bound.unit else None
+def last_unit(bound: Bound, hops: Sequence[Hop]) -> tuple[Variable | None, Hop | None]:
+    """The unit that the value ends up in, and the first hop that transforms it without naming one."""
+    unit, blind = bound.unit, None
+    for hop in hops:
+        if hop.unit or hop.node.flag("suppressUnitConversion"):
+            unit, blind = hop.unit, None
+        elif unit and hop.transformation:
+            blind = blind or hop
+    return unit, blind
 
 
 def shape_of(node: XmlNode) -> tuple[int, ...]:
@@ -177,7 +209,7 @@ def shape_of(node: XmlNode) -> tuple[int, ...]:
 
 def parameter_set(node: XmlNode, units: Units) -> dict[str, Bound]:
     """The values of a ParameterSet, by name."""
-    found = {}
+    found: dict[str, Bound] = {}
     for parameter in node.all("Parameters/Parameter"):
         kinds = (*_REALS, *_INTEGERS, *_TEXTS, "Boolean")
         typed = next((child for child in parameter.all("*") if child.tag in kinds), None)
@@ -199,22 +231,46 @@ def parameter_set(node: XmlNode, units: Units) -> dict[str, Bound]:
             for item in enumeration.all("Item")
         )
         unit = units.of(parameter, node)
-        found[parameter.need("name")] = Bound(values, shape, unit, Hop(parameter), items)
+        bound, name = Bound(values, shape, unit, Hop(parameter), items), parameter.need("name")
+        if found.setdefault(name, bound)[:3] != bound[:3]:
+            found[name] = found[name]._replace(rival=parameter)
     return found
 
 
-def bindings(owner: XmlNode, documents: Documents, units: Units) -> Iterator[tuple[str, Bound]]:
-    """What a component's or a system's bindings set, the weakest first."""
-    for binding in owner.all("ParameterBindings/ParameterBinding"):
+def bindings(
+    owner: XmlNode, level: int, documents: Documents, units: Units
+) -> Iterator[tuple[str, Bound | None]]:
+    """What a component's or a system's bindings set, the weakest first. None is for a value left unmapped."""
+    for place, binding in enumerate(owner.all("ParameterBindings/ParameterBinding")):
         contents = _contents(binding, "ParameterValues/ParameterSet", owner, documents)
-        prefix = binding.get("prefix")
-        values = {prefix + name: bound for name, bound in parameter_set(contents, units).items()}
+        values = {
+            binding.get("prefix") + name: bound._replace(rank=(level, place))
+            for name, bound in parameter_set(contents, units).items()
+        }
         if mapping := binding.first("ParameterMapping"):
-            for entry in _contents(mapping, "ParameterMapping", owner, documents).all("MappingEntry"):
-                if bound := values.get(entry.need("source")):
-                    yield entry.need("target"), bound._replace(hop=Hop(entry))
+            yield from _renamed(values, _contents(mapping, "ParameterMapping", owner, documents))
         else:
             yield from values.items()
+
+
+def _renamed(values: dict[str, Bound], mapping: XmlNode) -> Iterator[tuple[str, Bound | None]]:
+    """A mapping may serve sets with more values or with fewer. Both at once is what a misspelling leaves."""
+    entries = mapping.all("MappingEntry")
+    sources = {entry.need("source") for entry in entries}
+    unmapped = [name for name in values if name not in sources]
+    targets: dict[str, str] = {}
+    for entry in entries:
+        source, target = entry.need("source"), entry.need("target")
+        if source in values:
+            if targets.setdefault(target, source) != source:
+                raise Refused(f"{entry}: maps a second value to {quoted(target)}; keep one entry")
+            yield target, values[source]._replace(hop=Hop(entry))
+        elif source and unmapped:  # exporters write an empty source for a target that has none
+            raise Refused(
+                f"{entry}: no value is called {quoted(source)}, and no entry maps {listed(unmapped)}; "
+                "correct the entry's source, or remove the entry"
+            )
+    yield from ((name, None) for name in unmapped)
 
 
 def _contents(referrer: XmlNode, inline: str, owner: XmlNode, documents: Documents) -> XmlNode:

@@ -1,0 +1,11 @@
+# `COLD.TOML` in a folder was skipped
+
+**How it showed.** The folder ran without it, though the file ran when named.
+
+**Cause.** The folder was searched for `*.toml`.
+
+**Fix.** The suffix may be in any case.
+
+**Cost.** Nothing.
+
+**Test.** `test_a_folder_holds_scenarios_in_any_letter_case` in `tests/scenario/test_nothing_dropped.py`.
