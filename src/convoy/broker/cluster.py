@@ -1,9 +1,9 @@
 """What all parts of a broker share."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from convoy.broker.catalogue import Catalogue
+from convoy.broker.clock import Clock
 from convoy.broker.directory import Directory
 from convoy.broker.directory_log import DirectoryLog
 from convoy.broker.peers import Peers
@@ -25,7 +25,10 @@ class Cluster:
     directory: Directory
     directory_log: DirectoryLog
     catalogue: Catalogue
-    unix_s: Callable[[], float]
+    clock: Clock
+
+    def unix_s(self) -> float:
+        return self.clock.unix_s()
 
     def unheard_suppliers(self) -> set[str]:
         """Those that another broker hears, and this one has not heard for long enough to stall their runs."""

@@ -11,6 +11,7 @@ from convoy.broker import batches, census, entries, freshness, halt
 from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
 from convoy.broker.catalogue import Catalogue, check_offer
+from convoy.broker.clock import Clock
 from convoy.broker.cluster import Cluster
 from convoy.broker.customers import CustomerRequests, customer_of
 from convoy.broker.departures import Departures
@@ -89,7 +90,6 @@ class Broker:
         self.name = name
         self._logs = logs
         self._shell = shell
-        self._unix_offset_s = unix_s - now_s
         self._ticks = 0
         self._stopping = False
         machines = {founder: site.machine for founder, site in founders.items()}
@@ -104,9 +104,11 @@ class Broker:
         self._peers = peers = Peers(name, tasks, shell.to_peer, self._answer, random.getrandbits(60))
         self._directory = directory = Directory(founders)
         self._directory_log = directory_log = DirectoryLog(directory, logs, peers, tasks, self._applied)
+        self._clock = Clock(tasks, peers, directory, logs)
+        self._clock.tick(now_s, unix_s)
         self.cluster = cluster = Cluster(
             name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
-            lambda: tasks.now_s + self._unix_offset_s,
+            self._clock,
         )  # fmt: skip
         self._receipts = ReceiptBook(logs, shell, self._hosts, random.getrandbits(60))
         self._probation = halt.Probation(logs, tasks)
@@ -157,7 +159,7 @@ class Broker:
 
     def tick(self, now_s: float, unix_s: float, wait_s: float = 0.0) -> None:
         """`wait_s` is how long the oldest of the hosts' messages has been waiting for `from_host`."""
-        self._unix_offset_s = unix_s - now_s
+        self._clock.tick(now_s, unix_s)
         self._ticks += 1
         self._peers.tick(self._logs.alive())
         if not self._ticks % _TICKS_A_BEAT or self.state == "starting":
@@ -166,7 +168,7 @@ class Broker:
         self.cluster.catalogue.statements.tell(self._shell.to_host)
         others = (beat.heard_hosts for name, beat in self._peers.beats.items() if name != self.name)
         self._masters.hosts.heard_elsewhere = max(others, default=0)
-        self._masters.tick(now_s, unix_s, wait_s)
+        self._masters.tick(now_s, now_s + self._clock.offset_s, wait_s)
 
     def work(self, now_s: float) -> bool:
         """Does a slice of what is ready. True if more is."""
@@ -187,7 +189,7 @@ class Broker:
         beat = Beat(
             self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
             self.held.promised_bytes, self.held.counted_batches, self._balancer.rehoming.settled_version,
-            self._masters.lag_s, hosts.heard, heard,
+            self._masters.lag_s, hosts.heard, heard, self._clock.own_unix_s(),
             moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
@@ -270,6 +272,8 @@ class Broker:
                 f"`replicas` and [brokers] must be the same in every broker.toml, but {peer} has "
                 f"{message.founding}, and {self.name} has {self._founding}"
             )
+        if isinstance(message, Beat):
+            self._clock.hear(peer, message.unix_s)
         self._peers.receive(peer, message)
 
     def _brokers_changed(self) -> None:

@@ -31,6 +31,7 @@ class Beat(Part):
     lag_s: float  # how long its runs' steps wait for it
     heard_hosts: int  # those with a link that are not silent
     heard_suppliers: frozenset[str]  # those that it has heard just now
+    unix_s: float  # by its own clock
     moves_wait_for: frozenset[str] = frozenset()  # the brokers without which some of its logs cannot move
     removal_delay: str = ""  # from the directory's master: why the leaving brokers are not forgotten yet
 
