@@ -27,9 +27,9 @@ def test_a_broker_that_missed_changes_passes_nothing_old_off_as_current(tmp_path
             scenario.read_text().replace("stop = ", "stop = 10000 # ", 1)
         )
         going = night.client.submit([endless]).runs[0].id
-        [old] = night.client.wait(night.client.submit([scenario]))
+        [base], [old] = (night.client.wait(night.client.submit([scenario])) for _ in range(2))
         visitor, old_token = Visitor(fleet.profile, "broker-3").sign_in(), new_token()
-        pages = [("outline", {}), ("comparison", {"base": old.id}), ("night", {}), ("verdict", {})]
+        pages = [("outline", {}), ("comparison", {"base": base.id}), ("night", {}), ("verdict", {})]
         for page, query in pages:  # which fills the dashboard's caches
             visitor.get(page, id=old.id, **query)
         visitor.get("outline", id=going)

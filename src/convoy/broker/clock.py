@@ -27,6 +27,7 @@ class Clock:
         self._ticked_s = tasks.now_s
         self._wrong: list[str] = []
         self.offset_s = 0.0  # of the agreed time
+        self.was_set = False  # this broker's own clock, just before the last tick
 
     def hear(self, peer: str, unix_s: float) -> None:
         self._heard[peer] = unix_s
@@ -36,7 +37,9 @@ class Clock:
         if now_s - self._ticked_s < _TOLERANCE_S:  # or this broker was paused, and the beats may be old
             self._offsets_s.update((peer, unix_s - now_s) for peer, unix_s in self._heard.items())
         self._heard, self._ticked_s, name = {}, now_s, self._peers.name
-        own_s = self._offsets_s[name] = own_unix_s - now_s
+        own_s = own_unix_s - now_s
+        self.was_set = abs(own_s - self._offsets_s.get(name, own_s)) > _TOLERANCE_S
+        self._offsets_s[name] = own_s
         known = {each: self._offsets_s[each] for each in (self._brokers() | {name}) & self._offsets_s.keys()}
         median_s = statistics.median_high(known.values())
         self.offset_s = own_s if abs(median_s - own_s) <= _TOLERANCE_S else median_s

@@ -162,7 +162,7 @@ class Broker:
         self._clock.tick(now_s, unix_s)
         self._ticks += 1
         self._peers.tick(self._logs.alive())
-        if not self._ticks % _TICKS_A_BEAT or self.state == "starting":
+        if not self._ticks % _TICKS_A_BEAT or self.state == "starting" or self._clock.was_set:
             self._beat()
         self.work(now_s)
         self.cluster.catalogue.statements.tell(self._shell.to_host)
