@@ -21,59 +21,9 @@ def running(scenario=None, **settings):
     return world, log, world.hosts[log.status().units["u1"].host], toys.lockstep(scenario)
 
 
-def spoil_restored_copies(monkeypatch, at_step):
-    """They are right until this step, which no replay after the restore reaches."""
-    restore = toys.ToyGroup.restore
-
-    def flawed(group, path):
-        restore(group, path)
-        group.flaw = lambda what, step: step == at_step
-
-    monkeypatch.setattr(toys.ToyGroup, "restore", flawed)
-
-
 def slow_down_replays(world):
     for host in world.hosts.values():
         host.successor_delay_s = 8.0
-
-
-@pytest.mark.parametrize("failovers", [0, 3])
-def test_a_flaw_that_shows_long_after_the_restore_fails_the_run_at_its_first_wrong_step(
-    monkeypatch, failovers
-):
-    spoil_restored_copies(monkeypatch, 380)
-    world, log, host, rows = running(hosts=3)
-    slow_down_replays(world)
-    host.kill()
-    world.until(lambda: log.status().saved_step > 400)
-    assert log.status().state == "running" and log.status().confirmed_step < 380
-    for _ in range(failovers):
-        world.fail_over()
-        world.run(1)
-        assert log.status().confirmed_step < 380
-    world.finish()
-    status = log.status()
-    assert (status.state, status.confirmed_step) == ("failed", 379)
-    assert '"u1" (birch/toy)' in status.error and "snapshot" in status.error and "step 380" in status.error
-    assert log.rows()[:380] == rows[:380] and log.rows()[380] != rows[380]
-
-
-def test_that_build_gets_no_more_snapshots_on_any_host_or_broker(monkeypatch):
-    spoil_restored_copies(monkeypatch, 380)
-    world, log, host, rows = running(hosts=3)
-    slow_down_replays(world)
-    host.kill()
-    world.finish()
-    world.run(2)
-    world.fail_over()
-    host.start()
-    world.run(2)
-    log = world.submit(toys.ring(SUPPLIERS, STEPS), scouts=False)
-    world.until(lambda: log.status().saved_step >= 300)
-    assert [unit.recovers_by for unit in log.status().units.values()] == ["snapshot", "replay"]
-    world.hosts[log.status().units["u1"].host].kill()
-    world.finish()
-    assert (log.status().state, log.rows()) == ("finished", rows)
 
 
 @pytest.mark.parametrize("seats", [None, 1])
@@ -92,17 +42,6 @@ def test_a_run_is_finished_only_once_a_copy_from_step_0_has_given_every_row(seat
     status = log.status()
     assert (status.state, status.confirmed_step, log.rows()) == ("finished", None, rows)
     assert (STEPS in from_zero, len(status.recoveries), status.notes) == (True, 1, [])
-
-
-def test_a_run_cancelled_meanwhile_says_which_rows_are_confirmed(monkeypatch):
-    spoil_restored_copies(monkeypatch, 380)
-    world, log, host, _ = running()
-    slow_down_replays(world)
-    host.kill()
-    world.until(lambda: log.status().saved_step > 400)
-    world.masters.cancel(log.job.id, world.now_s)
-    world.finish()
-    assert 300 <= log.status().confirmed_step < 380
 
 
 @pytest.mark.parametrize("deed", ["error_at", "crash_at"])
@@ -166,44 +105,6 @@ def test_a_sound_snapshot_is_not_blamed_for_what_befalls_a_copy_from_step_0_too(
     assert (log.status().state, log.status().notes, log.rows()) == ("finished", [], rows)
 
 
-def afflict_replays(monkeypatch, world, flaw):
-    """The copies from step 0 that are made from now on. `flaw` may raise, or say that a step goes wrong."""
-
-    def restore(group, path, restore=toys.ToyGroup.restore):
-        restore(group, path)
-        group.flaw = lambda what, step: False
-
-    monkeypatch.setattr(toys.ToyGroup, "restore", restore)
-    world.flaw = lambda what, step: flaw(step)
-    slow_down_replays(world)
-
-
-def test_audits_that_differ_once_in_each_of_several_steps_fail_no_run(monkeypatch):
-    (world, log, host, rows), steps = running(), [360, 400, 440]
-    afflict_replays(monkeypatch, world, lambda step: steps[:1] == [step] and bool(steps.pop(0)))
-    host.kill()
-    world.finish()
-    assert (log.status().error, log.status().notes, log.rows(), steps) == (None, [], rows, [])
-
-
-@pytest.mark.parametrize("licences", [0, 1])
-def test_an_audit_that_crashes_is_believed_only_once_it_is_the_only_copy(monkeypatch, licences):
-    world, log, host, rows = running()
-
-    def take_licence(step):
-        copies = [worker for each in birch(world) for worker in each.workers if worker.events]
-        if step == 380 and len(copies) > licences:
-            raise toys.Crash(0, step, False)
-        return False
-
-    afflict_replays(monkeypatch, world, take_licence)
-    host.kill()
-    world.finish()
-    status = log.status()
-    assert log.rows() == rows and ("step 380" in (status.error or "")) == (not licences)
-    assert status.state == "finished" if licences else status.confirmed_step == 379
-
-
 def test_a_recovery_tries_the_suppliers_other_hosts():
     world, log, host, rows = running(hosts=4)
     for each in [each for each in birch(world) if each is not host][:2]:
@@ -214,14 +115,11 @@ def test_a_recovery_tries_the_suppliers_other_hosts():
     assert log.rows() == rows
 
 
-@pytest.mark.parametrize("how", ["load", "crash", "differ"])
+@pytest.mark.parametrize("how", ["load", "crash"])
 def test_a_move_that_goes_wrong_does_not_touch_the_working_copy(how):
     world, log, host, rows = running()
     (target,) = (each for each in birch(world) if each is not host)
-    if how == "differ":
-        target.make_group = lambda spec: toys.ToyGroup(spec, target.files, lambda what, step: step == 70)
-    else:
-        refuse_to_load(target, how)
+    refuse_to_load(target, how)
     reservations, host.agent.draining = world.traffic["Reserve"], True
     while not log.last(Kind.END):
         assert log.status().state == "running"

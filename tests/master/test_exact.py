@@ -115,15 +115,16 @@ def test_a_replay_is_told_its_first_wrong_cell():
     assert (error.value.step, error.value.cell) == (4, first.group.spec.output_cells - 1)
 
 
-def test_a_run_does_not_finish_on_rows_that_only_a_restored_copy_gave():
+def test_rows_that_only_a_restored_copy_gave_are_not_released():
     bench, exact, first = ring()
     bench.lockstep(4)
     bench.lockstep(6, restored=[0])
-    assert (exact.unconfirmed(), exact.outcome(10)) == ({0: 4}, None)
-    exact.confirm(first, 9)
-    assert exact.outcome(10) is None
-    exact.confirm(first, 10)
-    assert (exact.unconfirmed(), exact.outcome(10)) == ({}, "finished")
+    assert (exact.released(), exact.outcome(10)) == (4, None)
+    for step, outcome in (9, None), (10, "finished"):
+        exact.confirm(first, step)
+        for marks in exact.groups:
+            exact.check(marks)
+        assert (exact.released(), exact.outcome(10)) == (step, outcome)
 
 
 def test_a_failure_stands_only_once_the_rows_before_it_are_confirmed_and_the_earliest_counts():
@@ -148,7 +149,10 @@ def test_only_the_exact_core_changes_a_mark():
     ] == []
 
 
-def test_every_role_has_an_action_for_every_event_and_no_move_or_standby_can_end_a_run():
+def test_every_role_has_an_action_for_every_event_and_only_other_rows_let_a_move_or_standby_end_a_run():
     assert set(ACTIONS) == {(role, event) for role in Role for event in Event}
-    harmless = {Action.DROP, Action.SHUN, Action.POSTPONE, Action.FOLLOW, Action.TAKE_OVER}
-    assert {ACTIONS[role, event] for role in (Role.MOVING, Role.STANDBY) for event in Event} <= harmless
+    harmless = {Action.DROP, Action.SHUN, Action.FOLLOW, Action.TAKE_OVER}
+    other_rows = {Event.STRAYED, Event.DIFFERED, Event.CONTRADICTED}
+    for role in Role.MOVING, Role.STANDBY:
+        assert {ACTIONS[role, event] for event in set(Event) - other_rows} <= harmless
+        assert all(ACTIONS[role, event] == ACTIONS[Role.WORKING, event] for event in other_rows)

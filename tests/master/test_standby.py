@@ -74,15 +74,6 @@ def test_a_supplier_that_is_cut_off_as_a_whole_gets_no_standby(running):
     assert world.traffic["Reserve"] == reservations
 
 
-def test_a_standby_that_does_not_repeat_the_rows_fails_nothing(running):
-    world, _, home, heir = running
-    world.flaw = lambda what, step: step == 70
-    cut(home)
-    world.until(lambda: heir.agent.tenants)
-    world.until(lambda: not heir.agent.tenants, limit_s=1)
-    home.cut = False
-
-
 def test_a_host_that_declines_the_standby_is_asked_again_at_the_death(running):
     world, log, home, heir = running
     heir.seats = 0

@@ -362,6 +362,20 @@ def a_restored_unit_is_never_replayed(record, _):
     finished(record).moves.append(Rebuild("west", 0, 900))
 
 
+def a_restored_unit_was_replayed_only_before(record, _):
+    finished(record).moves.append(Rebuild("east", 0, 210, number=1))
+    finished(record).recoveries.append(Rebuild("east", 100, 200, number=2))
+
+
+def rows_are_withheld_during_an_audit(record, _):
+    rows_are_withheld_without_a_snapshot(record, _)
+    running_statuses(record)[-1][1].recoveries.append(Rebuild("east", 1, 1))
+
+
+def more_is_saved_than_computed(record, _):
+    finished(record).computed_step -= 1
+
+
 def nobody_submitted_a_run(record, _):
     finished(record).submitted_by = None
 
@@ -469,6 +483,9 @@ def a_host_listens(record, _):
         (a_finished_run_withholds_rows, "snapshots are confirmed"),
         (rows_are_withheld_without_a_snapshot, "snapshots are confirmed"),
         (a_restored_unit_is_never_replayed, "snapshots are confirmed"),
+        (a_restored_unit_was_replayed_only_before, "snapshots are confirmed"),
+        (rows_are_withheld_during_an_audit, "snapshots are confirmed"),
+        (more_is_saved_than_computed, "statuses make sense"),
         (nobody_submitted_a_run, "changes name their makers"),
         (nobody_cancelled_a_run, "changes name their makers"),
         (a_deleted_batch_comes_back, "deletions hold"),

@@ -1,5 +1,6 @@
 """Promise 4: no model or snapshot reaches a broker, and nothing listens on a host."""
 
+import base64
 import json
 import os
 import socket
@@ -15,6 +16,7 @@ from support.fleets import convoy
 
 from convoy.checker import machines
 from convoy.fleet.chaos import Options, stage
+from convoy.fmi import state as states
 from convoy.vault.series import series_name
 from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS
 
@@ -68,6 +70,18 @@ def test_the_search_finds_a_snapshot_in_a_compressed_record_that_spans_pages(mac
     with closing(sqlite3.connect(machine / "data/logs.sqlite")) as database, database:
         database.execute("CREATE TABLE records AS SELECT ? AS data", [record])
     assert inspect(machine, expect=1) == ["data/logs.sqlite holds bytes of vault/snapshot"]
+
+
+@pytest.mark.parametrize("leaks", [False, True])
+def test_the_search_skips_only_the_header_of_a_snapshot_that_looks_like_text(machine, leaks):
+    header, state = (base64.b64encode(Random(seed).randbytes(300)) for seed in (5, 6))
+    with (machine / "state").open("wb") as file:
+        file.write(states._MAGIC)
+        for part in header, state:
+            states._write(file, part)
+    (machine / "vault/text").write_bytes(zstandard.compress((machine / "state").read_bytes()))
+    (machine / "data/file").write_bytes(header + state[100:200] * leaks)
+    assert inspect(machine, expect=int(leaks)) == ["data/file holds bytes of vault/text"] * leaks
 
 
 def test_a_listening_socket_is_found():

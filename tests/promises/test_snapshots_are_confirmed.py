@@ -1,13 +1,10 @@
 """Promise 2 on a real fleet, with a model whose snapshots pass every test and go wrong much later."""
 
-import pytest
 from support import snippets
 from support.fleets import Night
 
 from convoy.client.api import Client
-from convoy.errors import Refused
 from convoy.fleet.fleet import Fleet
-from convoy.wire import blocks, requests
 
 WRONG_STEP = 4500
 STATE = """
@@ -26,7 +23,7 @@ y += 1 + (restored && gain == 2 && y + 1 >= {WRONG_STEP});
 """
 
 
-def test_the_run_fails_at_the_first_wrong_row_and_the_build_gets_no_more_snapshots(tmp_path):
+def test_the_run_finishes_with_the_right_rows_and_the_build_gets_no_more_snapshots(tmp_path):
     flags = 'modelIdentifier="model" canGetAndSetFMUstate="true" canSerializeFMUstate="true"'
     description = snippets._DESCRIPTION.replace('modelIdentifier="model"', flags)
     fmu = tmp_path / "models/ash/counter.fmu"
@@ -42,16 +39,9 @@ def test_the_run_fails_at_the_first_wrong_row_and_the_build_gets_no_more_snapsho
         host = night.until(batch, lambda run: (run.saved_step or 0) >= 3000).units["c"].host
         fleet.kill(host)
         (run,) = client.wait(batch)
-        assert (run.state, run.confirmed_step) == ("failed", WRONG_STEP - 1)
-        assert "ash/counter" in run.error and f"step {WRONG_STEP}" in run.error
-        with pytest.raises(Refused, match=f"and {WRONG_STEP:,} confirmed"):
-            client.result(run)
-        assert f"results end at step {WRONG_STEP - 1:,}" in night.convoy("status", run.id).stdout
-        assert client.result(run, partial=True).table()["c.y"].to_pylist() == list(range(WRONG_STEP))
-        page = client.session.ask(requests.GetRows(run.id, WRONG_STEP - 1), requests.Rows)
-        last = blocks.unpack(page.blocks[-1])
-        assert (last.first_step + last.count, page.ended) == (WRONG_STEP, True)
-        assert client.session.ask(requests.GetRows(run.id, WRONG_STEP), requests.Rows).blocks == []
+        assert (run.state, run.saved_step, run.recoveries[0].from_step > 0) == ("finished", 6000, True)
+        assert client.result(run).table()["c.y"].to_pylist() == list(range(6001))
+        assert "a snapshot proved unfaithful" in night.convoy("status", run.id).stdout
         fleet.start(host)
         again = client.submit([scenario]).batch
         night.until(again, lambda run: (run.saved_step or 0) >= 0 and run.units["c"].recovers_by == "replay")

@@ -62,17 +62,29 @@ class Log:
         )
 
 
+def is_move_or_audit(message):
+    """Or any other replay from step 0 of a group that has snapshots."""
+    start = isinstance(message, Create) and message.start
+    return start and (start.moving or (start.beginning and start.snapshots and not start.snapshot_step))
+
+
 class Worker:
     delay_s = 0.0002  # of each message to it
 
     def __init__(self, host, events):
         self.host, self.events, self.caught_up_step = host, events, None
+        self.slow_until_step, self.last_s = -1, 0.0
         self.stepper, self.stuck, self.answers, self.cpu = None, None, [], itertools.count(0, 0.02)
 
     def send(self, message):
-        if isinstance(message, Create) and message.start.moving:
-            self.delay_s += self.host.successor_delay_s
-        self.host.after(self.delay_s, self._attempt, self._receive, message)
+        if is_move_or_audit(message):
+            self.slow_until_step = message.start.held_step
+        now_s, delay_s = self.host.world.now_s, self.delay_s
+        if self.host.successor_delay_s and self.slow_until_step >= 0:
+            delay_s += self.host.successor_delay_s * (self.progress().step < self.slow_until_step)
+            self.last_s = max(self.last_s + 1e-9, now_s + delay_s)  # none overtakes another
+            delay_s = self.last_s - now_s
+        self.host.after(delay_s, self._attempt, self._receive, message)
 
     def _attempt(self, action, *arguments):
         if self.events is None or self.stuck:
@@ -126,7 +138,7 @@ class Host:
     """The agent's shell, and its library."""
 
     worker_type = Worker
-    successor_delay_s = 0.0  # more for each message to a copy that no run waits for
+    successor_delay_s = 0.0  # more for each message to a move or an audit, until it has caught up
     slice_s = 0.002  # the time that a worker takes between two slices of a block
 
     def __init__(self, world, name, interface, round_trip_s, **settings):

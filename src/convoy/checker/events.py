@@ -57,6 +57,7 @@ class Rebuild(Struct):
     unit: str
     from_step: int
     to_step: int
+    number: int = 0
 
 
 class Loop(Struct, omit_defaults=True):
@@ -83,15 +84,17 @@ class Run(Struct, omit_defaults=True):
     recoveries: list[Rebuild] = []
     moves: list[Rebuild] = []
     loops: list[Loop] = []
+    computed_step: int | None = None
     confirmed_step: int | None = None
     stopped_by: str | None = None
     submitted_by: str | None = None
     cancelled_by: str | None = None
 
     @property
-    def served_step(self) -> int | None:
-        """Rows that rest on an unconfirmed snapshot are withheld."""
-        return self.saved_step if self.confirmed_step is None else self.confirmed_step
+    def restored_units(self) -> set[str]:
+        """Those whose latest rebuild was from a snapshot, so that no replay from step 0 has caught up yet."""
+        rebuilds = sorted([*self.recoveries, *self.moves], key=lambda each: each.number)
+        return {unit for unit, step in {each.unit: each.from_step for each in rebuilds}.items() if step}
 
     @property
     def is_under_way(self) -> bool:
@@ -185,6 +188,7 @@ class Fault(Event, kw_only=True):
     held_s: float
     lifted_s: float
     ended_s: float
+    shared: bool = False  # of a worker's fault: it hit the process that starts them all, or the preparer
 
 
 class Inspection(Event, kw_only=True):

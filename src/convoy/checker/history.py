@@ -25,18 +25,15 @@ def _with_earlier(answers: list[tuple[Call, T]]) -> Iterator[tuple[Call, T, list
 
 
 def saved_step_never_falls(record: Record) -> Iterator[str]:
-    """A fetch of rows counts as well: it must reach any confirmed step that was shown."""
+    """A fetch of rows counts as well: it must reach any saved step that was shown."""
     sightings = record.sightings().items()
     saved = {
         id: [(c, run.saved_step) for c, run in seen if run.saved_step is not None] for id, seen in sightings
     }
-    served = {
-        id: [(c, r.served_step) for c, r in seen if r.served_step is not None] for id, seen in sightings
-    }
     for fetch in record.all(Rows):
         if not fetch.error:
-            served[fetch.run].append((fetch, fetch.count - 1))
-    for id, answers in [*saved.items(), *served.items()]:
+            saved[fetch.run].append((fetch, fetch.count - 1))
+    for id, answers in saved.items():
         best: list[tuple[Call, int]] = []
         for call, step, earlier in _with_earlier(answers):
             best = sorted(best + earlier, key=lambda answer: answer[1])[-1:]
@@ -153,5 +150,5 @@ def runs_finish(record: Record) -> Iterator[str]:
     for run in record.final_runs():
         if run.state not in ENDED:
             yield f"{run.id} is {run.state} at step {run.saved_step}: {run.waiting_for}"
-        elif run.served_step is not None and kept.get(run.id) != run.served_step + 1:
+        elif run.saved_step is not None and kept.get(run.id) != run.saved_step + 1:
             yield f"{run.id} saved step {run.saved_step}, and has {kept.get(run.id)} rows at the end"

@@ -21,7 +21,8 @@ _WINDOW_BYTES = 48  # any copy of twice this length is found, wherever it lies
 _FEWEST_BYTE_VALUES = 24  # duller windows, such as padding, say nothing about where they came from
 _SECRET_BYTES = 1 << 16  # of each; a copy of the rest without its beginning is missed
 _WEIGHTS = np.random.default_rng(0).integers(1 << 63, size=_WINDOW_BYTES // 8, dtype=np.uint64) | np.uint64(1)
-_NAME = re.compile(rb"\w{5}")  # a snapshot repeats the names and parameters that its broker sent
+# A snapshot begins with the size and checksum of its header, which repeats what its broker sent.
+_SNAPSHOT = re.compile(rb"convoy-state-.{3}(.{8}).{8}", re.DOTALL)
 _ZSTD_MAGIC = re.compile(rb"\x28\xb5\x2f\xfd")
 _FEED_BYTES = 1 << 14
 _TROUBLE = re.compile(r"Traceback \(most recent call last\)|internal error")
@@ -39,6 +40,7 @@ class Secrets:
                 for name in set(archive.namelist()) - {"modelDescription.xml"}:
                     self._add(archive.read(name), f"{path.name}:{name}")
         self._of_models = set(self._sources)
+        self._headers: set[bytes] = set()
 
     def add_snapshots(self, vault: Path) -> None:
         """Call it while runs go on, as their snapshots are deleted when they end."""
@@ -48,6 +50,8 @@ class Secrets:
                     data = path.read_bytes()
                     for form in (data, *_decompressed(data)):
                         self._add(form, str(path))
+                        if found := _SNAPSHOT.match(form):
+                            self._headers.add(form[: found.end() + int.from_bytes(found[1], "little")])
 
     def snapshots(self) -> Inspection:
         """How many of the vaults' objects are looked for."""
@@ -77,7 +81,12 @@ class Secrets:
     def _source(self, window: bytes) -> str | None:
         if len(set(window)) < _FEWEST_BYTE_VALUES:
             return None
-        secrets = self._of_models if _NAME.search(window) else self._sources
+        halves = (
+            window[: _WINDOW_BYTES // 2],
+            window[_WINDOW_BYTES // 2 :],
+        )  # it may lie across a header's end
+        in_header = any(half in header for half in halves for header in self._headers)
+        secrets = self._of_models if in_header else self._sources
         return min((self._sources[secret] for secret in secrets if window in secret), default=None)
 
 

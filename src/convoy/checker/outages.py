@@ -111,30 +111,46 @@ def others_go_on(record: Record, tally: Counter[str]) -> Iterator[str]:
     suppliers = _suppliers(record)
     lacking = {spell.from_s for spell in spells(record) if _may_lack_majority(record, spell)}
     absent = {spell.from_s: spell.out | record.leavers(spell.to_s) for spell in spells(record)}
+    sightings, victims = record.sightings(), dict[float, str]()
     for spell, seen in _open_runs(record, SETTLE_S):
-        if any(fault.effect in ("worker", "partial") for fault in spell.faults):
-            continue  # a paused worker looks like a slow step, and is given a minute
-        unusable = {node for fault in spell.faults for node in fault.nodes}  # draining hosts too
+        id = seen[0][1].id
+        if any(fault.effect == "partial" for fault in spell.faults):
+            continue
+        unusable = {n for f in spell.faults if f.effect != "worker" for n in f.nodes}  # draining hosts too
         if _unreachable(record, unusable) & suppliers[seen[0][1].name] or spell.from_s in lacking:
             continue
         seen = [(call, run) for call, run in seen if call.broker not in absent[spell.from_s]]
         tally["statuses that had to go on"] += len(seen)
-        since = f"with only {sorted(unusable)} out since {spell.from_s:.2f}"
-        running = [(call, run) for call, run in seen if run.state == "running"]
-        if stalled := [(call, run) for call, run in seen if run.state == "stalled"]:
-            call, run = stalled[0]
-            yield f"{run.id}: stalled for {run.waiting_for}, from {told(call)}, {since}"
-        elif running:
-            first, last = _longest_standstill(running)
-            if last.asked_s - first.answered_s > _PROGRESS_S:
-                yield f"{seen[0][1].id}: no step saved from {told(first)} to {told(last)}, {since}"
+        if halt := _halt(seen):
+            # A paused worker looks like a slow step, and is given a minute. But it serves only one run.
+            near = (f for f in spell.faults if f.effect == "worker" and _may_have_hit(f, sightings[id]))
+            if not any(f.shared or victims.setdefault(f.began_s, id) == id for f in near):
+                yield f"{id}: {halt}, with only {sorted(unusable)} out since {spell.from_s:.2f}"
+
+
+def _halt(seen: list[tuple[Call, Run]]) -> str | None:
+    if stalled := [(call, run) for call, run in seen if run.state == "stalled"]:
+        call, run = stalled[0]
+        return f"stalled for {run.waiting_for}, from {told(call)}"
+    if running := [(call, run) for call, run in seen if run.state == "running"]:
+        first, last = _longest_standstill(running)
+        if last.asked_s - first.answered_s > _PROGRESS_S:
+            return f"no step saved from {told(first)} to {told(last)}"
+    return None
+
+
+def _may_have_hit(fault: Fault, seen: list[tuple[Call, Run]]) -> bool:
+    """Whether the run was shown on the fault's host while it lasted, or has a copy that status leaves out."""
+    during = [run for call, run in seen if fault.began_s <= call.answered_s and call.asked_s <= fault.ended_s]
+    hosts = {unit.host for run in during for unit in run.units.values()}
+    return not hosts.isdisjoint(fault.nodes) or any(run.restored_units for run in during)
 
 
 def _longest_standstill(seen: list[tuple[Call, Run]]) -> tuple[Call, Call]:
-    """The first and the last answer with one saved step."""
+    """The first and the last answer with one saved step. While a restore is audited, computed steps count."""
     calls = defaultdict(list)
     for call, run in seen:
-        calls[run.saved_step].append(call)
+        calls[run.saved_step, run.computed_step if run.restored_units else None].append(call)
     pairs = [(min(same, key=lambda call: call.answered_s), same[-1]) for same in calls.values()]
     return max(pairs, key=lambda pair: pair[1].asked_s - pair[0].answered_s)
 

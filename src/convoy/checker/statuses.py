@@ -31,6 +31,9 @@ def _flaws(run: Run, scenario: dict[str, Any], setup: Setup) -> Iterator[str]:
         yield "though only a stalled run may show null"
     if run.saved_step is not None and not -1 <= run.saved_step <= steps:
         yield "which is out of range"
+    saved, computed = run.saved_step, run.computed_step
+    if saved is not None and computed is not None and not saved <= computed <= all_steps:
+        yield f"having computed step {computed}"
     if run.state == "finished" and run.saved_step != steps:
         yield "which is not its last"
     if (run.state == "failed") != bool(run.error):
@@ -50,7 +53,7 @@ def _flaws(run: Run, scenario: dict[str, Any], setup: Setup) -> Iterator[str]:
 
 
 def snapshots_are_confirmed(record: Record) -> Iterator[str]:
-    """Rows are withheld only after a restore, and a run finishes only after a replay from step 0."""
+    """No saved row is withheld, and after a restore a run finishes only once it was replayed from step 0."""
     for id, seen in record.sightings().items():
         for call, run in seen:
             if flaw := next(_confirmation_flaws(run), None):
@@ -59,17 +62,11 @@ def snapshots_are_confirmed(record: Record) -> Iterator[str]:
 
 
 def _confirmation_flaws(run: Run) -> Iterator[str]:
-    rebuilds = [*run.recoveries, *run.moves]
-    restored = [each for each in rebuilds if each.from_step]
-    if (step := run.confirmed_step) is not None:
-        if run.state == "finished" or run.saved_step is None or step >= run.saved_step:
-            yield f"with step {step} as the last that is confirmed"
-        if not any(each.from_step <= step for each in restored):
-            yield f"withholding the rows after step {step}, though no snapshot was restored by then"
-    if run.state == "finished" and not run.stopped_by:  # a stop may come long before a replay catches up
-        replayed = {each.unit for each in rebuilds if not each.from_step}
-        if unconfirmed := {each.unit for each in restored} - replayed:
-            yield f"though {sorted(unconfirmed)} came from a snapshot, and were never replayed from step 0"
+    if run.confirmed_step is not None:
+        yield f"withholding the rows after step {run.confirmed_step}"
+    # A stop may come long before a replay catches up.
+    if run.state == "finished" and not run.stopped_by and (units := run.restored_units):
+        yield f"though {sorted(units)} came from a snapshot, and were not replayed from step 0 since"
 
 
 def changes_name_their_makers(record: Record) -> Iterator[str]:

@@ -114,7 +114,7 @@ def _seen(record: Record) -> dict[str, int]:
         "rows": sum(fetch.count for fetch in record.all(Rows)),
         "recoveries": len(recoveries),
         "recoveries from snapshots": sum(recovery.from_step > 0 for recovery in recoveries),
-        "statuses with rows withheld": sum(run.confirmed_step is not None for run in shown),
+        "statuses during an audit": sum(run.is_under_way and bool(run.restored_units) for run in shown),
         "moves": sum(len(run.moves) for run in runs),
         **{
             label: sum(look.amount for look in record.all(Inspection) if look.of == of)

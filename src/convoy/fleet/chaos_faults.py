@@ -162,7 +162,7 @@ class Faults:
         """The master or a restored unit's host, as soon as a run has rows that are not confirmed."""
         deadline_s = time.monotonic() + _AMBUSH_S
         while time.monotonic() < deadline_s and not self.stopping.wait(0.1):
-            if runs := [run for run in self.customers.running() if run.confirmed_step is not None]:
+            if runs := [run for run in self.customers.running() if run.restored_units]:
                 run = dice.choice(runs)
                 hosts = [run.units[each.unit].host for each in run.recoveries if each.from_step]
                 victim = dice.choice([run.master, *hosts[-1:]])
@@ -309,17 +309,17 @@ class Faults:
 
     def _hit_process(self, dice: Random, seconds: float, effect: Effect, scout: bool) -> None:
         with self._take([self._busy_host(dice)]) as names, contextlib.suppress(psutil.NoSuchProcess):
-            pids = self.fleet.status(*names)[0].pids[1:] if names else []
+            pids = self.fleet.status(*names)[0].pids if names else []
             found = [
                 process
-                for process in map(psutil.Process, pids)
+                for process in map(psutil.Process, pids[1:])
                 if (process.name() == "convoy-scout") == scout
             ]
             if not found:
                 return
             process, pause = dice.choice(found), dice.random() < 0.3
             what = f"{'pause' if pause else 'kill'} {'scout' if scout else 'worker'} {process.pid}"
-            with self._recorded(effect, what, names) as hold:
+            with self._recorded(effect, what, names, shared=process.ppid() == pids[0]) as hold:
                 process.send_signal(signal.SIGSTOP if pause else signal.SIGKILL)
                 hold(seconds if pause else 0.0)
                 if pause:
@@ -346,7 +346,9 @@ class Faults:
                 self._taken.difference_update(names)
 
     @contextlib.contextmanager
-    def _recorded(self, effect: Effect, what: str, names: list[str]) -> Iterator[Callable[[Lasting], None]]:
+    def _recorded(
+        self, effect: Effect, what: str, names: list[str], shared: bool = False
+    ) -> Iterator[Callable[[Lasting], None]]:
         """Gives the function that waits while the fault is surely in force."""
         began_s = held_s = lifted_s = self._writer.now_s()
 
@@ -366,7 +368,7 @@ class Faults:
                 "ended_s": self._writer.now_s(),
             }
             if names:
-                self._writer.add(Fault(effect=effect, what=what, nodes=names, **times))
+                self._writer.add(Fault(effect=effect, what=what, nodes=names, shared=shared, **times))
 
 
 KINDS: dict[Callable[[Faults, Random, float], None], int] = {  # and how often each is drawn

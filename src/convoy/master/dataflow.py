@@ -28,6 +28,8 @@ class Dataflow:
 
     def tick(self) -> None:
         self._ticks += 1
+        if self._exact.saved_step >= self._exact.end_step:
+            self._attempt_failed_step()
         for stage in self._exact.stages:
             if loop := self.loops.get(stage):
                 loop.tick()
@@ -36,6 +38,11 @@ class Dataflow:
             elif self._ticks % _THRIFTY_TICKS and self._can_wait(stage.groups[0]):
                 continue
             self.advance(stage)
+
+    def _attempt_failed_step(self) -> None:
+        for slot in self._slots:
+            if slot.working and (step := self._exact.due_step(slot.marks)) > self._exact.end_step:
+                self._feeder.feed(slot.working, min(step, slot.marks.limit()))
 
     def advance(self, stage: Stage) -> None:
         if loop := self.scouting(stage):
@@ -66,7 +73,7 @@ class Dataflow:
         self._check(marks)
 
     def _check(self, marks: Marks) -> None:
-        if marks.unchecked and self._exact.check(marks):
+        if marks.stage.released < marks.real and self._exact.check(marks):
             for reader in marks.stage.readers:
                 self._offer(reader)
 

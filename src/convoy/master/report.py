@@ -2,9 +2,12 @@
 
 from collections.abc import Iterator
 
-from convoy.master.copies.copy import Slot
+from convoy.master.copies import differences
+from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.crew import Crew, expected_recovery_s
+from convoy.master.copies.table import Role
 from convoy.master.dataflow import Dataflow
+from convoy.master.exact.marks import UNLIMITED
 from convoy.master.exact.run import ExactRun
 from convoy.master.forecast import Forecast
 from convoy.master.opening import Opening
@@ -39,6 +42,13 @@ def _names(slot: Slot) -> str:
     return ", ".join(slot.marks.units)
 
 
+def _replay(slot: Slot) -> Copy | None:
+    """The group's audit, or its working copy while that catches up."""
+    if slot.successor and slot.successor.role is Role.AUDIT:
+        return slot.successor
+    return slot.working if slot.working and slot.working.stream.done < slot.marks.real else None
+
+
 class Report:
     """Reads one run's parts, and changes none."""
 
@@ -63,6 +73,7 @@ class Report:
         result = self.status(opening, state)
         result.error, result.ended_at = error, self._around.clock.unix_s
         result.saved_step = self._saver.written_step
+        result.computed_step = max(self._exact.computed_step, result.saved_step)
         if state == "finished" and self._exact.stop:
             result.steps, result.stopped_by = self._exact.stop
         confirmed_step = min(marks.confirmed for marks in self._exact.groups)
@@ -92,7 +103,7 @@ class Report:
         result.state = end or (
             "stalled" if lacking else "queued" if opening and opening.is_queued else "running"
         )
-        result.saved_step = self._exact.saved_step
+        result.saved_step, result.computed_step = self._exact.saved_step, self._exact.computed_step
         if saver.confirmed_step is not None and saver.confirmed_step < result.saved_step:
             result.confirmed_step = saver.confirmed_step
         result.waiting_for = sorted({slot.marks.group.supplier for slot in lacking})
@@ -108,6 +119,7 @@ class Report:
         for index in record.unfaithful_groups:
             units = _names(self._slots[index])
             result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")
+        result.notes += differences.notes(record, self._slots)
         if self._crew:
             result.notes += self._treatments(self._crew)
         if self._crew and not self._crew.exchange.settled:
@@ -136,11 +148,12 @@ class Report:
             yield from opening.waits(stalled=bool(lacking))
         elif not lacking and (still_s := self._still_s()) >= _STANDSTILL_S:
             yield f"It has saved nothing for {still_s:.0f} s: {self._hold_up()}."
-        for index, step in self._exact.unconfirmed().items():
-            yield (
-                f"{_names(self._slots[index])}: restored from a snapshot. A replay from step 0 is confirming"
-                f" the rows after step {step:,}."
-            )
+        for slot in self._slots:
+            if (step := slot.marks.confirmed) != UNLIMITED:
+                yield (
+                    f"{_names(slot)}: restored from a snapshot. The rows after step {step:,} wait for a"
+                    " replay from step 0 to confirm them."
+                )
 
     def _still_s(self) -> float:
         return self._around.clock.now_s - self._saver.saved_s
@@ -149,9 +162,12 @@ class Report:
         exact = self._exact
         if exact.released() > exact.saved_step:
             return "it waits for its brokers' disks"
-        done = exact.saved_step >= exact.end_step
-        slot = min(self._slots, key=lambda slot: slot.marks.confirmed if done else slot.marks.real)
-        copy, marks = slot.successor if done and slot.successor else slot.working, slot.marks
+        # A group that has given all its rows can still owe the replay that confirms or judges them.
+        slot = min(
+            self._slots,
+            key=lambda slot: (min(slot.marks.real, slot.marks.confirmed), not _replay(slot)),
+        )
+        copy, marks = _replay(slot) or slot.working, slot.marks
         who = f"it waits for {_names(slot)} ({marks.group.supplier})"
         if copy is None:
             return f"{who} to get a host"

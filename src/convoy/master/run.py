@@ -1,11 +1,14 @@
 """The master of one run: passes its hosts' messages to the part that they concern, and ends it."""
 
+from functools import partial
+
 import msgspec
 
 from convoy.master.copies import mishaps
 from convoy.master.copies.blame import Blame, Deadlocked
 from convoy.master.copies.copy import Copy
 from convoy.master.copies.crew import Crew
+from convoy.master.copies.differences import Differences
 from convoy.master.copies.failure import unit_of_cell
 from convoy.master.copies.feeder import Feeder, RowsWanted
 from convoy.master.copies.roster import Roster
@@ -51,6 +54,7 @@ class Run:
         if places and exchange:
             self._record = msgspec.msgpack.decode(places[1], type=PlacesRecord)
         self.exact = ExactRun(job.plan, log, rows[0] if rows else -1, self._record.unconfirmed)
+        self._differences = Differences(job.id, self.exact, self._record)
         self.roster = Roster(job, epoch, log, self.exact, around, routes)
         self._feeder = Feeder(self.exact, around.send)
         self._dataflow = Dataflow(self.exact, self.roster.slots, self._feeder)
@@ -76,6 +80,8 @@ class Run:
                 exact.take_first_row(marks, beginning.row)
         for stage in exact.stages:
             if len(stage.groups) > 1:
+                # Whoever allows scouts has accepted steps on rows that are compared only afterwards.
+                stage.takes_unconfirmed = self._scouts_off(stage) is None
                 self._dataflow.loops[stage] = Scouting(
                     stage,
                     exact,
@@ -87,8 +93,8 @@ class Run:
                     self._scouts_off(stage),
                 )
         self.opening = None
-        self._crew = Crew(exact, self.roster, self._feeder, around, exchange, self._record)
-        self._blame = Blame(exact, self.roster, self._crew, lambda sentence: self.end("failed", sentence))
+        self._crew = Crew(exact, self.roster, self._feeder, around, exchange, self._record, self._differences)
+        self._blame = Blame(exact, self.roster, self._crew, self._differences, partial(self.end, "failed"))
         started_at = self._record.started_at or around.clock.unix_s
         self._forecast = Forecast(exact, slots, self._dataflow.loops, around.clock, started_at)
         self._report.note_begun(self._crew, self._forecast)
@@ -154,7 +160,7 @@ class Run:
         except Deadlocked:
             self.roster.release_all()
             self.opening = Opening(self.job, self.exact, self.roster, self._around, under_way=True)
-        except (Unreadable, RowsWanted):  # it then sends these rows again
+        except Unreadable:  # it then sends these rows again
             self.roster.attach(copy)
 
     def _take_outputs(self, copy: Copy, outputs: Outputs) -> None:
@@ -166,7 +172,11 @@ class Run:
             self._feeder.take(copy, outputs)
         except Diverged as error:
             unit = unit_of_cell(self.job.plan, marks, error.cell)
-            self._blame.note_mishap(copy, mishaps.of_difference(copy, unit, error.step))
+            self._blame.note_mishap(copy, mishaps.of_difference(copy, unit, error.step, error.row))
+            return
+        except RowsWanted:
+            self._differences.note(copy, outputs.first_step, outputs.first_step + outputs.count - 1)
+            self.roster.attach(copy)  # it then sends the rows themselves
             return
         if repeated:
             self._blame.note_repeated(copy, saver.steps_per_s)
@@ -187,6 +197,12 @@ class Run:
                 if not self._feeder.begin_turn(copy, message):
                     self._crew.drop(copy)
                     return
+                if (
+                    copy.role is Role.AUDIT and message.step > marks.real
+                ):  # it has rows that this master lacks
+                    self._crew.promote(copy)
+                    self.roster.attach(copy)
+                    return
                 if loop:
                     loop.resume(message.window_steps)
                 self._blame.note_repeated(copy, self._saver.steps_per_s)
@@ -197,10 +213,13 @@ class Run:
                 self._crew.note_outlook(copy, message, self._saver.steps_per_s)
 
     def _rewind(self, stage: Stage) -> None:
-        if (loop := self._dataflow.loops.get(stage)) and self._scouts_off(stage) is None:
+        loop = self._dataflow.loops.get(stage)
+        if loop:
+            loop.recall()  # its guesses lie beyond the step that the stage goes back to
+        if not self._blame.rewind(stage) and loop and self._scouts_off(stage) is None:
             loop.forbid(_DISAGREED)
+            stage.takes_unconfirmed = False
             self._record.unfaithful_stages.append(stage.index)
-        self._blame.rewind(stage)
 
     def _write_places(self) -> None:
         if record := self._crew.take_record():
@@ -208,10 +227,14 @@ class Run:
 
     def _write(self, due: bool) -> None:
         """Append new places, then rows, and the end once it has been reached."""
+        if self._end_index is not None:
+            return
         self._write_places()
         if self._paused:
             return
         self._saver.write_rows(due)
+        if any(map(self._differences.open, self.roster.slots)):
+            return
         outcome = self.exact.outcome(self._saver.written_step)
         if isinstance(outcome, Failure):
             self.end("failed", outcome.sentence)

@@ -1,6 +1,6 @@
 """What a master needs of its run's log, and the records that only masters read."""
 
-from typing import Protocol
+from typing import Literal, Protocol
 
 from msgspec import Struct, msgpack
 
@@ -34,11 +34,39 @@ class ExchangeRecord(Struct):
 
 
 class Place(Struct):
-    """The host on which a group's working copy lies."""
+    """The host on which a group's working copy or its audit lies."""
 
     copy: str
     host: str
     lost_at: float | None  # Unix time since which the group is being rebuilt
+
+
+class Rivals(Struct):
+    """The fingerprints of two rows for one step, of which neither was saved."""
+
+    earlier: bytes
+    replayed: bytes
+    restored: bool  # the earlier one rests on a snapshot
+    final_inputs: bool  # the rows that led to them are released, so a third copy gets the same inputs
+
+
+# Who was wrong: the replay, the copy before it, a snapshot, the model itself, or there is no telling.
+Verdict = Literal["outvoted", "upheld", "snapshot", "model", "moot"]
+
+
+class Difference(Struct):
+    """A copy gave other rows than its group had given, somewhere in these steps."""
+
+    group: int
+    unit: int | None  # its place in the group
+    first_step: int
+    last_step: int
+    copy: str
+    host: str
+    restored: bool  # that copy came from a snapshot
+    against: str | None  # the working copy, which is no judge of its own rows
+    rivals: Rivals | None = None  # if the rows were dropped, to be computed afresh
+    verdict: Verdict | None = None
 
 
 class PlacesRecord(Struct):
@@ -51,7 +79,10 @@ class PlacesRecord(Struct):
     drained_groups: list[int] = []  # that gave up their copy after their last step
     unfaithful_groups: list[int] = []  # whose snapshots did not repeat the saved rows
     unfaithful_stages: list[int] = []  # whose scouts did not agree with the real units
-    unconfirmed: dict[int, int] = {}  # by group: the step after which its rows rest on a snapshot
+    audits: dict[int, Place] = {}  # by group
+    differences: list[Difference] = []
+    # By group: the step after which its saved rows rest on a snapshot. Only releases up to 0.4.0 saved such.
+    unconfirmed: dict[int, int] = {}
 
     @property
     def confirmed_step(self) -> int | None:
@@ -60,7 +91,7 @@ class PlacesRecord(Struct):
 
 
 def confirmed_step(log: RunLog) -> int | None:
-    """The last row of this log that may be served, if later ones rest on an unconfirmed or wrong snapshot."""
+    """The last row that may be served, if an earlier release saved later ones from a doubtful snapshot."""
     if end := log.last(Kind.END):
         return msgpack.decode(end[1], type=RunStatus).confirmed_step
     places = log.last(Kind.PLACES)

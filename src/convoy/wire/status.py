@@ -25,6 +25,7 @@ class Recovery(Struct):
     from_step: int
     to_step: int
     seconds: float
+    number: int = 0  # counts up through a run's recoveries and moves together
 
 
 StopCause = Literal["noise", "integer", "last bits", "resolution"]
@@ -94,11 +95,17 @@ class RunStatus(Struct):
     expected_steps_per_s: float | None = None  # over the rest of the run, if its hosts stay as busy
     is_starting: bool = False  # its pace says little yet
     uncrowded_steps_per_s: float | None = None  # if it waits for CPU: what it might make otherwise
-    confirmed_step: int | None = None  # if set, later rows rest on an unconfirmed snapshot and are not served
+    computed_step: int | None = None  # the last that every unit has taken; it may go down
+    # Only of a run that a release up to 0.4.0 began: later rows rest on a snapshot, and are not served.
+    confirmed_step: int | None = None
     submitted_by: str | None = None  # these three come from the directory, and are in no run's log
     cancelled_by: str | None = None
     cancelled_at: float | None = None
     stopped_by: str | None = None  # of a finished run, the stop or the unit that ended it
+
+    def __post_init__(self) -> None:
+        if self.computed_step is None:  # as in the end records of earlier releases
+            self.computed_step = self.saved_step
 
     @property
     def served_step(self) -> int | None:

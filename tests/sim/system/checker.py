@@ -4,7 +4,7 @@ Expectations come from the scenario and the contract's plain loop. Of the produc
 """
 
 import struct
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from msgspec import msgpack, structs
 from support import toys
@@ -33,7 +33,8 @@ class Oracle:
         ]
         self.last_step = min([step for step, _ in failures], default=len(self.rows)) - 1
         self.culprits = [name for step, name in failures if step == self.last_step + 1]
-        self.misled = set()  # units in a loop with a scout that has lied
+        self.misled = set()  # units in a loop with a scout that has lied, or with scouts and a bad snapshot
+        self.scouted = set()  # units whose owner and customer allow scouts
 
 
 class Run:
@@ -41,7 +42,7 @@ class Run:
 
     def __init__(self):
         self.oracle = self.columns = self.end = None
-        self.saved_step = self.shown_step = self.served_step = -1
+        self.saved_step = self.shown_step = -1
         self.shown_ended = self.cancelled = False
 
 
@@ -51,6 +52,7 @@ class Checker(checker.Checker):
         self.oracles = {}  # by the name of a scenario, or of any of its units
         self.runs = defaultdict(Run)
         self.started_runs = set()
+        self.furthest_steps = Counter()  # that any real instance of a unit has taken
         self.shared_tables = set()  # their logs
         self._copy_epochs = {}
         self._batch_names = {}  # by scenario: those submitted with it
@@ -72,9 +74,15 @@ class Checker(checker.Checker):
         if unit not in oracle.misled:
             oracle.misled |= loop_of(oracle.scenario, unit)
 
-    def unit_steps(self, unit, step, inputs):
-        """Returns whether the inputs are lockstep's, as they must be unless a scout has lied."""
+    def snapshot_went_wrong(self, unit):
         oracle = self.oracles[unit]
+        if (loop := loop_of(oracle.scenario, unit)) <= oracle.scouted:
+            oracle.misled |= loop
+
+    def unit_steps(self, unit, step, inputs):
+        """Returns whether the inputs are lockstep's, as they must be unless the unit was misled."""
+        oracle = self.oracles[unit]
+        self.furthest_steps[unit] = max(self.furthest_steps[unit], step)
         require(step < len(oracle.rows), f"{unit} took step {step}, after the last")
         for name, value in inputs.items():
             right = toys.carried(oracle.scenario, oracle.wires[unit, name], oracle.rows, step)
@@ -113,8 +121,10 @@ class Checker(checker.Checker):
         run = self.runs[log]
         require(run.end is None, f"{log} saved a record after its end")
         if record.kind == Kind.JOB:
-            plan = msgpack.decode(record.data, type=Job).plan
-            run.oracle, run.columns = self.oracles[plan.name], plan.columns
+            job = msgpack.decode(record.data, type=Job)
+            run.oracle, run.columns = self.oracles[job.plan.name], job.plan.columns
+            willing = [group for group in job.plan.groups if group.scouts and job.scouts]
+            run.oracle.scouted = {unit.name for group in willing for unit in group.spec.units}
         elif record.kind == Kind.ROWS:
             first, last = self._compare(log, record.data)
             require(first == run.saved_step + 1, f"{log} saved step {first} after {run.saved_step}")
@@ -136,7 +146,7 @@ class Checker(checker.Checker):
         end, oracle = run.end, run.oracle
         told = f"{name} ({end.name}) {end.state} at step {end.saved_step} ({end.error})"
         require(end.saved_step == run.saved_step, f"{told}, but {run.saved_step} is saved")
-        require(end.confirmed_step is None or end.state == "cancelled", f"{told}, with rows unconfirmed")
+        require(end.confirmed_step is None, f"{told}, with rows unconfirmed")
         if end.state == "cancelled":
             require(run.cancelled, f"{told}, which nobody asked for")
             return
@@ -181,19 +191,15 @@ class Checker(checker.Checker):
                 require(logged == run.end, f"{name} is shown as {status.state}, which is not its saved end")
                 run.shown_ended = True
             run.shown_step = max(run.shown_step, status.saved_step)
-            withheld = status.confirmed_step is not None
-            if withheld:
-                restored = [each.from_step for each in status.recoveries + status.moves if each.from_step]
-                sound = restored and min(restored) <= status.confirmed_step < status.saved_step
-                require(sound, f"{name} withholds the rows after {status.confirmed_step}, from {restored}")
-            run.served_step = max(run.served_step, status.confirmed_step if withheld else status.saved_step)
+            require(status.confirmed_step is None, f"{name} withholds the rows after {status.confirmed_step}")
+            require(status.computed_step >= status.saved_step, f"{name} has saved more than it computed")
 
         return check
 
     def reading(self, name, first_step):
         """As `asking`, for a page of rows."""
         run = self.runs[name]
-        shown_step = run.served_step
+        shown_step = run.shown_step
 
         def check(page):
             step = first_step
@@ -205,10 +211,7 @@ class Checker(checker.Checker):
             require(
                 page.blocks or first_step > shown_step, f"{name} lacks step {first_step}, which was shown"
             )
-            last_step = (
-                run.saved_step if not run.end or run.end.confirmed_step is None else run.end.confirmed_step
-            )
-            require(not page.ended or (run.end and step > last_step), f"{name} ends early, at {step}")
+            require(not page.ended or (run.end and step > run.saved_step), f"{name} ends early, at {step}")
 
         return check
 

@@ -85,7 +85,7 @@ class WatchedGroup(toys.ToyGroup):
     def __init__(self, spec, host):
         super().__init__(spec, host.files, self._flaw)
         self._cluster, self._slice_steps = host.world, host.slice_steps
-        self._real = True
+        self._real, self._wrong_step = True, None
 
     def _chance(self, mishap):
         chance = self._cluster.chances.get(mishap)
@@ -94,6 +94,9 @@ class WatchedGroup(toys.ToyGroup):
     def _flaw(self, what, step):
         if what == "scout" and self._chance("lie"):
             self._cluster.checker.scout_lied(self.spec.units[0].name)
+            return True
+        if step == self._wrong_step:
+            self._cluster.checker.snapshot_went_wrong(self.spec.units[0].name)
             return True
         return what == "restore" and self._chance("restore wrongly")
 
@@ -139,3 +142,6 @@ class WatchedGroup(toys.ToyGroup):
         if self._chance("crash in restoring"):
             raise toys.Crash(0, 0, self._cluster.random.random() < 0.3)
         super().restore(path)
+        if self._chance("go wrong later"):  # in a step that no copy has taken, so only an audit can tell
+            furthest_step = self._cluster.checker.furthest_steps[self.spec.units[0].name]
+            self._wrong_step = furthest_step + self._cluster.random.choice([1, 1, 2, 5, 20])

@@ -51,7 +51,7 @@ AMBUSHED = [
 MISHAPS = {
     "choke": 1.0, "overlook": 0.9,
     "lie": 0.002, "scout fails": 0.2, "restore wrongly": 0.5, "damaged snapshot": 0.4, "full disk": 0.3,
-    "error in restoring": 0.4, "crash in restoring": 0.4, "crash in saving": 0.05,
+    "error in restoring": 0.4, "crash in restoring": 0.4, "crash in saving": 0.05, "go wrong later": 0.8,
 }  # fmt: skip
 
 
@@ -406,9 +406,8 @@ class Story(Faults):
         self.wait(lambda: all(n in self.brokers[n].logs.alive() for n in self.staying()), self.staying, 1.5)
         for run in self.clients.kept():
             known, rows = self.checker.runs[run], self.cluster.rows(run, self.random.choice(self.staying()))
-            withheld = known.end and known.end.confirmed_step is not None  # cancelled during an audit
-            last_step = known.end.confirmed_step if withheld else known.saved_step
-            require(rows == known.oracle.rows[: last_step + 1], f"the result of {run} is not lockstep's")
+            right = known.oracle.rows[: known.saved_step + 1]
+            require(rows == right, f"the result of {run} is not lockstep's")
 
     def check_tidy(self):
         def left():

@@ -6,11 +6,14 @@ from collections.abc import Callable
 from convoy.master.copies import failure
 from convoy.master.copies.copy import Copy, Slot, Suspicion
 from convoy.master.copies.crew import Crew
+from convoy.master.copies.differences import Differences
 from convoy.master.copies.mishaps import Mishap
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import ACTIONS, Action, Event
 from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import ExactRun, Inconsistent
+from convoy.master.runlog import Rivals
+from convoy.wire.stepping import fingerprint
 
 _MOST_REWINDS = 3
 _STRIKES = {"crashed": 3, "hung": 3, "killed": 1}  # anyone can kill a process
@@ -24,7 +27,11 @@ class Deadlocked(Exception):
 class Blame:
     """Decides whose fault it is when a copy goes wrong: its host's, its snapshot's or its model's."""
 
-    def __init__(self, exact: ExactRun, roster: Roster, crew: Crew, fail_now: Callable[[str], None]) -> None:
+    def __init__(
+        self, exact: ExactRun, roster: Roster, crew: Crew, differences: Differences,
+        fail_now: Callable[[str], None],
+    ) -> None:  # fmt: skip
+        self._differences = differences
         self._exact = exact
         self._roster = roster
         self._crew = crew
@@ -48,13 +55,16 @@ class Blame:
         """A copy from step 0 that gets past a step where another went wrong shows whose fault that was."""
         if copy.from_snapshot:
             return
-        history, done = copy.slot.history, copy.stream.done
-        if history.suspicion and done >= history.suspicion.step:
+        slot, history = copy.slot, copy.slot.history
+        if history.suspicion and copy.stream.done >= history.suspicion.step:
             if not history.suspicion.excused:
-                self._crew.distrust_snapshots(copy.slot, history.suspicion.unit)
+                self._crew.distrust_snapshots(slot)
             history.suspicion = None
-        if history.differed_step is not None and done >= history.differed_step:
-            history.differed_step = None
+        for each in self._differences.judge(copy):
+            if each.verdict == "snapshot":
+                self._crew.distrust_snapshots(slot, each.unit)
+            elif each.verdict == "model":
+                self._condemn(slot, Mishap(Event.DIFFERED, unit=each.unit or 0, step=each.first_step))
 
     def note_mishap(self, copy: Copy, mishap: Mishap) -> None:
         """Raises Inconsistent or Deadlocked if the run must act as a whole."""
@@ -68,18 +78,16 @@ class Blame:
                 crew.shun(copy)
             case Action.RETRY:
                 slot.history.trouble = failure.trouble(slot.marks, copy.host.name, mishap)
-                if slot.history.suspicion and slot.history.suspicion.unit is None:
+                if slot.history.suspicion:
                     slot.history.suspicion.excused = True
                 crew.shun(copy)
-            case Action.POSTPONE:
-                crew.postpone(copy)
             case Action.REPLAY:
-                wrong_unit = mishap.unit if mishap.kind == "differs" else None
-                slot.history.suspicion = Suspicion(mishap.step, wrong_unit)
+                slot.history.suspicion = Suspicion(mishap.step)
                 crew.drop(copy)
             case Action.RECHECK:
                 self._recheck(copy, mishap)
             case Action.REWIND:
+                self._note_contradiction(copy, mishap)
                 raise Inconsistent(slot.marks.stage)
             case Action.FAIL:
                 self._fail(slot, mishap)
@@ -87,17 +95,35 @@ class Blame:
                 self._strike(copy, mishap)
 
     def _recheck(self, copy: Copy, mishap: Mishap) -> None:
-        slot, marks = copy.slot, copy.slot.marks
-        if slot.history.differed_step is None:  # the first may be its host's fault
-            slot.history.differed_step = mishap.step
+        slot, marks, differences = copy.slot, copy.slot.marks, self._differences
+        latest = differences.note(copy, mishap.step, mishap.step, failure.culprit(marks, mishap))
+        replays = [each for each in differences.open(slot) if not (each.restored or each.rivals)]
+        if latest.restored or len(replays) < 2:  # the first may be its host's fault
             self._crew.drop(copy)
-        elif mishap.step > marks.confirmed:
+            return
+        for each in replays:
+            differences.close(each, "snapshot" if mishap.step > marks.confirmed else "model")
+        if mishap.step > marks.confirmed:  # an earlier release saved these rows, so they cannot be mended
             self._exact.confirm(marks, mishap.step - 1 if mishap.kind == "differs" else copy.stream.done)
             self._exact.fail(failure.describe(marks, mishap._replace(kind="restored", digest=None)))
             self._crew.distrust_snapshots(slot, failure.culprit(marks, mishap))
             self._crew.drop(copy)
         else:
-            self._fail_now(failure.describe(marks, mishap._replace(kind="differs")).sentence)
+            self._condemn(slot, mishap)
+
+    def _condemn(self, slot: Slot, mishap: Mishap) -> None:
+        self._fail_now(failure.describe(slot.marks, mishap._replace(kind="differs")).sentence)
+
+    def _note_contradiction(self, copy: Copy, mishap: Mishap) -> None:
+        """Keeps both rows, if they came from the same inputs. The rebuilt group then gives a third."""
+        exact, marks, step = self._exact, copy.slot.marks, mishap.step
+        if mishap.row and step <= marks.checked:
+            restored = step > marks.confirmed
+            exact.confirm(marks, step - 1)
+            exact.check(marks)
+            rows = fingerprint(exact.sheet.rows[marks.index].get(step, 1)), fingerprint(mishap.row)
+            difference = self._differences.note(copy, step, step, mishap.unit)
+            difference.rivals = Rivals(*rows, restored, final_inputs=marks.stage.released == step - 1)
 
     def _fail(self, slot: Slot, mishap: Mishap) -> None:
         described = failure.describe(slot.marks, mishap)
@@ -107,34 +133,50 @@ class Blame:
             self._exact.fail(described)
 
     def _strike(self, copy: Copy, mishap: Mishap) -> None:
-        slot, between_calls = copy.slot, mishap.unit < 0
-        place = (-1, slot.marks.real) if between_calls else (mishap.unit, mishap.step)
-        slot.history.crashes[place] += 1 if between_calls else _STRIKES[mishap.kind]
-        if slot.history.crashes[place] >= _MOST_STRIKES:
-            if between_calls:
-                units = ", ".join(slot.marks.units)
-                self._fail_now(f"One of {units} keeps crashing its worker, near step {mishap.step}.")
-                return
-            self._fail(slot, mishap)  # the next copy is fed only the steps before it
+        """Once the run is to fail, the next copy is fed only the steps before that one."""
+        slot, crashes, next_step = copy.slot, copy.slot.history.crashes, copy.slot.marks.real + 1
+        if mishap.unit >= 0:
+            crashes[mishap.unit, mishap.step] += _STRIKES[mishap.kind]
+            if crashes[mishap.unit, mishap.step] >= _MOST_STRIKES:
+                self._fail(slot, mishap)
+        else:  # between calls, so any step since its last row may have done the harm
+            slot.history.crashed_by_step = mishap.step
+            crashes[-1, next_step] += mishap.step <= next_step
+            if crashes[-1, next_step] >= _MOST_STRIKES:
+                self._exact.fail(failure.crash_between_calls(slot.marks, next_step))
         self._crew.drop(copy)
 
-    def rewind(self, stage: Stage) -> None:
-        """Rebuild a stage whose unreleased rows contradict each other."""
-        self._rewinds[stage] += 1
+    def rewind(self, stage: Stage) -> bool:
+        """Rebuild a stage whose unreleased rows contradict each other. True if a snapshot explains that."""
+        slots = [self._roster.slots[marks.index] for marks in stage.groups]
+        judged = any(map(self._awaits_verdict_on_snapshot, slots))
+        # However wrong a snapshot is, a copy that came from it agrees with itself. Its successor may not.
+        replaced = [slot for slot in slots if slot.history.restored_until_step > stage.released]
+        restored = [slot for slot in slots if slot.working and slot.working.from_snapshot]
+        explained = judged or bool(replaced)
+        self._rewinds[stage] += not explained
         if self._rewinds[stage] > _MOST_REWINDS:
             self._fail_now(
                 f"One of {', '.join(stage.units)} does not repeat itself after step {stage.released}."
             )
-            return
-        for marks in stage.groups:
-            slot = self._roster.slots[marks.index]
-            if slot.working and slot.working.from_snapshot:
-                self._crew.distrust_snapshots(slot)
+            return explained
+        for slot in [] if judged else replaced + restored:
+            self._crew.distrust_snapshots(slot)
         self.rebuild(stage)
+        return explained
+
+    def _awaits_verdict_on_snapshot(self, slot: Slot) -> bool:
+        """Whether a replay has just contradicted a restored copy."""
+        names = {copy.name for copy in (slot.working, slot.successor) if copy}
+        return any(d.copy in names and d.rivals and d.rivals.restored for d in self._differences.open(slot))
 
     def rebuild(self, stage: Stage) -> None:
         self._exact.rewind(stage)
         for marks in stage.groups:
             slot = self._roster.slots[marks.index]
+            self._differences.forget_blocks(slot)
+            slot.history.crashes.clear()  # they may have come of wrong inputs
+            slot.history.replays = True  # or the loop would go on from snapshots that are in doubt
             for copy in filter(None, (slot.successor, slot.working)):
                 self._crew.drop(copy)
+            slot.history.restored_until_step = slot.history.crashed_by_step = 0

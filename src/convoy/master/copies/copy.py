@@ -54,10 +54,9 @@ class Copy:
 
 @dataclass(slots=True)
 class Suspicion:
-    """A restored copy went wrong at this step. Its snapshot is blamed if a copy from step 0 gets past."""
+    """A restored copy failed at this step. Its snapshot is blamed if a copy from step 0 gets past."""
 
     step: int
-    unit: int | None  # that gave another row than before, if that is what happened
     excused: bool = False  # a copy from step 0 has met trouble since, which may have been the same
 
 
@@ -67,14 +66,15 @@ class History:
 
     lost_at: float | None = None  # the Unix time since which it is being rebuilt
     retry_s: float = 0.0  # it gets no new working copy before this...
-    next_standby_s: float = 0.0  # ...no standby before this...
-    next_move_s: float = 0.0  # ...and does not move before this
+    next_standby_s: float = 0.0  # ...and no standby before this
     refused_since_s: float | None = None  # until a copy begins a turn
     losses: int = 0  # since a copy last caught up
     lost_on: Counter[Host] = field(default_factory=Counter)  # likewise, successors included
     shunned: dict[str, float] = field(default_factory=dict)  # host: until when
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
-    differed_step: int | None = None  # where a replay from step 0 went wrong, until another gets past
+    crashed_by_step: int = 0  # its worker last crashed between calls, having come so far
+    restored_until_step: int = 0  # rows up to here may stem from a restored copy that is gone
+    replays: bool = False  # its next copy must begin at step 0, until one has caught up
     suspicion: Suspicion | None = None
     trouble: str | None = None  # why its last replay could not be done, until one has caught up
 

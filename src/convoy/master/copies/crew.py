@@ -2,10 +2,11 @@
 
 A group that takes long to rebuild gets a standby as soon as its host alone falls silent. The standby catches
 up while the host has its time to come back, and is dropped if it does. Only a standby or a rebuilt copy may
-restore a snapshot, and an audit from step 0 then follows it.
+restore a snapshot, and an audit from step 0 then follows it. An audit also judges a replay that differed.
 """
 
 from convoy.master.copies.copy import Copy, Slot
+from convoy.master.copies.differences import Differences
 from convoy.master.copies.feeder import Feeder
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Role
@@ -26,6 +27,7 @@ _SHUN_S = 5.0  # how long a host that declined a group, or could not start it, i
 _REFUSED_S = 20.0  # a group that is declined for so long may wait for a run that waits for this one
 _MOVE_S = 60.0  # a move or a standby that has not caught up by then never will...
 _MOVE_REPLAYS = 4  # ...but a long replay is given so many times its CPU
+_AUDIT_TRIES = 3  # after so many are lost or declined, the restored copy gives up its place to the replay
 _LISTED = 1000  # the newest recoveries and moves
 
 
@@ -46,12 +48,19 @@ def _is_back(copy: Copy) -> bool:
     return copy.stream.attached and copy.is_connected and copy.host.quiet_s < _SUSPECT_S
 
 
+def _place(copy: Copy) -> Place:
+    return Place(copy.name, copy.host.name, copy.slot.history.lost_at)
+
+
 def expected_recovery_s(copy: Copy) -> float | None:
     """From the death of its host until its run saves again."""
     if copy.outlook is None:
         return None
     begun_s = _SUSPECT_S if _merits_standby(copy) else DEAD_S
-    return round(max(begun_s + copy.outlook.recovery_s + copy.outlook.crowded_s, DEAD_S) + _RESUME_S, 2)
+    rebuilt_s = max(begun_s + copy.outlook.recovery_s + copy.outlook.crowded_s, DEAD_S)
+    # The replay from step 0 is the longer only if a snapshot would be restored. An audit then follows.
+    audit_s = copy.outlook.move_s if copy.outlook.move_s > copy.outlook.recovery_s else 0.0
+    return round(rebuilt_s + audit_s + _RESUME_S, 2)
 
 
 class Crew:
@@ -59,7 +68,7 @@ class Crew:
 
     def __init__(
         self, exact: ExactRun, roster: Roster, feeder: Feeder, around: Surroundings,
-        exchange: ExchangeRecord, record: PlacesRecord,
+        exchange: ExchangeRecord, record: PlacesRecord, differences: Differences,
     ) -> None:  # fmt: skip
         self.exchange = exchange
         self._exact = exact
@@ -67,37 +76,55 @@ class Crew:
         self._feeder = feeder
         self._hosts, self._clock = around.hosts, around.clock
         self._record = record
+        self._differences = differences
         self._changed = True  # since the record was last taken
+        restored = {each.unit for each in record.recoveries if each.from_step}
         for slot, place in zip(roster.slots, record.places, strict=False):
-            group = slot.marks.group
-            host = self._hosts.get(place.host, group.supplier) if place else None
-            if place and host and host.supplier == group.supplier:  # a revoked host's name is free
-                roster.adopt(place.copy, slot, host).may_restore = group.exact_state
-                slot.history.lost_at = place.lost_at
+            if place and (copy := self._adopt(slot, place, Role.WORKING)):
+                copy.may_restore, slot.history.lost_at = slot.marks.group.exact_state, place.lost_at
+            if audit := record.audits.get(slot.marks.index):
+                self._adopt(slot, audit, Role.AUDIT)
+            if restored.intersection(slot.marks.units):  # what it fed to its loop may be unsaved still
+                slot.history.restored_until_step = feeder.ceiling
+
+    def _adopt(self, slot: Slot, place: Place, role: Role) -> Copy | None:
+        supplier = slot.marks.group.supplier
+        host = self._hosts.get(place.host, supplier)
+        ours = host.supplier == supplier  # a revoked host's name is free
+        return self._roster.adopt(place.copy, slot, host, role) if ours else None
 
     def take_record(self) -> PlacesRecord | None:
         """The places, if they must be saved before any more rows are."""
-        record, unconfirmed = self._record, self._exact.unconfirmed()
-        holds = unconfirmed.keys() == record.unconfirmed.keys() and all(
-            step >= record.unconfirmed[index] for index, step in unconfirmed.items()
-        )
-        if holds and not self._changed:
+        record, unconfirmed, slots = self._record, self._exact.unconfirmed(), self._roster.slots
+        if not (
+            self._changed or self._differences.changed or unconfirmed.keys() != record.unconfirmed.keys()
+        ):
             return None
-        self._changed, record.unconfirmed = False, unconfirmed
-        record.places = [
-            Place(slot.working.name, slot.working.host.name, slot.history.lost_at) if slot.working else None
-            for slot in self._roster.slots
-        ]
+        self._changed = self._differences.changed = False
+        record.unconfirmed = unconfirmed
+        record.places = [_place(slot.working) if slot.working else None for slot in slots]
+        audits = (slot.successor for slot in slots if slot.successor and slot.successor.role is Role.AUDIT)
+        record.audits = {copy.slot.marks.index: _place(copy) for copy in audits}
         return record
 
     def may_restore(self, slot: Slot) -> bool:
         """Whether a snapshot would rebuild the group, were it lost now."""
         marks = slot.marks
-        trusted = marks.index not in self._record.unfaithful_groups and not slot.history.suspicion
+        in_doubt = slot.history.suspicion or self._differences.open(slot)
+        trusted = marks.index not in self._record.unfaithful_groups and not in_doubt
         return trusted and marks.group.exact_state and self._hosts.trusts_snapshots(marks.group)
 
     def _has_work(self, slot: Slot) -> bool:
-        return min(slot.marks.real, slot.marks.confirmed) < self._exact.end_step
+        marks = slot.marks
+        behind = min(marks.real, marks.confirmed) < self._exact.due_step(marks)
+        return behind or bool(self._differences.open(slot))
+
+    def _needs_audit(self, copy: Copy) -> bool:
+        """Whether a working copy's rows are in doubt, and it cannot settle that itself."""
+        differences = self._differences.open(copy.slot)
+        if copy.from_snapshot:
+            return copy.slot.marks.confirmed != UNLIMITED or bool(differences)
+        return any(each.against == copy.name for each in differences)
 
     def lacking(self) -> list[Slot]:
         """The groups that have no host in reach and no other to go to, or that no host could rebuild."""
@@ -143,9 +170,9 @@ class Crew:
                 self._roster.attach(copy)
         elif slot.successor or not copy.stream.attached:
             return
-        elif copy.from_snapshot and slot.marks.confirmed != UNLIMITED:
+        elif self._needs_audit(copy):
             self._start_audit(copy)
-        elif now_s >= slot.history.next_move_s and moves.is_due(copy.name, copy.host, copy.outlook):
+        elif moves.is_due(copy.name, copy.host, copy.outlook):
             self._start(
                 slot, Role.MOVING, moves.destinations(copy.host, copy.outlook, self._candidates(slot), now_s)
             )
@@ -158,24 +185,34 @@ class Crew:
                 slot.history.next_standby_s = self._clock.now_s + DEAD_S
 
     def _start_audit(self, copy: Copy) -> None:
-        slot = copy.slot
-        if slot.marks.real >= self._exact.end_step:  # it has no more to do, and may hold the only seat
+        slot, history, candidates = copy.slot, copy.slot.history, self._candidates(copy.slot)
+        spent = slot.marks.real >= (self._feeder.ceiling if copy.from_snapshot else self._exact.end_step)
+        crowded_out = not candidates or history.lost_on.total() >= _AUDIT_TRIES
+        if spent or (copy.from_snapshot and crowded_out):  # it is of no more use, and may hold the only seat
             self._roster.release(copy)
             self._record.drained_groups.append(slot.marks.index)
+            history.replays, history.trouble = True, None
+            history.shunned.pop(copy.host.name, None)
             self._rebuild(slot)
-        else:
-            self._start(slot, Role.AUDIT, self._candidates(slot))
+        elif not self._start(slot, Role.AUDIT, candidates):
+            return
+        self._changed = True
 
     def _tend_successor(self, copy: Copy) -> None:
-        working, marks = copy.slot.working, copy.slot.marks
+        working = copy.slot.working
         needless = copy.role is Role.STANDBY and working and _is_back(working)
-        if needless or not copy.is_connected or not copy.host.reachable:
+        # Its run waits for an audit, so that outlives a broken link as a working copy does.
+        awaited = copy.role is Role.AUDIT and copy.host.quiet_s < DEAD_S
+        if awaited and not copy.is_connected:
+            if copy.host.connected:
+                self._roster.attach(copy)
+        elif needless or not (awaited or (copy.is_connected and copy.host.reachable)):
             self._roster.release(copy)
         elif self._clock.now_s - copy.placed_s < _patience_s(copy):
             self.follow(copy)
         elif working and working.host.load.draining:
             self.drop(working)
-        elif copy.role is Role.AUDIT and marks.confirmed != UNLIMITED:
+        elif awaited and (working is None or working.from_snapshot or self._needs_audit(working)):
             self.follow(copy)
         else:
             self._roster.release(copy)
@@ -196,13 +233,14 @@ class Crew:
     def _launch(self, copy: Copy) -> Copy:
         slot, marks = copy.slot, copy.slot.marks
         snapshots, awaited = self.may_restore(slot), copy.role in (Role.WORKING, Role.STANDBY)
-        copy.may_restore = snapshots and awaited and marks.real < self._exact.end_step
+        useful = awaited and marks.real < self._exact.end_step and not slot.history.replays
+        copy.may_restore = snapshots and useful
         snapshot_step = max(self._exact.saved_step - SNAPSHOT_MARGIN_STEPS, 0) if copy.may_restore else 0
         beginning = self.exchange.beginnings[marks.index]
         start = Start(copy.name, copy.stream.turn, snapshots, beginning, snapshot_step, marks.real)
         if slot.working and slot.working.outlook:
             start.cores = slot.working.outlook.cores
-        start.moving = not awaited
+        start.moving = copy.role is Role.MOVING
         # Only one, since the snapshot that the vault lists may be damaged.
         start.second_chance = copy.may_restore and slot.history.lost_on.total() <= 1
         self._roster.send(copy, start)
@@ -238,10 +276,6 @@ class Crew:
 
     def shun(self, copy: Copy) -> None:
         copy.slot.history.shunned[copy.host.name] = self._clock.now_s + _SHUN_S
-        self.drop(copy)
-
-    def postpone(self, copy: Copy) -> None:
-        copy.slot.history.next_move_s = self._clock.now_s + _MOVE_S
         self.drop(copy)
 
     def is_deadlocked(self, slot: Slot) -> bool:
@@ -282,11 +316,15 @@ class Crew:
         slot = copy.slot
         draining = bool(slot.working and slot.working.host.load.draining)
         behind = slot.marks.real - copy.stream.done
-        if copy.stream.bulk or behind > moves.takeover_steps(copy.host, draining, steps_per_s):
+        in_bulk = copy.stream.bulk and behind > 0
+        if in_bulk or behind > moves.takeover_steps(copy.host, draining, steps_per_s):
             self.follow(copy)
             return
+        self.promote(copy)
+
+    def promote(self, copy: Copy) -> None:
         self._roster.promote(copy)
-        if slot.history.lost_at is None:
+        if copy.slot.history.lost_at is None:
             self._list(self._record.moves, copy, self._clock.now_s - copy.placed_s)
         else:
             self._changed = True
@@ -303,12 +341,13 @@ class Crew:
             history.lost_at, history.losses = None, 0
 
     def _list(self, entries: list[Recovery], copy: Copy, seconds: float) -> None:
-        for unit in copy.slot.marks.units:
-            entries.append(
-                Recovery(unit, copy.restored_step or 0, copy.stream.done, round(max(seconds, 0), 3))
-            )
+        steps, record = (copy.restored_step or 0, copy.stream.done), self._record
+        number = 1 + max((each.number for each in record.recoveries[-1:] + record.moves[-1:]), default=0)
+        entries += [
+            Recovery(unit, *steps, round(max(seconds, 0), 3), number) for unit in copy.slot.marks.units
+        ]
         del entries[:-_LISTED]
         history = copy.slot.history
         history.lost_on.clear()
-        history.trouble = None
+        history.trouble, history.replays = None, False
         self._changed = True

@@ -44,6 +44,12 @@ def describe(marks: Marks, mishap: Mishap) -> Failure:
     return Failure(mishap.step, marks.index, sentence, mishap.digest)
 
 
+def crash_between_calls(marks: Marks, step: int) -> Failure:
+    """Any of the worker's units may have spoilt its memory."""
+    sentence = f"One of {', '.join(marks.units)} keeps crashing its worker, near step {step}."
+    return Failure(step, marks.index, sentence)
+
+
 def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
     """For a unit that could not do on this host what it has done before."""
     if mishap.kind == "disk_full":

@@ -92,6 +92,9 @@ class Feeder:
         if stream.bulk:
             input_bytes = max(marks.group.spec.input_cells, 1) * CELL_BYTES
             flight_steps = min(flight_steps, _BULK_FLIGHT_BYTES // input_bytes + 1, self._credit_steps)
+        if (crash_steps := copy.slot.history.crashed_by_step - marks.real) > 0:
+            # A crash between calls loses its whole block, so the blocks are halved down to its step.
+            limit = min(limit, marks.real + max(crash_steps // 2, 1))
         limit = min(limit, stream.done + flight_steps, marks.real if stream.bulk else limit)
         while stream.sent < limit:
             first = stream.sent + 1

@@ -18,6 +18,7 @@ class Mishap(NamedTuple):
     step: int = -1
     reference: str = ""
     digest: int | None = None
+    row: bytes = b""  # that differs from the one before
 
 
 def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:
@@ -30,10 +31,10 @@ def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:
     return Mishap(_of_loss(copy, message), message.cause, message.unit, message.step, message.reference)
 
 
-def of_difference(copy: Copy, unit: int, step: int) -> Mishap:
-    event = Event.SUSPECT if copy.from_snapshot else _from_step_0(copy, "differs", step)
+def of_difference(copy: Copy, unit: int, step: int, row: bytes) -> Mishap:
+    event = Event.STRAYED if copy.from_snapshot else _from_step_0(copy, "differs", step)
     assert event
-    return Mishap(event, "differs", unit, step)
+    return Mishap(event, "differs", unit, step, row=row)
 
 
 def _of_loss(copy: Copy, lost: Lost) -> Event:
@@ -60,9 +61,9 @@ def _from_step_0(copy: Copy, kind: str, step: int) -> Event | None:
     marks = copy.slot.marks
     if step > marks.real:
         return None
+    # A step that only a restored copy has taken may truly fail. But a second instance may just lack a licence
+    # or memory. If audits never get through, the only copy replays.
+    wrong, alone = kind in _WRONG_ROWS, copy.role is Role.WORKING
     if step > marks.stage.released:
-        return Event.CONTRADICTED
-    # A step that only a restored copy has taken may truly fail. But an audit is a second instance, and may
-    # just lack a licence or memory. If it never gets through, the run ends with a replay by the only copy.
-    may_be_true = step > marks.confirmed and copy.role is not Role.AUDIT
-    return Event.DIFFERED if kind in _WRONG_ROWS or may_be_true else Event.TROUBLE
+        return Event.CONTRADICTED if wrong or alone else Event.TROUBLE
+    return Event.DIFFERED if wrong or (alone and step > marks.confirmed) else Event.TROUBLE

@@ -126,7 +126,9 @@ class Roster:
     def _vacate(self, copy: Copy) -> None:
         self._end_turn(copy)
         if copy.role is Role.WORKING:
-            copy.slot.working = None
+            copy.slot.working, history = None, copy.slot.history
+            if copy.from_snapshot:
+                history.restored_until_step = max(history.restored_until_step, copy.slot.marks.proven)
         elif copy.role is not Role.RETIRED:
             copy.slot.successor = None
         copy.role = Role.RETIRED

@@ -1,6 +1,6 @@
 """What is done when something befalls a copy, by its role.
 
-Only the working copy and an audit can end a run. A move or a standby that goes wrong is just dropped.
+Only the working copy can fail a run by an error or a crash. Other rows than before count in every role.
 """
 
 from enum import Enum, auto
@@ -10,7 +10,7 @@ class Role(Enum):
     """What a copy is for."""
 
     WORKING = auto()  # gives the group's new rows
-    AUDIT = auto()  # replays from step 0 to confirm a restored copy's rows, and then takes over
+    AUDIT = auto()  # replays from step 0 to confirm the working copy's rows, and then takes over
     MOVING = auto()  # replays from step 0 on a better host, and then takes over
     STANDBY = auto()  # catches up while the working copy's host is silent, and takes over if that is dead
     RETIRED = auto()  # has been taken over from, and is kept until that is saved
@@ -23,9 +23,10 @@ class Event(Enum):
     LOST = auto()  # it is gone, through no fault of a model
     DECLINED = auto()  # its host will not have it
     TROUBLE = auto()  # it could not start, or take a step that the group has taken before
-    SUSPECT = auto()  # it came from a snapshot, and failed, crashed or gave other rows
+    SUSPECT = auto()  # it came from a snapshot, and failed or crashed
+    STRAYED = auto()  # it came from a snapshot, and gave other rows
     DIFFERED = auto()  # it began at step 0, and gave other rows than those that have left its stage
-    CONTRADICTED = auto()  # the same, or a failure, in rows that have not left its stage
+    CONTRADICTED = auto()  # the same, or the working copy's failure, in rows that have not
     FAILED = auto()  # a model reported a failure in a new step
     CRASHED = auto()  # a model crashed or hung in a new step
 
@@ -41,9 +42,8 @@ class Action(Enum):
     SHUN = auto()  # drop it, and leave its host alone for a while
     QUEUE = auto()  # shun it; after long enough, the run gives up its places and queues for all of them
     RETRY = auto()  # shun it, and show the reason while the run waits
-    POSTPONE = auto()  # drop it, and try no move for a while
     REPLAY = auto()  # drop it for a copy from step 0, which shows whether the snapshot was to blame
-    RECHECK = auto()  # drop it; if a second copy differs too, fail the run
+    RECHECK = auto()  # note it for a replay to judge, and drop it; if a second differs too, fail the run
     REWIND = auto()  # forget the rows that have not left the stage, and rebuild all its groups
     FAIL = auto()  # fail the run at that step
     STRIKE = auto()  # drop it; after enough of these in one step, fail the run
@@ -51,14 +51,15 @@ class Action(Enum):
 
 _A = Action
 _ROWS = {
-    #                    WORKING     AUDIT         MOVING        STANDBY    RETIRED
+    #                    WORKING     AUDIT         MOVING        STANDBY     RETIRED
     Event.REPEATED:     (_A.LIST,    _A.TAKE_OVER, _A.TAKE_OVER, _A.FOLLOW, _A.IGNORE),
     Event.LOST:         (_A.DROP,    _A.DROP,      _A.DROP,      _A.DROP,   _A.IGNORE),
     Event.DECLINED:     (_A.QUEUE,   _A.SHUN,      _A.SHUN,      _A.DROP,   _A.IGNORE),
     Event.TROUBLE:      (_A.RETRY,   _A.RETRY,     _A.SHUN,      _A.DROP,   _A.IGNORE),
     Event.SUSPECT:      (_A.REPLAY,  _A.DROP,      _A.DROP,      _A.DROP,   _A.IGNORE),
-    Event.DIFFERED:     (_A.RECHECK, _A.RECHECK,   _A.POSTPONE,  _A.DROP,   _A.IGNORE),
-    Event.CONTRADICTED: (_A.REWIND,  _A.REWIND,    _A.POSTPONE,  _A.DROP,   _A.IGNORE),
+    Event.STRAYED:      (_A.RECHECK, _A.RECHECK,   _A.RECHECK,   _A.RECHECK, _A.IGNORE),
+    Event.DIFFERED:     (_A.RECHECK, _A.RECHECK,   _A.RECHECK,   _A.RECHECK, _A.IGNORE),
+    Event.CONTRADICTED: (_A.REWIND,  _A.REWIND,    _A.REWIND,    _A.REWIND, _A.IGNORE),
     Event.FAILED:       (_A.FAIL,    _A.DROP,      _A.DROP,      _A.DROP,   _A.IGNORE),
     Event.CRASHED:      (_A.STRIKE,  _A.DROP,      _A.DROP,      _A.DROP,   _A.IGNORE),
 }  # fmt: skip

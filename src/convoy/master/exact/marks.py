@@ -16,7 +16,8 @@ class Stage:
     """A feedback loop's groups, or one group that is in no loop with another."""
 
     index: int
-    released: int  # rows up to here are checked in all its groups, and may leave it
+    released: int  # rows up to here are checked and confirmed in all its groups, and may leave it
+    takes_unconfirmed: bool = False  # its groups may step on each other's unconfirmed rows
     groups: list[Marks] = field(default_factory=list)
     readers: list[Marks] = field(default_factory=list)  # in later stages
 
@@ -48,10 +49,13 @@ class Marks:
         return [unit.name for unit in self.group.spec.units]
 
     def limit(self) -> int:
-        """The last step whose inputs are all exact."""
+        """The last step whose inputs are all exact, or may be taken for that until they are confirmed."""
         limit = self.outer_limit
         for producer, delay_steps, sample_steps in self.inner:
-            fed = last_fed_step(producer.proven, delay_steps, sample_steps)
+            row = producer.proven
+            if producer.confirmed < row and not self.stage.takes_unconfirmed:
+                row = max(producer.confirmed, self.stage.released)
+            fed = last_fed_step(row, delay_steps, sample_steps)
             if fed < limit:
                 limit = fed
         return limit

@@ -1,11 +1,12 @@
 """Which of a run's rows are exact, which may be saved, and how the run ends.
 
-A real row is *checked* once the digest of the inputs that gave it equals that of its producers' rows. It is
-*released* once all the groups of its stage have checked that step, and only released rows reach a later
-stage or the log. So by induction over steps, saved rows are lockstep's, if each model repeats itself.
+A real row is *checked* once the digest of the inputs that gave it equals that of its producers' rows. A
+restored snapshot may go wrong at any step, so its rows are *confirmed* only once units that began at step 0
+have given them too. A row is *released* once all the groups of its stage have that step checked and
+confirmed, and only released rows reach a later stage or the log. So by induction over steps, saved rows are
+lockstep's, if each model repeats itself.
 
-A restored snapshot may not. Its rows are *confirmed* only once units that began at step 0 have given them
-too, and no run finishes, and no row is served, before that.
+Releases up to 0.4.0 saved unconfirmed rows. A run that they began saves no more until those are confirmed.
 """
 
 from typing import Literal, NamedTuple
@@ -39,8 +40,8 @@ class Inconsistent(Exception):
 class Diverged(Exception):
     """A replay did not repeat this cell of a row that its group gave before."""
 
-    def __init__(self, step: int, cell: int) -> None:
-        self.step, self.cell = step, cell
+    def __init__(self, step: int, cell: int, row: bytes) -> None:
+        self.step, self.cell, self.row = step, cell, row
 
 
 class ExactRun:
@@ -49,7 +50,7 @@ class ExactRun:
     def __init__(self, plan: Plan, log: RunLog, saved_step: int, unconfirmed: dict[int, int]) -> None:
         """Raises Unreadable if the log cannot be read yet. `unconfirmed` is as it was last saved."""
         self.plan = plan
-        self.saved_step = saved_step
+        self.saved_step = self._adopted_step = saved_step
         self.kept_steps = 0  # so many saved rows stay in the sheet
         self.end_step = plan.steps  # lowered to the step before a failure, or to a stop
         self.sheet = Sheet(plan, max(saved_step, 0))
@@ -104,8 +105,9 @@ class ExactRun:
         """Raises Diverged unless these are the rows that the group has given before."""
         if (known := self.given(marks, first, last, past)) != block:
             byte = next(at for at, (a, b) in enumerate(zip(known, block, strict=True)) if a != b)
-            row, cell = divmod(byte // CELL_BYTES, self.sheet.rows[marks.index].cells)
-            raise Diverged(first + row, cell)
+            width = self.sheet.rows[marks.index].cells * CELL_BYTES
+            row, at = divmod(byte, width)
+            raise Diverged(first + row, at // CELL_BYTES, bytes(block[row * width : (row + 1) * width]))
 
     def confirm(self, marks: Marks, step: int) -> None:
         """Units that began at step 0 have given the same rows up to here."""
@@ -113,7 +115,7 @@ class ExactRun:
 
     def check(self, marks: Marks) -> bool:
         """Check the digests whose producers' rows are exact by now. True if the stage has released more."""
-        stage, before, limit = marks.stage, marks.checked, marks.limit()
+        stage, limit = marks.stage, marks.limit()
         while marks.unchecked:
             first, count, claimed = marks.unchecked[0]
             if first + count - 1 > limit:
@@ -122,7 +124,8 @@ class ExactRun:
                 raise Inconsistent(stage)
             marks.unchecked.popleft()
             marks.checked = first + count - 1
-        if not before == stage.released < (released := min([member.checked for member in stage.groups])):
+        released = min([min(member.checked, member.confirmed) for member in stage.groups])
+        if released <= stage.released:
             return False
         stage.released = released
         for reader in stage.readers:
@@ -146,8 +149,14 @@ class ExactRun:
         return min([last, *(failure.step - 1 for failure in self._failures.values())])
 
     def unconfirmed(self) -> dict[int, int]:
-        """By group: its last confirmed step, if it has later rows. This must be saved before those are."""
-        return {marks.index: marks.confirmed for marks in self.groups if marks.confirmed != UNLIMITED}
+        """By group: its last confirmed step, if an earlier release saved later rows."""
+        return {marks.index: marks.confirmed for marks in self.groups if marks.confirmed < self.saved_step}
+
+    @property
+    def computed_step(self) -> int:
+        """The last step that every unit has taken, or -1 until row 0 is saved."""
+        taken = min(self.end_step, *(marks.real for marks in self.groups))
+        return max(taken, self.saved_step) if self.saved_step >= 0 else -1
 
     def note_saved(self, step: int) -> None:
         self.saved_step = step
@@ -160,13 +169,27 @@ class ExactRun:
             self._failures[failure.group] = failure
             self.end_step = min(self.end_step, failure.step - 1)
 
+    def _failure(self) -> Failure | None:
+        """The one that ends the run, as far as is known: the earliest, and of those the first group's."""
+        stopped = self.stop and self.stop.step == self.end_step
+        return min(self._failures.values()) if self._failures and not stopped else None
+
+    def due_step(self, marks: Marks) -> int:
+        """The last step that the group must take before the run can end.
+
+        The groups before one that failed must attempt its step too, or the nearest would get the blame.
+        """
+        failure = self._failure() if self.saved_step >= self.end_step else None
+        return self.end_step + (failure is not None and marks.index < failure.group)
+
     def outcome(self, written_step: int) -> Failure | Literal["finished"] | None:
         """How the run ends, once its log has the rows up to `written_step`. None if it goes on."""
         if written_step < self.end_step or any(marks.confirmed < self.end_step for marks in self.groups):
             return None
-        if not self._failures or (self.stop and self.stop.step == self.end_step):
+        if (failure := self._failure()) is None:
             return "finished"
-        failure = min(self._failures.values())
+        if any(min(marks.real, marks.confirmed) < failure.step for marks in self.groups[: failure.group]):
+            return None
         if failure.digest is not None:
             inputs = self.sheet.inputs(failure.group, failure.step, 1)
             if failure.digest != digest(failure.step, inputs):
@@ -197,7 +220,8 @@ class ExactRun:
         assert self.end_step == self._end()
         assert not self.stop or self.saved_step <= self.stop.step <= min(s.released for s in self.stages)
         for stage in self.stages:
-            assert self.saved_step <= stage.released == min(marks.checked for marks in stage.groups)
+            assert self.saved_step <= stage.released <= min(marks.checked for marks in stage.groups)
+            assert stage.released <= max(min(marks.confirmed for marks in stage.groups), self._adopted_step)
         for marks in self.groups:
             assert marks.checked <= marks.real <= marks.proven <= self.plan.steps
             assert marks.confirmed == UNLIMITED or 0 <= marks.confirmed < marks.real

@@ -1,0 +1,57 @@
+"""Where a run ends, and whom it blames, does not depend on the network or on the size of blocks."""
+
+import pytest
+from msgspec.structs import replace
+from support import toys
+from support.stepping import World
+
+from convoy.scenario.rules import Check
+
+SUPPLIERS = ["ash", "birch"]
+
+
+@pytest.mark.parametrize("deed", ["error_at", "crash_at"])
+@pytest.mark.parametrize("wires", [slice(2), slice(1), slice(1, 2), slice(0)], ids=str)
+@pytest.mark.parametrize("scouts", [False, True])
+def test_of_two_units_that_fail_in_one_step_the_same_is_blamed_whichever_is_nearer(deed, wires, scouts):
+    scenario, errors = toys.ring(SUPPLIERS, 100), []
+    scenario = replace(scenario, connections=scenario.connections[wires])
+    scenario.units["u0"].parameters[deed] = scenario.units["u1"].parameters["error_at"] = 5
+    for round_trips_s in (0.01, 0.6), (0.6, 0.01):
+        world = World()
+        for name, round_trip_s in zip(SUPPLIERS, round_trips_s, strict=True):
+            world.supplier(name, round_trip_s=round_trip_s)
+        log = world.submit(scenario, scouts=scouts)
+        world.finish()
+        assert log.rows() == toys.lockstep(scenario)[:5]
+        errors.append(log.status().error)
+    assert errors[0] == errors[1] and "at step 5." in errors[0]
+
+
+def spoil_the_heap(monkeypatch, at_step):
+    """The worker crashes at the end of the block that has this step, and that block's rows are lost."""
+
+    def advance(group, *arguments, advance=toys.ToyGroup.advance):
+        answer = advance(group, *arguments)
+        if group.step >= at_step:
+            raise toys.Crash(-1, group.step, False)
+        return answer
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+
+
+@pytest.mark.parametrize("after_steps", [0, 1, 2, 37])
+def test_a_crash_between_calls_counts_only_if_its_step_is_not_after_the_stop(monkeypatch, after_steps):
+    scenario = replace(toys.ring(SUPPLIERS[:1], 400), connections=())
+    rows = toys.lockstep(scenario)
+    last = next(step for step in range(100, 400) if rows[step]["u0.switch"])
+    spoil_the_heap(monkeypatch, last + after_steps)
+    world = World()
+    world.supplier("ash", exact_state=False)
+    log = world.submit(replace(scenario, stops={"on": Check(signal="u0.switch", max=0, start=100)}))
+    world.finish()
+    if after_steps:
+        assert (log.status().state, log.rows()) == ("finished", rows[: last + 1])
+    else:
+        assert log.status().error == f"One of u0 keeps crashing its worker, near step {last}."
+        assert log.rows() == rows[:last]

@@ -1,0 +1,59 @@
+"""What the rule "others go on" counts as progress, and whom a worker's fault excuses."""
+
+from collections import Counter
+
+import pytest
+
+from convoy.checker import outages
+from convoy.checker.events import Fault, Rebuild, Run, Setup, Status, Submit, UnitOnHost
+from convoy.checker.record import Record
+
+SCENARIO = 'step = 1\nstop = 100\n[units.u]\nmodel = "ash/toy"\n'
+RESTORED, REPLAYED = Rebuild("u", 3, 5, number=1), Rebuild("u", 0, 5, number=2)
+
+
+def halted(tmp_path, hosts, faults=(), computes=False, **fields):
+    """Which runs break the rule. Each has one unit on one of these hosts, and saves nothing for a minute."""
+    names = [f"run{number}" for number in range(len(hosts))]
+    (tmp_path / "scenarios").mkdir()
+    (tmp_path / "scenarios/s.toml").write_text(SCENARIO)
+    suppliers = {"ash-1": "ash", "ash-2": "ash"}
+    setup = Setup(tag="t", brokers=["b"], hosts=suppliers, replicas=1, all_faults_recorded=True)
+    events = [Submit(asked_s=0, answered_s=0, key="k", scenarios=dict.fromkeys(names, "s.toml")), *faults]
+    for at_s in range(1, 60):
+        runs = [
+            Run(name, name, "b", "running", 5, 100, units={"u": UnitOnHost("ash/toy", host)}, **fields)
+            for name, host in zip(names, hosts, strict=True)
+        ]
+        for run in runs:
+            run.computed_step = 5 + at_s * computes
+        events.append(Status(asked_s=at_s, answered_s=at_s + 0.1, targets=[], runs=runs))
+    found = outages.others_go_on(Record(tmp_path, [setup, *events]), Counter())
+    return [text.partition(":")[0] for text in found]
+
+
+def paused_worker(shared=False):
+    times = {"began_s": 0, "held_s": 0, "lifted_s": 100, "ended_s": 100}
+    return Fault(effect="worker", what="pause", nodes=["ash-1"], shared=shared, **times)
+
+
+@pytest.mark.parametrize(
+    ("rebuilds", "computes", "goes_on"),
+    [
+        ({"recoveries": [RESTORED]}, True, True),
+        ({"recoveries": [RESTORED]}, False, False),
+        ({}, True, False),
+        ({"recoveries": [REPLAYED]}, True, False),
+        ({"recoveries": [RESTORED], "moves": [REPLAYED]}, True, False),
+    ],
+)
+def test_computed_steps_count_only_while_a_restore_is_under_way(tmp_path, rebuilds, computes, goes_on):
+    assert halted(tmp_path, ["ash-1"], computes=computes, **rebuilds) == ([] if goes_on else ["run0"])
+
+
+def test_a_paused_worker_excuses_one_run_of_its_host(tmp_path):
+    assert halted(tmp_path, ["ash-2", "ash-1", "ash-1"], [paused_worker()]) == ["run0", "run2"]
+
+
+def test_a_paused_nursery_excuses_the_runs_of_its_host(tmp_path):
+    assert halted(tmp_path, ["ash-2", "ash-1", "ash-1"], [paused_worker(shared=True)]) == ["run0"]
