@@ -1,5 +1,8 @@
 """No row that rests on an unconfirmed snapshot is saved, and a flawed snapshot costs only time."""
 
+from functools import partial
+from itertools import count
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -28,19 +31,21 @@ class Story:
     def __init__(self, monkeypatch, shape="loop", **settings):
         self.world, self._patch = World(), monkeypatch.setattr
         self.scenario, scouts = SHAPES[shape]
-        self._patch("convoy.master.copies.feeder._CREDIT_STEPS", 30)  # so that it lasts for snapshots
+        # So few that the run lasts long enough for snapshots, and that a restored copy meets this limit.
+        self._patch("convoy.master.copies.feeder._CREDIT_STEPS", 12 if shape == "chain" else 30)
         self.rows, self.misled = toys.lockstep(self.scenario), []
         self._watch_inputs()
         for name in SUPPLIERS:
             self.world.supplier(name, **{"hosts": 3, "recovery_target_s": 0.1, **settings})
+        self.birch = [host for host in self.world.hosts.values() if host.config.supplier == "birch"]
         self.log = self.world.submit(self.scenario, scouts=scouts)
         self.world.until(lambda: self.log.status().saved_step >= 400)
         for host in self.world.hosts.values():
             host.successor_delay_s = 8.0
 
     def _watch_inputs(self):
-        def advance(group, inputs, count, budget_s, what="step", advance=toys.ToyGroup.advance):
-            first, (taken, rows) = group.step + 1, advance(group, inputs, count, budget_s, what)
+        def advance(group, inputs, steps, budget_s, what="step", advance=toys.ToyGroup.advance):
+            first, (taken, rows) = group.step + 1, advance(group, inputs, steps, budget_s, what)
             if what == "step" and group.spec.units[0].name == "u0":
                 (wire,) = (each for each in self.scenario.connections if each.target == "u0.a")
                 given = zip(range(first, first + taken), memoryview(inputs).cast("q"), strict=False)
@@ -171,12 +176,13 @@ def test_an_audit_that_its_host_spoils_is_outvoted_and_the_snapshot_keeps_its_na
 
 @pytest.mark.parametrize("shape", SHAPES)
 def test_three_rows_for_one_step_are_the_models_fault_and_none_is_saved(monkeypatch, shape):
-    story, offsets = Story(monkeypatch, shape), iter(range(1, 1000))
-    birch = [host for host in story.world.hosts.values() if host.config.supplier == "birch"]
-    for host in birch:
-        host.make_group = lambda spec, files=host.files: toys.ToyGroup(
-            spec, files, lambda what, step, by=next(offsets): by * (step == story.new_step)
-        )
+    story, offsets = Story(monkeypatch, shape), count(1)
+
+    def drift(what, step):
+        return what == "step" and step == story.new_step and next(offsets)
+
+    for host in story.birch:
+        host.make_group = partial(toys.ToyGroup, files=host.files, flaw=drift)
     story.lose_host()
     story.world.finish()
     status = story.log.status()
@@ -187,16 +193,15 @@ def test_three_rows_for_one_step_are_the_models_fault_and_none_is_saved(monkeypa
 @pytest.mark.parametrize("licences", [0, 1])
 def test_an_audit_that_crashes_is_believed_only_once_it_is_the_only_copy(monkeypatch, licences):
     story = Story(monkeypatch, "loop with scouts")
-    birch = [host for host in story.world.hosts.values() if host.config.supplier == "birch"]
 
     def take_licence(what, step):
-        copies = [worker for each in birch for worker in each.workers if worker.events]
+        copies = [worker for each in story.birch for worker in each.workers if worker.events]
         if what == "step" and step == story.new_step and len(copies) > licences:
             raise toys.Crash(0, step, False)
         return False
 
-    for host in birch:
-        host.make_group = lambda spec, files=host.files: toys.ToyGroup(spec, files, take_licence)
+    for host in story.birch:
+        host.make_group = partial(toys.ToyGroup, files=host.files, flaw=take_licence)
     story.lose_host()
     if licences:
         story.finish()
@@ -250,6 +255,6 @@ def test_unconfirmed_rows_that_an_earlier_release_saved_are_served_only_once_con
 
 
 def test_an_end_record_of_an_earlier_release_has_a_computed_step():
-    end = dict(id="r", name="n", state="cancelled", saved_step=9, steps=20, master=None, units={})
-    status = msgspec.convert(end | {"confirmed_step": 4}, RunStatus)
+    end = {"id": "r", "name": "n", "state": "cancelled", "saved_step": 9, "steps": 20, "master": None}
+    status = msgspec.convert(end | {"units": {}, "confirmed_step": 4}, RunStatus)
     assert (status.computed_step, status.served_step) == (9, 4)

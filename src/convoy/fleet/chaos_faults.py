@@ -97,7 +97,8 @@ class Faults:
             if not free or self.customers.leavers or not (names := self._add_broker()):
                 return
             times = {"held_s": self._writer.now_s(), "lifted_s": NEVER_S, "ended_s": NEVER_S}
-            self._writer.add(Fault(effect="guest", what="added", nodes=names, began_s=began_s, **times))
+            guest = Fault(effect="guest", what="added", nodes=names, shared=False, began_s=began_s, **times)
+            self._writer.add(guest)
             with self._lock:
                 self._nodes |= {node.name: node for node in self.fleet.status(*names)}
                 self.brokers = self.brokers + names
