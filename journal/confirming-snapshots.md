@@ -1,5 +1,7 @@
 # A snapshot's rows are confirmed from step 0
 
+The choice below, to save rows before they are confirmed, was [later reversed](confirmed-rows.md).
+
 ## The problem
 
 A model passed `convoy qualify`, and its owner set `exact_state`. Its saved state left out something that showed 800 steps

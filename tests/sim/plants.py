@@ -86,6 +86,11 @@ def every_copy_is_decided_afresh(patch):
     patch.setattr(Tickets, "decide", afresh)
 
 
+def unconfirmed_rows_are_released(monkeypatch):
+    take = ExactRun.take
+    monkeypatch.setattr(ExactRun, "take", lambda *arguments: take(*arguments[:-1], restored=False))
+
+
 def no_digest_check(patch):
     for module in ("master.exact.run", "host.stepper"):
         patch.setattr(f"convoy.{module}.digest", lambda first_step, inputs: 0)

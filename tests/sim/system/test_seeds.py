@@ -68,6 +68,10 @@ def stranding_masters(story):
     story.ambushed, story.traps, story.alertness = {"Attach"}, [story.strand], 0.5
 
 
+def flawed_snapshots(story):
+    story.host_faults, story.cluster.chances = [story.kill_worker], {"go wrong later": 1.0}
+
+
 def pausing_brokers(story):
     story.broker_faults, story.broker_gap_s = [story.pause], 1.0
 
@@ -76,6 +80,7 @@ def pausing_brokers(story):
     ("plant", "aim"),
     [
         (plants.no_merge_at_start, swapping_disks),
+        (plants.unconfirmed_rows_are_released, flawed_snapshots),
         (plants.no_fencing, pausing_brokers),
         (plants.no_fencing_at_hosts, stranding_masters),
     ],

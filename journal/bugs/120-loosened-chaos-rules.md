@@ -1,0 +1,14 @@
+# 120: two chaos rules had been loosened
+
+**How it showed.** By reading. "Others go on" excused every run while any worker was paused. The search of brokers' disks skipped
+any part of a snapshot with five letters or digits in a row, and so a state that was saved as text.
+
+**Cause.** Both had raised false alarms, and were widened beyond them.
+
+**Fix.** A worker's fault excuses one run, which was shown on that host or had an audit, whose host status leaves out. From outside
+a worker's run cannot be told, so it is the first such run that stands still. A fault of the nursery or the preparer is marked, and
+excuses that host's runs. The search skips only a snapshot's header, which holds what the broker itself sent.
+
+**Cost.** None.
+
+**Tests.** `tests/promises/test_checker_progress.py` and `test_models_stay_home.py`.
