@@ -35,12 +35,12 @@ def test_an_owner_publishes_no_inner_name_unasked(lab):
     whole = interface(lab.model("m", variables), "s")
 
     def published(**terms):
-        return [each.name for each in narrowed(whole, [Terms(**terms)]).parameters]
+        return [each.name for each in narrowed(whole, [Terms(("*",), **terms)]).parameters]
 
     assert published() == published(parameters=("*",)) == ["soc", "n"]
     assert published(parameters=("x",)) == ["x"]
     assert published(outputs=()) == ["n"]
-    closed = narrowed(whole, [Terms(parameters=())])
+    closed = narrowed(whole, [Terms(("*",), parameters=())])
     assert (closed.inputs[0].sized_by, len(closed.outputs)) == (("",), 1)
 
 

@@ -16,6 +16,7 @@ from msgspec import Struct
 from convoy.fmi.model import Model
 from convoy.fmi.trial import Outcome, Pass, Task, has_range
 from convoy.fmi.trial_processes import Processes
+from convoy.scenario.interface import SCOUT_DIFFERS
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
 _FEWEST_PROBED_STEPS = 20
@@ -78,7 +79,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         problem = _restore_problem(first, saving[0], restores) if saving else NOT_DECLARED
         # A model may end by itself within the probe's steps, and yet live for many of a run's shorter ones.
         cut_short = first.problem if len(first.rows) < _FEWEST_PROBED_STEPS else None
-        if second.scouts_off:  # a busy machine can make a model seem so once
+        if second.scouts_off not in (None, SCOUT_DIFFERS):  # a busy machine can make a model seem so once
             second.scouts_off = trials.run(plain)[0].scouts_off
         return _verdict(first, second, problem or cut_short)
 

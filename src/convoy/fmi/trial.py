@@ -21,7 +21,7 @@ from convoy.fmi import isolate, layout, progress
 from convoy.fmi.group import Group
 from convoy.fmi.model import Model
 from convoy.scenario.initialisation import Care
-from convoy.scenario.interface import CELL_BYTES, Value, Variable
+from convoy.scenario.interface import CELL_BYTES, SCOUT_DIFFERS, Value, Variable
 from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
 
 MOST_VARIED_CELLS = 64
@@ -173,7 +173,7 @@ class _Life:
             values = memoryview(row).cast("d")
             self._outcome.values.append([values[cell] for cell in self._float_outputs])
         if self._scouted.pop(self._group.step, None) not in (None, checksum):
-            self._outcome.scouts_off = "a copy of the model gives other outputs than the model"
+            self._outcome.scouts_off = SCOUT_DIFFERS
         return cost_s
 
     def _scout(self, count: int, step_cost_s: float) -> None:

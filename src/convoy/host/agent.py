@@ -16,6 +16,7 @@ from convoy.host.shedding import Shedding
 from convoy.host.shell import Shell
 from convoy.host.snapshotting import take_due
 from convoy.host.tenant import Tenant
+from convoy.scenario.interface import SCOUT_DIFFERS
 from convoy.scenario.plan import GroupSpec, UnitSpec
 from convoy.wire.hosting import Brokers, Elsewhere, Load, Offer, Pulse
 from convoy.wire.receipts import Receipt
@@ -56,6 +57,7 @@ class Agent:
         self.draining = self.disk_failed = False
         self.receipts = KeptReceipts()
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
+        self.unlike_scouts: set[str] = set()  # builds from which a scout has differed, in a probe or a run
         self.on_unfaithful: Callable[[], None] = self.offer
         self.statement: Statement | None = None
         self.tenants: dict[str, Tenant] = {}
@@ -85,8 +87,14 @@ class Agent:
     def _offer_to(self, broker: str) -> None:
         config, models = self.config, self.library.offers()
         for index, model in enumerate(models):
-            if model.interface.sha256 in self.unfaithful:
-                models[index] = replace(model, interface=replace(model.interface, exact_state=False))
+            interface = model.interface
+            if interface.sha256 in self.unfaithful:
+                interface = replace(interface, exact_state=False)
+            if interface.scouts_problem == SCOUT_DIFFERS:
+                self.unlike_scouts.add(interface.sha256)
+            elif interface.sha256 in self.unlike_scouts and (interface.scouts or interface.scouts_problem):
+                interface = replace(interface, scouts=False, scouts_problem=SCOUT_DIFFERS)
+            models[index] = replace(model, interface=interface)
         offer = Offer(models, config.cores, config.memory_bytes, self.statement, sorted(self.unfaithful))
         self.shell.send(broker, offer)
 

@@ -18,6 +18,7 @@ from convoy.host.second_chance import SecondChance
 from convoy.host.shedding import Burden
 from convoy.host.shell import DISK_FULL, Shell
 from convoy.host.snapshotting import Snapshotting
+from convoy.scenario.interface import SCOUT_DIFFERS
 from convoy.scenario.plan import GroupSpec
 from convoy.wire.hosting import Message
 from convoy.wire.stepping import (
@@ -49,6 +50,7 @@ class Landlord(Protocol):
     library: Library
     meter: Meter
     shell: Shell
+    unlike_scouts: set[str]
 
     def trusts_snapshots(self, spec: GroupSpec) -> bool: ...
 
@@ -81,6 +83,7 @@ class Tenant:
         self._outlook_s = shell.now_s()  # when its master last heard its cost
         self.burden = Burden(Gauge(start.cores, place.cores), first=start.beginning is None)
         self._reference: str | None = None
+        self._builds = {unit.sha256 for unit in place.spec.units}
         self.follow_policy()
         create = Create(start, place.spec, models, self._restoring)
         if self._restoring:
@@ -127,10 +130,8 @@ class Tenant:
                 self.snapshotting.keep_origin()
         elif type(message) is Guess and message.count:
             self._guessed_s = self._shell.now_s()
-            message.share = share = self._agent.meter.scout_share
-            allowed, count = self._may_scout, message.count - message.exact_count
-            if not allowed or (share < 1 and share * count < min(count / 2, _LEAST_WINDOW_STEPS)):
-                off = "the CPU that it allows scouts is used up" if allowed else "not switched on"
+            message.share = self._agent.meter.scout_share
+            if off := self._why_no_scout(message):
                 self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off, number=message.number))
                 return
         elif type(message) is Guess:
@@ -140,6 +141,16 @@ class Tenant:
             self._ask(message)
         else:
             self._held.append(message)
+
+    def _why_no_scout(self, guess: Guess) -> str | None:
+        if not self._may_scout:
+            return "not switched on"
+        if not self._agent.unlike_scouts.isdisjoint(self._builds):
+            return SCOUT_DIFFERS
+        count = guess.count - guess.exact_count
+        if guess.share < 1 and guess.share * count < min(count / 2, _LEAST_WINDOW_STEPS):
+            return "the CPU that it allows scouts is used up"
+        return None
 
     def answered(self, messages: list[FromWorker]) -> None:
         meter, cpu_s, now_s = self._agent.meter, 0.0, self._shell.now_s()

@@ -17,6 +17,7 @@ VariableType = Literal[
     "Boolean", "Enumeration", "String", "Binary",
 ]  # fmt: skip
 FLOATS = ("Float64", "Float32")
+SCOUT_DIFFERS = "a copy of the model gives other outputs than the model"  # a `scouts_problem` that is final
 
 Value = Any
 """A bool, int, float, str or bytes, or a flat list of them for an array."""
