@@ -23,6 +23,9 @@ Samples saved again in many ways, and read before and after the fixes of 36 to 4
 | Cases, workbook | 53 | 24 | 5 | 24 |
 | SSD | 9 | 8 | 1 | 0 |
 
+The first SSD sample had a `LinearTransformation` and no units, and is now refused offline on purpose ([054](054-ssp-values.md)).
+The row is for the same file with `suppressUnitConversion`.
+
 The readers' output was compared before any model saw it. So the others are changes made on purpose, another spelling or order of
 the same values, text that is refused once the parameter's type is known, and one failure of the comparing script to print in an
 ASCII locale.

@@ -31,7 +31,8 @@ def swept(folder, csv, rest=""):
     ["Highway cycle - speed in mph", "# Units: time [s] and speed [mph]\n# exported by the bench",
      "Highway cycle (MPH)", "All speeds are in miles per hour", "speed,mph\nfrom the track", "kph cycle",
      "Speed over time in km/h", "Geschwindigkeit in km/h", "speed in mph, 1 Hz", "speed and time in mph",
-     "speed [furlongs]", "speed in 0.1 m/s", "Cycle (mph), 2024", "Unit: fps", "speed in yd/fortnight"],
+     "speed [furlongs]", "speed in 0.1 m/s", "Cycle (mph), 2024", "Unit: fps", "speed in yd/fortnight",
+     "speed_mph", "speed/mph", "speed in KMH", "speed in km / h", "speed in km h-1", "v_km_h"],
 )  # fmt: skip
 def test_a_unit_in_a_title_is_not_passed_over(tmp_path, title):
     csv = f"{title}\ntime,speed{ROWS}"
@@ -50,7 +51,7 @@ def test_nor_is_one_below_the_header(tmp_path, csv):
     ["Speed over time, winter", "speed in m/s, time in s", "Cycle at 20 °C, up to 131 km/h", "US cycle (US)",
      "Second day: min and max of test A", "Sample time [ms],10\nMass [kg],1500\nBy the track", "Torque in Nm",
      "Duration: 30 min", "Speed in winter (measured)", "(C) 2024 the track", "Date,2024-01-02\nTime,12:00\nx",
-     "wind in mph", "Recorded in Munich as a reference", "Cycle [draft]"],
+     "wind in mph", "Recorded in Munich as a reference", "Cycle [draft]", "v_min and/or run_2"],
 )  # fmt: skip
 def test_a_title_that_agrees_or_is_about_something_else_changes_nothing(tmp_path, title):
     [plan] = plans(tmp_path, driven(tmp_path, f"{title}\ntime,speed,wind{ROWS}"))
@@ -68,7 +69,9 @@ def test_a_row_of_units_counts_wherever_it_lies(tmp_path, top):
     assert (floats(plan.tables[0].times_s), feed(plan, "inverter.speed").conversion) == ([0, 2], (1 / 3.6, 0))
 
 
-@pytest.mark.parametrize("title", ["# time in ms", "Logged in milliseconds", "Times are in minutes"])
+@pytest.mark.parametrize(
+    "title", ["# time in ms", "time/ms", "Logged in milliseconds", "Times are in minutes"]
+)
 def test_a_unit_of_time_in_a_title_needs_time_unit(tmp_path, title):
     csv = f"{title}\ntime,speed{ROWS}"
     assert "in line 1 may be its unit; add time_unit" in refusal(tmp_path, driven(tmp_path, csv))

@@ -18,6 +18,7 @@ _LABEL = re.compile(r"(?i)^[# ]*(?:(?:units?|einheit(?:en)?) ?[:=] ?)?")
 _TOKEN = re.compile(
     r"\[[^\[\]]{1,40}\]|mm?:ss|1/[a-z]+|\d+(?:[./]\d+)?|(?:°|[^\W\d])[\w°]*(?:[/.·^][\w°]+)*|\S"
 )
+_SPACED_RATIO = re.compile(r"\b([a-zA-Z]{1,3})(?: / ([a-z]{1,3})|[ .·]([a-z]{1,3})\^?[-\u2212]1)\b")
 _UNIT_WORDS = 4  # as in "metres per second squared"
 _BEFORE_A_UNIT = {"in", "unit", "units", "einheit", "(", ":", "=", ",", "/"}
 _BETWEEN = _BEFORE_A_UNIT | {"is", "are", "given", "measured", "values", "column", "-", '"', "'"}
@@ -124,7 +125,7 @@ def require_agreement(heading: str, unit: str, said: Iterable[Mention]) -> None:
 
 def _units_in(text: str) -> Iterator[tuple[str, str, bool]]:
     """Each unit that follows no number, the one word that it is said of, and whether a figure follows."""
-    tokens = ["", "", "", *_TOKEN.findall(unicodedata.normalize("NFKC", text)), "", "", "", ""]
+    tokens = ["", "", "", *_tokens(text), "", "", "", ""]
     place, last_end = 3, 0
     while tokens[place]:
         start, (unit, place) = place, _unit_at(tokens, place)
@@ -146,6 +147,33 @@ def _units_in(text: str) -> Iterator[tuple[str, str, bool]]:
         after = [token for token in tokens[place : place + 4] if token not in (":", "=", ",", ")")]
         yield unit, subject, bool(after) and _is_number(after[0]) and not "".join(after[1:2]).isalpha()
         last_end = place
+
+
+def _tokens(text: str) -> Iterator[str]:
+    """Words, numbers and signs. A unit is one token however it is spelt, and apart from a name before it."""
+    text = _SPACED_RATIO.sub(_joined, unicodedata.normalize("NFKC", text)).replace("deg. ", "deg ")
+    for token in _TOKEN.findall(text):
+        name, *rest = re.split(r"([_/])", token, maxsplit=1)
+        if token[0] == "[" or unit_words.quantity(token) is not None:
+            yield token
+        elif len(token) > 2 and (usual := unit_words.named(token)):  # such as kmh
+            yield usual
+        elif rest and name and unit_words.quantity(name) is None and (usual := _ending(rest[1])):
+            is_announced = rest[0] == "/" or name.casefold() == "time"  # not so the min of v_min
+            yield from (name, "/" if is_announced else "-", usual)
+        else:
+            yield token
+
+
+def _joined(found: re.Match[str]) -> str:
+    ratio = f"{found[1]}/{found[2] or found[3]}"
+    return ratio if unit_words.quantity(ratio) is not None else found[0]
+
+
+def _ending(text: str) -> str | None:
+    if unit_words.quantity(text) is not None:
+        return text
+    return unit_words.named(text) if len(text) > 2 else None
 
 
 def _unit_at(tokens: list[str], place: int) -> tuple[str | None, int]:
