@@ -1,7 +1,6 @@
 """A folder of real FMUs, changed under a running library."""
 
 import asyncio
-import hashlib
 import io
 import shutil
 import zipfile
@@ -10,6 +9,7 @@ from collections import Counter
 import pytest
 from msgspec import structs
 from support import snippets
+from support.library import offered, opened, pin, settle, sha256
 from support.net import until
 from support.supplier import host_config
 
@@ -26,26 +26,6 @@ from convoy.vault import share
 @pytest.fixture(scope="module")
 def fmus():
     return build(["lag2", "lag3", "bms"])
-
-
-def sha256(data):
-    return hashlib.sha256(data).hexdigest()
-
-
-def offered(library):
-    return [(offer.interface.name, offer.interface.sha256, offer.current) for offer in library.offers()]
-
-
-async def opened(config, on_change=lambda: None):
-    library = Library(config, on_change)
-    await library.refresh()
-    return library
-
-
-async def settle(library):
-    """A file is taken once two scans have seen it unchanged."""
-    await library.refresh()
-    await library.refresh()
 
 
 def spec_of(interface, count=1, **changes):
@@ -83,12 +63,14 @@ def test_exact_state_needs_both_the_owner_and_the_probe(tmp_path, fmus):
     assert [each.name for each in interfaces if each.scouts] == ["lag3"]
 
 
-def test_changes_are_picked_up_but_a_half_copied_file_is_not(tmp_path, fmus):
+def test_changes_are_picked_up_but_a_half_copied_file_is_not(tmp_path, fmus, monkeypatch):
+    monkeypatch.setattr(library_module, "_PARTING_REFRESHES", 0)
     config, changes = host_config(tmp_path, keep_replaced_s=0), []
     file, old, new = config.models / "lag.fmu", sha256(fmus["lag2"]), sha256(fmus["lag3"])
 
     async def main():
         library = await opened(config, lambda: changes.append(None))
+        pin(library)
         file.write_bytes(fmus["lag2"])
         await settle(library)
         assert offered(library) == [("lag", old, True)]
@@ -167,12 +149,16 @@ def test_a_host_with_an_emptied_disk_gets_a_replaced_version_from_the_vault(tmp_
         (config.models / "lag.fmu").write_bytes(fmus["lag3"])
 
         reborn = await opened(config)
+        pin(reborn, ("lag", old))
+        await reborn.refresh()
         await until(lambda: len(reborn.offers()) == 2)
         assert offered(reborn)[1] == ("lag", old, False)
         assert reborn.refusal("korvath", spec_of(reborn.offers()[1].interface), Counter()) is None
 
         stranger = await opened(host_config(tmp_path / "other", "voltcell-2", vault=config.vault))
-        await until(lambda: not stranger._tasks)
+        pin(stranger, ("lag", old))
+        await stranger.refresh()
+        await stranger._depot._tasks.idle()
         assert stranger.offers() == [], "it was never given that model"
 
     asyncio.run(main())

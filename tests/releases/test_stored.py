@@ -129,10 +129,11 @@ def test_an_open_run_finishes_with_the_bits_of_that_releases_reference(night, st
     assert night.client.result(name).manifest().digest == manifest(stored, name)["digest"]
 
 
-def test_a_unit_goes_on_from_its_stored_snapshot_and_the_others_by_replay(night, stored):
-    snapshot_steps = [int(path.name.partition("-")[0]) for path in stored.glob("fleet/**/snapshots/*/*")]
+def test_units_go_on_by_replay_as_nothing_proves_who_wrote_the_stored_snapshots(night, stored):
+    """Releases before 0.5.0 signed none, and the upgraded fleet has another authority."""
+    assert any(stored.glob("fleet/**/snapshots/*/*"))
     from_steps = {each.unit: each.from_step for each in reversed(night.client.run("unfinished").recoveries)}
-    assert from_steps == {"first": max(snapshot_steps), "second": 0, "third": 0}
+    assert from_steps == {"first": 0, "second": 0, "third": 0}
 
 
 def test_a_rerun_gives_the_same_bits(night, stored, facts):

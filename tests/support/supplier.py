@@ -15,6 +15,7 @@ from pathlib import Path
 from convoy.host.config import S3, HostConfig, Policy
 from convoy.host.storage import open_store
 from convoy.vault.store import Entry
+from convoy.wire.identity import CERTIFICATE_FILE, Authority, Identity
 
 _TOOLS = Path(__file__).parents[2] / ".tools" / "seaweedfs" / "bin"
 WEED = shutil.which("weed", path=os.pathsep.join([str(_TOOLS), os.environ.get("PATH", "")]))
@@ -23,7 +24,7 @@ BUCKET = "vault"
 
 
 def host_config(folder: Path, name="voltcell-1", **keys) -> HostConfig:
-    """Hosts made in one folder share their models and their vault."""
+    """Hosts made in one folder share their models, their vault and their cluster's authority."""
     (folder / "models").mkdir(parents=True, exist_ok=True)
     defaults = {
         "supplier": "voltcell",
@@ -35,7 +36,11 @@ def host_config(folder: Path, name="voltcell-1", **keys) -> HostConfig:
         "link_mbit_s": 100_000,
         "defaults": Policy(customers=("*",)),
     }
-    return HostConfig(name=name, **defaults | keys)
+    config = HostConfig(name=name, **defaults | keys)
+    if not (config.credentials / CERTIFICATE_FILE).exists() and "credentials" not in keys:
+        identity = Identity("host", config.supplier, name)
+        Authority.create(folder / "authority").issue(identity, config.credentials)
+    return config
 
 
 def free_ports(count: int) -> list[int]:

@@ -22,6 +22,7 @@ from convoy.vault.access import discard
 from convoy.vault.store import DirectoryStore
 
 MB = 1_000_000
+PROOF_BYTES = 600  # a certificate and a signature
 
 
 @pytest.fixture(scope="module")
@@ -93,13 +94,13 @@ def test_the_newest_two_are_kept_and_the_newest_allowed_is_fetched(config, size_
     assert fetch(config, 999) == (90, noise(size_bytes, 90))
     assert fetch(config, 89) is None
     assert fetch(config, group=1) is None
-    assert sum(objects(config).values()) < 2.02 * size_bytes + 200
+    assert sum(objects(config).values()) < 2.02 * size_bytes + 200 + 2 * PROOF_BYTES
 
 
 def test_a_small_snapshot_is_one_compressed_object(config):
     store(config, 1, b"state" * 50_000)
     (size_bytes,) = objects(config).values()
-    assert size_bytes < 200
+    assert size_bytes < 200 + PROOF_BYTES
 
 
 def test_only_what_changed_is_uploaded_even_if_the_rest_has_moved(config):
@@ -175,9 +176,10 @@ def test_check_finds_a_working_vault_in_order(config):
 )
 def test_a_run_id_never_becomes_a_path(tmp_path, run):
     config = host_config(tmp_path / "a" / "b" / "c")
+    before = set(tmp_path.rglob("*"))
     assert store(config, 1, b"state", run=run)
     assert fetch(config, run=run) == (1, b"state")
-    assert all("vault/voltcell/" in str(path) for path in tmp_path.rglob("*") if path.is_file())
+    assert all("vault/voltcell/" in str(path) for path in set(tmp_path.rglob("*")) - before if path.is_file())
 
 
 def test_a_group_is_busy_until_its_upload_ends_and_forgetting_ends_it(tmp_path):

@@ -16,7 +16,7 @@ from convoy.wire.dialer import Greeter, greet
 from convoy.wire.handshake import Proof
 from convoy.wire.identity import DAY_S, Certificate, Credentials, Identity
 from convoy.wire.link import Denied, Route, dial, listen
-from convoy.wire.server import Revocation
+from convoy.wire.revocation import Revocation
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ from typing import Any, Protocol, TypeVar
 
 import msgspec
 
-from convoy.broker import batches, census, entries, freshness, halt
+from convoy.broker import batches, census, entries, freshness, halt, pins
 from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
 from convoy.broker.catalogue import Catalogue, check_offer
@@ -113,6 +113,7 @@ class Broker:
         self._receipts = ReceiptBook(logs, shell, self._hosts, random.getrandbits(60))
         self._probation = halt.Probation(logs, tasks)
         self.held = held = Held(cluster, self._receipts, self._beat)
+        self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
         self._departures = Departures(cluster)
         self._submissions = Submissions(cluster, random)
@@ -134,6 +135,7 @@ class Broker:
         self._tasks.repeat(PERIOD_S, self._balancer.rehoming.mend)
         self._tasks.repeat(PERIOD_S, self._departures.settle)
         self._tasks.repeat(2.0, self._take_stock)
+        self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
         self._tasks.repeat(30.0, self.held.sweep)
         self._tasks.repeat(10.0, self._customers.expire)
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
@@ -313,6 +315,7 @@ class Broker:
         self._shell.to_host(host.name, self.cluster.catalogue.statements.greet(host.company, host.name))
         self._masters.host_connected(host.name, host.company, now_s)
         self._tell_brokers(host.name)
+        self._pinning.greet(host.name)
 
     def host_lost(self, host: str, now_s: float) -> None:
         self.cluster.catalogue.statements.part(self._hosts.pop(host, ""), host)

@@ -11,7 +11,7 @@ import msgspec
 
 from convoy.errors import Refused
 from convoy.wire.identity import write_secret
-from convoy.wire.server import Revocation
+from convoy.wire.revocation import Revocation
 
 log = logging.getLogger(__name__)
 

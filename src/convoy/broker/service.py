@@ -33,7 +33,8 @@ from convoy.wire.identity import Authority, Certificate, Credentials, Identity
 from convoy.wire.link import Dialer, Handler, Route, Server, listen
 from convoy.wire.receipts import Receipt
 from convoy.wire.requests import AnyRequest, Reply
-from convoy.wire.server import Applicant, Revocation
+from convoy.wire.revocation import Revocation
+from convoy.wire.server import Applicant
 
 log = logging.getLogger(__name__)
 

@@ -173,6 +173,7 @@ async def models(config: HostConfig, shared: Sequence[Shared] = ()) -> list[Find
         await library.refresh()
         if config.close_misspelt(library.held() or set()):
             library.apply_policy()
+        library.close()
     found += [Finding("problem", name, problem) for name, problem in sorted(library.problems.items())]
     for offer in library.offers():
         found += _model(config, library, offer)

@@ -3,60 +3,55 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
-import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
-from typing import Any
 
-from msgspec import Struct, structs
+from msgspec import structs
 
 from convoy.errors import Refused
 from convoy.fmi import pristine
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
 from convoy.host import policy, shelf
-from convoy.host.archive import Archive
-from convoy.host.config import HostConfig, chosen, least
+from convoy.host.config import HostConfig, Rules, chosen, least
+from convoy.host.depot import Depot, Stock
+from convoy.host.pins import Key, Pinned
+from convoy.host.rota import Rota
 from convoy.host.shelf import Order, Prepared, Shelf
+from convoy.host.version import Stamp, Version, lasting
 from convoy.host.workshop import Workshop
 from convoy.scenario import limits
 from convoy.scenario.fitting import inlets
 from convoy.scenario.interface import Interface
 from convoy.scenario.plan import GroupSpec
 from convoy.scenario.wording import printable, quoted, suggestion
-from convoy.vault.access import discard, in_thread, remove
-from convoy.vault.store import VaultDown
+from convoy.vault.access import in_thread, remove
+from convoy.wire.background import Background
 from convoy.wire.hosting import Offered
-from convoy.wire.terms import narrowed
+from convoy.wire.terms import Terms, narrowed
 
 logger = logging.getLogger(__name__)
 
 HANG_TIMEOUT_S = 60.0
 TEXT_BYTES = 256
 FOLDER = "models/"  # stands for all of them in `problems`
-_RETRY_BROKEN_S = 600  # a licence server or a full disk may have come right
-_ARCHIVE_EVERY_S = 60
-_RETRY_VAULT_S = 10
+_LONGEST_RETRY_S = 600  # a licence server or a full disk may have come right
+_LONGEST_PINNED_RETRY_S = 60
 _SCRUB_EVERY_S = 60
 _SCRUB_BYTES_S = 1e6  # on average, so a large shelf is read less often
+# From a version's withdrawal to its deletion, as a run may have been accepted just then. A count of
+# refreshes, unlike a clock, stands still while the host is paused or a broker is silent.
+_PARTING_REFRESHES = 300
 
-Stamp = tuple[int, int, int, int]  # a file's size, inode, and times of modification and change
-
-
-class Version(Struct):
-    """One build of a model."""
-
-    name: str
-    sha256: str
-    stamp: Stamp | None  # of the owner's file; None once that has been replaced or removed
-    needed_at: float = 0.0  # the Unix time when it was last current or in use
+Files = dict[str, tuple[Path, Stamp]]  # by model
 
 
-def scan(folder: Path) -> dict[str, tuple[Path, Stamp]]:
+def scan(folder: Path) -> Files:
     """The FMUs by model name. Hidden files are those of copying tools."""
     found = {}
     with os.scandir(folder) as files:
@@ -78,24 +73,28 @@ class Library:
         self._on_change = on_change
         self._shelf = Shelf(config.data.absolute() / "models", platform_id())
         self._index = self._shelf.folder / "index"
-        self._archive = Archive(config)
+        self.pinned = Pinned()
+        self.policy_is_unread = False  # the host's file has an error, so it may hide more than is in force
+        self.reopened = False  # it took up models that an earlier life had prepared
+        self._depot = Depot(config, self.pinned, self._adopt)
         self._workshop = Workshop()
         self._preparing: dict[tuple[str, Path], tuple[Version, asyncio.Task[None]]] = {}  # by model and file
         self._untidy = False
-        self.reopened = False  # it took up models that an earlier life had prepared
-        self._versions: dict[tuple[str, str], Version] = {}
-        self._prepared: dict[tuple[str, str], Prepared] = {}
-        self._offers: dict[tuple[str, str], Offered] = {}
+        self._versions: dict[Key, Version] = {}  # all that are on the shelf
+        self._indexed: list[Version] = []  # as the disk has them
+        self._prepared: dict[Key, Prepared] = {}
+        self._needed_s: dict[Key, float] = {}  # when each was last current, pinned or in use
+        self._withdrawn: Counter[Key] = Counter()  # with the refreshes since, that found it unneeded
+        self._offers: dict[Key, Offered] = {}
         self._text_bytes_of: dict[str, int] = {}  # by model: what its current version was prepared with
         self._offers_stale = False
         self._in_use: frozenset[str] = frozenset()
-        self._seen: dict[str, tuple[Path, Stamp]] | None = None
-        self._broken: dict[str, tuple[Stamp, float]] = {}  # until when that file is left alone
-        self._unusable: set[tuple[str, str]] = set()  # in the vault, but not for this host
+        self._seen: Files | None = None
         self._lock = asyncio.Lock()
-        self._tasks: dict[str, asyncio.Task[None]] = {}
-        self._not_before_s: dict[str, float] = {"scrub": time.monotonic() + _SCRUB_EVERY_S}
-        self._spoilt: set[tuple[str, str]] = set()  # found by the scrub to be beyond mending
+        self._tasks = Background()
+        self._rota = Rota()
+        self._scrub_due_s = time.monotonic() + _SCRUB_EVERY_S
+        self._spoilt: set[Key] = set()  # found by the scrub to be beyond mending
 
     def offers(self) -> list[Offered]:
         """Current versions first."""
@@ -104,7 +103,7 @@ class Library:
     def model(self, name: str, sha256: str) -> Model:
         """For a unit of a spec that `refusal` has just let through."""
         model = self._prepared[name, sha256].model
-        rules = self._config.rules_of(name)
+        rules = self._rules(name, [sha256])
         texts = tuple(variable.name for variable in inlets(model) if policy.guarded(variable, rules))
         return structs.replace(model, guarded_text=texts)
 
@@ -114,16 +113,37 @@ class Library:
     def hang_timeout_s(self, name: str) -> float:
         return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S
 
+    def _rules(self, name: str, sha256s: Iterable[str]) -> Rules:
+        """The policy, and what each of these versions keeps of an earlier one."""
+        rules = self._config.rules_of(name)
+        kept = [terms for sha256 in sha256s for terms in self._versions[name, sha256].limits()]
+        return structs.replace(rules, terms=(*rules.terms, *kept))
+
     def held(self) -> set[str] | None:
         """The models in the folder or still on offer. None until the folder has been read."""
-        return None if self._seen is None else {*self._seen, *(name for name, _ in self._versions)}
+        return (
+            None
+            if self._seen is None
+            else {*self._seen, *(name for name, _ in self._versions.keys() - self._withdrawn.keys())}
+        )
 
     def apply_policy(self) -> None:
-        """After a change of policy. The caller tells the brokers."""
+        """After a change of policy. The caller tells the brokers.
+
+        What it closes is closed at once. What it opens waits for a look at the folder, a moment later.
+        """
         self._offers = {key: self._offer(*key, offer.current) for key, offer in self._offers.items()}
+        self._tasks.start(self._look_again())
+
+    async def _look_again(self) -> None:
+        with contextlib.suppress(OSError):  # the next refresh reports it
+            async with self._lock:
+                if self._seen is not None:
+                    await self._look()
+                    await self._publish()
 
     def keep(self, sha256s: Iterable[str]) -> None:
-        """Says which versions are in use, all of them. They stay on offer, and are copied to the vault."""
+        """Says which versions are in use, all of them. They stay on offer."""
         self._in_use = frozenset(sha256s)
 
     def refusal(
@@ -147,7 +167,10 @@ class Library:
             if unit.platform != offer.interface.platform:
                 return f"this host's platform is {offer.interface.platform}, not {quoted(unit.platform)}"
             interfaces.append(offer.interface)
-        policies = {each.name: self._config.rules_of(each.name) for each in interfaces}
+        builds: dict[str, set[str]] = {}
+        for unit in spec.units:
+            builds.setdefault(unit.model, set()).add(unit.sha256)
+        policies = {name: self._rules(name, sha256s) for name, sha256s in builds.items()}
         try:
             policy.check(spec, interfaces, policies)
         except Refused as error:
@@ -172,30 +195,39 @@ class Library:
         self.problems.pop(FOLDER, None)
         if self._preparing:
             await asyncio.wait([task for _, task in self._preparing.values()], timeout=patience_s)
-        size_bytes = sum(
-            file.size_bytes for each in self._prepared.values() for file in each.model.stock.files
-        )
-        self._in_background("scrub", self._scrub, _SCRUB_EVERY_S + size_bytes / _SCRUB_BYTES_S)
+        if time.monotonic() >= self._scrub_due_s:
+            self._scrub_due_s = math.inf
+            self._tasks.start(self._scrub())
         if self._config.models_in_vault:
-            if any(
-                sha256 in self._in_use and self._archive.due(name, sha256) for name, sha256 in self._offers
-            ):
-                self._in_background("deposit", self._deposit, 0)
-            self._in_background("adopt", self._adopt, _ARCHIVE_EVERY_S)
+            self._depot.tend(self._stock(), self._lacking())
 
     def close(self) -> None:
-        for task in *self._tasks.values(), *(task for _, task in self._preparing.values()):
+        for _, task in self._preparing.values():
             task.cancel()
+        self._tasks.cancel()
+        self._depot.close()
         self._workshop.close()
 
-    async def _follow_folder(self) -> None:
+    async def _look(self) -> Files:
+        """Reads the folder. Versions whose files are still there take on the policy from before that.
+
+        So an owner who replaces a file and then opens its model never opens the old build.
+        """
+        current = [version for version in self._versions.values() if version.stamp]
+        terms = [lasting(self._config.rules_of(version.name)) for version in current]
         files = await in_thread(lambda: scan(self._config.models))
-        before = files if self._seen is None else self._seen
+        for version, before in zip(current, terms, strict=True):
+            if _is_in(files, version) and version.terms != before:
+                version.terms, self._offers_stale = before, True
+        return files
+
+    async def _follow_folder(self) -> None:
         if self._seen is None:
-            await self._reopen(files)
+            await self._reopen()
+        files = await self._look()
+        before = files if self._seen is None else self._seen
         self._seen = files
-        await self._withdraw_spoilt(files)
-        current = {version.name: version for version in self._versions.values() if version.stamp}
+        await self._withdraw_spoilt()
         # A misspelt policy leaves its model to [defaults].
         missing = self._config.named_models() - files.keys()
         for name in self.problems.keys() - files.keys() - missing - {FOLDER}:
@@ -204,65 +236,89 @@ class Library:
             self._report(
                 name, f"the host's file names it, but there is no such FMU{suggestion(name, sorted(files))}"
             )
-        for name in current.keys() - files.keys():
-            self._retire(current[name])
-        for name, (path, stamp) in files.items():
-            if (
-                before.get(name) == files[name]  # else it may be on its way in
-                and not (name in current and current[name].stamp == stamp and self._fits_policy(name))
-                and not self._known_broken(name, stamp)
-            ):
-                self._prepare(Version(name, "", stamp), path)
-        for key, version in list(self._versions.items()):
-            if version.stamp or version.sha256 in self._in_use:
-                version.needed_at = time.time()
-            elif time.time() - version.needed_at > self._config.keep_replaced_s:
-                del self._versions[key], self._prepared[key]
+        for key, version in self._versions.items():
+            if version.name not in files or not (key in self._prepared or _is_in(files, version)):
+                version.stamp = None
+        self._take_up([name for name in files if before.get(name) == files[name]], files)
+        self._retain()
         await self._publish()
 
-    async def _scrub(self) -> None:
-        for key, prepared in list(self._prepared.items()):
-            if (
-                not await in_thread(partial(self._shelf.mend, prepared))
-                and self._prepared.get(key) is prepared
-            ):
-                self._spoilt.add(key)
+    def _take_up(self, names: list[str], files: Files) -> None:
+        """Prepares these files if they are new. Those left out may be on their way in."""
+        known = {version.name: key for key, version in self._versions.items() if _is_in(files, version)}
+        for name in names:
+            path, stamp = files[name]
+            if known.get(name) in self._prepared and self._text_bytes_of[name] == self._text_bytes(name):
+                continue
+            if self.policy_is_unread and name not in known:
+                self._report(name, "its file waits until the error in the host's file is mended")
+            elif self._rota.is_due((name, stamp)):
+                self._prepare(Version(name, "", stamp, lasting(self._config.rules_of(name))), path)
 
-    async def _withdraw_spoilt(self, files: dict[str, tuple[Path, Stamp]]) -> None:
+    def _is_needed(self, key: Key) -> bool:
+        return bool(self._versions[key].stamp) or key in self.pinned.customers or key[1] in self._in_use
+
+    def _retain(self) -> None:
+        """Keeps replaced versions ready, until every broker says that no run pins them."""
+        now_s = time.monotonic()
+        for key, version in list(self._versions.items()):
+            self._offers_stale |= version.lend_to(self.pinned.customers.get(key, ()))
+            if self._is_needed(key) or key not in self._needed_s:
+                self._needed_s[key] = now_s
+                self._withdrawn.pop(key, None)
+            elif self.pinned.is_complete and now_s - self._needed_s[key] > self._config.keep_replaced_s:
+                self._withdrawn[key] += 1
+            if self._withdrawn[key] > _PARTING_REFRESHES:
+                del self._versions[key], self._needed_s[key], self._withdrawn[key]
+                self._prepared.pop(key, None)
+                self._untidy = True
+                continue
+            is_lacking = not (version.stamp or key in self._prepared or key in self._withdrawn)
+            if is_lacking and self._rota.is_due((key, key in self.pinned.customers)):
+                self._prepare(version, self._shelf.fmu(version.sha256))
+
+    async def _scrub(self) -> None:
+        try:
+            for key, prepared in list(self._prepared.items()):
+                is_sound = await in_thread(partial(self._shelf.mend, prepared))
+                if not is_sound and self._prepared.get(key) is prepared:
+                    self._spoilt.add(key)
+        except OSError as error:
+            logger.debug("the models' files cannot be read just now: %s", error)
+        finally:
+            files = (file for each in self._prepared.values() for file in each.model.stock.files)
+            reading_s = sum(file.size_bytes for file in files) / _SCRUB_BYTES_S
+            self._scrub_due_s = time.monotonic() + _SCRUB_EVERY_S + reading_s
+
+    async def _withdraw_spoilt(self) -> None:
         """What cannot be mended is prepared again: from the owner's file, the shelf's or the vault's."""
         models = {key: prepared.model for key, prepared in self._prepared.items()}
         spoilt = await in_thread(lambda: {key for key in models if pristine.is_beyond_mending(models[key])})
         spoilt, self._spoilt = spoilt | (self._spoilt & models.keys()), set()
         for name, sha256 in spoilt:
             logger.error("%s: its files on this host are damaged, so it is prepared again", printable(name))
-            version = self._versions.pop((name, sha256))
             del self._prepared[name, sha256]
             self._offers.pop((name, sha256), None)
-            if name not in files or version.stamp != files[name][1]:
-                self._prepare(Version(name, sha256, None), self._shelf.fmu(sha256))
             self._offers_stale = True
 
-    def _fits_policy(self, name: str) -> bool:
-        return self._text_bytes_of[name] == self._text_bytes(name)
-
-    def _known_broken(self, name: str, stamp: Stamp) -> bool:
-        broken_stamp, until_s = self._broken.get(name, (None, 0.0))
-        return broken_stamp == stamp and time.monotonic() < until_s
-
-    async def _reopen(self, files: dict[str, tuple[Path, Stamp]]) -> None:
-        """Takes up what an earlier life of this host left on the shelf."""
+    async def _reopen(self) -> None:
+        """Takes up what an earlier life of this host left on the shelf. A read error is no empty index."""
         self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for version in shelf.read(self._index, list[Version]) or ():
-            version.needed_at = time.time()  # runs may have waited for this host
-            text_bytes = self._text_bytes(version.name)
+        try:
+            versions = shelf.decode(self._index.read_bytes(), list[Version]) or []
+        except FileNotFoundError:
+            versions = []
+        for version in versions:
+            key, text_bytes = (version.name, version.sha256), self._text_bytes(version.name)
+            if version.terms is None and version.borrowers is None:  # an earlier release stored none
+                version.terms = lasting(self._config.rules_of(version.name))
+            self._versions[key] = version
             prepared = self._shelf.load(version.sha256, text_bytes)
             if prepared and not prepared.problem and await in_thread(partial(self._shelf.mend, prepared)):
-                self._add(version, prepared, text_bytes)
+                self._prepared[key], self._text_bytes_of[version.name] = prepared, text_bytes
                 self.reopened = True
-                continue
-            self._shelf.record(version.sha256, text_bytes).unlink(missing_ok=True)  # probe it again
-            if version.name not in files or version.stamp != files[version.name][1]:
-                self._prepare(Version(version.name, version.sha256, None), self._shelf.fmu(version.sha256))
+            else:
+                self._shelf.record(version.sha256, text_bytes).unlink(missing_ok=True)  # probe it again
 
     def _prepare(self, version: Version, fmu: Path) -> None:
         """Call it with the lock held. The version is offered once it is ready, and holds up no other."""
@@ -275,38 +331,49 @@ class Library:
         name, text_bytes, where = version.name, self._text_bytes(version.name), self._shelf
         rules = self._config.rules_of(name)
         bounds = self.hang_timeout_s(name), least(rules.seats, rules.host_seats)
-        order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds)
+        order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds, version.sha256)
         try:
             answer = await self._workshop.prepare(order)
             load = partial(where.load, answer.sha256, text_bytes)
             prepared = None if answer.problem else await in_thread(load)
             async with self._lock:
                 if prepared:
-                    self._add(Version(name, answer.sha256, version.stamp, time.time()), prepared, text_bytes)
-                elif version.stamp:
-                    self._broken[name] = version.stamp, time.monotonic() + _RETRY_BROKEN_S
-                    self._report(name, answer.problem or "it was prepared for another platform")
+                    self._add(structs.replace(version, sha256=answer.sha256), prepared, text_bytes)
+                else:
+                    self._note_failure(version, answer.problem or "it was prepared for another platform")
                 await self._publish(finished=version)
         except OSError as error:  # the next refresh tries again
             self._report(name, f"it cannot be prepared just now: {error}")
         finally:
             del self._preparing[name, fmu]
 
-    def _add(self, version: Version, prepared: Prepared, text_bytes: int) -> None:
-        if not version.stamp and (version.name, version.sha256) in self._versions:
-            return
+    def _note_failure(self, version: Version, problem: str) -> None:
+        """No failure is final: a helper may have been killed, or a licence refused."""
+        name, key = version.name, (version.name, version.sha256)
         if version.stamp:
-            self.problems.pop(version.name, None)
-            self._text_bytes_of[version.name] = text_bytes
-            self._offers_stale = True
-            for other in self._versions.values():
-                if other.name == version.name and other.stamp:
-                    self._retire(other)
-        self._versions[version.name, version.sha256] = version
-        self._prepared[version.name, version.sha256] = prepared
+            self._rota.failed((name, version.stamp), _LONGEST_RETRY_S)
+            self._report(name, problem)
+        else:
+            pinned = key in self.pinned.customers
+            self._rota.failed((key, pinned), _LONGEST_PINNED_RETRY_S if pinned else _LONGEST_RETRY_S)
+            logger.warning("%s: the replaced version %s: %s", printable(name), version.sha256[:12], problem)
 
-    def _retire(self, version: Version) -> None:
-        version.stamp, version.needed_at = None, time.time()
+    def _add(self, version: Version, prepared: Prepared, text_bytes: int) -> None:
+        key = version.name, version.sha256
+        if not version.stamp:
+            self._versions.setdefault(key, version)
+            self._prepared.setdefault(key, prepared)
+            self._text_bytes_of.setdefault(version.name, text_bytes)
+            return
+        self.problems.pop(version.name, None)
+        self._text_bytes_of[version.name] = text_bytes
+        self._offers_stale = True
+        for other in self._versions.values():
+            if other.name == version.name:
+                other.stamp = None
+        self._versions[key], self._prepared[key] = version, prepared
+        self._withdrawn.pop(key, None)
+        self._tasks.start(self._look_again())  # the policy may have opened it while it was being prepared
 
     def _report(self, name: str, problem: str) -> None:
         if self.problems.get(name) != problem:
@@ -318,27 +385,32 @@ class Library:
 
     async def _publish(self, finished: Version | None = None) -> None:
         """Call it with the lock held. `finished` is no longer being prepared."""
-        coming = [version for version, _ in self._preparing.values() if version is not finished]
-        wanted = {key: version.stamp is not None for key, version in self._versions.items()}
+        wanted = {
+            key: bool(self._versions[key].stamp) for key in self._prepared if key not in self._withdrawn
+        }
         if self._offers_stale or wanted != {key: offer.current for key, offer in self._offers.items()}:
             self._offers_stale, self._untidy = False, True
             self._offers = {key: self._offer(*key, current) for key, current in wanted.items()}
             self._on_change()
-            known = [*self._versions.values(), *(version for version in coming if version.sha256)]
+        known = [structs.replace(version) for version in self._versions.values()]
+        if known != self._indexed:
             await in_thread(partial(shelf.write, self._index, known))
-        if self._untidy and not coming:
-            self._untidy = False
-            await in_thread(self._tidy)
+            self._indexed = known
+        if self._untidy and all(version is finished for version, _ in self._preparing.values()):
+            kept = {sha256 for _, sha256 in (*self._versions, *self.pinned.customers)}
+            self._untidy = not await in_thread(partial(self._tidy, kept, self.pinned.is_complete))
 
-    def _tidy(self) -> None:
-        kept = {sha256 for _, sha256 in self._versions}
-        for folder in self._shelf.folder.iterdir():
-            if folder.is_dir() and folder.name not in kept:
-                remove(folder)
+    def _tidy(self, kept: set[str], all_pins_known: bool) -> bool:
+        """False if it had to leave a build that the index may only have lost."""
+        others = [each for each in self._shelf.folder.iterdir() if each.is_dir() and each.name not in kept]
+        spare = [each for each in others if all_pins_known or not self._shelf.fmu(each.name).exists()]
+        for folder in spare:
+            remove(folder)
+        return spare == others
 
     def _offer(self, name: str, sha256: str, current: bool) -> Offered:
         config, prepared = self._config, self._prepared[name, sha256]
-        model, rules = prepared.model, config.rules_of(name)
+        model, rules = prepared.model, self._rules(name, [sha256])
         interface = Interface(
             supplier=config.supplier,
             name=name,
@@ -361,44 +433,38 @@ class Library:
         seats = least(shared_seats, rules.host_seats)
         return Offered(interface, prepared.step_cost_s, prepared.memory_bytes, current, seats, shared_seats)
 
-    def _in_background(
-        self, name: str, work: Callable[[], Coroutine[Any, Any, None]], every_s: float
-    ) -> None:
-        async def attempt() -> None:
-            try:
-                await work()
-                self._not_before_s[name] = time.monotonic() + every_s
-            except (VaultDown, OSError) as error:
-                logger.debug("work on the models (%s) must wait: %s", name, error)
-                self._not_before_s[name] = time.monotonic() + _RETRY_VAULT_S
-            finally:
-                del self._tasks[name]
+    def _stock(self) -> list[Stock]:
+        return [
+            Stock(
+                key,
+                self._shelf.fmu(key[1]),
+                self._versions[key].terms,
+                offer.current,
+                offer.interface.customers != (),
+            )
+            for key, offer in self._offers.items()
+            if self._is_needed(key)
+        ]
 
-        if name not in self._tasks and time.monotonic() >= self._not_before_s.get(name, 0):
-            self._tasks[name] = asyncio.create_task(attempt())
+    def _lacking(self) -> dict[Key, Path]:
+        """The pinned builds, of models in its own folder, that it neither has ready nor is preparing."""
+        coming, files = {(each.name, each.sha256) for each, _ in self._preparing.values()}, self._seen or {}
+        return {
+            (name, sha256): files[name][0]
+            for name, sha256 in self.pinned.customers.keys() - self._prepared.keys() - coming
+            if name in files and name.isprintable()
+        }
 
-    async def _deposit(self) -> None:
-        for name, sha256 in list(self._offers):
-            if sha256 in self._in_use and self._archive.due(name, sha256):
-                await self._archive.keep(name, sha256, self._shelf.fmu(sha256))
+    async def _adopt(self, key: Key, terms: tuple[Terms, ...] | None, fmu: Path) -> bool:
+        version = Version(*key, None, terms, () if terms is None else None)
+        async with self._lock:
+            version.lend_to(self.pinned.customers.get(key, ()))
+            self._prepare(version, fmu)
+            _, task = self._preparing[version.name, fmu]
+        await task
+        return key in self._prepared
 
-    async def _adopt(self) -> None:
-        """Fetches the versions that runs use and this host lacks, of the models in its own folder."""
-        for name, sha256 in await self._archive.in_use([*filter(str.isprintable, self._seen or ())]):
-            if version := self._versions.get((name, sha256)):
-                version.needed_at = max(version.needed_at, time.time() - self._config.keep_replaced_s / 2)
-                continue
-            if (name, sha256) in self._unusable:
-                continue
-            scratch = await in_thread(partial(tempfile.mkdtemp, prefix="adopted-", dir=self._config.data))
-            try:
-                fmu = Path(scratch) / "model.fmu"
-                if await self._archive.fetch(name, sha256, fmu):
-                    async with self._lock:
-                        self._prepare(Version(name, sha256, None), fmu)
-                        _, task = self._preparing[name, fmu]
-                    await task
-                    if (name, sha256) not in self._versions:
-                        self._unusable.add((name, sha256))
-            finally:
-                discard(Path(scratch))
+
+def _is_in(files: Files, version: Version) -> bool:
+    """Whether the owner's file is still this version."""
+    return version.name in files and version.stamp == files[version.name][1]

@@ -34,6 +34,9 @@ def prepare(order: Order) -> Answer:
         shutil.copyfile(order.fmu, copy)
         with copy.open("rb") as file:
             sha256 = hashlib.file_digest(file, "sha256").hexdigest()
+            os.fsync(file.fileno())  # it may replace the only other copy
+        if order.sha256 not in ("", sha256):
+            return Answer(problem="this copy of it is damaged")
         (shelf.folder / sha256).mkdir(exist_ok=True)
         lock = stack.enter_context((shelf.folder / sha256 / "lock").open("w"))
         fcntl.flock(lock, fcntl.LOCK_EX)  # the same file under another name, or a killed agent's helper

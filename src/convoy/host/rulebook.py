@@ -128,6 +128,7 @@ class Rulebook:
                 self._agent.offer()
 
     def _take(self, found: HostConfig | str) -> None:
+        self._agent.library.policy_is_unread = isinstance(found, str)
         if isinstance(found, str):
             problem: str | None = f"{found}. The policy from before this change still holds"
         else:

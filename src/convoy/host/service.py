@@ -34,7 +34,7 @@ from convoy.host.snapshots import Snapshots
 from convoy.host.unfaithful import Unfaithful
 from convoy.vault.access import discard, in_thread
 from convoy.wire.background import Background
-from convoy.wire.hosting import Brokers, Elsewhere, Message
+from convoy.wire.hosting import Brokers, Elsewhere, Message, Pins
 from convoy.wire.identity import Credentials
 from convoy.wire.link import Dialer, Link, Route
 from convoy.wire.stepping import Guess, Inputs, ToHost
@@ -131,6 +131,7 @@ class Service:
     def connected(self, link: Link) -> None:
         """Nothing is offered until the broker has spoken, as it begins with the other hosts' terms."""
         self._agent.disconnected(link.peer.name)
+        self._library.pinned.lose(link.peer.name)
         link.spare_keepalives()
         self._links[link.peer.name] = link
         self._ungreeted.add(link.peer.name)
@@ -148,6 +149,9 @@ class Service:
         if kind is Guess or kind is Inputs:
             return
         self._loop.call_soon(self._agent.review)
+        if isinstance(message, Pins):
+            self._library.pinned.hear(broker, message)
+            self._snapshots.distrust(message.revoked)
         if isinstance(message, Brokers) and message.version > self._brokers_version:
             self._brokers_version = message.version
             # An address in the host's file is the owner's choice, so it stands.
@@ -156,6 +160,7 @@ class Service:
     def disconnected(self, link: Link) -> None:
         if self._links.get(link.peer.name) is link:
             del self._links[link.peer.name]
+            self._library.pinned.lose(link.peer.name)
             self._agent.disconnected(link.peer.name)
 
     def _dial(self, addresses: dict[str, str]) -> None:
@@ -167,6 +172,7 @@ class Service:
             route = Route(self._config.proxy, self._config.ca_file, vet)
             self._dialers[name] = Dialer(name, addresses[name], self._credentials, self, ToHost, route)
             self._dialers[name].start()
+        self._library.pinned.expect(self._dialers)
 
     async def run(self) -> None:
         try:

@@ -48,6 +48,7 @@ class Order(Struct):
     installed_ns: int
     hang_timeout_s: float
     seats: int | None = None
+    sha256: str = ""  # if it is known, a file with another is not loaded
 
 
 class Answer(Struct):
@@ -71,11 +72,18 @@ def write(path: Path, value: object) -> None:
 def read(path: Path, schema: type[T]) -> T | None:
     """None if the file is missing, damaged or from another release: all that is read so can be made again."""
     try:
-        stored = path.read_bytes()
-        data = stored[_CHECKSUM_BYTES:]
+        return decode(path.read_bytes(), schema)
+    except OSError:
+        return None
+
+
+def decode(stored: bytes, schema: type[T]) -> T | None:
+    """Of what `write` wrote. None if it is damaged or from another release."""
+    data = stored[_CHECKSUM_BYTES:]
+    try:
         intact = stored[:_CHECKSUM_BYTES] == xxhash.xxh3_64_digest(data)
         return msgspec.msgpack.decode(data, type=schema) if intact else None
-    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+    except (msgspec.DecodeError, UnicodeDecodeError):
         return None
 
 

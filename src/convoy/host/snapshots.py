@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -16,6 +16,7 @@ from convoy.vault.series import WHOLE_BYTES, Series, Version, series_name, sweep
 from convoy.vault.share import Share
 from convoy.vault.store import VaultDown
 from convoy.wire.background import Background
+from convoy.wire.revocation import Revocation
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +52,7 @@ class Snapshots:
     async def fetch(
         self, run: str, group: int, at_most_step: int, to: Path, origin: Path | None = None
     ) -> Fetched | None:
-        """Writes the newest intact snapshot that is not past `at_most_step` to `to`.
+        """Writes the newest intact and proven snapshot that is not past `at_most_step` to `to`.
 
         Chunks that the file `origin` has too are taken from there.
         """
@@ -60,7 +61,11 @@ class Snapshots:
             for version in await self._versions(series, at_most_step):
                 if await self._storage.read(series, version, to, origin):
                     return Fetched(version.step, series.read_bytes)
-                logger.warning("run %r: the snapshot of step %d is damaged", run, version.step)
+                logger.warning(
+                    "run %r: the snapshot of step %d is damaged, or is not signed by a host of ours",
+                    run,
+                    version.step,
+                )
         except (VaultDown, OSError) as error:
             self._complain(error)
         discard(to)
@@ -120,11 +125,15 @@ class Snapshots:
         """Returns once no upload or deletion is left."""
         await self._tasks.idle()
 
+    def distrust(self, revoked: Iterable[Revocation]) -> None:
+        """No snapshot that these hosts signed is loaded any more, whenever it seems to have been made."""
+        self._storage.signer.revoked |= frozenset(revoked)
+
     def close(self) -> None:
         self._tasks.cancel()
 
     def _series(self, run: str, group: int, share: Share | None = None) -> Series:
-        return Series(share or self._storage.vault, KIND, series_name(f"{run}/{group}"))
+        return Series(share or self._storage.vault, KIND, series_name(f"{run}/{group}"), self._storage.signer)
 
     async def _upload(self, run: str, group: int, step: int, file: Path) -> None:
         share, slots = self._small if (await in_thread(file.stat)).st_size <= WHOLE_BYTES else self._large

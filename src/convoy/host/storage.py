@@ -6,6 +6,7 @@ from pathlib import Path
 
 from convoy.host.config import HostConfig
 from convoy.vault.access import Vault
+from convoy.vault.proof import Signer
 from convoy.vault.series import Series, Version
 from convoy.vault.share import Share
 from convoy.vault.store import DirectoryStore, Store
@@ -44,6 +45,7 @@ class Storage:
         self._at_once = min(max(in_flight, 8), 32)
         self.downloads = asyncio.Semaphore(self._at_once)
         queued_s = self._at_once * _TYPICAL_CHUNK_BYTES / self.link_bytes_s
+        self.signer = Signer(config.load_credentials)
         self.vault = Vault(lambda: open_store(config), _PATIENCE_S + queued_s)
 
     def share(self, weight: int) -> Share:

@@ -67,8 +67,14 @@ def seal(data: bytes) -> bytes:
     return digest(packed) + packed
 
 
-def unseal(sealed: bytes | None) -> bytes | None:
-    """None for an object that is missing or damaged."""
+def unseal(sealed: bytes | None, most_bytes: int = MAX_BYTES) -> bytes | None:
+    """None for an object that is missing, damaged or too large. Anyone can give junk a right checksum."""
     if sealed is None or digest(sealed[_CHECKSUM_BYTES:]) != sealed[:_CHECKSUM_BYTES]:
         return None
-    return zstandard.decompress(sealed[_CHECKSUM_BYTES:])
+    packed = sealed[_CHECKSUM_BYTES:]
+    try:
+        return (
+            zstandard.decompress(packed) if 0 <= zstandard.frame_content_size(packed) <= most_bytes else None
+        )
+    except zstandard.ZstdError:
+        return None

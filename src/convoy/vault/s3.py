@@ -11,7 +11,7 @@ from typing import Any
 from obstore import store
 from obstore.exceptions import BaseError
 
-from convoy.vault.store import Entry
+from convoy.vault.store import MOST_OBJECT_BYTES, Entry
 
 _ROLE_VARIABLES = ("AWS_CONTAINER_", "AWS_ROLE_", "AWS_WEB_IDENTITY_")  # how a platform hands out a role
 _environment_lock = threading.Lock()
@@ -89,7 +89,8 @@ class S3Store:
     def get(self, key: str) -> bytes | None:
         try:
             with _as_os_errors():
-                return self._bucket.get(key).bytes().to_bytes()
+                found = self._bucket.get(key)
+                return found.bytes().to_bytes() if found.meta["size"] <= MOST_OBJECT_BYTES else None
         except FileNotFoundError:
             return None
 

@@ -5,6 +5,8 @@
     KIND/SERIES/STEP-ID.done     written after them: the version now exists
     KIND-chunks/SERIES/ID-N      a chunk, named after the upload that brought it
 
+In a series with a signer, wholes and manifests are signed. A manifest has the hash of each chunk.
+
 A zombie host and its successor may write and clean one series at once, with no lock, because:
 
 - no name is ever used twice, so a deletion that arrives late cannot hit a newer object;
@@ -20,14 +22,15 @@ import secrets
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import Annotated, NamedTuple, TypeVar
 
 import msgspec
 
 from convoy.vault import chunks
 from convoy.vault.access import Vault, discard, in_thread
+from convoy.vault.proof import Signer
 from convoy.vault.share import Share
-from convoy.vault.store import Entry
+from convoy.vault.store import MOST_OBJECT_BYTES, Entry
 
 T = TypeVar("T")
 
@@ -40,7 +43,7 @@ _VERSION_NAME = re.compile(r"(\d{1,20})-[0-9a-f]{16}\.(whole|parts|done)")
 class Part(msgspec.Struct, array_like=True, frozen=True):
     """One chunk, as a manifest lists it."""
 
-    name: str
+    name: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{16}-[0-9]{1,10}\Z")]
     offset: int
     digest: bytes
 
@@ -141,15 +144,24 @@ def _write_whole(file: Path, sealed: bytes | None) -> bool:
 
 
 def _decode_parts(sealed: bytes | None) -> list[Part] | None:
-    manifest = chunks.unseal(sealed)
-    return None if manifest is None else msgspec.msgpack.decode(manifest, type=list[Part])
+    try:
+        parts = msgspec.msgpack.decode(chunks.unseal(sealed, MOST_OBJECT_BYTES) or b"", type=list[Part])
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+    has_no_holes = all(0 <= part.offset <= index * chunks.MAX_BYTES for index, part in enumerate(parts))
+    return parts if has_no_holes else None
 
 
 class Series:
     """Methods raise VaultDown, and OSError for the local file."""
 
-    def __init__(self, vault: Vault | Share, kind: str, name: str) -> None:
+    def __init__(
+        self, vault: Vault | Share, kind: str, name: str, signer: Signer | None = None, borrows: bool = True
+    ) -> None:
+        """With no `signer`, the caller must prove what it reads. Versions share chunks if it `borrows`."""
         self._vault = vault
+        self._signer = signer
+        self._borrows = borrows
         self._folder = f"{kind}/{name}"
         self._chunks = f"{kind}-chunks/{name}"
         self.read_bytes = 0  # of all that `read` has fetched
@@ -158,14 +170,25 @@ class Series:
         """The complete ones, newest first."""
         return [version for version in _versions(await self._vault.list(self._folder)) if version.complete]
 
+    async def entries(self) -> list[Entry]:
+        """All its objects."""
+        return [*await self._vault.list(self._folder), *await self._vault.list(self._chunks)]
+
+    def _sealed(self, key: str, data: bytes) -> bytes:
+        return self._signer.sign(key, chunks.seal(data)) if self._signer else chunks.seal(data)
+
+    def _proven(self, key: str, stored: bytes | None) -> bytes | None:
+        return self._signer.proven(key, stored) if self._signer else stored
+
     async def write(self, step: int, file: Path, share: Share) -> None:
         upload = secrets.token_hex(8)
         stem = f"{self._folder}/{step:012d}-{upload}"
         if (await in_thread(file.stat)).st_size <= WHOLE_BYTES:
-            await share.put(f"{stem}.whole", await in_thread(lambda: chunks.seal(file.read_bytes())))
+            key = f"{stem}.whole"
+            await share.put(key, await in_thread(lambda: self._sealed(key, file.read_bytes())))
             return
         cuts = await in_thread(partial(chunks.cut, file))
-        base_key, borrowed = await self._base()
+        base_key, borrowed = await self._base() if self._borrows else (None, {})
         new = await self._announce(stem, upload, cuts, borrowed, share)
         if base_key and base_key not in (version.key for version in await self.versions()):
             new = await self._announce(stem, upload, cuts, {}, share)
@@ -196,11 +219,13 @@ class Series:
                 names[cut.digest] = f"{upload}-{index}"
                 new[names[cut.digest]] = cut
         parts = [Part(names[cut.digest], cut.offset, cut.digest) for cut in cuts]
-        await share.put(f"{stem}.parts", chunks.seal(msgspec.msgpack.encode(parts)))
+        key = f"{stem}.parts"
+        await share.put(key, await in_thread(partial(self._sealed, key, msgspec.msgpack.encode(parts))))
         return new
 
     async def _parts(self, key: str) -> list[Part] | None:
-        return _decode_parts(await self._vault.get(key))
+        stored = await self._vault.get(key)
+        return await in_thread(lambda: _decode_parts(self._proven(key, stored)))
 
     async def read(
         self,
@@ -210,7 +235,7 @@ class Series:
         at_once: int,
         origin: Path | None = None,
     ) -> bool:
-        """False if any of it is missing or damaged. `downloads` is shared by all of the host's reads."""
+        """False if any of it is missing, damaged or unproven. `downloads` is shared by the host's reads."""
 
         async def get(key: str) -> bytes | None:
             async with downloads:
@@ -222,14 +247,15 @@ class Series:
             key = f"{self._chunks}/{places[0].name}"
             if await in_thread(partial(_write_checked, to, places, await get(key))):
                 return True
-            await self._vault.delete([key])  # or the next version would borrow the damage
+            if self._borrows:  # or the next version would borrow the damage
+                await self._vault.delete([key])
             return False
 
-        sealed = await get(version.key)
+        sealed = await in_thread(partial(self._proven, version.key, await get(version.key)))
         await create_empty(to)
         if version.key.endswith(".whole"):
             return await in_thread(partial(_write_whole, to, sealed))
-        if (parts := _decode_parts(sealed)) is None:
+        if (parts := await in_thread(partial(_decode_parts, sealed))) is None:
             return False
         return await _all(receive, await in_thread(partial(_write_known, to, parts, origin)), at_once)
 

@@ -1,14 +1,19 @@
 """What a vault needs of its storage, and the simplest one: a directory that the hosts share."""
 
 import contextlib
+import errno
 import os
 import secrets
+import stat
 from collections.abc import Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from convoy.errors import ConvoyError
 
+MOST_OBJECT_BYTES = 64 << 20  # a larger one counts as missing. This is the manifest of about 100 GB
+_MOST_DEPTH = 4
 _ROOT_MODE = 0o770  # it holds models and states, so not for every user of the machine
 
 
@@ -37,63 +42,104 @@ class Store(Protocol):
     def get(self, key: str) -> bytes | None: ...
 
     def list(self, folder: str) -> Iterator[Entry]:
-        """Every object below the folder, at any depth, as the storage names them."""
+        """Every object below the folder, in further folders too, as the storage names them."""
 
     def delete(self, keys: Sequence[str]) -> None:
         """Objects that are already gone are no error."""
 
 
 class DirectoryStore:
-    """Objects as files. Nothing is synced: whatever a power cut tears fails its checksum."""
+    """Objects as files. Nothing is synced: whatever a power cut tears fails its checksum.
+
+    It follows no link below its root, or whoever can write there could have a host's own files deleted.
+    """
 
     _PUT_ATTEMPTS = 5
 
     def __init__(self, root: Path) -> None:
         self._root = root
 
-    def _path(self, key: str) -> Path:
-        if any(part in ("", ".", "..") for part in key.split("/")):
-            raise OSError(f"{key!r} is not a key of the vault")
-        return self._root / key
+    @contextlib.contextmanager
+    def _folder(self, names: Sequence[str], make: bool = False) -> Iterator[int]:
+        """A descriptor of the folder."""
+        with contextlib.ExitStack() as opened:
+            if make:
+                self._root.mkdir(mode=_ROOT_MODE, parents=True, exist_ok=True)
+            folder = os.open(self._root, os.O_DIRECTORY)
+            opened.callback(os.close, folder)
+            for name in names:
+                if make:
+                    with contextlib.suppress(FileExistsError):
+                        os.mkdir(name, dir_fd=folder)
+                folder = os.open(name, os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=folder)
+                opened.callback(os.close, folder)
+            yield folder
 
     def put(self, key: str, data: bytes) -> None:
-        path = self._path(key)
-        draft = path.with_name(f"{secrets.token_hex(8)}.draft")
+        *above, name = _names(key)
         for attempts_left in reversed(range(self._PUT_ATTEMPTS)):
             try:
-                self._root.mkdir(mode=_ROOT_MODE, parents=True, exist_ok=True)
-                path.parent.mkdir(parents=True, exist_ok=True)
-                draft.write_bytes(data)
-                draft.replace(path)
+                with self._folder(above, make=True) as folder:
+                    _replace(folder, name, data)
                 return
-            except FileNotFoundError:  # another host's clean-up took the folder or the draft
-                if not attempts_left:
+            except OSError as error:  # another host's clean-up may have taken the folder or the draft
+                if not attempts_left or error.errno not in (errno.ENOENT, errno.ESTALE):
                     raise
-            except OSError:
-                draft.unlink(missing_ok=True)
-                raise
 
     def get(self, key: str) -> bytes | None:
-        try:
-            return self._path(key).read_bytes()
-        except FileNotFoundError:
-            return None
+        *above, name = _names(key)
+        with contextlib.suppress(FileNotFoundError), self._folder(above) as folder:
+            found = os.stat(name, dir_fd=folder, follow_symlinks=False)
+            if stat.S_ISREG(found.st_mode) and found.st_size <= MOST_OBJECT_BYTES:
+                with open(name, "rb", opener=partial(_open, folder)) as file:
+                    return file.read(min(os.fstat(file.fileno()).st_size, MOST_OBJECT_BYTES))
+        return None
 
     def list(self, folder: str) -> Iterator[Entry]:
-        with contextlib.suppress(FileNotFoundError), os.scandir(self._path(folder)) as files:
+        names = _names(folder)
+        with (
+            contextlib.suppress(FileNotFoundError),
+            self._folder(names) as opened,
+            os.scandir(opened) as files,
+        ):
             for file in files:
                 key = f"{folder}/{file.name}"
-                if file.is_dir(follow_symlinks=False):
+                if not file.is_dir(follow_symlinks=False):
+                    with contextlib.suppress(FileNotFoundError):
+                        found = file.stat(follow_symlinks=False)
+                        yield Entry(key, found.st_size, found.st_mtime)
+                elif len(names) < _MOST_DEPTH:
                     yield from self.list(key)
-                    continue
-                with contextlib.suppress(FileNotFoundError):
-                    stat = file.stat()
-                    yield Entry(key, stat.st_size, stat.st_mtime)
 
     def delete(self, keys: Sequence[str]) -> None:
-        paths = [self._path(key) for key in keys]
-        for path in paths:
-            path.unlink(missing_ok=True)
-        for folder in {path.parent for path in paths} - {self._root}:
-            with contextlib.suppress(OSError):  # it is not empty
-                folder.rmdir()
+        places = [_names(key) for key in keys]
+        for *above, name in places:
+            with contextlib.suppress(FileNotFoundError), self._folder(above) as folder:
+                os.unlink(name, dir_fd=folder)
+        for *above, name in {place[:-1] for place in places} - {()}:
+            with contextlib.suppress(OSError), self._folder(above) as folder:  # it is not empty
+                os.rmdir(name, dir_fd=folder)
+
+
+def _names(key: str) -> tuple[str, ...]:
+    names = tuple(key.split("/"))
+    if any(name in ("", ".", "..") for name in names):
+        raise OSError(f"{key!r} is not a key of the vault")
+    return names
+
+
+def _open(folder: int, name: str, flags: int) -> int:
+    """It follows no link, and waits for no pipe's writer."""
+    return os.open(name, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o666, dir_fd=folder)
+
+
+def _replace(folder: int, name: str, data: bytes) -> None:
+    draft = f"{secrets.token_hex(8)}.draft"
+    try:
+        with open(draft, "xb", opener=partial(_open, folder)) as file:
+            file.write(data)
+        os.replace(draft, name, src_dir_fd=folder, dst_dir_fd=folder)
+    except OSError:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(draft, dir_fd=folder)
+        raise

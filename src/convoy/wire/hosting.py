@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from convoy.scenario.interface import Interface
+from convoy.wire.revocation import Revocation
 from convoy.wire.terms import Shared, Statement
 
 PLACE_STEPS_PER_S = 100  # a place is sized for a run of this pace
@@ -100,3 +101,19 @@ class Brokers(Message):
 
     version: int
     addresses: dict[str, str]  # name: "host:port"
+
+
+class Pin(Struct, array_like=True, frozen=True, order=True):
+    """A build that a customer's unfinished run needs."""
+
+    model: str
+    sha256: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]  # it becomes part of paths
+    customer: str
+
+
+class Pins(Message):
+    """Broker to host: on every connection, and again on a change. Of its supplier, in this broker's logs."""
+
+    builds: list[Pin]
+    complete: bool  # False while the broker catches up, or has a log that it cannot speak for
+    revoked: list[Revocation] = []  # hosts whose signatures in the vault no longer count

@@ -46,6 +46,7 @@ from convoy.wire.identity import (
     check_name,
 )
 from convoy.wire.lobby import Attempts, Lobby, Visitor
+from convoy.wire.revocation import Revocation
 from convoy.wire.route import join_address, split_address
 
 log = logging.getLogger(__name__)
@@ -68,23 +69,6 @@ class Applicant(Struct, frozen=True):
 
 # Spends the token and says who the applicant now is. Raises Refused for good, or Unavailable for now.
 Redeem = Callable[[Applicant], Awaitable[Identity]]
-
-
-class Revocation(Struct, frozen=True):
-    """Voids the credentials that a party got before `unix_s`, with all their renewals."""
-
-    company: str
-    name: str | None  # None: all the company's hosts, customers and viewers
-    unix_s: float
-
-    def covers(self, certificate: Certificate) -> bool:
-        identity = certificate.identity
-        named = (
-            identity.role in ("host", "customer", "viewer")
-            if self.name is None
-            else identity.name == self.name
-        )
-        return named and identity.company == self.company and certificate.enrolled_unix_s <= self.unix_s
 
 
 class PublicTls(Struct, frozen=True):

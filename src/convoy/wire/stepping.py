@@ -12,7 +12,7 @@ from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from convoy.scenario.initialisation import Care, Gaps
 from convoy.scenario.plan import GroupSpec
-from convoy.wire.hosting import Amount, Brokers, Count, Elsewhere, Load, Message, Offer, Pulse, Remark
+from convoy.wire.hosting import Amount, Brokers, Count, Elsewhere, Load, Message, Offer, Pins, Pulse, Remark
 from convoy.wire.receipts import Receipt, Receipts
 from convoy.wire.seating import Ledger, Tally
 
@@ -232,6 +232,7 @@ class Strays(Message):
 ToHost = (
     Pulse
     | Brokers
+    | Pins
     | Receipt
     | Elsewhere
     | Tally

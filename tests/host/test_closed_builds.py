@@ -1,0 +1,156 @@
+"""What its owner has closed leaves no host: not with a later build, and not through a slip in the file."""
+
+import asyncio
+import shutil
+from collections import Counter
+
+import msgspec
+import pytest
+from msgspec import structs
+from support.lab import U, Y, var
+from support.library import hurry, offered, opened, pin, put, refresh_until, settle
+from support.supplier import host_config
+from support.trust import wait_for
+
+from convoy.host import shelf
+from convoy.host.config import Policy
+from convoy.scenario.plan import GroupSpec, UnitSpec
+
+OPEN = Policy(customers=("korvath", "rival"))
+NARROW = Policy(customers=("korvath",), parameters=())
+
+
+def interface(library, key):
+    return next((each.interface for each in library.offers() if each.interface.sha256 == key[1]), None)
+
+
+def allows(library, key, customer, **parameters):
+    unit = UnitSpec("unit", *key, interface(library, key).platform, parameters, (), ("x",))
+    return library.refusal(customer, GroupSpec(0.01, (unit,), 0, 1), Counter()) is None
+
+
+def is_narrow(library, key):
+    """Both in what it publishes and in what it accepts."""
+    shown = interface(library, key)
+    assert allows(library, key, "korvath")
+    refuses = not allows(library, key, "rival") and not allows(library, key, "korvath", x0=1.0)
+    return refuses and (shown.customers, shown.parameters) == (("korvath",), ())
+
+
+async def change(library, config, policy):
+    config.defaults = policy
+    library.apply_policy()
+    await library._tasks.idle()
+
+
+@pytest.mark.parametrize("when", ["after the new build is ready", "at once", "while the host is down"])
+def test_a_replaced_build_does_not_open_with_its_successor(tmp_path, when):
+    config = host_config(tmp_path, defaults=NARROW, models_in_vault=False)
+    old = put(config, "old")
+
+    async def main():
+        library = await opened(config)
+        new = put(config, "new")
+        if when == "while the host is down":
+            library.close()
+            config.defaults = OPEN
+            library = await opened(config)
+        else:
+            await settle(library, times=0 if when == "at once" else 2)
+            await change(library, config, OPEN)
+            assert is_narrow(library, old)
+            await settle(library)
+        assert is_narrow(library, old) and allows(library, new, "rival", x0=1.0)
+        library.close()
+        library = await opened(config)
+        assert is_narrow(library, old)
+
+        await change(library, config, Policy(customers=()))
+        assert not allows(library, old, "korvath")
+        await change(library, config, structs.replace(OPEN, seats=3))
+        assert is_narrow(library, old) and {offer.seats for offer in library.offers()} == {3}
+        put(config, "old")
+        await settle(library)
+        assert allows(library, old, "rival", x0=1.0), "its owner has put it back"
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("mark", ["intact", "forged"])
+def test_a_build_from_the_vault_keeps_its_terms_or_serves_only_those_who_pin_it(tmp_path, monkeypatch, mark):
+    hurry(monkeypatch)
+    config = host_config(tmp_path, defaults=NARROW)
+    old = put(config, "old")
+
+    async def main():
+        library = await opened(config)
+        await library._depot._tasks.idle()
+        library.close()
+        shutil.rmtree(config.data)
+        if mark == "forged":
+            (path,) = tmp_path.glob("vault/*/models-in-use/*")
+            path.write_bytes(path.read_bytes().replace(b"\xa7korvath", b"\xa1*"))
+        put(config, "new")
+        config.defaults = OPEN
+        library = await opened(config)
+        pin(library, old)
+        await refresh_until(library, lambda: interface(library, old))
+        assert allows(library, old, "korvath") and not allows(library, old, "rival")
+        assert is_narrow(library, old) or mark == "forged"
+
+    asyncio.run(main())
+
+
+def test_a_build_that_an_earlier_release_retired_opens_no_further(tmp_path):
+    config = host_config(tmp_path, defaults=NARROW, models_in_vault=False)
+    old = put(config, "old")
+
+    async def main():
+        (await opened(config)).close()
+        put(config, "new")
+        index = [{"name": old[0], "sha256": old[1], "stamp": None, "needed_at": 1.0}]
+        shelf.write(config.data / "models" / "index", index)
+        library = await opened(config)
+        await change(library, config, OPEN)
+        assert is_narrow(library, old)
+
+    asyncio.run(main())
+
+
+def test_nothing_but_its_name_is_published_of_a_closed_model(tmp_path):
+    config = host_config(tmp_path, policy={"lagg": Policy(parameters=())})
+    key = put(config, "old")
+
+    async def main():
+        library = await opened(config)
+        assert b"x0" in msgspec.msgpack.encode(library.offers())
+        assert config.close_misspelt(library.held())
+        library.apply_policy()
+        shown = interface(library, key)
+        assert offered(library) and not (
+            shown.inputs or shown.outputs or shown.parameters or shown.description
+        )
+
+    asyncio.run(main())
+
+
+def test_no_broker_stores_what_a_misspelt_table_or_a_file_with_an_error_would_hide(lab):
+    secret = var("silicon_share", 3, "parameter", 0.0731)
+    lab.fmu("battery_cell", [U, Y, secret])
+    lab.up(more="[suppliers.s.policy.batery_cell]\nparameters = []")
+    file = lab.dir / "nodes/s-1/host.toml"
+
+    def status():
+        return lab.convoy("host", "status", "--config", copy).stdout
+
+    sound = file.read_text()
+    (copy := file.with_name("sound.toml")).write_text(sound)
+    file.write_text(sound + "\n[policy.pump]\nparamters = []\n")
+    wait_for(lambda: "paramters" in status())
+    lab.fmu("pump", [U, Y, secret])
+    wait_for(lambda: "waits until the error" in status() or "s/pump" in lab.convoy("models").stdout)
+    file.write_text(sound.replace("batery", "battery") + "\n[policy.pump]\nparameters = []\n")
+    wait_for(lambda: all(name in lab.convoy("models").stdout for name in ("s/pump", "s/battery_cell")))
+    lab.run({"x": "pump", "y": "battery_cell"})
+    stored = b"".join(path.read_bytes() for path in lab.dir.glob("nodes/broker-1/data/*") if path.is_file())
+    assert b"battery_cell" in stored and b"silicon_share" not in stored

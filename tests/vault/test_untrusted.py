@@ -1,0 +1,144 @@
+"""Whoever can write to a vault can cost its hosts time, and nothing else."""
+
+import asyncio
+import os
+import random
+import time
+
+import msgspec
+import pytest
+import zstandard
+from support.library import hurry, offered, opened, pin, put, refresh_until, settle
+from support.supplier import host_config
+
+from convoy.host.archive import Archive
+from convoy.host.snapshots import Snapshots
+from convoy.host.storage import Storage
+from convoy.vault import chunks
+from convoy.vault.proof import Signer
+from convoy.vault.series import Part, Series, series_name
+from convoy.vault.store import DirectoryStore
+from convoy.wire.identity import Authority, Identity
+from convoy.wire.revocation import Revocation
+
+SIZES = pytest.mark.parametrize("size_bytes", [100, 1_000_000])
+
+
+@pytest.fixture
+def config(tmp_path, monkeypatch):
+    hurry(monkeypatch)
+    return host_config(tmp_path)
+
+
+def write(config, step, size_bytes, credentials=None, run="run"):
+    file, storage = config.models / "state", Storage(config)
+    file.write_bytes(random.Random(step).randbytes(size_bytes))
+    signer = credentials and Signer(lambda: credentials)
+    series = Series(storage.vault, "snapshots", series_name(f"{run}/0"), signer)
+    asyncio.run(series.write(step, file, storage.share(1)))
+
+
+def fetched_step(config, revoked=()):
+    snapshots = Snapshots(config)
+    snapshots.distrust(revoked)
+    found = asyncio.run(snapshots.fetch("run", 0, 1000, config.models / os.urandom(8).hex()))
+    return found and found.step
+
+
+@SIZES
+def test_a_snapshot_is_loaded_only_if_a_host_of_this_supplier_signed_it(config, tmp_path, size_bytes):
+    ours, theirs = Authority.load(tmp_path / "authority"), Authority.create(tmp_path / "another")
+    colleague = ours.issue(Identity("host", "voltcell", "voltcell-2"), tmp_path / "2", lifetime_s=-60)
+    write(config, 1, size_bytes, colleague)
+    write(config, 2, size_bytes)
+    write(config, 3, size_bytes, theirs.issue(colleague.identity, tmp_path / "3"))
+    for step, party in enumerate([("host", "rival"), ("customer", "voltcell"), ("broker", "voltcell")], 4):
+        write(config, step, size_bytes, ours.issue(Identity(*party, "voltcell-2"), tmp_path / str(step)))
+    assert fetched_step(config) == 1
+    assert fetched_step(config, [Revocation("voltcell", "voltcell-3", time.time())]) == 1
+    assert fetched_step(config, [Revocation("voltcell", "voltcell-2", time.time())]) is None
+
+
+@SIZES
+def test_a_signed_snapshot_cannot_be_moved_to_another_step_or_run(config, tmp_path, size_bytes):
+    write(config, 1, size_bytes, config.load_credentials(), run="other")
+    for folder in list(tmp_path.glob("vault/*/snapshots*/*")):
+        folder.rename(folder.with_name(series_name("run/0")))
+    assert fetched_step(config) is None
+    write(config, 2, size_bytes, config.load_credentials())
+    assert fetched_step(config) == 2
+    for path in list(tmp_path.glob("vault/*/snapshots/*/*02-*")):
+        path.rename(path.with_name(path.name.replace("02-", "03-", 1)))
+    assert fetched_step(config) is None
+
+
+def test_a_build_is_loaded_only_if_a_run_pins_its_hash(config, tmp_path):
+    planted = put(config, "old")
+    file = (config.models / "lag.fmu").rename(tmp_path / "planted.fmu")
+    own, wanted = put(config, "new"), ("lag", "0" * 64)
+
+    async def main():
+        vault = Archive(config)
+        await vault.keep(*planted, file)
+        await vault.mark(*planted, ())
+        storage = Storage(config)
+        await Series(storage.vault, "models", f"{series_name('lag')}-{wanted[1]}").write(
+            0, file, storage.share(1)
+        )
+        library = await opened(config)
+        pin(library, wanted, ("another", planted[1]))
+        await settle(library)
+        await library._depot._tasks.idle()
+        assert offered(library) == [(*own, True)]
+        assert [path.parent.name for path in config.data.glob("models/*/lock")] == [own[1]]
+        pin(library, planted)
+        await refresh_until(library, lambda: len(library.offers()) == 2)
+
+    asyncio.run(main())
+
+
+def with_checksum(packed):
+    return chunks.digest(packed) + packed
+
+
+CHUNK = "0" * 16 + "-0"
+JUNK = {
+    "no zstd": with_checksum(b"junk"),
+    "a bomb": with_checksum(zstandard.compress(bytes(100 << 20))),
+    "no manifest": chunks.seal(b"\xc1"),
+    "a hole": chunks.seal(msgspec.msgpack.encode([Part(CHUNK, 1 << 40, chunks.digest(b"x"))])),
+    "a path": chunks.seal(msgspec.msgpack.encode([Part("../../x", 0, b"")])),
+}
+
+
+@pytest.mark.parametrize("kind", ["whole", "parts"])
+@pytest.mark.parametrize("junk", JUNK)
+def test_junk_with_a_right_checksum_is_only_a_damaged_copy(config, tmp_path, kind, junk):
+    store, label = DirectoryStore(tmp_path / "vault/voltcell"), f"{series_name('lag')}-{'0' * 64}"
+    store.put(f"models/{label}/0-{'0' * 16}.{kind}", JUNK[junk])
+    store.put(f"models/{label}/0-{'0' * 16}.done", b"")
+    store.put(f"models-chunks/{label}/{CHUNK}", chunks.seal(b"x"))
+    assert not asyncio.run(Archive(config).fetch("lag", "0" * 64, tmp_path / "fetched"))
+    assert (tmp_path / "fetched").stat().st_size < 1000
+
+
+def test_no_link_in_a_folder_leads_a_host_to_its_own_files(tmp_path):
+    store, own = DirectoryStore(tmp_path / "vault"), tmp_path / "own"
+    own.mkdir()
+    (own / "file").write_text("the owner's")
+    store.put("snapshots/a/object", b"")
+    (tmp_path / "vault/snapshots/b").symlink_to(own)
+    (tmp_path / "vault/snapshots/a/link").symlink_to(own / "file")
+    os.mkfifo(tmp_path / "vault/snapshots/a/pipe")
+    for call in (
+        lambda: list(store.list("snapshots/b")),
+        lambda: store.get("snapshots/b/file"),
+        lambda: store.put("snapshots/b/file", b""),
+        lambda: store.delete(["snapshots/b/file"]),
+    ):
+        with pytest.raises(OSError):
+            call()
+    assert store.get("snapshots/a/link") is store.get("snapshots/a/pipe") is None
+    store.put("snapshots/a/link", b"")
+    store.delete([entry.key for entry in store.list("snapshots")])
+    assert (own / "file").read_text() == "the owner's"
