@@ -31,7 +31,7 @@ def main(story):
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()
     warnings.filterwarnings("ignore", "coroutine .* was never awaited")  # a killed broker drops them
-    logging.disable(logging.WARNING)
+    logging.disable(logging.WARNING if options.seed is not None else logging.ERROR)
     if options.seed is not None:
         story(options.seed, trace=True).run()
         return 0

@@ -12,10 +12,12 @@ HEALING_S = 60.0
 
 
 class Story(Faults):
+    spare_brokers = (0, 0, 1, 2)
+
     def __init__(self, seed, trace=False):
         self.random = random = Random(seed)
         self.replicas = random.choice([3, 3, 5])
-        self.names = "abcdefg"[: self.replicas + random.choice([0, 0, 1, 2])]
+        self.names = "abcdefgh"[: self.replicas + random.choice(self.spare_brokers)]
         witness = random.random() < 0.5
         super().__init__(Cluster(self.names, random.getrandbits(64), witness, self.replicas // 2 + 1), trace)
         self.wishes = {}  # the members that each log should end up with

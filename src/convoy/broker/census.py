@@ -45,6 +45,10 @@ async def take(
                     yield log, {name: each[index] for name, each in answers.items()}
 
 
+def is_nowhere(copies: Copies) -> bool:
+    return not any(copy.has_records or copy.deleted for copy in copies.values())
+
+
 def is_safe_on(copies: Copies, brokers: Collection[str]) -> bool:
     """Whether the log has no other members than these, and most of its members say that they hold it."""
     holders = Counter(copy.members for name, copy in copies.items() if copy.sound and name in brokers)

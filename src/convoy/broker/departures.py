@@ -1,4 +1,4 @@
-"""What the directory's master does about brokers that are leaving, and about runs that an override has lost.
+"""What the directory's master does about brokers that are leaving, and about runs that no broker holds.
 
 A broker is forgotten only on the word of those that stay. Its own silence shows nothing.
 """
@@ -22,6 +22,7 @@ class Departures:
     def __init__(self, cluster: Cluster) -> None:
         self.delay = ""  # why the leaving brokers are not forgotten yet, if this is the directory's master
         self._cluster = cluster
+        self._checked_lives: dict[str, int] = {}
 
     async def settle(self) -> None:
         cluster, directory = self._cluster, self._cluster.directory
@@ -33,6 +34,8 @@ class Departures:
             await cluster.directory_log.propose(BrokerLeaving(name))
         if directory.settled_overrides < cluster.logs.overrides:
             await self._end_lost_runs()
+        elif self._checked_lives != cluster.logs.lives:
+            await self._look_for_losses()
         if directory.leaving:
             try:
                 self.delay = await self._forget_leaving()
@@ -52,7 +55,7 @@ class Departures:
                 await cluster.directory_log.propose(
                     Deleted(batch, None if directory.is_table(name) else index)
                 )
-            elif not any(copy.has_records for copy in copies.values()):
+            elif census.is_nowhere(copies):
                 settled = False
                 # Founders that are all still there elect a master by themselves.
                 if not any(copy.members and brokers.issuperset(copy.members) for copy in copies.values()):
@@ -61,6 +64,24 @@ class Departures:
             await cluster.directory_log.propose(LossesSettled(overrides))
         else:
             await cluster.tasks.sleep(_COUNT_AGAIN_S)
+
+    async def _look_for_losses(self) -> None:
+        """A log that has moved, and then lost every copy with its members' disks, has nobody to miss it."""
+        cluster, directory, lives = self._cluster, self._cluster.directory, self._cluster.logs.lives
+        version, overrides = directory.brokers_version, cluster.logs.overrides
+        brokers = directory.brokers.keys() - cluster.logs.written_off()
+        if not brokers <= cluster.peers.beats.keys():
+            return
+        suspects, missing = list(directory.batches), None
+        for _ in range(2):  # one count can miss a log that moves between two answers
+            found = census.take(cluster, suspects, brokers, directory.version)
+            lacking = {name async for name, copies in found if census.is_nowhere(copies)}
+            missing = lacking if missing is None else missing & lacking
+            suspects = sorted({batches.split(name)[0] for name in missing})
+        if (version, overrides) == (directory.brokers_version, cluster.logs.overrides):
+            self._checked_lives = lives
+            if missing:
+                cluster.logs.note_loss(f"run {min(missing)} was accepted, and the brokers have lost it")
 
     async def _forget_leaving(self) -> str:
         """Returns what stands in the way, in words for an operator."""

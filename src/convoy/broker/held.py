@@ -28,7 +28,7 @@ log = logging.getLogger(__name__)
 STORE_S = 3.0
 ORPHAN_S = 120.0  # well beyond the time that a submission may take from its first log to its commit
 _MOST_FORGOTTEN = 100
-_TABLE_RETRY_S = 0.5
+_RETRY_S = 0.5
 _LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
 _REPORTS_A_SLICE = 200
 _LOOKUPS_A_SLICE = 2000
@@ -211,13 +211,27 @@ class Held:
             if run in self._arriving:
                 self._logs.append(run, Kind.JOB, 0, self._arriving[run][0])
                 self._appended.add(run)
-            elif fate == "committed" and not self._logs.was_overridden(run):
-                self._logs.note_loss(f"run {run} was accepted, and the brokers have lost it")
             elif fate == "committed":
-                end = outline(self._directory, run, lost=True)
-                end.ended_at = self._unix_s()
-                self._logs.append(run, Kind.END, 0, msgspec.msgpack.encode(end))
                 self._appended.add(run)
+                self._tasks.spawn(self._end_lost(run, self.epochs[run]))
+
+    async def _end_lost(self, run: str, epoch: int) -> None:
+        """Its log is empty. An override excuses that only until the losses that it accepted are settled."""
+        logs, directory = self._logs, self._directory
+        while self.epochs.get(run) == epoch and logs.leads(run) and logs.was_overridden(run):
+            try:
+                await self._directory_log.catch_up()
+                break
+            except Unavailable:
+                await self._tasks.sleep(_RETRY_S)
+        if self.epochs.get(run) != epoch or not logs.leads(run) or directory.fate(run) != "committed":
+            return
+        if logs.was_overridden(run) and directory.settled_overrides < logs.overrides:
+            end = outline(directory, run, lost=True)
+            end.ended_at = self._unix_s()
+            logs.append(run, Kind.END, 0, msgspec.msgpack.encode(end))
+        else:
+            logs.note_loss(f"run {run} was accepted, and the brokers have lost it")
 
     def _begin(self, run: str, first_record: bytes) -> None:
         term = (run, self.epochs[run])
@@ -264,7 +278,7 @@ class Held:
                 if is_ours():
                     self._lead(whole)
                 break
-            await self._tasks.sleep(_TABLE_RETRY_S)
+            await self._tasks.sleep(_RETRY_S)
         del self._awaiting[term]
         self._progress.fire()
 
@@ -306,6 +320,7 @@ class Held:
     async def sweep(self) -> None:
         """Free the logs of deleted runs, and of submissions whose broker died before the commit."""
         undecided: dict[str, float] = {}
+        begun: dict[str, str] = {}  # a run of each such batch that has saved more than its job
 
         def judge(run: str) -> None:
             fate = self._directory.fate(run)
@@ -314,8 +329,16 @@ class Held:
             elif fate == "undecided" and run != DIRECTORY:
                 batch = split(run)[0]
                 undecided[batch] = self._undecided_since_s.get(batch, self._tasks.now_s)
+                if self._logs.ended(run) or self._logs.last_mark(run, Kind.ROWS) >= 0:
+                    begun[batch] = run
 
         await self._tasks.sliced(self._logs.names(), _LOOKUPS_A_SLICE, judge)
+        if begun and not self._logs.overrides:
+            # A run begins only once the directory has saved its batch.
+            await self._directory_log.catch_up()
+            for run in begun.values():
+                if self._directory.fate(run) == "undecided":
+                    self._logs.note_loss(f"run {run} was accepted, and the directory has lost it")
         self._undecided_since_s = undecided
         for batch, since_s in undecided.items():
             if self._tasks.now_s - since_s > ORPHAN_S:

@@ -20,6 +20,8 @@ from convoy.wire.peers import AtRisk, Risks
 log = logging.getLogger(__name__)
 
 _UNCHANGED = "Nothing was changed. To go ahead, repeat with --accept-loss."
+_STORING_S = 5.0
+_POLL_S = 0.02
 
 
 class OperatorRequests:
@@ -51,7 +53,10 @@ class OperatorRequests:
             return self.membership.listing()
         log.info("operator request", extra={"operator": operator.name, "request": repr(request)[:500]})
         if isinstance(request, rq.Override):
-            return rq.Done(await self._tickets.decide_here(request, lambda: self._override(request)))
+            text = await self._tickets.decide_here(request, lambda: self._override(request))
+            if request.accept_loss:
+                await self._override_stored()
+            return rq.Done(text)
         return rq.Done(
             await self._tickets.decide(operator, request, lambda: self._prepare(operator, request))
         )
@@ -149,6 +154,15 @@ class OperatorRequests:
 
         return write_off
 
+    async def _override_stored(self) -> None:
+        """No majority saves an override, so a crash would undo one that is not on this broker's disk."""
+        tasks = self._cluster.tasks
+        deadline_s = tasks.now_s + _STORING_S
+        while not self._cluster.logs.overrides_are_stored:
+            if tasks.now_s >= deadline_s:
+                raise Unavailable("its disk has not taken the override yet")
+            await tasks.sleep(_POLL_S)
+
     def _accept_losses(self, accept: bool) -> Callable[[], str]:
         logs = self._cluster.logs
         if not logs.losses:
@@ -193,8 +207,7 @@ class OperatorRequests:
 
     def _also_down(self, lost: list[str], effect: str) -> list[str]:
         cluster = self._cluster
-        down = self._directory.brokers.keys() - {*lost, *cluster.peers.beats, *cluster.logs.written_off()}
-        if not down:
+        if not (down := cluster.logs.absent().difference(lost, cluster.peers.beats)):
             return []
         return [
             f"These brokers are down too, and may hold the best copies: {listed(sorted(down))}. "

@@ -132,7 +132,7 @@ class Rehoming:
         """The members that a log should have, unless it has them and no change is under way."""
         cluster = self._cluster
         members, machines = cluster.logs.members(name), self._machines
-        if not members or name in self._exempt:
+        if not members or not machines or name in self._exempt:
             return None
         count = min(cluster.replicas, len(machines))
         if len(members) == count and all(member in machines for member in members):

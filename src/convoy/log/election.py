@@ -190,11 +190,11 @@ class Elections:
         rescue, present = state.needs_rescue(replica), state.present(replica)
         # Until its removal is saved, a broker may have the only log that can win.
         being_removed = replica.members and head.members[-1][0] > head.saved and state.name in head.involved
-        # So may any that has a copy, until the members hold what a rescue has chosen.
-        stands_in = replica.position > START and (rescue or era(replica.position[0]) > era(replica.known[0]))
+        # So may any other, until the members hold what a rescue has chosen.
+        stands_in = rescue or era(replica.position[0]) > era(replica.known[0])
         if not (state.name in members.everyone or being_removed or stands_in or replica.sought):
             return False
-        if not self._merge.recovered(members):
+        if not (self._merge.recovered(members) and self._merge.has_listened()):
             return False
         if rescue:
             return self._rescued_by(replica, present, present)

@@ -8,6 +8,7 @@ from convoy.log.engine import Engine
 from convoy.log.model import DIRECTORY, FIRST_USER_KIND, MAX_RECORD_BYTES, Members, Position, Record, era
 from convoy.log.replica import Replica
 from convoy.log.state import Events
+from convoy.wire.records import Kind
 
 __all__ = ["Copy", "Events", "Logs"]
 
@@ -18,7 +19,7 @@ class Copy(NamedTuple):
     """What one broker has of a log."""
 
     members: tuple[str, ...] = ()  # old and new, during a change
-    has_records: bool = False
+    has_records: bool = False  # its job or its end
     sound: bool = False  # it is a member, no change is under way, and it is not known to lack anything
     deleted: bool = False
 
@@ -129,7 +130,9 @@ class Logs(Engine):
                 return []
         elif replica.master is not None or self._elections.is_hopeful(replica):
             return []
-        if state.needs_rescue(replica) or state.ledger.hears_all:
+        unsure = not (replica.members and self._merge.recovered(replica.members)) or replica.behind
+        unsure = unsure and state.overridden(Members(replica.head.involved))
+        if unsure or state.needs_rescue(replica) or state.ledger.hears_all:
             return sorted(state.rescuers(replica) - present)
         names = replica.members.everyone if replica.members else replica.head.involved
         return sorted(name for name in state.survivors(names) if name not in present)
@@ -195,7 +198,8 @@ class Logs(Engine):
             return Copy(deleted=log in state.deleted)
         members = replica.members.everyone if replica.members else ()
         settled = state.name in members and replica.settled_members is not None
-        return Copy(members, replica.head.length > 0, settled and replica.readable > 0 and not replica.behind)
+        has_records = self.ended(log) or bool(state.reader.find_last(log, Kind.JOB, replica.head.length))
+        return Copy(members, has_records, has_records and settled and not replica.behind)
 
     def revive(self, log: str) -> None:
         """Of a log that an override has left on no broker. Once all confirm that, it begins empty here."""
@@ -204,6 +208,15 @@ class Logs(Engine):
             replica.orphaned, replica.head.successors = True, None
             replica.store()
             self._elections.review(replica)
+
+    def absent(self) -> set[str]:
+        """The brokers that are down, and neither removed nor written off."""
+        return self._state.all_peers() - self._state.peers.alive
+
+    @property
+    def lives(self) -> dict[str, int]:
+        """These change whenever any broker starts with a disk that may be old or empty."""
+        return self._state.ledger.lives
 
     def known_brokers(self) -> set[str]:
         """All that a log may be waiting for, whether or not the directory lists them."""
@@ -225,12 +238,20 @@ class Logs(Engine):
         lost = set(lost)
         if living := sorted(lost & (self._state.peers.alive | {self._state.name})):
             raise Refused(f"{living[0]} is alive; only a broker that is gone for good can be written off")
-        self._write_off(lost)
+        self._write_off(lost | self._removed())
+
+    def _removed(self) -> frozenset[str]:
+        """Every override writes these off too, as the best copy that is left may be one that names them."""
+        return self._state.removed - self._state.peers.alive
 
     @property
     def overrides(self) -> int:
         """How many there have been. What was saved before the last may have been given up."""
         return self._state.overrides
+
+    @property
+    def overrides_are_stored(self) -> bool:
+        return self._state.outbox.ledger_is_on_disk
 
     def was_overridden(self, log: str) -> bool:
         """Of a log that this broker leads: whether an operator has accepted that it may lack records."""
@@ -250,7 +271,8 @@ class Logs(Engine):
         return self._merge.anyone_forgetful()
 
     def accept_losses(self) -> None:
-        """An override that writes off no broker. The other brokers learn it from us."""
+        """An override that names no broker. The other brokers learn it from us."""
+        self._write_off(self._removed())
         forgotten = max(self._overrides_heard_of - self.overrides, 0)
         self._accept_losses(self._state.ledger.accepted + forgotten + 1)
 

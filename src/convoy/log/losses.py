@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from convoy.log.election import Elections
 from convoy.log.messages import NotFound, Search
-from convoy.log.model import DIRECTORY, START, Position
+from convoy.log.model import DIRECTORY, START, Members, Position
 from convoy.log.replica import Replica
 from convoy.log.replication import Replication
 from convoy.log.state import LogState
@@ -62,8 +62,7 @@ class Losses:
         self._searches.clear()  # old answers say nothing about now
         for replica in state.active.values():
             known = replica.head.known
-            stuck = replica.master is None and replica.tries and replica.position < known
-            if stuck and not state.needs_rescue(replica):
+            if replica.master is None and replica.tries and replica.position < known:
                 self._serial += 1
                 search = self._searches[replica.log] = _Search(known, self._serial, set(), set())
                 self.on_not_found(state.name, self._not_found(replica.log, search.serial))
@@ -84,6 +83,8 @@ class Losses:
         others = {*(members.everyone if members else ()), *state.peers.names} & {*replica.head.involved}
         if log == DIRECTORY:
             others |= state.peers.alive
+        if state.overridden(Members(replica.head.involved)):
+            others |= state.all_peers()  # only the written-off may have known where the log went
         return NotFound(log, serial, replica.position_at(replica.head.saved), sorted(others))
 
     def on_not_found(self, peer: str, answer: NotFound) -> None:
@@ -100,6 +101,8 @@ class Losses:
         replica = state.active.get(answer.log)
         if search.awaited or replica is None or replica.head.known != search.position:
             return
+        if state.needs_rescue(replica):
+            return  # it goes on from the best copy; the search was only to make a holder stand
         if replica.head.waived:
             replica.head.known = search.best
             replica.store()

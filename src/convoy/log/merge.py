@@ -15,6 +15,7 @@ from convoy.log.state import LogState
 
 ASK_AGAIN_S = 1.0
 ASK_SOON_S = 0.1
+LISTEN_S = 3.0  # by then every broker that is up has dialled one that has started
 _NONCE_BITS = 32
 
 
@@ -49,6 +50,7 @@ class Merge:
         self._ask_at_s: dict[str, float] = {}
         self._newer: dict[str, tuple[Position, Members]] = {}  # where a peer's copy of a log is ahead of ours
         self._prune_at_s = 0.0
+        self._listens_until_s: float | None = None
         self._ready: set[tuple[str, frozenset[str]]] = set()  # peers that have recovered for a member set
         self._inquire_at_s: dict[tuple[str, frozenset[str]], float] = {}
 
@@ -58,6 +60,7 @@ class Merge:
         self._ledger.circles, self._ledger.quorums = [], []
         self._recovered.clear()
         self._state.reported = frozenset()
+        self._listens_until_s = self._state.now_s + LISTEN_S
         self._state.outbox.drop_messages()
         self._set_lives({self._state.name: life})
 
@@ -79,6 +82,19 @@ class Merge:
                     return False
                 self._recovered.add(names)
         return True
+
+    def has_listened(self) -> bool:
+        """Whether this life has merged from every broker that is up.
+
+        Until then it does not stand. Old disks that make a majority would elect one of themselves, and its
+        epoch would outrank a better copy on a broker that they do not count as a member.
+        """
+        state, until_s = self._state, self._listens_until_s
+        if until_s is not None and self.covers(
+            state.all_peers() if state.now_s < until_s else state.peers.alive
+        ):
+            self._listens_until_s = None
+        return self._listens_until_s is None
 
     def covers(self, names: frozenset[str] | set[str]) -> bool:
         """Whether this life has merged from all of these brokers at once.
@@ -186,7 +202,7 @@ class Merge:
         self._state.reported |= answer.brokers
         self._state.removed |= answer.removed
         for summary in answer.summaries:
-            if not self.covers(frozenset(summary.involved)):
+            if not self.covers({peer, *summary.involved}):
                 self._adopt(summary)
             if summary.members and summary.position > self._newer.get(summary.log, (START,))[0]:
                 self._newer[summary.log] = (summary.position, summary.members)

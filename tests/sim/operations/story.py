@@ -1,0 +1,392 @@
+"""One seed in which an operator removes, replaces, writes off and restores several brokers, under faults.
+
+Each act begins on a sound cluster, and must leave one. A finished run is lost only if no disk has it.
+"""
+
+from random import Random
+from unittest.mock import patch
+
+from support import toys
+from support.front import CUSTOMER, OPERATOR, Cluster, batch_of, ring
+
+from convoy.log.model import DIRECTORY
+from convoy.wire import requests as rq
+from convoy.wire.records import Kind
+from sim.checker import require
+from sim.disk import Image
+
+PATIENCE_S = 90.0
+LOST_S = 20.0  # in place of the five minutes after which a dead broker's logs are copied
+STEPS, LONG_STEPS = 3, 600
+
+
+class Operations:
+    def __init__(self, seed, trace=False):
+        self.random = random = Random(seed)
+        self.trace = trace
+        self.replicas = random.choice([1, 3, 3, 3, 5])
+        count, witness = max(self.replicas + random.choice([0, 0, 1, 2]), 2), random.random() < 0.7
+        self.cluster = Cluster(random.getrandbits(64), count, self.replicas, witness)
+        self.names = list(self.cluster.machines)  # those that are to stay
+        self.finished, self.deleted = [], []  # runs, and batches
+        self.lost = []  # the brokers that have last died for good
+        self.long_run = None  # one that goes on throughout
+        acts = [
+            self.remove_several, self.replace_beside_dead, self.write_off, self.lose_while_moving,
+            self.refill_in_turn, self.restore, self.restore,
+        ]  # fmt: skip
+        self.acts = random.choices(acts, k=random.randint(2, 4))
+        self.note(f"{count} brokers, {self.replicas} replicas, witness {witness}")
+
+    def run(self):
+        with patch("convoy.broker.rehoming._LOST_S", LOST_S):
+            if self.random.random() < 0.3:
+                [self.long_run] = self.cluster.submit([ring(LONG_STEPS)])
+            for act in self.acts:
+                self.work()
+                self.note(act.__name__)
+                act()
+                self.check_sound()
+            self.check_long_run()
+        return self
+
+    def note(self, text):
+        if self.trace:
+            print(f"{self.cluster.now_s:8.3f} {text}")
+
+    def some(self, names, least, most):
+        return self.random.sample(names, self.random.randint(least, min(most, len(names))))
+
+    def wait(self, condition, what):
+        if not self.cluster.clock.run_until(condition, PATIENCE_S, 0.25):
+            listing = self.ask(rq.GetBrokers())
+            require(False, f"not within {PATIENCE_S} s: {what}; {listing}")
+
+    def up(self):
+        return self.random.choice([name for name in self.names if self.cluster[name].process.running])
+
+    def ask(self, request, who=OPERATOR, at=None):
+        """The broker may die before it answers."""
+        reply = self.cluster.begin(request, at or self.up(), who)
+        self.cluster.clock.run_until(lambda: reply.done, 20, 0.002)
+        return reply.value if reply.done else rq.Failure("no answer", refused=False)
+
+    def insist(self, request, what=None, who=OPERATOR, at=None):
+        """Asks until a broker grants it."""
+        replies = []
+
+        def granted():
+            replies.append(self.ask(request, who, at))
+            return not isinstance(replies[-1], rq.Failure)
+
+        require(self.cluster.clock.run_until(granted, PATIENCE_S, 0.5), f"{what or request}: {replies[-1]}")
+        self.note(f"{what or request}: {getattr(replies[-1], 'text', '')}")
+        return replies[-1]
+
+    # Work
+
+    def work(self):
+        """A few runs finish, and an older batch may be deleted."""
+        cluster, earlier = self.cluster, list(self.finished)
+        request = cluster.submission([ring(STEPS)] * self.random.randint(1, 6), scouts=False)
+        runs = [run.id for run in self.insist(request, "a submission", CUSTOMER).runs]
+        self.wait(lambda: set(self.states(runs).values()) == {"finished"}, f"{runs} finishing")
+        self.finished += runs
+        if earlier and self.random.random() < 0.3:
+            self.delete(batch_of([self.random.choice(earlier)]))
+        cluster.run(1.0)
+
+    def delete(self, batch):
+        self.insist(rq.Delete(batch))
+        self.deleted.append(batch)
+        self.finished = [run for run in self.finished if not run.startswith(batch)]
+
+    def states(self, runs):
+        reply = self.ask(rq.GetStatus(runs))
+        require(not getattr(reply, "refused", False), f"saved runs are denied: {reply}")
+        return {status.id: status.state for status in getattr(reply, "runs", [])}
+
+    # What the disks hold
+
+    def holders(self, run, names, kind=Kind.END):
+        def holds(name):
+            return any(record.kind == kind for record, _ in self.records(name, run))
+
+        return [name for name in names if holds(name)]
+
+    def records(self, name, log):
+        return self.cluster[name].disk.platter.records.get(log, {}).values()
+
+    def directory(self, name):
+        return self.cluster[name].broker.cluster.directory
+
+    def is_halted(self):
+        return any(self.cluster[name].logs.losses for name in self.names if self.cluster[name].process.alive)
+
+    # The operator's steps
+
+    def add(self, count):
+        new = [f"b{len(self.cluster.machines) + number + 1}" for number in range(count)]
+        for name in new:
+            self.insist(rq.AddBroker(name, f"{name}:443", name))
+            self.cluster.start_machine(name)
+        self.names += new
+        return new
+
+    def have_two(self):
+        if len(self.names) == 1:
+            self.add(1)
+            self.check_sound()
+
+    def remove(self, name):
+        self.names.remove(name)
+        self.insist(rq.RemoveBroker(name))
+
+    def scrap_once_removed(self, leaving, copies):
+        """Each is destroyed as soon as any broker drops it, when the others must hold so many copies."""
+        left = set(leaving)
+
+        def scrap():
+            for name in sorted(left):
+                if any(name in self.directory(other).removed for other in self.names):
+                    self.note(f"{name} is removed")
+                    left.remove(name)
+                    self.cluster[name].kill()
+                    for run in self.finished:
+                        holders = self.holders(run, [*self.names, *left])
+                        require(len(holders) >= copies, f"{name} was removed with {run} on {holders} only")
+            return not left
+
+        self.wait(scrap, f"the removal of {leaving}")
+
+    def disturb(self, names, spared=()):
+        """A few passing faults, which begin within some seconds."""
+        cluster = self.cluster
+
+        def cut(name, lasts_s):
+            cluster.network.cut([name], list(cluster.machines))
+            cluster.after(lasts_s, cluster.network.heal)
+
+        def pause(name, lasts_s):
+            cluster[name].process.pause()
+            cluster.after(lasts_s, cluster[name].process.resume)
+
+        def crash(name, lasts_s):
+            if cluster[name].process.alive:
+                cluster[name].kill()
+                cluster.after(lasts_s, revive, name)
+
+        def revive(name):
+            if not any(name in self.directory(other).removed for other in self.names):
+                cluster[name].boot()
+
+        def fill(name, lasts_s):
+            cluster[name].disk.nearly_full = True
+            cluster.after(lasts_s, setattr, cluster[name].disk, "nearly_full", False)
+
+        until_s = cluster.now_s
+        for _ in range(self.random.randint(0, 3)):
+            fault, delay_s = (
+                self.random.choice([cut, pause, crash, fill, fill]),
+                self.random.choice([0, 1, 3]),
+            )
+            delay_s, lasts_s = delay_s * self.random.random(), self.random.uniform(1, 12)
+            until_s = max(until_s, cluster.now_s + delay_s + lasts_s)
+            victims = [name for name in self.some(names, 1, 3) if fault is fill or name not in spared]
+            self.note(f"{fault.__name__} {victims} in {delay_s:.1f} s, for {lasts_s:.1f} s")
+            for name in victims:
+                cluster.after(delay_s, fault, name, lasts_s)
+        return lambda: cluster.run(max(until_s - cluster.now_s, 0) + 0.1)
+
+    # Acts
+
+    def remove_several(self):
+        leaving = self.some(self.names, 1, 3)
+        spare = len(self.names) - self.replicas
+        self.add(self.random.randint(max(len(leaving) - spare, 0), len(leaving)))
+        staying = [name for name in self.names if name not in leaving]
+        calm = self.disturb(self.names, spared=staying[:1])
+        for name in leaving:
+            self.remove(name)
+        self.scrap_once_removed(leaving, self.replicas)
+        calm()
+
+    def replace_beside_dead(self):
+        """Every log keeps a majority throughout, so no order of replacements may stall the cluster."""
+        if self.replicas == 1:
+            return
+        dead = self.some(self.names, 1, self.replicas // 2)
+        leaving = dead + self.some([name for name in self.names if name not in dead], 0, 1)
+        self.note(f"{dead} are dead")
+        for name in dead:
+            self.cluster[name].kill()
+        self.cluster.run(self.random.choice([0.0, 3.0]))
+        for name in self.random.sample(leaving, len(leaving)):
+            self.add(1)
+            self.remove(name)
+            self.cluster.run(self.random.choice([0.0, 3.0, 6.0]))
+            self.insist(rq.SetRetention(None), "a change beside the dead")
+        self.scrap_once_removed(leaving, self.replicas // 2 + 1)
+
+    def write_off(self):
+        cluster = self.cluster
+        self.have_two()
+        lagging = self.some(self.names, 0, 1) if self.replicas > 1 else []
+        for name in lagging:
+            self.note(f"{name} is away")
+            cluster[name].kill()
+            cluster.run(self.random.choice([1.0, LOST_S + 5]))
+            self.work()
+        self.lose(self.some([name for name in self.names if name not in lagging], 1, len(self.names) - 1))
+        for name in lagging:
+            cluster[name].boot()
+        cluster.run(8.0)
+        self.override()
+        self.add(max(self.replicas - len(self.names), 0))
+
+    def lose_while_moving(self):
+        """Brokers that leave, stay or come die for good while logs are on their way between them."""
+        leaving = self.some(self.names, 1, 3)
+        for name in self.add(len(leaving)):
+            self.cluster[name].disk.sync_s = self.random.choice([0.004, 0.3])
+        self.check_sound()
+        for name in leaving:
+            self.insist(rq.RemoveBroker(name))
+        self.cluster.run(self.random.uniform(0.0, 3.0))
+        staying = [name for name in self.names if name not in leaving]
+        self.lose(self.some([name for name in self.names if name != staying[0]], 1, 3))
+        self.cluster.run(8.0)
+        for name in leaving:
+            if name in self.names and name in self.directory(staying[0]).removed:
+                self.cluster[name].kill()
+                self.names.remove(name)
+        self.override(at=staying[0])
+        leaving = [name for name in leaving if name in self.names]
+        self.names = [name for name in self.names if name not in leaving]
+        self.add(max(self.replicas - len(self.names), 0))
+        self.scrap_once_removed(leaving, 1)
+        for name in self.names:
+            self.cluster[name].disk.sync_s = 0.004
+
+    def lose(self, victims):
+        self.note(f"{victims} are lost")
+        self.lost = victims
+        for name in victims:
+            self.cluster[name].kill()
+            self.names.remove(name)
+
+    def override(self, at=None):
+        whole, lost = self.what_is_left()
+        statement = self.insist(rq.Override(self.lost, True), at=at).text
+        named = "".join(line for line in statement.splitlines() if "and fail" in line)
+        require(not lost or int("0" + named.partition(" ")[0]) >= len(lost), f"{lost} are lost: {statement}")
+        self.disturb(self.names, spared=[at or self.names[0]])()
+        self.check_losses(whole, lost)
+
+    def refill_in_turn(self):
+        """Nothing is lost, so neither this nor a power cut after it may halt the brokers."""
+        for name in self.some(self.names, 2, 3) if self.replicas > 1 else ():
+            self.note(f"{name} is emptied")
+            self.cluster[name].kill(empty_disk=True)
+            self.cluster[name].boot()
+            self.check_sound()
+        self.cut_power(self.names)
+        for name in self.names:
+            self.cluster[name].boot()
+
+    def restore(self):
+        """Several brokers get old or empty disks, and another may be lost. One override ends any halt."""
+        cluster = self.cluster
+        self.have_two()
+        backups = {name: cluster[name].disk.platter.copy() for name in self.names}
+        if self.random.random() < 0.3:
+            self.remove_several()
+            self.check_sound()
+            self.have_two()
+        self.work()
+        whole_disk, *others = self.random.sample(self.names, len(self.names))
+        victims = self.some(others, min(self.replicas, 2), len(others))
+        self.cut_power(victims)
+        for name in victims:
+            emptied = name not in backups or self.random.random() < 0.5
+            self.note(f"{name} gets {'an empty' if emptied else 'an old'} disk")
+            cluster[name].disk.swap(Image() if emptied else backups[name])
+        dead = self.some([name for name in others if name not in victims], 0, 1)
+        self.lose(dead)
+        whole, lost = self.what_is_left(directories=[name for name in self.names if name not in victims])
+        for name in victims:
+            cluster[name].boot()
+        cluster.run(15.0)
+        if dead:
+            self.insist(rq.Override(dead, True), at=whole_disk)
+            cluster.run(10.0)
+        if self.is_halted():
+            self.insist(rq.Override([], True))
+            cluster.run(10.0)
+        self.check_losses(whole, lost)
+        self.add(max(self.replicas - len(self.names), 0))
+
+    def cut_power(self, names):
+        self.note(f"{names} lose power")
+        for name in names:
+            self.cluster[name].kill()
+            self.cluster[name].disk.lose_power()
+
+    # Checks
+
+    def what_is_left(self, directories=None):
+        """The finished runs that some disk has whole, and those of which none has anything."""
+        left = [self.directory(name) for name in directories or self.names]
+        self.finished = [run for run in self.finished if any(batch_of([run]) in d.batches for d in left)]
+        self.deleted = [b for b in self.deleted if any(None in d.deletions.get(b, ()) for d in left)]
+        if self.long_run and not self.holders(self.long_run, self.names, Kind.JOB):
+            self.long_run = None
+        lost = [run for run in self.finished if not any(self.records(name, run) for name in self.names)]
+        return [run for run in self.finished if self.holders(run, self.names)], lost
+
+    def check_losses(self, whole, lost):
+        runs = list(self.finished)
+
+        def ended():
+            require(not self.is_halted(), "the brokers have halted after the override")
+            states = self.states(runs)
+            return states and set(states.values()) <= {"finished", "failed"} and states
+
+        if runs:
+            states = []
+            self.wait(lambda: states.append(ended()) or states[-1], f"the end of {runs}")
+            require(all(states[-1][run] == "finished" for run in whole), f"{whole} were whole: {states[-1]}")
+            require(all(states[-1][run] == "failed" for run in lost), f"{lost} were lost: {states[-1]}")
+            for run in runs:
+                if states[-1][run] == "failed":
+                    self.insist(rq.Delete(run))
+                    self.finished.remove(run)
+
+    def check_long_run(self):
+        if run := self.long_run:
+            self.wait(lambda: self.states([run]) == {run: "finished"}, f"the end of {run}")
+            require(self.cluster.rows(run, self.up()) == toys.lockstep(ring(LONG_STEPS)), "other rows")
+
+    def check_sound(self):
+        cluster = self.cluster
+
+        def is_sound():
+            require(not self.is_halted(), "the brokers have halted in vain")
+            machines = [cluster[name] for name in self.names]
+            return (
+                all(machine.process.running and machine.broker.state == "up" for machine in machines)
+                and all(set(self.directory(name).brokers) == set(self.names) for name in self.names)
+                and all(set(machine.logs.members(DIRECTORY)) <= set(self.names) for machine in machines)
+                and all(len(self.holders(run, self.names)) == self.replicas for run in self.finished)
+            )
+
+        self.wait(is_sound, "every run on its full number of sound brokers")
+        cluster.run(3.0)
+        self.wait(is_sound, "staying so")
+        if self.finished:
+            self.wait(lambda: set(self.states(self.finished).values()) == {"finished"}, "the finished runs")
+            run = self.random.choice(self.finished)
+            require(cluster.rows(run, self.up()) == toys.lockstep(ring(STEPS)), f"{run} has other rows")
+        for batch in self.deleted:
+            reply = self.ask(rq.GetStatus([batch]))
+            require(isinstance(reply, rq.Failure), f"{batch} was deleted, and is back")
