@@ -100,10 +100,10 @@ def test_any_series_of_questions_gets_the_answers_of_a_plain_loop(drawn, kind, b
             ]
         )
         assert (result.plot is None) == result.passed
-        if result.plot and last_step == len(values) - 1:
-            points = [
-                values[at : at + result.plot.stride] for at in range(0, len(values), result.plot.stride)
-            ]
+        if result.plot:
+            rows, stride = values[: last_step + 1], result.plot.stride
+            points = [rows[at : at + stride] for at in range(0, len(rows), stride)]
+            assert stride <= 2 * (last_step // hearing._PLOT_POINTS + 1)
             assert (result.plot.low, result.plot.high) == (list(map(min, points)), list(map(max, points)))
 
 

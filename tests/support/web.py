@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import shutil
 import ssl
 import subprocess
@@ -17,7 +18,8 @@ _QUIET = ["--disable-background-networking", "--disable-component-update", "--di
 
 
 @contextmanager
-def chromium():
+def chromium(home=None):
+    """`home` holds the authorities that it trusts, in place of the user's."""
     import pytest  # here, as benchmarks use `Visitor` where only the package is installed
 
     if not (path := shutil.which("chromium")):
@@ -25,7 +27,10 @@ def chromium():
     from playwright.sync_api import sync_playwright
 
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=path, args=[*_QUIET, "--no-proxy-server"])
+        env = home and os.environ | {"HOME": str(home)}
+        browser = playwright.chromium.launch(
+            executable_path=path, args=[*_QUIET, "--no-proxy-server"], env=env
+        )
         yield browser
         browser.close()
 
@@ -84,7 +89,8 @@ class Visitor:
         return self.request("/login", "POST", json.dumps(link), {"Content-Type": "application/json"})
 
     def sign_in(self):
-        response = self.spend(make_link(self.credentials, self.broker))
+        start = self.request("/login").body.decode()
+        response = self.spend(make_link(self.credentials, self.broker, start))
         assert response.status == 200, response.body
         self.cookie = response.headers["Set-Cookie"].partition(";")[0]
         return self

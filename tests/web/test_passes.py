@@ -24,6 +24,9 @@ class Cluster:
     def issue(self, identity):
         return self.authority.issue(identity, self.folder / identity.name)
 
+    def link(self, user=None):
+        return make_link(user or self.user, "a", self.first.start)
+
     def door(self, identity):
         return Passes(self.issue(identity), lambda certificate: certificate.identity.name in self.revoked)
 
@@ -39,7 +42,7 @@ def later(monkeypatch, seconds):
 
 
 def test_a_link_works_once_at_one_broker_and_its_cookie_at_all(cluster):
-    link = make_link(cluster.user, "a")
+    link = cluster.link()
     with pytest.raises(Denied, match="for another broker"):
         cluster.second.spend(link)
     cookie = cluster.first.spend(link)
@@ -49,8 +52,22 @@ def test_a_link_works_once_at_one_broker_and_its_cookie_at_all(cluster):
         cluster.first.spend(link)
 
 
+@pytest.mark.parametrize("ahead_s", [-200, 0, 200])
+def test_a_spent_link_stays_spent_after_a_restart_whatever_the_users_clock(cluster, monkeypatch, ahead_s):
+    def link():
+        with monkeypatch.context() as patch:
+            later(patch, ahead_s)
+            return cluster.link()
+
+    cookie = cluster.first.spend(spent := link())
+    cluster.first = cluster.door(Identity("broker", "convoy", "a"))
+    with pytest.raises(Denied, match="has restarted"):
+        cluster.first.spend(spent)
+    assert cluster.first.holder(cookie) == cluster.first.holder(cluster.first.spend(link())) == ENGINEER
+
+
 def test_neither_passes_for_the_other(cluster):
-    link = make_link(cluster.user, "a")
+    link = cluster.link()
     with pytest.raises(Denied, match="no broker made"):
         cluster.first.holder(link)
     with pytest.raises(Denied, match="not a sign-in link"):
@@ -58,7 +75,7 @@ def test_neither_passes_for_the_other(cluster):
 
 
 def test_both_expire(cluster, monkeypatch):
-    link, cookie = make_link(cluster.user, "a"), cluster.first.spend(make_link(cluster.user, "a"))
+    link, cookie = cluster.link(), cluster.first.spend(cluster.link())
     later(monkeypatch, passes.LINK_S + 1)
     with pytest.raises(Denied, match="minutes old"):
         cluster.first.spend(link)
@@ -71,14 +88,14 @@ def test_both_expire(cluster, monkeypatch):
 def test_a_link_cannot_be_made_to_last(cluster, monkeypatch):
     with monkeypatch.context() as patch:
         later(patch, 3600)
-        link = make_link(cluster.user, "a")
+        link = cluster.link()
     with pytest.raises(Denied, match="clock is wrong"):
         cluster.first.spend(link)
 
 
 @pytest.mark.parametrize("name", ["engineer", "a"])
 def test_a_cookie_falls_with_its_user_or_its_broker(cluster, name):
-    cookie = cluster.first.spend(make_link(cluster.user, "a"))
+    cookie = cluster.first.spend(cluster.link())
     cluster.revoked.add(name)
     with pytest.raises(Denied, match="revoked"):
         cluster.second.holder(cookie)
@@ -87,16 +104,17 @@ def test_a_cookie_falls_with_its_user_or_its_broker(cluster, name):
 def test_hosts_and_other_clusters_stay_out(cluster, tmp_path):
     host = Identity("host", "voltcell", "voltcell-1")
     with pytest.raises(Denied, match="for customers and operators"):
-        cluster.first.spend(make_link(cluster.issue(host), "a"))
+        cluster.first.spend(cluster.link(cluster.issue(host)))
     with pytest.raises(Denied, match="not issued by this cluster"):
-        cluster.first.spend(make_link(Cluster(tmp_path / "other").user, "a"))
-    forged = cluster.door(host).spend(make_link(cluster.user, host.name))
+        cluster.first.spend(cluster.link(Cluster(tmp_path / "other").user))
+    door = cluster.door(host)
+    forged = door.spend(make_link(cluster.user, host.name, door.start))
     with pytest.raises(Denied, match="no broker made"):
         cluster.first.holder(forged)
 
 
 def test_no_change_to_a_cookie_is_accepted(cluster):
-    cookie = cluster.first.spend(make_link(cluster.user, "a"))
+    cookie = cluster.first.spend(cluster.link())
 
     @settings(max_examples=300, derandomize=True, deadline=None)
     @given(st.integers(0, len(cookie) - 4), st.sampled_from("Az09-_é="), st.booleans())

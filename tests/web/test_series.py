@@ -56,8 +56,8 @@ def test_points_are_the_extremes_of_their_rows_whatever_is_cached(asked, block_r
         assert got.first_step == first - first % stride
         for signal, trace in zip(signals, got.traces, strict=True):
             pieces = [VALUES[signal.name][start : min(start + stride, end)] for start in starts]
-            assert trace.low == [float(piece.min()) for piece in pieces]
-            assert (trace.high or trace.low) == [float(piece.max()) for piece in pieces]
+            assert trace.low == [piece.min().item() for piece in pieces]
+            assert (trace.high or trace.low) == [piece.max().item() for piece in pieces]
 
 
 def test_one_row_spikes_survive_and_rows_are_read_once():

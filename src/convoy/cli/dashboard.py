@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import html
 import os
 import sys
+import tempfile
 import webbrowser
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -19,6 +22,7 @@ from convoy.web.tunnel import Tunnel
 from convoy.wire.identity import Credentials
 
 PORT = 8472
+_FREE_PORTS_TRIED = 20  # one that is free for IPv4 may be taken for IPv6
 # Browsers take this name for this machine. Unlike `localhost`, it shares no cookies with other programs.
 HOST = "convoy.localhost"
 
@@ -47,22 +51,30 @@ def dashboard(
     user = Credentials.load(settings.credentials)
     tunnel = Tunnel(settings, user.ca)
 
-    async def show(origin: str, name: str) -> None:
-        link = f"{origin}/#login={make_link(user, name)}"
+    async def show(origin: str, name: str, start: str) -> Path | None:
+        """Gives the file through which it has opened the browser."""
+        link = f"{origin}/#login={make_link(user, name, start)}"
         complain(f"This link signs in {user.identity}. It works once, within {LINK_S // 60} minutes:")
         say(link)
-        if not no_open and _has_desktop():
-            await asyncio.to_thread(webbrowser.open, link)
+        if no_open or not _has_desktop():
+            return None
+        page = _page_leading_to(link)
+        await asyncio.to_thread(webbrowser.open, page.as_uri())
+        return page
 
     async def serve() -> None:
-        name = await tunnel.find_broker(broker)
-        if direct:
-            await show(f"https://{settings.brokers[name]}", name)
+        name, start = await tunnel.find_broker(broker)
+        if direct:  # the file must outlast this command, as the browser may be slow to start
+            await show(f"https://{settings.brokers[name]}", name, start)
             return
-        async with await _listen(tunnel, port) as server:
-            await show(f"http://{HOST}:{server.sockets[0].getsockname()[1]}", name)
+        with contextlib.ExitStack() as tidying:
+            servers = await _listen(tunnel, port)
+            for server in servers:
+                tidying.callback(server.close)
+            if page := await show(f"http://{HOST}:{servers[0].sockets[0].getsockname()[1]}", name, start):
+                tidying.callback(page.unlink, missing_ok=True)
             complain("Leave this running while you look; Ctrl-C ends it.")
-            await server.serve_forever()
+            await servers[0].serve_forever()
 
     with contextlib.suppress(KeyboardInterrupt):
         asyncio.run(serve())
@@ -73,10 +85,18 @@ def _has_desktop() -> bool:
     return sys.platform != "linux" or any(map(os.environ.get, ("DISPLAY", "WAYLAND_DISPLAY", "BROWSER")))
 
 
-async def _listen(tunnel: Tunnel, port: int | None) -> asyncio.Server:
-    try:
-        return await tunnel.listen(PORT if port is None else port)
-    except OSError as error:
-        if port is None:
-            return await tunnel.listen(0)
-        raise Refused(f"cannot listen on port {port}: {os.strerror(error.errno or 0)}") from None
+def _page_leading_to(link: str) -> Path:
+    """A file that only this user can read. Every local user can read a browser's arguments."""
+    descriptor, path = tempfile.mkstemp(".html", "convoy-dashboard-")
+    with open(descriptor, "w", encoding="utf-8") as file:
+        file.write(f'<!doctype html><meta http-equiv="refresh" content="0; url={html.escape(link)}">\n')
+    return Path(path)
+
+
+async def _listen(tunnel: Tunnel, port: int | None) -> list[asyncio.Server]:
+    for wanted in [PORT if port is None else port, *[0] * (0 if port else _FREE_PORTS_TRIED)]:
+        try:
+            return await tunnel.listen(wanted)
+        except OSError as error:
+            problem = os.strerror(error.errno or 0)
+    raise Refused(f"cannot listen on {f'port {port}' if port else 'any port'}: {problem}")

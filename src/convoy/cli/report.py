@@ -96,6 +96,5 @@ def _show_run(found: Report) -> None:
 
 
 def _show_headline(found: Report) -> None:
-    unchecked = found.passed and not any(run.checks for run in found.runs)
-    note = ". There are no checks, so that only means finished." if unchecked else ""
+    note = ". There are no checks, so that only means finished." if found.is_unchecked else ""
     say(headline(found.runs) + note, colour="green" if found.passed else "red", bold=True)

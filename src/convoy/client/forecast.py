@@ -184,6 +184,7 @@ class _Run:
     ) -> None:
         self.job = job
         self.status = status
+        self.steps = status.steps if status else job.plan.steps  # fewer, if it has finished early
         self.graph = Graph(job.plan, conditions, status)
         self.measured_s = _measured_step_s(status, left_s) if status else None
         self.stages = [self._stage(groups, conditions) for groups in self.graph.stages.values()]
@@ -195,7 +196,7 @@ class _Run:
             self.measured_s = None
         self.step_s = self.measured_s or self.limit.step_s
         self.basis: Basis = "measured" if self.measured_s else self.limit.basis
-        self.steps_left = job.plan.steps
+        self.steps_left = self.steps
         if status:
             self.steps_left = 0 if status.state in ENDED else status.steps - max(status.saved_step or 0, 0)
         self.remaining_s = None if status and status.state == "stalled" else self.steps_left * self.step_s
@@ -255,8 +256,8 @@ class _Run:
             name=plan.name,
             run=self.status.id if self.status else None,
             remaining_s=self.remaining_s,
-            total_s=plan.steps * self.step_s,
-            lockstep_s=plan.steps * max(stage.lockstep.step_s for stage in self.stages),
+            total_s=self.steps * self.step_s,
+            lockstep_s=self.steps * max(stage.lockstep.step_s for stage in self.stages),
             basis=self.basis,
             cause=cause,
             suppliers=suppliers,
@@ -281,7 +282,7 @@ class _Run:
     def _bound_s(self, choose: Callable[[Sequence[float]], float]) -> float | None:
         if self.measured_s or not any(stage.guesses_s for stage in self.stages):
             return None
-        return self.job.plan.steps * max(choose(stage.guesses_s or [stage.step_s]) for stage in self.stages)
+        return self.steps * max(choose(stage.guesses_s or [stage.step_s]) for stage in self.stages)
 
     def _farthest(self) -> int:
         on_cycle = (edge.producer for edge in self.limit.lockstep.cycle)
@@ -327,7 +328,7 @@ class _Run:
             for steps in (delay_steps,) if delay_steps else _DELAYS_STEPS:
                 step_s = self._delayed_step_s(set(connections), steps)
                 if delay_steps or step_s <= self.step_s * _WORTHWHILE:
-                    total_s, saved_s = plan.steps * step_s, plan.steps * (self.step_s - step_s)
+                    total_s, saved_s = self.steps * step_s, self.steps * (self.step_s - step_s)
                     inputs = [connection.target for connection in connections]
                     savings.append(Saving(where, inputs, steps, steps * plan.step_s, total_s, saved_s))
                     break
@@ -347,7 +348,7 @@ class _Run:
         own = (c for c, edge in self.graph.crossings.items() if edge.consumer in self.limit.groups)
         others = sorted({c.source for c in own if not c.resolution} - live.exponents.keys())
         may_hide_integers = others and self.seen.stop and self.seen.stop.cause == "noise"
-        found, steps = [], self.job.plan.steps
+        found, steps = [], self.steps
         for bits, best, worst in advice.roundings_of(live):
             hoped_s, feared_s = (
                 max(*(each.step_s(self.step_s, trip_s) for each in outcomes), *unscouted_s)

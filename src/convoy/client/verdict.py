@@ -52,8 +52,13 @@ def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> Ru
     )  # fmt: skip
 
 
+def counts(runs: Sequence[RunReport]) -> dict[Verdict, int]:
+    """The commonest first."""
+    return dict(Counter(run.verdict for run in runs).most_common())
+
+
 def headline(runs: Sequence[RunReport]) -> str:
-    verdicts = Counter(run.verdict for run in runs).most_common()
+    verdicts = counts(runs).items()
     return f"{count(len(runs), 'run')}: " + ", ".join(f"{number:,} {verdict}" for verdict, number in verdicts)
 
 

@@ -111,12 +111,14 @@ class _Hearing:
         )  # fmt: skip
 
     def _plot(self, probe: Probe) -> Plot:
-        envelope = self._envelopes[probe]
+        """The notes' envelope is spaced for the planned steps, so a run far short of them gets its own."""
+        envelope, stride = self._envelopes[probe], (self._end - 1) // _PLOT_POINTS + 1
+        if envelope.stride > 2 * stride or envelope.next_step > self._end:
+            envelope = Envelope(stride)
         while envelope.next_step < self._end:
             base = envelope.next_step - envelope.next_step % CHUNK_ROWS
             envelope.take(base, self._values(probe, base))
-        points = (self._end - 1) // envelope.stride + 1
-        return Plot(envelope.stride, self._end - 1, envelope.low[:points], envelope.high[:points])
+        return Plot(envelope.stride, self._end - 1, list(envelope.low), list(envelope.high))
 
     def _summary(self, probe: Probe, base: int) -> Summary:
         known, index = self._notes.summaries.get(probe, []), base // CHUNK_ROWS

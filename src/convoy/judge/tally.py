@@ -70,13 +70,12 @@ class Tally(Struct, array_like=True):
         self.next_step = end
 
     def _look_outside(self, watch: Watch, step: int, summary: Summary, values: Callable[[], Values]) -> None:
-        low = -math.inf if watch.low is None else watch.low
-        high = math.inf if watch.high is None else watch.high
+        low, high = _limits(watch)
         if low <= summary.low and summary.high <= high:
             self.outside_rows = 0
             return
         all_outside = summary.high < low or summary.low > high
-        inside = np.empty(0, np.intp) if all_outside else np.flatnonzero(_within(values(), low, high))
+        inside = np.empty(0, np.intp) if all_outside else np.flatnonzero(within(values(), watch))
         edges = np.concatenate([[-1 - self.outside_rows], inside, [summary.rows]])
         stays = np.diff(edges) - 1
         self.outside_rows = int(stays[-1])
@@ -115,7 +114,13 @@ class Tally(Struct, array_like=True):
         return watch.conversion[0] * value + watch.conversion[1] if watch.conversion else value
 
 
-def _within(values: Values, low: Number, high: Number) -> NDArray[np.bool_]:
+def _limits(watch: Watch) -> tuple[Number, Number]:
+    return -math.inf if watch.low is None else watch.low, math.inf if watch.high is None else watch.high
+
+
+def within(values: Values, watch: Watch) -> NDArray[np.bool_]:
+    """For each column, whether all its values are."""
+    low, high = _limits(watch)
     if values.dtype.kind != "f":  # numpy would compare them as doubles
         low, high = math.ceil(max(low, -(2**64))), math.floor(min(high, 2**64))
     return np.asarray(((values >= low) & (values <= high)).all(axis=0))

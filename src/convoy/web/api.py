@@ -22,7 +22,7 @@ from convoy.scenario import limits
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.wording import listed, quoted, suggestion
 from convoy.web import outline
-from convoy.web.messages import failure, json_response
+from convoy.web.messages import exact, failure, json_response
 from convoy.web.night import Nights
 from convoy.web.verdicts import Verdicts
 from convoy.wire.cache import Cache
@@ -54,7 +54,7 @@ class _Target(Struct):
 class _Pair(_Target):
     """A query that names a run and its baseline."""
 
-    base: str  # a run, or "earlier" for the like-named one of an earlier batch
+    base: str  # a run, or "earlier" for the one that `compare` would take
 
 
 class _Range(_Target):
@@ -118,20 +118,17 @@ class Api:
                 status = _status(client, _read(query, _Target).id)
                 document = outline.outline(self._job(client, status).plan)
             case "/api/verdicts":
-                document = self._verdicts.sheet(
-                    client, self._nights.statuses(client, _read(query, _Target).id)
-                )
+                runs = self._nights.statuses(client, _read(query, _Target).id)
+                document = exact(self._verdicts.sheet(client, runs))
             case "/api/verdict":
-                report = self._verdicts.report(client, [_status(client, _read(query, _Target).id)])
-                document = next(iter(report.runs), None)
+                document = exact(self._verdict(client, _status(client, _read(query, _Target).id)))
             case "/api/baseline":
                 document, _ = _pair(client, _read(query, _Pair))
             case "/api/comparison":
-                document = self._verdicts.comparison(
-                    client, *_pair(client, _read(query, _Pair)), self._readers
-                )
+                pair = _pair(client, _read(query, _Pair))
+                document = exact(self._verdicts.comparison(client, *pair, self._readers))
             case "/api/series":
-                document = self._series(client, _read(query, _Plot))
+                document = exact(self._series(client, _read(query, _Plot)))
             case "/api/download":
                 return self._download(client, _read(query, _Download))
             case _:
@@ -152,6 +149,11 @@ class Api:
             others = rivals(status, lambda batch: self._nights.statuses(client, batch))
             outlook = forecast([self._job(client, status)], [status], conditions, others=others).runs[0]
         return {"now": time.time(), "status": status, "forecast": outlook}
+
+    def _verdict(self, client: Client, status: RunStatus) -> dict[str, object]:
+        (report,) = self._verdicts.report(client, [status]).runs
+        outside = self._verdicts.outside(client, report, partial(self._job, client, status))
+        return {"report": report, "outside": outside}
 
     def _series(self, client: Client, asked: _Plot) -> Struct:
         from convoy.scenario.tables import all_rows  # and with it numpy
@@ -218,5 +220,4 @@ def _pair(client: Client, asked: _Pair) -> tuple[RunStatus, RunStatus]:
     run = _status(client, asked.id)
     if asked.base != "earlier":
         return _status(client, asked.base), run
-    earlier = client.status(client.batch_before(run), brief=True)
-    return next(each for each in earlier if each.name == run.name), run
+    return client.run_before(run), run

@@ -6,15 +6,16 @@ from msgspec import Struct
 
 from convoy.scenario.interface import Value, VariableType
 from convoy.scenario.plan import Connection, Plan
+from convoy.scenario.table_columns import table_columns
 
 _SHOWN_CHARACTERS = 200
 
 
 class Signal(Struct, omit_defaults=True):
-    """A kept output, or one element of it."""
+    """A kept output or one element of it, or a table's column that a check reads."""
 
     name: str
-    column: str  # as `convoy results --signal` knows it
+    column: str | None  # as `convoy results --signal` knows it; None if results do not have it
     type: VariableType
     cell: int | None  # None for text, which cannot be plotted
     unit: str | None = None
@@ -61,6 +62,13 @@ def signals(plan: Plan) -> list[Signal]:
         for cell, index in enumerate(indices, column.cell):
             name = f"{column.name}[{','.join(map(str, index))}]" if index else column.name
             found.append(Signal(name, column.name, variable.type, cell, *about))
+    unkept = {name for check in plan.rules.checks.values() for name in (check.signal, check.minus)}
+    unkept -= {column.name for column in plan.columns}
+    found += [
+        Signal(column.name, None, column.variable.type, column.cell, column.variable.unit)
+        for column in table_columns(plan)
+        if column.name in unkept
+    ]
     return found
 
 

@@ -1,7 +1,8 @@
 """Who may see the dashboard. Brokers share no secret and store no session: a pass proves itself.
 
-A user's key signs a *link* for one broker. That broker spends it and signs a *cookie*, which names the user's
-certificate. So any broker can check the cookie, and it is void as soon as that certificate is revoked.
+A user's key signs a *link* for one broker, until it restarts. That broker spends it and signs a *cookie*,
+which names the user's certificate. So any broker can check the cookie, and it is void as soon as that
+certificate is revoked.
 """
 
 import base64
@@ -29,6 +30,7 @@ class _Claim(Struct, array_like=True):
     expires_unix_s: float
     nonce: bytes
     user: bytes  # a certificate
+    start: str = ""  # of a link: its broker's `Passes.start`
 
 
 class _Pass(Struct, array_like=True):
@@ -45,8 +47,9 @@ def _write(claim: _Claim, signer: Credentials) -> str:
     return base64.urlsafe_b64encode(msgspec.msgpack.encode(whole)).decode().rstrip("=")
 
 
-def make_link(user: Credentials, broker: str) -> str:
-    claim = _Claim("dashboard link", broker, time.time() + LINK_S, os.urandom(12), user.certificate.der)
+def make_link(user: Credentials, broker: str, start: str) -> str:
+    expires_unix_s = time.time() + LINK_S
+    claim = _Claim("dashboard link", broker, expires_unix_s, os.urandom(12), user.certificate.der, start)
     return _write(claim, user)
 
 
@@ -57,6 +60,7 @@ class Passes:
         self._broker = broker
         self._is_revoked = is_revoked
         self._spent: dict[Identity, dict[bytes, float]] = {}
+        self.start = os.urandom(12).hex()  # spent links are forgotten at a restart, so each names this
 
     def spend(self, link: str) -> str:
         """The cookie that a link is good for."""
@@ -66,6 +70,8 @@ class Passes:
             raise Denied("this is not a sign-in link")
         if claim.broker != name:
             raise Denied(f"this link is for another broker than {name}")
+        if claim.start != self.start:
+            raise Denied(f"{name} has restarted since this link was made; `convoy dashboard` gives a new one")
         if not now_s < claim.expires_unix_s < now_s + LINK_S + _CLOCK_SLACK_S:
             raise Denied(f"this link is over {LINK_S // 60} minutes old, or your computer's clock is wrong")
         spent = {nonce: at_s for nonce, at_s in self._spent.get(user.identity, {}).items() if at_s > now_s}

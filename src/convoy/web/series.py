@@ -2,9 +2,11 @@
 
 import itertools
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from convoy.judge.reader import NOTHING, Blocks, Cells, Reader, Tables, numbers
 from convoy.web.outline import Signal
@@ -20,8 +22,8 @@ class Trace(Struct, omit_defaults=True):
     """The points of one signal."""
 
     name: str
-    low: list[float]
-    high: list[float] | None = None  # None: each point is one row
+    low: list[int | float]
+    high: list[int | float] | None = None  # None: each point is one row
 
 
 class Series(Struct):
@@ -31,6 +33,11 @@ class Series(Struct):
     last_step: int
     stride: int
     traces: list[Trace]
+
+
+def _extremes(kind: np.dtype[Any]) -> NDArray[Any]:
+    """The least and the greatest value of a type. Whole numbers keep theirs, so that none is rounded."""
+    return np.array((-np.inf, np.inf) if kind.kind == "f" else (np.iinfo(kind).min, np.iinfo(kind).max), kind)
 
 
 class Plotter:
@@ -55,7 +62,8 @@ class Plotter:
         if not steps:
             return Series(first, first - 1, stride, [Trace(signal.name, []) for signal in signals])
         points = (end - 1 - first) // stride + 1
-        lows, highs = np.full((len(signals), points), np.inf), np.full((len(signals), points), -np.inf)
+        ends = [_extremes(numbers(NOTHING, signal.type).dtype) for signal in signals]
+        lows, highs = ([np.full(points, each[side]) for each in ends] for side in (1, 0))
         reader, cells = Reader(blocks, row_cells, tables), [signal.cell or 0 for signal in signals]
         for base in range(first // CHUNK_ROWS * CHUNK_ROWS, end, CHUNK_ROWS):
             start, stop = max(base, first), min(base + CHUNK_ROWS, end)

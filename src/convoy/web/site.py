@@ -66,6 +66,8 @@ class Site:
             return self._sign_in(request.body) if path == "/login" else self._set_cookie("", 0)
         if request.method not in ("GET", "HEAD"):
             return failure(405, "the dashboard changes nothing")
+        if path == "/login":
+            return Response(200, self._passes.start.encode())
         name = "index.html" if path == "/" else path.removeprefix("/static/")
         if name in _PUBLIC:
             return self._file(name)

@@ -6,8 +6,11 @@ It adds no credentials: whoever connects to it gets what they would get from the
 
 import asyncio
 import contextlib
+import errno
+import socket
 import ssl
 
+import h11
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from python_socks import ProxyError
@@ -20,6 +23,7 @@ from convoy.wire.route import Route, public_tls, split_address
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 _CONNECT_S = 2.5
+_ANSWER_S = 20.0
 _PIECE_BYTES = 256 << 10
 
 
@@ -33,14 +37,31 @@ class Tunnel:
         self._tls = self._route.tls(ca.public_bytes(Encoding.DER))
         self._public_tls = public_tls()
 
-    async def find_broker(self, only: str | None = None) -> str:
-        """The name of a broker that answers, which is then the first to be tried."""
-        name, (_, writer) = await self._connect([only] if only else list(self._order))
-        writer.close()
-        return name
+    async def find_broker(self, only: str | None = None) -> tuple[str, str]:
+        """A broker that answers, which is then the first to be tried: its name, and its `Passes.start`."""
+        name, (reader, writer) = await self._connect([only] if only else list(self._order))
+        http = h11.Connection(h11.CLIENT)
+        request = h11.Request(method="GET", target="/login", headers=[("Host", self._addresses[name])])
+        with contextlib.closing(writer), contextlib.suppress(OSError, h11.ProtocolError):
+            writer.write(http.send(request) + http.send(h11.EndOfMessage()))
+            async with asyncio.timeout(_ANSWER_S):
+                http.receive_data(await reader.read())
+            match http.next_event(), http.next_event():
+                case h11.Response(status_code=200), h11.Data(data=start):
+                    return name, start.decode("latin-1")
+        raise Unavailable(f"{name} at {self._addresses[name]} gives no way to sign in; try another --broker")
 
-    async def listen(self, port: int) -> asyncio.Server:
-        return await asyncio.start_server(self._carry, "127.0.0.1", port)
+    async def listen(self, port: int) -> list[asyncio.Server]:
+        """On both loopback addresses, since a browser may take either, and any local user could hold one."""
+        ipv4 = await asyncio.start_server(self._carry, "127.0.0.1", port)
+        try:
+            ipv6 = socket.create_server(("::1", ipv4.sockets[0].getsockname()[1]), family=socket.AF_INET6)
+        except OSError as error:
+            if error.errno in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT):  # this machine has no IPv6
+                return [ipv4]
+            ipv4.close()
+            raise
+        return [ipv4, await asyncio.start_server(self._carry, sock=ipv6)]
 
     async def _connect(self, names: list[str]) -> tuple[str, Stream]:
         problems: list[str] = []

@@ -1,8 +1,9 @@
-"""Ended runs' verdicts and figures, and what changed against a baseline."""
+"""Runs' verdicts and figures, and what changed against a baseline. `report` and `compare` decide both."""
 
 import threading
-from collections.abc import Sequence
-from typing import TYPE_CHECKING
+import time
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -10,8 +11,9 @@ from msgspec import Struct
 from convoy.client import report_columns
 from convoy.client.api import Client
 from convoy.client.report import Report, assemble
-from convoy.client.verdict import Verdict
+from convoy.client.verdict import RunReport, Verdict, counts
 from convoy.wire.cache import Cache
+from convoy.wire.records import Job
 from convoy.wire.status import ENDED, RunStatus
 from convoy.wire.verdicts import Judgement
 
@@ -19,8 +21,12 @@ if TYPE_CHECKING:
     from convoy.client.comparison import Comparison
 
 _CACHE_BYTES = 32 << 20
-_SHOWN_COLUMNS = 40
+_SHOWN_VALUES = 400_000  # of figures, and as many of parameters, in a batch's table
+_LEAST_COLUMNS = 40
 _SHOWN_DIFFERENCES = 50
+# A run that is under way is judged again only after a few times what that took, and within these bounds.
+_REST = 5
+_LEAST_REST_S, _MOST_REST_S = 1.0, 30.0
 
 
 class Row(Struct, omit_defaults=True):
@@ -37,31 +43,50 @@ class Sheet(Struct):
 
     figures: list[str]  # headings; a check's worst value counts as a figure
     parameters: list[str]
-    runs: dict[str, Row]  # those that have ended, and have checks or figures
-    ended: int  # all that have
+    left_out: int  # columns
+    runs: dict[str, Row]
+    counts: dict[Verdict, int]
+    is_unchecked: bool
+    ended: int  # runs
+
+
+class _Judged(NamedTuple):
+    """A run's cached judgement."""
+
+    step: int | None
+    good_until_s: float  # though more rows are saved
+    data: bytes
 
 
 class Verdicts:
     """It is given statuses that the user has just been allowed to see, so its caches leak nothing."""
 
     def __init__(self) -> None:
-        self._judgements: Cache[str, bytes] = Cache(_CACHE_BYTES)
+        self._judgements: Cache[str, _Judged] = Cache(_CACHE_BYTES)
         self._comparisons: Cache[tuple[str, str], Comparison] = Cache(_CACHE_BYTES // 4)
+        self._outside: Cache[tuple[str, int], dict[str, list[str]]] = Cache(_CACHE_BYTES // 16)
 
     def report(self, client: Client, runs: Sequence[RunStatus]) -> Report:
-        ended = [run for run in runs if run.state in ENDED]
-        known = {run.id: self._judgements.get(run.id) for run in ended}
-        for id, judgement in client.judge([run for run in ended if not known[run.id]], brief=True).items():
-            known[id] = data = msgspec.msgpack.encode(judgement)
-            self._judgements.put(id, data, len(data))
-        judged = {id: msgspec.msgpack.decode(data, type=Judgement) for id, data in known.items() if data}
-        return assemble([run for run in ended if run.id in judged and judged[run.id].settings], judged.get)
+        known = {run.id: each for run in runs if (each := self._judgements.get(run.id))}
+        began_s = time.monotonic()
+        due = {run.id: run for run in runs if _is_due(run, known.get(run.id), began_s)}
+        fresh = client.judge(list(due.values()), brief=True)
+        now_s = time.monotonic()
+        until_s = now_s + min(max(_REST * (now_s - began_s), _LEAST_REST_S), _MOST_REST_S)
+        for id, judgement in fresh.items():
+            known[id] = _Judged(due[id].saved_step, until_s, msgspec.msgpack.encode(judgement))
+            self._judgements.put(id, known[id], len(known[id].data))
+        return assemble(
+            runs, {id: msgspec.msgpack.decode(e.data, type=Judgement) for id, e in known.items()}.get
+        )
 
     def sheet(self, client: Client, runs: Sequence[RunStatus]) -> Sheet:
         report = self.report(client, runs)
         worst = [column for column in report_columns.checks(report.runs) if column.name.endswith(".worst")]
-        figures = [*report_columns.figures(report.runs), *worst][:_SHOWN_COLUMNS]
-        parameters = report_columns.parameters(report.runs)[:_SHOWN_COLUMNS] if len(report.runs) > 1 else []
+        all_figures = [*report_columns.figures(report.runs), *worst]
+        all_parameters = report_columns.parameters(report.runs) if len(runs) > 1 else []
+        most = max(_SHOWN_VALUES // max(len(runs), 1), _LEAST_COLUMNS)
+        figures, parameters = all_figures[:most], all_parameters[:most]
         rows = {
             run.id: Row(
                 run.verdict,
@@ -74,17 +99,46 @@ class Verdicts:
         return Sheet(
             [column.heading for column in figures],
             [column.heading for column in parameters],
+            len(all_figures[most:]) + len(all_parameters[most:]),
             rows,
+            counts(report.runs),
+            report.is_unchecked,
             sum(run.state in ENDED for run in runs),
         )
+
+    def outside(self, client: Client, run: RunReport, job: Callable[[], Job]) -> dict[str, list[str]]:
+        """For each check that has broken its limit, the signals to plot."""
+        steps = {check.name: check.first_step for check in run.checks if check.first_step is not None}
+        if not steps:
+            return {}
+        if (found := self._outside.get((run.id, len(steps)))) is None:
+            from convoy.web.breaches import signals_outside  # and with it numpy
+
+            found = signals_outside(job().plan, client.blocks_of(run.id), steps)
+            self._outside.put((run.id, len(steps)), found, 4 * len(msgspec.msgpack.encode(found)))
+        return found
 
     def comparison(
         self, client: Client, before: RunStatus, after: RunStatus, reading: threading.Semaphore
     ) -> dict[str, object]:
+        is_final = {before.state, after.state} <= ENDED
         if (found := self._comparisons.get((before.id, after.id))) is None:
             with reading:
                 (found,) = client.compare(before, after)
-            if {before.state, after.state} <= ENDED:
+            if is_final:
                 self._comparisons.put((before.id, after.id), found, 4 * len(msgspec.msgpack.encode(found)))
         shown = msgspec.structs.replace(found, differences=found.differences[:_SHOWN_DIFFERENCES])
-        return {"comparison": shown, "signals": len(found.differences), "furthest": found.furthest}
+        return {
+            "comparison": shown,
+            "signals": len(found.differences),
+            "furthest": found.furthest,
+            "final": is_final,
+        }
+
+
+def _is_due(run: RunStatus, judged: _Judged | None, now_s: float) -> bool:
+    if run.state in ENDED:
+        return judged is None or judged.step != run.saved_step
+    if run.saved_step is None or run.saved_step < 0:
+        return False
+    return judged is None or (judged.step != run.saved_step and judged.good_until_s < now_s)

@@ -2,9 +2,9 @@
 
 import { Refusal, get, poll } from "./data.js";
 import { dim, h, onChoice, show } from "./dom.js";
-import { count, isEnded, moment, sentence, value, whole } from "./words.js";
+import { count, listed, moment, sentence, value, whole } from "./words.js";
 
-/** In place of a run's id: for each run, the like-named one of an earlier batch. */
+/** In place of a run's id: for each run, the one that `convoy compare` pairs it with. */
 export const EARLIER = "earlier";
 const LISTED_CHANGES = 6;
 
@@ -20,23 +20,34 @@ function changeItems({ models, changes }) {
   ];
 }
 
+/** In full, since two values may differ only in their last digit or in the sign of zero. */
+const spelt = (each) => (Object.is(each, -0) ? "-0" : each === "" ? '""' : `${each}`);
+
 function differenceItems({ comparison, signals, furthest }) {
   const [first] = comparison.differences;
+  const redefined =
+    comparison.redefined.length > 0 &&
+    h("span", `The type, shape, unit or items of ${listed(comparison.redefined)} have changed.`);
   if (!first)
-    return comparison.rows
-      ? `The ${count(comparison.rows, "row")} that both have are the same, bit for bit.`
-      : "They have no rows in common.";
-  const button = (each) =>
-    h("button.link", { "data-difference": JSON.stringify([each.signal, each.step]), title: "Plot it" }, each.signal);
+    return (
+      redefined ||
+      (comparison.rows
+        ? `The ${count(comparison.rows, "row")} that both have are the same, bit for bit.`
+        : "They have no rows in common.")
+    );
+  const button = ({ element, signal, step }, label) =>
+    h("button.link", { "data-difference": JSON.stringify([element?.name ?? signal, step]), title: "Plot it" }, label);
   const size = furthest.largest === null ? "" : `, by ${value(furthest.largest)} ${furthest.unit ?? ""}`;
+  const { name = first.signal, before, after } = first.element ?? first;
   return [
+    redefined,
     h(
       "span",
       "First difference: ",
-      button(first),
-      ` at ${+first.time_s.toPrecision(12)} s, ${JSON.stringify(first.before)} → ${JSON.stringify(first.after)}`,
+      button(first, name),
+      ` at ${+first.time_s.toPrecision(12)} s, ${spelt(before)} → ${spelt(after)}`,
     ),
-    h("span", `Of ${count(signals, "signal")}, `, button(furthest), ` moved most${size}`),
+    h("span", `Of ${count(signals, "signal")}, `, button(furthest, furthest.signal), ` moved most${size}`),
   ];
 }
 
@@ -45,11 +56,11 @@ function differenceItems({ comparison, signals, furthest }) {
  * another baseline to draw, and `point` when the user wants to see a signal at a step.
  */
 export function baselineOf(signal, id, settings, changed, point) {
-  let [choice, found, leave, isOver] = [null, null, new AbortController(), null];
+  let [choice, found, leave, hasBegun] = [null, null, new AbortController(), false];
   const pinned = h("button", { title: "Compare the runs that you open next with this one (b)", onclick: pin });
   const earlier = h(
     "button",
-    { title: "Compare each run with the one of the same name in an earlier batch (n)", onclick: lastNight },
+    { title: "Compare each run with its own in the batch before, as convoy compare does (n)", onclick: lastNight },
     "Last night",
   );
   const element = onChoice(h(".comparison", { hidden: true }), "difference", (text) => point(...JSON.parse(text)));
@@ -80,6 +91,7 @@ export function baselineOf(signal, id, settings, changed, point) {
     say();
     if (!choice || choice === id) return;
     const stop = AbortSignal.any([signal, leave.signal]);
+    let result = null;
 
     async function compare() {
       if (!found) {
@@ -88,12 +100,13 @@ export function baselineOf(signal, id, settings, changed, point) {
         say(dim("Comparing…"));
         changed();
       }
-      const { name, id: base, submitted_at } = found.status;
-      const wasOver = isOver;
-      const result = await get("comparison", { id, base }, stop);
+      const { name, id: base, submitted_at, saved_step } = found.status;
+      if (!result?.final) result = await get("comparison", { id, base }, stop);
+      found.status = await get("baseline", { id: base, base }, stop); // it may have gone on, or been deleted
+      if (found.status.saved_step !== saved_step) changed();
       const title = h("b", `Against ${name} of ${moment(submitted_at, true)}: ${result.comparison.verdict}`);
       say(h(".changes", title, changeItems(result.comparison)), h(".changes", differenceItems(result)));
-      return !wasOver;
+      return !result.final;
     }
 
     poll(stop, 10_000, compare, lose);
@@ -115,10 +128,9 @@ export function baselineOf(signal, id, settings, changed, point) {
     keys: { b: pin, n: lastNight },
     choice: () => choice,
 
-    update(status) {
-      const isFirst = isOver === null;
-      isOver = isEnded(status);
-      if (isFirst) choose(settings.get("base") ?? localStorage.baseline);
+    begin() {
+      if (!hasBegun) choose(settings.get("base") ?? localStorage.baseline);
+      hasBegun = true;
     },
 
     /** What `read` gives for the baseline. Whatever befalls the baseline, the open run is still drawn. */

@@ -3,6 +3,7 @@
 import { moment } from "./words.js";
 
 const PATIENCE_MS = 60_000;
+const SETTLED_MS = 5000;
 
 /** Asking again will not help. */
 export class Refusal extends Error {}
@@ -46,8 +47,9 @@ function rest(milliseconds) {
 }
 
 /**
- * Does `work` again and again while the page is seen, until it gives false or `signal` aborts. While it
- * fails, a banner says so, and since when. A refusal ends it, and goes to `refused`.
+ * Does `work` again and again while the page is seen, until `signal` aborts. It gives false once all that
+ * can still happen is a deletion, and is then done less often. While it fails, a banner says so, and since
+ * when. A refusal ends it, and goes to `refused`.
  */
 export async function poll(signal, period_ms, work, refused) {
   let fresh_s = null;
@@ -55,19 +57,20 @@ export async function poll(signal, period_ms, work, refused) {
   signal.addEventListener("abort", () => report(key, null));
   while (!signal.aborted) {
     const began = performance.now();
+    let again;
     try {
-      const again = await work();
+      again = await work();
       report(key, null);
       fresh_s = Date.now() / 1000;
-      if (again === false) return;
     } catch (error) {
       if (signal.aborted) return;
       if (error instanceof Refusal && refused) return (report(key, null), refused(error.message));
       const age = fresh_s ? ` This is how things stood at ${moment(fresh_s)}.` : "";
       report(key, `Not up to date: ${error.message.replace(/[^?]$/, "$&.")}${age} Trying again…`);
     }
+    const least_ms = again === false ? SETTLED_MS : period_ms;
     await rest(
-      troubles.has(key) ? 2000 : Math.max(period_ms, Math.min(2 * (performance.now() - began), 10_000)),
+      troubles.has(key) ? 2000 : Math.max(least_ms, Math.min(2 * (performance.now() - began), 10_000)),
     );
   }
 }

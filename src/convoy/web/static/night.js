@@ -3,9 +3,9 @@
 import { get, link, poll, remember } from "./data.js";
 import { bar, dim, empty, figure, h, onChoice, show, state } from "./dom.js";
 import { loadSummary } from "./load.js";
-import { STATES, listing, runList, runMap } from "./runs.js";
+import { FLAGS, STATES, causeOf, groupOf, listing, runList, runMap } from "./runs.js";
 import { scatter } from "./scatter.js";
-import { count, duration, isBroken, isEnded, moment, percent, progress, whole } from "./words.js";
+import { count, duration, isEnded, isFlagged, isUnjudged, moment, percent, progress, whole } from "./words.js";
 
 const LISTED = 5;
 const LISTED_REBUILDS = 3;
@@ -35,7 +35,22 @@ function finish({ now, started_at, ended_at, overview, others_remaining_s: other
   );
 }
 
-function figures(night) {
+/** As the last line of `convoy report`. */
+function passed({ counts, is_unchecked }) {
+  if (!counts) return figure("Passed", "–", "judging…");
+  const { passed = 0, "broke a limit": broken, ...others } = counts;
+  const notes = [
+    `${broken ? whole(broken) : "none"} broke a limit`,
+    ...Object.entries(others).map(([verdict, number]) => `${whole(number)} ${verdict}`),
+  ];
+  return figure(
+    "Passed",
+    `${whole(passed)} of ${count(total(Object.values(counts), Number), "run")}`,
+    is_unchecked ? "there are no checks" : notes.join(", "),
+  );
+}
+
+function figures(night, sheet) {
   const { runs, overview } = night;
   const steps = total(runs, (run) => run.steps);
   // As in `convoy status`, steps that will never run are done.
@@ -46,7 +61,6 @@ function figures(night) {
     name,
   ]);
   const saved = total(runs, (run) => progress(run) * run.steps);
-  const [passed, broken] = [(run) => run.verdict === "passed", isBroken].map((is) => runs.filter(is).length);
   const { finished = 0, failed = 0, stalled = 0, cancelled = 0 } = overview.states;
   const others = Object.entries({ failed, stalled, cancelled }).filter(([, number]) => number);
   const pace = total(runs, (run) => run.steps_per_s);
@@ -62,8 +76,7 @@ function figures(night) {
       `${whole(finished)} of ${count(runs.length, "run")}`,
       others.map(([name, n]) => `${whole(n)} ${name}`).join(", ") || "none failed",
     ),
-    passed + broken > 0 &&
-      figure("Passed", `${whole(passed)} of ${count(runs.length, "run")}`, `${broken ? whole(broken) : "none"} broke a limit`),
+    passed(sheet),
     figure("Done", h(".line", h("b", percent(overview.done)), bar(...parts)), note),
     finish(night),
     figure(
@@ -81,7 +94,7 @@ const runLink = (run) => h("a", { href: link("run", run.id) }, run.name);
 
 function attention({ runs, overview }, batch) {
   const stalls = Object.entries(overview.waiting_for).map(([name, number]) => {
-    const filter = link("batch", batch, { state: "stalled", find: name });
+    const filter = link("batch", batch, { only: `waits:${name}` });
     return h(
       ".item",
       state(
@@ -90,36 +103,35 @@ function attention({ runs, overview }, batch) {
       ),
     );
   });
-  // Failures that differ only in their steps and references have one cause.
   const failed = runs.filter((run) => run.state === "failed");
-  const causes = [
-    ...Map.groupBy(failed, (run) => run.error?.replace(/reference \S+|\b\d[\d,.]*/g, "")).values(),
-  ];
+  const causes = [...Map.groupBy(failed, causeOf).values()];
   const failures = causes
     .sort((a, b) => b.length - a.length)
     .slice(0, LISTED)
     .map(([run, ...alike]) => {
       const more = alike.length > 0 && [
         " and ",
-        h("a", { href: link("batch", batch, { state: "failed" }) }, `${whole(alike.length)} more`),
+        h("a", { href: link("batch", batch, { only: `like:${run.id}` }) }, `${whole(alike.length)} more`),
       ];
       return h(".item", state("failed", h("span", runLink(run), more, " failed")), h("p.dim", run.error));
     });
   const rest =
     causes.length > LISTED &&
     h(".item.dim", `and ${count(causes.length - LISTED, "other cause")} of failure`);
-  const breaches = runs.filter(isBroken).flatMap((run) => (run.broken.length ? run.broken : [null]).map((check) => ({ run, check })));
-  const limits = [...Map.groupBy(breaches, ({ check }) => check)]
+  const breaches = runs.flatMap((run) => (isUnjudged(run) ? [null] : (run.broken ?? [])).map((check) => ({ run, check })));
+  const checks = [...Map.groupBy(breaches, ({ check }) => check)];
+  const limits = checks
     .sort(([, a], [, b]) => b.length - a.length)
     .slice(0, LISTED)
     .map(([check, [{ run }, ...alike]]) => {
-      const filter = link("batch", batch, { state: "broken", find: check ? `${check}:` : "" });
+      const filter = link("batch", batch, check ? { only: `broke:${check}` } : { state: "unjudged" });
       const more = alike.length > 0 && [" and ", h("a", { href: filter }, `${whole(alike.length)} more`)];
       const what = check ? [" broke ", h("b", check)] : " could not be judged";
-      return h(".item", state("failed", h("span", runLink(run), more, what)), h("p.dim", run.reason));
+      return h(".item", state(check ? "failed" : "stalled", h("span", runLink(run), more, what)), h("p.dim", run.reason));
     });
+  const others = checks.length > LISTED && h(".item.dim", `and ${count(checks.length - LISTED, "other check")}`);
   return stalls.length || failures.length || limits.length
-    ? [stalls, failures, rest, limits]
+    ? [stalls, failures, rest, limits, others]
     : h(".item", state("finished", "Nothing is stalled, and nothing has failed."));
 }
 
@@ -139,22 +151,26 @@ function rebuilds({ rebuilds }) {
   return [rebuilds.slice(0, LISTED_REBUILDS).map(item), more];
 }
 
-function chips({ overview, runs }, chosen) {
-  const states = { broken: runs.filter(isBroken).length, ...overview.states };
+function chips({ overview, runs }, { counts }, { state: chosen, only }) {
+  const number = (name) => (FLAGS[name] ? counts?.[FLAGS[name]] : overview.states[name]) ?? 0;
   const chip = (name) =>
     h(
       "button.state",
       { class: name, "data-state": name, "aria-pressed": `${name === chosen}` },
-      h("b", whole(states[name] ?? 0)),
-      name === "broken" ? "broke a limit" : name,
+      h("b", whole(number(name))),
+      FLAGS[name] ?? name,
     );
-  return ["broken", ...STATES].filter((name) => states[name] || name === chosen).map(chip);
+  const [group] = groupOf(only, runs);
+  return [
+    group && h("button", { "data-state": "", "aria-pressed": "true", title: "Show all runs" }, group),
+    [...Object.keys(FLAGS), ...STATES].filter((name) => number(name) || name === chosen).map(chip),
+  ];
 }
 
 function batchPage(view, signal, batch, given, picker) {
-  const keys = ["state", "find", "sort", "view", "x", "y"];
+  const keys = ["state", "only", "find", "sort", "view", "x", "y"];
   const settings = Object.fromEntries(keys.map((key) => [key, given.get(key) ?? ""]));
-  let [night, sheet] = [null, { figures: [], parameters: [], runs: {}, ended: 0 }];
+  let [night, sheet] = [null, { figures: [], parameters: [], runs: {}, ended: null }];
   const loaded = Promise.withResolvers();
   Object.assign(listing, { batch, settings });
 
@@ -168,19 +184,19 @@ function batchPage(view, signal, batch, given, picker) {
   function drawRuns() {
     for (const run of night.runs) Object.assign(run, sheet.runs[run.id]);
     const { failed, stalled } = night.overview.states;
-    const warning = failed || stalled || night.runs.some(isBroken) ? "⚠ " : "";
+    const warning = failed || stalled || night.runs.some(isFlagged) ? "⚠ " : "";
     document.title = `${warning}${percent(night.overview.done)} · ${batch} · Convoy`;
-    show(top, figures(night));
+    show(top, figures(night, sheet));
     show(needs, attention(night, batch));
     sweep.update(list.update(night.runs, sheet), sheet);
     map.update(night.runs);
-    show(filters, chips(night, settings.state));
+    show(filters, chips(night, sheet, settings));
   }
 
   const [list, map] = [runList(signal, settings, change), runMap(signal)];
   const sweep = scatter(settings, change);
   const filters = onChoice(h(".line.wrap.chips.push"), "state", (name) =>
-    change({ state: settings.state === name ? "" : name }),
+    change({ state: settings.state === name ? "" : name, only: "" }),
   );
   const [top, needs, rebuilt, load] = [
     h(".card.figures"),
@@ -217,12 +233,9 @@ function batchPage(view, signal, batch, given, picker) {
   /** Judging can take long, so it holds up nothing else. */
   async function judge() {
     await loaded.promise;
-    const [ended, isOver] = [night.runs.filter(isEnded).length, night.runs.every(isEnded)];
-    if (ended > sheet.ended) {
-      sheet = await get("verdicts", { id: batch }, signal);
-      drawRuns();
-    }
-    return !isOver || ended > sheet.ended;
+    if (night.runs.every(isEnded) && sheet.ended === night.runs.length) return;
+    sheet = await get("verdicts", { id: batch }, signal);
+    drawRuns();
   }
 
   poll(signal, 1500, judge, () => {});

@@ -5,7 +5,7 @@ import { bar, card, dim, empty, figure, h, onKeys, show, state, table } from "./
 import { couplingTab } from "./graph.js";
 import { listing } from "./runs.js";
 import { signalsTab } from "./signals.js";
-import { count, duration, isEnded, moment, percent, progress, rough, toneOf, value, whole } from "./words.js";
+import { count, duration, isEnded, isFlagged, moment, percent, progress, rough, toneOf, value, whole } from "./words.js";
 
 const TABS = {
   signals: ["Signals", signalsTab],
@@ -15,10 +15,10 @@ const TABS = {
 };
 
 /** The run's signals, around where a check first failed. */
-function breachLink(id, check, step_s, steps) {
+function breachLink(id, check, signals, step_s, steps) {
   const seconds = (step) => +(step * step_s).toPrecision(12);
   const [from, to] = [-1, 1].map((side) => seconds(check.first_step + side * Math.ceil(steps / 20)));
-  const settings = [...check.signal.split(" - ").map((name) => ["s", name]), ["from", from], ["to", to]];
+  const settings = [...signals.map((name) => ["s", name]), ["from", from], ["to", to]];
   return h("a", { href: link("run", id, settings) }, `${seconds(check.first_step)} s`);
 }
 
@@ -26,24 +26,31 @@ function checksTab(signal, id, outline) {
   const element = h(".stack.scroll");
   const results = { true: ["finished", "passed"], false: ["failed", "broken"], null: ["queued", "open"] };
 
-  const checkRow = (check) => [
+  const checkRow = (check, outside, steps) => [
     h("b", check.name),
     state(...results[check.passed]),
     check.signal,
     ...[check.min, check.max, check.worst].map(value),
     check.unit,
-    check.first_step !== null && breachLink(id, check, outline.step_s, outline.steps),
+    check.first_step !== null && breachLink(id, check, outside[check.name], outline.step_s, steps),
   ];
 
-  function update({ status, report }) {
-    if (!isEnded(status)) return show(element, empty(null, "It is judged when it has ended."));
-    if (report === undefined) return show(element, empty(null, "Judging…"));
-    if (!report) return show(element, empty("No checks", "Its scenario has no checks and no figures."));
+  function update({ status, report, outside }) {
+    if (!report) return show(element, empty(null, "Judging…"));
+    if (!report.checks.length && !report.figures.length)
+      return show(
+        element,
+        isFlagged(report) || !(isEnded(status) || status.saved_step >= 0)
+          ? empty("Not judged", isEnded(status) ? report.reason : "It has saved no rows yet.")
+          : empty("No checks", "Its scenario has no checks and no figures."),
+      );
+    const rows = report.checks.map((check) => checkRow(check, outside, status.steps));
     const headings = ["Check", "Result", "Signal", ">Min", ">Max", ">Worst", "Unit", ">Outside from"];
     const figures = report.figures.map((each) => [h("b", each.name), value(each.value ?? "none"), each.unit]);
     show(
       element,
-      report.checks.length > 0 && card("Checks", h(".scroll", table(headings, report.checks.map(checkRow)))),
+      report.state !== "finished" && h("p.dim", "These cover only the rows that it has saved."),
+      report.checks.length > 0 && card("Checks", h(".scroll", table(headings, rows))),
       figures.length > 0 && card("Figures", table(["Figure", ">Value", "Unit"], figures)),
     );
   }
@@ -176,16 +183,18 @@ function notices({ status, report }) {
     status.waiting_for.length > 0 &&
     `Waiting for ${status.waiting_for.join(", ")}. Its saved steps are kept, and it goes on by itself.`;
   return [
-    status.error && h("p.notice.failed", status.error),
+    status.error && !(report && isFlagged(report) && isEnded(report)) && h("p.notice.failed", status.error),
     status.stopped_by && h("p.notice.finished", `Finished early. ${status.stopped_by}.`),
     cancelled && h("p.notice.cancelled", cancelled),
-    status.state === "finished" && report?.reason && h("p.notice.failed", report.reason),
+    report && isFlagged(report) && h("p.notice", { class: toneOf(report) }, report.reason),
     waiting && h("p.notice.stalled", waiting),
     status.notes.map((note) => h("p.notice.queued", note)),
   ];
 }
 
-export function runPage(view, signal, id = "", settings) {
+export function runPage(view, left, id = "", settings) {
+  const gone = new AbortController();
+  const signal = AbortSignal.any([left, gone.signal]);
   const batch = id.split("-")[0];
   const tab = Object.hasOwn(TABS, settings.get("tab")) ? settings.get("tab") : "signals";
   const kept = listing.batch === batch ? Object.entries(listing.settings).filter(([, value]) => value) : [];
@@ -221,7 +230,8 @@ export function runPage(view, signal, id = "", settings) {
     h("span.push.line", previous, next),
   );
   let body = empty(null, "Loading…");
-  let content;
+  let [content, seen, judged] = [null, null, {}];
+  const loaded = Promise.withResolvers();
   remarks.style.flex = "none";
   listing.chosen = id;
   enable();
@@ -234,13 +244,22 @@ export function runPage(view, signal, id = "", settings) {
       get("run", { id }, signal),
       content ? null : outlineOf(id, signal),
     ]);
-    present(run, outline);
-    if (!content || !isEnded(run.status)) return true;
-    present({ ...run, report: await get("verdict", { id }, signal) });
-    return false;
+    seen = run;
+    present(outline);
+    loaded.resolve();
+    return !content || !isEnded(run.status);
   }
 
-  function present(run, outline) {
+  /** Judging can take long, so it holds up nothing else. */
+  async function judge() {
+    await loaded.promise;
+    if (!content || (judged.report && isEnded(judged.report))) return;
+    judged = await get("verdict", { id }, signal);
+    present();
+  }
+
+  function present(outline) {
+    const run = { ...seen, ...judged };
     const { status, report } = run;
     document.title = `${status.name} · Convoy`;
     const about = [
@@ -252,8 +271,8 @@ export function runPage(view, signal, id = "", settings) {
       title,
       h("h1.cut", status.name),
       h("span.pill", { class: status.state }, state(status.state)),
-      status.state === "finished" &&
-        report?.checks.length > 0 &&
+      report &&
+        (isFlagged(report) || (report.passed && report.checks.length > 0)) &&
         h("span.pill", { class: toneOf(report) }, state(toneOf(report), report.verdict)),
       h("span.dim.cut", about.filter(Boolean).join(" · ")),
     );
@@ -269,8 +288,10 @@ export function runPage(view, signal, id = "", settings) {
     content?.update(run);
   }
 
+  poll(signal, 1500, judge, () => {});
   poll(signal, 1500, refresh, (reason) => {
     clearTimeout(slow);
+    gone.abort();
     view.replaceChildren(head, empty("No such run", reason));
   });
   if (listing.batch !== batch) {
@@ -280,7 +301,7 @@ export function runPage(view, signal, id = "", settings) {
     );
     get("night", { id: batch }, signal).then(adopt, () => {}); // without it, there is no next run to go to
   }
-  onKeys(signal, {
+  onKeys(left, {
     "[": () => previous.click(),
     "]": () => next.click(),
     Escape: () => void (location.hash = back),

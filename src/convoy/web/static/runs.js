@@ -16,23 +16,54 @@ import {
   show,
   state,
 } from "./dom.js";
-import { count, duration, isBroken, isEnded, moment, percent, progress, rough, sentence, toneOf, value, whole } from "./words.js";
+import {
+  count,
+  duration,
+  isBroken,
+  isEnded,
+  isFlagged,
+  isUnjudged,
+  moment,
+  order,
+  percent,
+  progress,
+  rough,
+  sentence,
+  toneOf,
+  value,
+  whole,
+} from "./words.js";
 
 export const STATES = ["failed", "stalled", "running", "queued", "finished", "cancelled"];
 const ROW_PX = 28;
 const [NAME_PX, REMARK_PX, GAP_PX, PADDING_PX] = [130, 130, 10, 14];
 const MAP_PX = 150;
-const names = new Intl.Collator("en", { numeric: true });
+
+/** The verdicts that can be chosen like a state. */
+export const FLAGS = { broken: "broke a limit", unjudged: "not judged" };
+
+/** Failures that differ only in their steps and references have one cause. */
+export const causeOf = (run) => run.error?.replace(/reference \S+|\b\d[\d,.]*/g, "");
+
+/** `only` is one of the groups under "Needs attention", as KIND:NAME. Gives its title, and a test for its runs. */
+export function groupOf(only, runs) {
+  const [, kind, name] = only.match(/^(\w+):(.*)/s) ?? [];
+  if (kind === "broke") return [`broke ${name}`, (run) => run.broken?.includes(name)];
+  if (kind === "waits") return [`waiting for ${name}`, (run) => run.waiting_for?.includes(name)];
+  if (kind !== "like") return [null, () => true];
+  const first = runs.find((run) => run.id === name) ?? { name };
+  return [`failed like ${first.name}`, (run) => run.state === "failed" && causeOf(run) === causeOf(first)];
+}
 
 /** The runs as the list last showed them, for going from one to the next. */
 export const listing = { batch: null, ids: [], chosen: null, settings: {} };
 
 function remark(run) {
+  if (isFlagged(run) && !run.waiting_for) return run.reason;
   if (run.error) return run.error;
   if (run.held_up) return run.held_up;
   if (run.waiting_for) return `waiting for ${run.waiting_for.join(", ")}`;
   if (run.cancelled_by) return `by ${run.cancelled_by}, ${moment(run.cancelled_at)}`;
-  if (isBroken(run)) return run.reason;
   if (run.stopped_by) return run.stopped_by;
   const rebuilt = [
     run.recoveries && count(run.recoveries, "recovery", "recoveries"),
@@ -42,12 +73,15 @@ function remark(run) {
 }
 
 const urgency = (run) =>
-  STATES.indexOf(run.state) - (isBroken(run) ? 3.5 : isEnded(run) ? 0 : progress(run) / 2);
+  STATES.indexOf(run.state) - (isBroken(run) ? 3.5 : isUnjudged(run) ? 3.25 : isEnded(run) ? 0 : progress(run) / 2);
 const numeric = (key, text, width, title) => ({
   key,
   width,
   title,
-  cell: (run) => h("span.number.cut", key(run) == null ? "" : text(key(run))),
+  cell: (run) => {
+    const shown = key(run) == null ? "" : text(key(run));
+    return h("span.number.cut", { title: shown }, shown);
+  },
   isNumber: true,
 });
 
@@ -59,7 +93,7 @@ const NAME = {
 const REMARK = {
   key: (run) => remark(run) || null,
   cell(run) {
-    const tone = run.error || run.waiting_for || isBroken(run) ? ["toned", toneOf(run)] : "dim";
+    const tone = run.error || run.waiting_for || isFlagged(run) ? ["toned", toneOf(run)] : "dim";
     return h("span.cut.remark", { class: tone, title: remark(run) }, remark(run));
   },
 };
@@ -85,10 +119,11 @@ const PROGRESS = {
 };
 
 /** Each figure and parameter is a column, named with a colon so that none takes another's place. */
-function resultColumns({ figures, parameters }) {
-  const verdict = (run) => state(toneOf(run), run.state === "finished" ? (run.verdict ?? run.state) : run.state);
+function resultColumns({ figures, parameters, runs }) {
+  const verdict = (run) => state(toneOf(run), run.verdict ?? run.state);
   const column = (name, index) => {
-    const width = Math.min(Math.max(7 * name.length + 16, 72), 150);
+    const isLong = Object.values(runs).some(({ values }) => values[index]?.length > 9); // as a large whole number is
+    const width = isLong ? 170 : Math.min(Math.max(7 * name.length + 16, 72), 150);
     return [`${index}:${name}`, numeric((run) => run.values?.[index], value, width, name)];
   };
   return {
@@ -99,20 +134,20 @@ function resultColumns({ figures, parameters }) {
   };
 }
 
-function sorted(runs, order, columns) {
-  const sign = order.startsWith("-") ? -1 : 1;
-  const key = columns[order.replace(/^-/, "")]?.key ?? urgency;
+function sorted(runs, by, columns) {
+  const sign = by.startsWith("-") ? -1 : 1;
+  const key = columns[by.replace(/^-/, "")]?.key ?? urgency;
   const keyed = runs.map((run) => [key(run), run]);
   keyed.sort(([a], [b]) => {
     if (a == null || b == null) return (a == null) - (b == null);
-    return sign * (typeof a === "string" || typeof b === "string" ? names.compare(a, b) : a - b);
+    return sign * (typeof a === "string" || typeof b === "string" ? order(a, b) : a - b);
   });
   return keyed.map(([, run]) => run);
 }
 
 /** A run that waits or has failed has no pace to show, so its remark takes the numbers' room. */
 function row(run, columns) {
-  const isWide = run.error || run.waiting_for;
+  const isWide = columns === PROGRESS && (run.error || run.waiting_for);
   const shown = Object.values(columns).filter((column) => !(isWide && column.isNumber));
   return h(
     "a.run-row",
@@ -121,7 +156,7 @@ function row(run, columns) {
   );
 }
 
-/** `settings` holds `state`, `find`, `sort` and `view`; `changed` is told when the user alters them. */
+/** `settings` holds `state`, `only`, `find`, `sort` and `view`; `changed` is told when the user alters them. */
 export function runList(signal, settings, changed) {
   let [all, shown, columns] = [[], [], PROGRESS];
   const views = onChoice(h(".line.chips"), "view", (view) => changed({ view, sort: "" }));
@@ -161,9 +196,17 @@ export function runList(signal, settings, changed) {
     const view = !isJudged ? "progress" : settings.view || (runs.every(isEnded) ? "results" : "progress");
     columns = view === "results" ? resultColumns(sheet) : PROGRESS;
     const chip = (name) => h("button", { "data-view": name, "aria-pressed": `${name === view}` }, sentence(name));
-    show(views, isJudged && ["progress", "results"].map(chip));
+    const cut = view === "results" && sheet.left_out > 0;
+    show(
+      views,
+      isJudged && ["progress", "results"].map(chip),
+      cut && h("span.toned.stalled", `${count(sheet.left_out, "column")} left out; convoy report has all`),
+    );
+    const [, belongs] = groupOf(settings.only, runs);
+    const flag = FLAGS[settings.state];
     const wanted = (run) =>
-      (!settings.state || (settings.state === "broken" ? isBroken(run) : run.state === settings.state)) &&
+      (!settings.state || (flag ? run.verdict === flag : run.state === settings.state)) &&
+      belongs(run) &&
       fits(`${run.name} ${run.id} ${remark(run)}`);
     const isFirst = !all.length;
     [all, shown] = [runs, sorted(runs.filter(wanted), settings.sort, columns)];
@@ -181,10 +224,10 @@ export function runList(signal, settings, changed) {
     tally.textContent =
       shown.length < all.length ? `${whole(shown.length)} of ${whole(all.length)}` : whole(all.length);
     const heading = ([name, { isNumber, title }]) => {
-      const order = { [name]: "↑", [`-${name}`]: "↓" }[settings.sort];
+      const arrow = { [name]: "↑", [`-${name}`]: "↓" }[settings.sort];
       return h(
         "button.cut",
-        { "data-sort": name, "data-order": order, class: isNumber && "number", title },
+        { "data-sort": name, "data-order": arrow, class: isNumber && "number", title },
         name.replace(/^\d+:/, ""),
       );
     };
@@ -215,7 +258,7 @@ export function runMap(signal) {
   const caption = h("p.dim.cut", hint);
   const describe = (run) => [
     h("b", run.name),
-    ` · ${isBroken(run) ? run.verdict : run.state} · ${percent(progress(run))}`,
+    ` · ${isFlagged(run) ? run.verdict : run.state} · ${percent(progress(run))}`,
     remark(run) && ` · ${remark(run)}`,
   ];
   const canvas = h("canvas", {

@@ -3,22 +3,33 @@
 import { link } from "./data.js";
 import { empty, h, show, svg } from "./dom.js";
 import { ticks } from "./plot.js";
-import { toneOf, value } from "./words.js";
+import { count, numberOf, order, toneOf, value } from "./words.js";
 
 const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [366, 210, 62, 22, 10, 26];
 const MOST_POINTS = 2000;
 const LABEL_CHARACTERS = 12;
+const UNSET_SHARE = 0.2;
+const isUnset = (each) => each === null || each === "";
 
-/** The share of the axis at which each value lies, and the labels. Text is spaced evenly. */
+/** The share of the axis at which each value lies, and the labels. Text is spaced evenly, in order. */
 function scale(values, wanted) {
-  if (!values.every((each) => typeof each === "number")) {
-    const kinds = [...new Set(values)];
+  if (values.some(isUnset)) {
+    const rest = scale(
+      values.filter((each) => !isUnset(each)),
+      wanted - 1,
+    );
+    const at = (each) => (isUnset(each) ? 0.02 : UNSET_SHARE + (1 - UNSET_SHARE) * rest.at(each));
+    return { at, labels: [[null, "not set"], ...rest.labels] };
+  }
+  const numbers = values.map(numberOf);
+  if (!numbers.length || !numbers.every(Number.isFinite)) {
+    const kinds = [...new Set(values)].sort(order);
     const at = (each) => (kinds.indexOf(each) + 0.5) / kinds.length;
     const gap = Math.ceil(kinds.length / 4);
     const labelled = kinds.filter((_, index) => index % gap === 0);
     return { at, labels: labelled.map((each) => [each, value(each).slice(-LABEL_CHARACTERS)]) };
   }
-  const [least, most] = [Math.min(...values), Math.max(...values)];
+  const [least, most] = [Math.min(...numbers), Math.max(...numbers)];
   const room = most * 0.06 - least * 0.06 || Math.abs(most) * 0.01 || 1;
   const [low, high] = [least - room, most + room];
   return { at: (each) => (each / 2 - low / 2) / (high / 2 - low / 2), labels: ticks(low, high, wanted) };
@@ -45,7 +56,7 @@ function plot(points, names) {
       svg(
         "a",
         { href: link("run", run.id), class: toneOf(run) },
-        svg("title", `${run.name}\n${names.map((name, axis) => `${name} = ${value(pair[axis])}`).join("\n")}`),
+        svg("title", `${run.name}\n${names.map((name, axis) => `${name} = ${value(pair[axis]) || "not set"}`).join("\n")}`),
         svg("circle", { cx: x(pair[0]), cy: y(pair[1]), r: points.length > 200 ? 2.5 : 4 }),
       ),
     ),
@@ -74,14 +85,17 @@ export function scatter(settings, changed) {
     const all = runs
       .filter((run) => run.values && run.state === "finished")
       .map((run) => ({ run, pair: places.map((place) => run.values[place]) }))
-      .filter(({ pair }) => !pair.includes(null));
+      .filter(({ pair }) => Number.isFinite(numberOf(pair[1])));
     const gap = Math.ceil(all.length / MOST_POINTS);
     const points = all.filter((_, index) => index % gap === 0);
     show(
       body,
       points.length
         ? plot(points, [across.value, up.value])
-        : empty(null, "No finished run in the list has both values."),
+        : empty(null, "No finished run in the list has this figure."),
+      all.length > 0 &&
+        all.length < runs.length &&
+        h("p.item.dim", `Not drawn: ${count(runs.length - all.length, "run")} with no finite figure, or unfinished.`),
       gap > 1 && h("p.item.dim", `One run in ${gap} is drawn; filter the list to see them all.`),
     );
   }

@@ -6,7 +6,7 @@ import { dim, empty, h, onChoice, onKeys, onRepaint, show } from "./dom.js";
 import { fetchFile } from "./download.js";
 import { firstChoice, picker } from "./picker.js";
 import { LEFT_PX, RIGHT_PX, drawAxis, drawLane, indexAt } from "./plot.js";
-import { count, sentence, whole } from "./words.js";
+import { count, listed, sentence, whole } from "./words.js";
 
 const MOST_SIGNALS = 24;
 const LEAST_STEPS = 4;
@@ -17,15 +17,22 @@ function reading(trace, step, { items = [], type }) {
   const index = trace ? indexAt(trace, step) : -1;
   if (trace?.low[index] === undefined) return "";
   const text = (value) => {
-    if (value === null) return "infinite";
+    if (typeof value === "string") return value;
     if (type === "Boolean") return value ? "true" : "false";
     return (
       items.find((item) => item[1] === value)?.[0] ??
       `${Number.isInteger(value) ? value : +value.toPrecision(trace.high ? 5 : 8)}`
     );
   };
-  const [low, high] = [text(trace.low[index]), text((trace.high ?? trace.low)[index])];
+  const { exact } = trace;
+  const [low, high] = [text(exact.low[index]), text((exact.high ?? exact.low)[index])];
   return low === high ? low : `${low} … ${high}`;
+}
+
+/** Infinities and large whole numbers come as text, which the legend shows. A plot needs numbers, or null. */
+function drawable(exact) {
+  const numbers = (values) => values?.map((each) => (Number.isFinite(+each) ? +each : null));
+  return { name: exact.name, low: numbers(exact.low), high: numbers(exact.high), exact };
 }
 
 export function signalsTab(signal, id, outline, settings) {
@@ -129,7 +136,7 @@ export function signalsTab(signal, id, outline, settings) {
       { id: run, signals: JSON.stringify(names), first, last, points },
       stop,
     );
-    return traces.map((trace) => ({ ...series, ...trace, scale, baseline: run !== id }));
+    return traces.map((trace) => ({ ...series, ...drawable(trace), scale, baseline: run !== id }));
   }
 
   const baselineTraces = (stop) =>
@@ -161,7 +168,15 @@ export function signalsTab(signal, id, outline, settings) {
     draw();
   }
 
+  /** Why the view cannot be had as a file, if it cannot. */
+  function obstacle() {
+    if (!chosen().length) return "no signal is chosen; choose some, or download the run";
+    const unkept = chosen().filter((name) => !known.get(name).column);
+    return unkept.length > 0 && `the results do not keep ${listed(unkept)}; remove it from the plot`;
+  }
+
   async function download(format) {
+    if (scope.value === "view" && obstacle()) return show(message, h("p.notice.failed", `No download: ${obstacle()}.`));
     const signals = scope.value === "all" ? [] : [...new Set(chosen().map((name) => known.get(name).column))];
     const range = scope.value === "all" ? {} : { first: view.first, last: view.last };
     downloads.inert = true;
@@ -192,11 +207,11 @@ export function signalsTab(signal, id, outline, settings) {
     settle();
   }
 
-  /** Plots a signal, or the first element of an array, around a step. */
-  function point(column, step) {
-    const { name } = [...known.values()].find((each) => each.column === column) ?? {};
-    if (name && !wanted.includes(name)) toggle(name);
-    const reach = Math.max(outline.steps / 40, LEAST_STEPS);
+  /** Plots a signal around a step. */
+  function point(name, step) {
+    if (!known.has(name)) show(message, h("p.notice.stalled", `${name} is text, which cannot be plotted; download the run.`));
+    else if (!wanted.includes(name)) toggle(name);
+    const reach = Math.max(view.saved / 40, LEAST_STEPS);
     look(step - reach, step + reach);
   }
 
@@ -338,7 +353,7 @@ export function signalsTab(signal, id, outline, settings) {
 
   function update({ status }) {
     view.saved = Math.min(status.saved_step ?? view.saved, status.confirmed_step ?? Infinity);
-    baseline.update(status);
+    baseline.begin();
     if (!zoomed) [view.first, view.last] = [0, everything()];
     if (isBehind() && !fetching) settle();
   }

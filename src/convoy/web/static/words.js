@@ -13,10 +13,25 @@ export const sentence = (text) => text[0].toUpperCase() + text.slice(1);
 export const isEnded = (run) => ["finished", "failed", "cancelled"].includes(run.state);
 export const progress = (run) => Math.max(run.saved_step ?? 0, 0) / run.steps;
 
-export const isBroken = (run) => ["broke a limit", "not judged"].includes(run.verdict);
-export const toneOf = (run) => (isBroken(run) ? "failed" : run.state);
+export const isBroken = (run) => run.verdict === "broke a limit";
+export const isUnjudged = (run) => run.verdict === "not judged";
+/** Its state alone does not say why it has not passed. */
+export const isFlagged = (run) => isBroken(run) || isUnjudged(run);
+export const toneOf = (run) => (isBroken(run) ? "failed" : isUnjudged(run) ? "stalled" : run.state);
 export const value = (each) =>
   typeof each === "number" && !Number.isSafeInteger(each) ? `${+each.toPrecision(6)}` : `${each ?? ""}`;
+
+const NUMBER = /^[-+]?(Infinity|(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?)$/;
+const names = new Intl.Collator("en", { numeric: true });
+
+/** Labels come as text, and so do infinities and whole numbers that a double would round. Else NaN. */
+export const numberOf = (each) => (typeof each === "number" || NUMBER.test(each) ? Number(each) : NaN);
+
+/** Numbers by size, also at the start of a text such as `1.5 kW`, and then other text by the alphabet. */
+export function order(a, b) {
+  const [x, y] = [parseFloat(a), parseFloat(b)];
+  return x - y || isNaN(x) - isNaN(y) || (x < 0 ? -1 : 1) * names.compare(a, b);
+}
 
 export function duration(seconds) {
   if (seconds == null) return "";
