@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from support.fleets import Fleet, convoy
 from support.lab import Lab, var
 
 from convoy import Client
@@ -69,6 +70,26 @@ def test_a_failed_run_does_not_keep_last_nights_file(nights, tmp_path):
     assert (done.returncode, done.stderr.count("has failed"), table.exists()) == (1, 2, False)
     assert export(good).returncode == 0
     assert (export(f"{bad}-1").returncode, runs_in(tmp_path)) == (1, [f"{good}-2"])
+
+
+def test_a_name_never_stands_for_a_colleagues_run_or_for_one_of_two(nights, tmp_path):
+    operator, profile = Fleet(nights.dir).operator_profile, tmp_path / "colleague.toml"
+    invitation = convoy("invite", "customer", "korvath", profile=operator).stdout.strip()
+    convoy("join", invitation, "--name", "colleague", "--output", profile)
+
+    def theirs():
+        trial = nights.scenario("shared", {"a": "pack"})
+        return convoy("submit", trial, "--wait", "--id", profile=profile).stdout.strip()
+
+    batch, output = theirs(), tmp_path / "shared.csv"
+    for words in (["results", "shared", "-o", output], ["report", "shared"], ["rerun", "shared"]):
+        done = nights.convoy(*words)
+        assert done.returncode == 2 and f"that of colleague, give its id, {batch}-1" in done.stderr
+    own, _ = night(nights, "shared"), theirs()
+    assert nights.convoy("results", "shared", "-o", output).returncode == 0
+    assert runs_in(tmp_path) == [f"{own}-1"]
+    nights.convoy("submit", *(nights.scenario(f"{n}/twin", {"a": "pack"}) for n in "ab"), "--wait")
+    assert "several runs of one batch" in nights.convoy("report", "twin").stderr
 
 
 def test_no_run_is_compared_with_itself(nights):

@@ -15,7 +15,9 @@ from support.checker import until
 from support.lab import Lab, Y
 from support.web import chromium, dashboard
 
+from convoy.client import profile as profiles
 from convoy.wire.identity import CA_FILE, CERTIFICATE_FILE, KEY_FILE, Authority, Identity
+from convoy.wire.route import split_address
 
 pytestmark = pytest.mark.xdist_group("web-getting-in")
 expect.set_options(timeout=60_000)
@@ -79,13 +81,14 @@ def test_a_browser_goes_straight_to_a_broker_with_a_public_certificate(lab, tmp_
     """The browser and the command trust an authority of this test's, as they would a public one."""
     if not shutil.which("certutil"):
         pytest.skip("it needs `certutil` on PATH, as from `apt-get install libnss3-tools`")
+    lab.fmu("m", [Y])
+    lab.run({"a": "m"})
+    host, _ = split_address(profiles.load(lab.dir / "profile.toml").brokers["broker-1"])
     public = Authority.create(tmp_path / "public")
-    site = public.issue(Identity("broker", "web", "site"), tmp_path / "site", ["127.0.0.1"]).folder
+    site = public.issue(Identity("broker", "web", "site"), tmp_path / "site", [host]).folder
     (store := tmp_path / "home/.pki/nssdb").mkdir(parents=True)
     for words in (["-N", "--empty-password"], ["-A", "-n", "public", "-t", "C,,", "-i", site / CA_FILE]):
         subprocess.run(["certutil", "-d", f"sql:{store}", *words], check=True)
-    lab.fmu("m", [Y])
-    lab.run({"a": "m"})
 
     def link():
         trusting = {"SSL_CERT_FILE": str(site / CA_FILE)}

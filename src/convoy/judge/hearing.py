@@ -133,7 +133,7 @@ class _Hearing:
         values = self._numbers(probe.signal)
         if probe.minus is None:
             return values
-        return _difference(values, self._numbers(probe.minus), probe)
+        return difference(values, self._numbers(probe.minus), probe)
 
     def _numbers(self, cells: Cells) -> Values:
         line = self._lines[cells.first]
@@ -153,19 +153,19 @@ class _Hearing:
                 envelope.take(base, self._values(probe, base))
 
 
-def _difference(values: Values, other: Values, probe: Probe) -> Values:
+def difference(values: Values, other: Values, probe: Probe) -> Values:
     conversion = probe.conversion
     if conversion is None and values.dtype == other.dtype and values.dtype.kind != "f":
         size = (np.maximum(values, other) - np.minimum(values, other)).view(np.uint64).astype(np.float64)
         return np.where(values < other, -size, size)  # so that neighbours above 2^53 stay apart
     other = other if conversion is None else conversion[0] * other + conversion[1]
-    difference = np.subtract(values, other, dtype=np.float64)
+    apart = np.subtract(values, other, dtype=np.float64)
     if probe.narrow:  # a limit curve counts as met where a Float32 comes as near to it as it can
         near = (values.astype(np.float32) == other.astype(np.float32)) & np.isfinite(
             values.astype(np.float32)
         )
-        difference = np.where(near, 0.0, difference)
-    return np.where(np.isnan(difference), np.inf, difference)  # of two infinities
+        apart = np.where(near, 0.0, apart)
+    return np.where(np.isnan(apart), np.inf, apart)  # of two infinities
 
 
 def _spare_probes(plan: Plan) -> list[Probe]:

@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from convoy.judge.hearing import _difference as difference
+from convoy.judge.hearing import difference
 from convoy.judge.reader import Blocks, Reader, numbers
 from convoy.judge.tally import within
 from convoy.scenario import checks
@@ -36,5 +36,5 @@ def _first_outside(plan: Plan, blocks: Blocks, watch: checks.Watch, step: int) -
         for cells in filter(None, (probe.signal, probe.minus))
     )
     if other:
-        values = difference(values, other[0], probe.conversion)
+        values = difference(values, other[0], probe)
     return int(within(values.T, watch).argmin())

@@ -12,6 +12,6 @@ class Client(Submitting, Judging, Exporting):
     """A customer's or an operator's way to the brokers that a profile names.
 
     A *target* is the id of a run or a batch. Calls that only read also take `last` for your own newest batch,
-    and a run's name for your newest run so named, or a colleague's if you have none. Calls raise `Refused`
-    for bad input, and `Unavailable` when no broker has answered for `timeout_s`.
+    and a run's name for your newest run so named. Calls raise `Refused` for bad input, and `Unavailable`
+    when no broker has answered for `timeout_s`.
     """

@@ -9,7 +9,7 @@ from convoy.client import profile as profiles
 from convoy.client.parallel import in_parallel
 from convoy.client.session import Session
 from convoy.errors import Refused, Unavailable
-from convoy.scenario.wording import quoted
+from convoy.scenario.wording import listed, quoted
 from convoy.wire import requests
 from convoy.wire.jobs import fetch_job
 from convoy.wire.records import Job
@@ -92,10 +92,18 @@ class Following:
         newest = self.statuses(brief=True, current=True)
         named = [run for run in newest.runs if run.name == target]
         own = [run for run in named if run.submitted_by == newest.asker]
-        return (own or named)[-1].id if named else target
+        if named and not own:
+            raise Refused(
+                f"no recent run of yours is named {quoted(target)}; to take that of "
+                f"{named[-1].submitted_by or 'someone else'}, give its id, {named[-1].id}"
+            )
+        ids = [run.id for run in own if run.batch == own[-1].batch]
+        if len(ids) > 1:
+            raise Refused(f"several runs of one batch are named {quoted(target)}; give an id: {listed(ids)}")
+        return ids[0] if ids else target
 
     def _ask_by_id(self, request: requests.Cancel | requests.Delete, reply: type[R]) -> R:
-        """What cannot be undone takes no name, whose meaning a colleague's submission could change."""
+        """What cannot be undone takes no name, whose meaning a later submission could change."""
         try:
             return self.session.ask(request, reply)
         except Refused:

@@ -1,0 +1,14 @@
+# A name stood for a colleague's run
+
+**How it showed.** `results night` wrote a colleague's trial of that name, with exit status 0 and no word of whose it
+was.
+
+**Cause.** A name fell back on anyone's run if the asker had none.
+
+**Fix.** It stands only for the asker's own. Otherwise the refusal gives the submitter and the id. A name that its batch
+repeats is refused likewise.
+
+**Cost.** Viewers and operators, who submit nothing, must give ids.
+
+**Test.** `test_a_name_never_stands_for_a_colleagues_run_or_for_one_of_two` in
+`tests/client/test_commands_on_nights.py`.
