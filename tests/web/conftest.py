@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 from support import fmus
 from support.fleets import convoy, running
+from support.web import chromium
 
 from convoy.examples.write import make
 
@@ -23,6 +24,12 @@ east = {{ model = "eastwork/linear2", parameters = {{ x0 = 1.0, gain = 0.1 }} }}
 west = {{ model = "westwork/linear3", parameters = {{ gain = -0.1 }} }}
 echo = {{ model = "eastwork/echo" }}
 """
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with chromium() as browser:
+        yield browser
 
 
 @pytest.fixture(scope="module")

@@ -9,7 +9,7 @@ from playwright.sync_api import expect
 from support import fmus
 from support.checker import until
 from support.lab import Lab, var
-from support.web import chromium, opened
+from support.web import opened
 
 from convoy import Client
 from convoy.client.verdict import headline
@@ -46,12 +46,6 @@ def fleet(tmp_path_factory):
             yield lab
     finally:
         lab.down()
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with chromium() as browser:
-        yield browser
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 from support.fleets import convoy
-from support.web import chromium, opened
+from support.web import opened
 
 pytestmark = pytest.mark.xdist_group("web-browser")
 expect.set_options(timeout=90_000)
@@ -17,12 +17,6 @@ TOP_OF_TRACE = """(canvas) => {
         if (data[at + 3] > 200 && data[at + 2] - data[at] > 100) return at / data.length;
     return 1;
 }"""
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with chromium() as browser:
-        yield browser
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 from playwright.sync_api import expect
 from support.fleets import running
-from support.web import chromium, dashboard, opened
+from support.web import dashboard, opened
 
 from convoy.examples.write import make
 
@@ -41,12 +41,6 @@ def nights(tmp_path_factory):
         before, after = (submit("sweep", decay=decay, more=grid) for decay in (1.0, 1.01))
         night.client.wait(before, after)
         yield SimpleNamespace(night=night, before=before, after=after, submit=submit)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with chromium() as browser:
-        yield browser
 
 
 @pytest.fixture
