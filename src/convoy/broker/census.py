@@ -3,11 +3,12 @@
 from collections import Counter
 from collections.abc import AsyncIterator, Collection
 
+from convoy.broker.batches import split
 from convoy.broker.cluster import Cluster
 from convoy.broker.placement import majority
 from convoy.errors import Unavailable
 from convoy.log.logs import Copy
-from convoy.wire.peers import Census
+from convoy.wire.peers import Census, Doomed, FindDoomed
 
 _LOGS_A_QUESTION = 1000
 _ANSWER_S = 5.0
@@ -47,6 +48,21 @@ async def take(
 
 def is_nowhere(copies: Copies) -> bool:
     return not any(copy.has_records or copy.deleted for copy in copies.values())
+
+
+async def doomed(cluster: Cluster, question: FindDoomed) -> Doomed | None:
+    directory, runs, batches = cluster.directory, list[str](), set[str]()
+    try:
+        async for log, copies in take(cluster, list(directory.batches), question.brokers):
+            if not is_nowhere(copies):
+                continue
+            if directory.is_table(log):
+                batches.add(split(log)[0])
+            else:
+                runs.append(log)
+    except Unavailable:
+        return None
+    return Doomed(runs, sorted(batches))
 
 
 def is_safe_on(copies: Copies, brokers: Collection[str]) -> bool:

@@ -8,6 +8,7 @@ from typing import Any, Protocol, TypeVar
 import msgspec
 
 from convoy.broker import batches, census, entries, freshness, halt, pins
+from convoy.broker.addresses import Addresses
 from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
 from convoy.broker.catalogue import Catalogue, check_offer
@@ -115,6 +116,7 @@ class Broker:
         self.held = held = Held(cluster, self._receipts, self._beat)
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
+        self.addresses = Addresses(directory)
         self._departures = Departures(cluster)
         self._submissions = Submissions(cluster, random)
         self._tickets = Tickets(cluster, random)
@@ -193,6 +195,7 @@ class Broker:
             self.held.promised_bytes, self.held.counted_batches, self._balancer.rehoming.settled_version,
             self._masters.lag_s, hosts.heard, heard, self._clock.own_unix_s(),
             moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
+            brokers=self.addresses.own(),
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)
@@ -277,9 +280,11 @@ class Broker:
         if isinstance(message, Beat):
             self._clock.hear(peer, message.unix_s)
         self._peers.receive(peer, message)
+        if isinstance(message, Beat) and self.addresses.hear(peer, message.brokers):
+            self._brokers_changed()
 
     def _brokers_changed(self) -> None:
-        self._logs.set_peers(self._directory.brokers, self._directory.removed)
+        self._logs.set_peers(self.addresses.all(), self._directory.removed)
         self._shell.directory_changed(self._directory)
         for host in sorted(self._hosts):
             self._tell_brokers(host)
@@ -302,6 +307,8 @@ class Broker:
                 return await self._directory_log.serve(question)
             case peer_wire.Census():
                 return await census.answer(self.cluster, question)
+            case peer_wire.FindDoomed():
+                return await census.doomed(self.cluster, question)
             case peer_wire.AtRisk():
                 return self._operators.at_risk(question)
 

@@ -4,7 +4,7 @@ import logging
 import math
 from collections.abc import Callable
 
-from convoy.broker import batches, census, entries, halt
+from convoy.broker import entries, halt
 from convoy.broker.cluster import Cluster
 from convoy.broker.config import check_site
 from convoy.broker.entries import Site
@@ -15,7 +15,7 @@ from convoy.log.model import DIRECTORY
 from convoy.scenario.wording import listed, quoted, suggestion
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
-from convoy.wire.peers import AtRisk, Risks
+from convoy.wire.peers import AtRisk, Doomed, FindDoomed, Risks
 
 log = logging.getLogger(__name__)
 
@@ -114,7 +114,7 @@ class OperatorRequests:
 
     def at_risk(self, question: AtRisk) -> Risks:
         heard = [name for name in question.lost if name in self._cluster.peers.beats]
-        return Risks(self._cluster.logs.at_risk(question.lost), heard)
+        return Risks(self._cluster.logs.at_risk(question.lost), heard, self._directory.version)
 
     async def _override(self, request: rq.Override) -> Callable[[], str]:
         """Changes nothing itself, but gives the action that does."""
@@ -132,6 +132,7 @@ class OperatorRequests:
             for peer in cluster.peers.beats
         }
         at_risk: set[str] = set()
+        versions: dict[str, int] = {}
         for peer, answer in asked.items():
             if (risks := await answer) is None:
                 raise Unavailable(f"{peer} did not say which of its logs are at risk")
@@ -141,8 +142,11 @@ class OperatorRequests:
                     "`convoy broker remove` loses nothing"
                 )
             at_risk.update(risks.logs)
-        found = census.take(cluster, list(self._directory.batches), asked)
-        doomed = [name async for name, copies in found if not any(c.has_records for c in copies.values())]
+            versions[peer] = risks.version
+        freshest = max(versions, key=versions.__getitem__)  # this broker may not know the newest batches
+        doomed = await cluster.peers.ask(freshest, FindDoomed(list(asked)), Doomed, 8.0)
+        if doomed is None:
+            raise Unavailable("not every broker that is up has said which logs it holds")
         statement = self._statement(lost, at_risk, doomed)
         if not request.accept_loss:
             return lambda: f"{statement}\n{_UNCHANGED}"
@@ -178,11 +182,10 @@ class OperatorRequests:
 
         return go_on
 
-    def _statement(self, lost: list[str], at_risk: set[str], doomed: list[str]) -> str:
-        """`doomed` are the logs of which no broker that is up has a record."""
-        directory, who = self._directory, listed(lost)
+    def _statement(self, lost: list[str], at_risk: set[str], doomed: Doomed) -> str:
+        who = listed(lost)
         lines = [f"Writing off {who} lets the logs that wait for them go on from the best copy that is left."]
-        if runs := sorted(at_risk.difference(doomed, [DIRECTORY])):
+        if runs := sorted(at_risk.difference(doomed.runs, [DIRECTORY])):
             lines.append(
                 f"{len(runs):,} runs may lose their newest saved steps, so their saved_step may go down; "
                 f"the steps are computed again, and a cancellation may be undone: {listed(runs)}."
@@ -192,13 +195,12 @@ class OperatorRequests:
                 "The directory may lose its newest entries: a batch accepted just then, a deletion, "
                 "an enrolment or a revocation. Check recent ones, and repeat them."
             )
-        doomed = [name for name in doomed if directory.fate(name) == "committed"]
-        if runs := [name for name in doomed if not directory.is_table(name)]:
+        if runs := doomed.runs:
             lines.append(f"{len(runs):,} runs have no copy on a broker that is up, and fail: {listed(runs)}.")
-        if tables := sorted({batches.split(name)[0] for name in doomed if directory.is_table(name)}):
+        if doomed.batches:
             lines.append(
                 "The runs of these batches share a table that has no copy on a broker that is up, so they "
-                f"may fail, and their results can no longer be exported: {listed(tables)}."
+                f"may fail, and their results can no longer be exported: {listed(doomed.batches)}."
             )
         lines += self._also_down(lost, "no log goes on that has lost its majority")
         if len(lines) == 1:

@@ -253,7 +253,7 @@ class Service:
         self._revocations.add(Revocation(r.company, r.name, r.unix_s) for r in directory.revocations)
         self._server.set_revocations(self._revocations.all)
         self._peers.close_unwelcome()
-        wanted = {name: site.address for name, site in directory.brokers.items() if name != self._config.name}
+        wanted = {name: at for name, at in self.broker.addresses.all().items() if name != self._config.name}
         for name, dialer in list(self._dialers.items()):
             if wanted.get(name) != dialer.address:
                 self._dialers.pop(name).stop()

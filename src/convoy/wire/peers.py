@@ -34,6 +34,7 @@ class Beat(Part):
     unix_s: float  # by its own clock
     moves_wait_for: frozenset[str] = frozenset()  # the brokers without which some of its logs cannot move
     removal_delay: str = ""  # from the directory's master: why the leaving brokers are not forgotten yet
+    brokers: dict[str, str] = {}  # the addresses of those in its directory
 
 
 class NewRun(Struct, array_like=True):
@@ -113,6 +114,20 @@ class Risks(Struct, array_like=True):
 
     logs: list[str]  # those that it holds, and that cannot go on safely without them
     heard: list[str]  # those of them that are up, as far as it can tell
+    version: int  # of its directory
+
+
+class FindDoomed(Part):
+    """Answer: Doomed, for the logs of which none of these brokers has a record; None if one did not say."""
+
+    brokers: list[str]
+
+
+class Doomed(Struct, array_like=True):
+    """What an override would lose altogether."""
+
+    runs: list[str]
+    batches: list[str]  # whose runs share a table that is lost
 
 
 class Census(Part):
@@ -122,7 +137,7 @@ class Census(Part):
     logs: list[str]
 
 
-Question = Store | Propose | Survey | ReadJob | ReadTable | ReadRows | Judge | AtRisk | Census
+Question = Store | Propose | Survey | ReadJob | ReadTable | ReadRows | Judge | AtRisk | FindDoomed | Census
 
 
 class Ask(Part):
