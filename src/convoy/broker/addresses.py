@@ -1,7 +1,7 @@
 """Which brokers this one dials.
 
-Its own directory is not enough. After an empty or old disk it lacks the brokers that were added later, and two
-such brokers must merge from each other before either is sent the directory again.
+Its own directory is not enough. After an empty or old disk it lacks the brokers that were added later, and
+two such brokers must merge from each other before either is sent the directory again.
 """
 
 from convoy.broker.directory import Directory
