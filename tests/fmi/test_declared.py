@@ -65,7 +65,10 @@ def test_times_are_in_the_unit_of_the_independent_variable(lab, version, unit, d
     assert lab.run({"a": "m"}, step=0.7, stop=2.1)["a.y"] == [0, step, 2 * step, 3 * step]
 
 
-@pytest.mark.parametrize(("unit", "definition"), [("rad", ""), ("moon", ""), ("s", '<BaseUnit m="1"/>')])
+@pytest.mark.parametrize(
+    ("unit", "definition"),
+    [("rad", ""), ("moon", ""), ("s", '<BaseUnit m="1"/>'), ("ms", '<BaseUnit s="1"/>')],
+)
 def test_a_model_that_does_not_run_over_time_is_refused(lab, unit, definition):
     with pytest.raises(Refused, match="not known to be a unit of time"):
         clock(lab, unit, definition=definition)

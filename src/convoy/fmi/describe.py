@@ -148,8 +148,12 @@ def _time_unit_s(description: Description) -> float:
         return 1.0
     with time.blamed():
         base = description.base_unit(unit)
-    if not base or not any(base.exponents):  # exporters leave BaseUnit empty for a name they do not know
-        base = measures.usual(unit)
+    try:  # exporters leave BaseUnit empty for a name they do not know
+        base = measures.defined(
+            Variable("", unit=unit, base_unit=base if base and any(base.exponents) else None)
+        )
+    except Refused:
+        base = None
     if not base or base != BaseUnit(_SECOND, base.factor) or not 0 < base.factor < math.inf:
         raise ValueError(
             f'it advances over "{time.name}" in "{unit}", which is not known to be a unit of time; '

@@ -73,7 +73,7 @@ def is_other_unit(text: str, target: Variable, if_unknown: bool = False) -> bool
         with suppress(Refused):
             return measures.conversion(Variable("", unit=name), target) is not None
         return True
-    base = target.base_unit or measures.usual(target.unit or "")
+    base = measures.likely(target)
     quantity = unit_words.quantity(text.rpartition(" ")[2])  # as in "0.1 km/h"
     return quantity == base.exponents if quantity and base else if_unknown
 
