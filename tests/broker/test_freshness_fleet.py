@@ -12,6 +12,7 @@ from convoy.errors import Unavailable
 from convoy.wire import requests as rq
 
 
+@pytest.mark.heavy
 def test_a_broker_that_missed_changes_passes_nothing_old_off_as_current(tmp_path):
     with running(tmp_path, "exact", runs=1, steps=20) as night:
         fleet, scenario = night.fleet, night.scenarios[0]
@@ -35,12 +36,21 @@ def test_a_broker_that_missed_changes_passes_nothing_old_off_as_current(tmp_path
         visitor.get("outline", id=going)
         assert "convoy_host_cores" in metrics(old_token)[1]
 
-        fleet.cut("broker-3")
+        fleet.pause("broker-1", "broker-2")
+        for page, query in pages:
+            visitor.get(page, expect=503, id=old.id, **query)
+        visitor.get("outline", expect=503, id=going)
+        assert visitor.get("run", id=going)["status"]["state"] == "stalled"
+        assert visitor.get("load")["hosts"] == []
+        fleet.resume("broker-1", "broker-2")
+        until(lambda: metrics(old_token)[1].count("convoy_host_cores"))
+
+        fleet.kill("broker-3")
         night.client.wait(night.client.submit([scenario]))
         night.client.delete(old)
         token = new_token()
         fleet.pause("broker-1", "broker-2")
-        fleet.heal("broker-3")
+        fleet.start("broker-3")
 
         with Client(fleet.profile, timeout_s=3) as client:
             assert until(lambda: _answer(client, going)).stale
@@ -58,11 +68,6 @@ def test_a_broker_that_missed_changes_passes_nothing_old_off_as_current(tmp_path
                 client.failed(going)
         listed = json.loads(night.convoy("status", "--json").stdout)
         assert listed["stale"] and {run["state"] for run in listed["runs"]} == {"stalled"}
-        for page, query in pages:
-            visitor.get(page, expect=503, id=old.id, **query)
-        visitor.get("outline", expect=503, id=going)
-        assert visitor.get("run", id=going)["status"]["state"] == "stalled"
-        assert visitor.get("load")["hosts"] == []
         assert metrics(token)[0] == 503
         status, text = metrics(old_token)
         assert status == 200 and "convoy_broker_up" in text and "supplier=" not in text
