@@ -22,8 +22,8 @@ directory, so it is refused and the previous version stays.
 A run pins a hash. If the owner replaces the file and the run's host then dies, a successor with a new or emptied disk has
 only the new file. Keeping old versions on each host does not cover that. Copying a version to the vault when it is replaced
 fails if its hosts are down at that moment. Copying every FMU at every start wastes the link. So a version is copied when a
-run first uses it. The price is that the vault becomes a source of code, which the guide says, and which
-`models_in_vault = false` turns off.
+run first uses it. That lost the versions of waiting runs, and made the vault a source of code:
+[pins and proof](pins-and-proof.md) has what replaced it.
 
 ## Which parameters to publish by default
 

@@ -134,6 +134,22 @@ def test_nothing_but_its_name_is_published_of_a_closed_model(tmp_path):
     asyncio.run(main())
 
 
+def test_a_renamed_file_does_not_slip_from_under_its_table(tmp_path):
+    config = host_config(tmp_path, policy={"lag": Policy(parameters=())})
+    key = put(config, "old")
+
+    async def main():
+        library = await opened(config)
+        (config.models / "lag.fmu").rename(config.models / "Lag.fmu")
+        await settle(library)
+        assert offered(library) == [(*key, False)] and "of its own" in library.problems["Lag"]
+        config.policy = {"Lag": Policy(parameters=())}
+        await settle(library)
+        assert ("Lag", key[1], True) in offered(library)
+
+    asyncio.run(main())
+
+
 def test_no_broker_stores_what_a_misspelt_table_or_a_file_with_an_error_would_hide(lab):
     secret = var("silicon_share", 3, "parameter", 0.0731)
     lab.fmu("battery_cell", [U, Y, secret])

@@ -198,18 +198,22 @@ class HostConfig(Struct, kw_only=True, dict=True):
             self.defaults, **{key: value for key, value in own.items() if value is not None}
         )
 
-    def close_misspelt(self, models: Set[str]) -> bool:
-        """Closes each model that has no [policy] of its own, if one for no model seems to be meant for it.
+    def misspelt_for(self, models: Set[str]) -> set[str]:
+        """The models that have no [policy] of their own, though one for no model seems to be meant for them.
 
-        Names that differ in their digits are taken for different models. True if it closed any.
+        Names that differ in their digits are taken for different models.
         """
         bare = {model.casefold(): model for model in models - self.policy.keys()}
-        closed = {}
+        meant: set[str] = set()
         for table in self.policy.keys() - models:
             name = table.casefold().removesuffix(".fmu").rpartition("/")[2]
             alike = [each for each in bare if re.findall(r"\d+", each) == re.findall(r"\d+", name)]
-            for meant in difflib.get_close_matches(name, alike, n=1, cutoff=0.8):
-                closed[bare[meant]] = Policy(customers=())
+            meant.update(bare[each] for each in difflib.get_close_matches(name, alike, n=1, cutoff=0.8))
+        return meant
+
+    def close_misspelt(self, models: Set[str]) -> bool:
+        """Closes those of `misspelt_for`. True if there were any."""
+        closed = dict.fromkeys(self.misspelt_for(models), Policy(customers=()))
         self.policy = self.policy | closed
         return bool(closed)
 

@@ -116,7 +116,7 @@ class Library:
     def _rules(self, name: str, sha256s: Iterable[str]) -> Rules:
         """The policy, and what each of these versions keeps of an earlier one."""
         rules = self._config.rules_of(name)
-        kept = [terms for sha256 in sha256s for terms in self._versions[name, sha256].limits()]
+        kept = [terms for sha256 in sha256s for terms in self._versions[name, sha256].limits(rules)]
         return structs.replace(rules, terms=(*rules.terms, *kept))
 
     def held(self) -> set[str] | None:
@@ -246,12 +246,21 @@ class Library:
     def _take_up(self, names: list[str], files: Files) -> None:
         """Prepares these files if they are new. Those left out may be on their way in."""
         known = {version.name: key for key, version in self._versions.items() if _is_in(files, version)}
+        # A replaced version keeps its table from passing for misspelt, though its file may have a new name.
+        held = {name for name, _ in self._versions}
+        renamed = (
+            self._config.misspelt_for(files.keys()) - self._config.misspelt_for(held | files.keys()) - held
+        )
         for name in names:
             path, stamp = files[name]
             if known.get(name) in self._prepared and self._text_bytes_of[name] == self._text_bytes(name):
                 continue
             if self.policy_is_unread and name not in known:
                 self._report(name, "its file waits until the error in the host's file is mended")
+            elif name in renamed:
+                self._report(
+                    name, "it waits for a [policy] of its own, as one of a like name has lost its file"
+                )
             elif self._rota.is_due((name, stamp)):
                 self._prepare(Version(name, "", stamp, lasting(self._config.rules_of(name))), path)
 

@@ -9,8 +9,6 @@ from convoy.wire.terms import Names, Terms
 
 Stamp = tuple[int, int, int, int]  # a file's size, inode, and times of modification and change
 
-_ALL = ("*",)
-
 
 class Version(Struct):
     """One build of a model. The shelf's index stores these, so a field may be added but never changed."""
@@ -21,10 +19,11 @@ class Version(Struct):
     terms: tuple[Terms, ...] | None = None  # when that file was last seen. They hold beside any later policy
     borrowers: Names | None = None  # if its terms are lost, it is only for these, whose runs pin it
 
-    def limits(self) -> tuple[Terms, ...]:
+    def limits(self, rules: Rules) -> tuple[Terms, ...]:
+        """What holds for it beside these rules of its model."""
         if self.borrowers is None:
             return self.terms or ()
-        return (Terms(self.borrowers, _ALL, _ALL, _ALL, _ALL, scouts=True),)
+        return (structs.replace(rules.terms[0], customers=self.borrowers),)
 
     def lend_to(self, customers: Iterable[str]) -> bool:
         """True if that opens it to any more."""
