@@ -46,11 +46,9 @@ is on the screen. A pyramid of precomputed extremes was not built: 180,000 rows 
 
 Sessions in the directory would be a replicated write for each login, and would not work without a majority, which
 is when people look. A shared secret would need a place and a rotation. Brokers and users already have certified
-keys, so the user signs the link and the broker signs the cookie. The price is that signing out cannot void a copied
-cookie; revoking the user does.
+keys, so the user signs the link and the broker signs the cookie. Only sessions that were [signed out](bugs/080-dashboard-session.md) are stored.
 
-A link is for one broker, so that "works once" needs no agreement between brokers. A broker that restarts forgets
-the links of the last five minutes, and would take one again.
+A link is for one broker and one start of it, so that "works once" needs neither agreement between brokers nor a disk.
 
 ## The private authority
 

@@ -46,7 +46,7 @@ def test_a_link_works_once_at_one_broker_and_its_cookie_at_all(cluster):
     with pytest.raises(Denied, match="for another broker"):
         cluster.second.spend(link)
     cookie = cluster.first.spend(link)
-    assert cluster.first.holder(cookie) == cluster.second.holder(cookie) == ENGINEER
+    assert cluster.first.holder(cookie)[0] == cluster.second.holder(cookie)[0] == ENGINEER
     assert len(cookie) < 4000, "browsers drop a longer one"
     with pytest.raises(Denied, match="has been used"):
         cluster.first.spend(link)
@@ -63,7 +63,7 @@ def test_a_spent_link_stays_spent_after_a_restart_whatever_the_users_clock(clust
     cluster.first = cluster.door(Identity("broker", "convoy", "a"))
     with pytest.raises(Denied, match="has restarted"):
         cluster.first.spend(spent)
-    assert cluster.first.holder(cookie) == cluster.first.holder(cluster.first.spend(link())) == ENGINEER
+    assert cluster.first.holder(cookie)[0] == cluster.first.holder(cluster.first.spend(link()))[0] == ENGINEER
 
 
 def test_neither_passes_for_the_other(cluster):
@@ -79,7 +79,7 @@ def test_both_expire(cluster, monkeypatch):
     later(monkeypatch, passes.LINK_S + 1)
     with pytest.raises(Denied, match="minutes old"):
         cluster.first.spend(link)
-    assert cluster.second.holder(cookie) == ENGINEER
+    assert cluster.second.holder(cookie)[0] == ENGINEER
     later(monkeypatch, passes.COOKIE_S)
     with pytest.raises(Denied, match="expired"):
         cluster.second.holder(cookie)

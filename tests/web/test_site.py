@@ -54,6 +54,20 @@ def test_the_direct_link_gives_a_guarded_cookie_that_every_broker_takes(morning)
     assert "did you mean" in morning.night.convoy("dashboard", "--broker", "brokr-2", expect=2).stderr
 
 
+def test_signing_out_voids_every_copy_of_the_cookie_and_no_other(morning, visitor):
+    fleet, other = morning.night.fleet, Visitor(morning.night.fleet.profile).sign_in()
+    fleet.kill("broker-2")
+    try:
+        assert visitor.request("/logout", "POST", "null", {"Content-Type": "application/json"}).status == 200
+    finally:
+        fleet.start("broker-2")
+        fleet.wait_ready("broker-2")
+    for broker in visitor.profile.brokers:
+        visitor.broker = other.broker = broker
+        assert visitor.request("/api/batches").status == 401
+        assert other.request("/api/batches").status == 200
+
+
 def test_no_link_is_given_for_a_broker_that_the_profile_cannot_trust(morning, tmp_path):
     user = Authority.create(tmp_path / "ca").issue(Identity("customer", "korvath", "a"), tmp_path / "user")
     address = morning.night.fleet.status("broker-1")[0].address

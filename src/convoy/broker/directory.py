@@ -4,6 +4,7 @@ Any broker may propose an entry, twice even, so whether it takes effect is decid
 every broker.
 """
 
+from collections import deque
 from collections.abc import Iterator, Mapping
 from typing import Literal
 
@@ -29,14 +30,17 @@ from convoy.broker.entries import (
     ModelKnown,
     Retention,
     Revoked,
+    SignedOut,
     Site,
     Stated,
     Withdrawn,
 )
+from convoy.wire.identity import Identity
 from convoy.wire.requests import Act
 from convoy.wire.terms import Statement
 
 _REVOKED_REVISIONS = 1 << 20  # more than a host's statements can be ahead of the directory
+_SIGN_OUTS = 1000  # far more than a user makes in the day that a cookie lasts
 
 Fate = Literal["committed", "gone", "undecided"]
 
@@ -71,6 +75,7 @@ class Directory:
         self.invitations: dict[str, Invited] = {}
         self.revocations: list[Revoked] = []
         self.metrics_token_sha256: str | None = None
+        self.signed_out: dict[Identity, deque[str]] = {}  # each user's latest dashboard sessions to end
         self.decisions = Decisions()
         self.cancellations: dict[str, dict[int | None, Act]] = {}  # by batch and run; None for all its runs
         self.deletions: dict[str, dict[int | None, Act]] = {}
@@ -125,6 +130,8 @@ class Directory:
                 self._enrol(entry)
             case Revoked():
                 self._revoke(entry)
+            case SignedOut():
+                self.signed_out.setdefault(entry.user, deque(maxlen=_SIGN_OUTS)).append(entry.session)
             case MetricsToken():
                 self.metrics_token_sha256 = entry.token_sha256
 

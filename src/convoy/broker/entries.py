@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from convoy.broker.batches import Batch
 from convoy.broker.decisions import Claim, Outcome
-from convoy.wire.identity import InvitedRole
+from convoy.wire.identity import Identity, InvitedRole
 from convoy.wire.requests import Act
 from convoy.wire.terms import Statement
 
@@ -134,9 +134,17 @@ class MetricsToken(Entry, frozen=True):
     token_sha256: str
 
 
+class SignedOut(Entry, frozen=True):
+    """A dashboard cookie is void, and with it every copy."""
+
+    user: Identity
+    session: str
+
+
 Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
+    | SignedOut
 )  # fmt: skip
 
 

@@ -24,6 +24,7 @@ from convoy.broker.judge_driver import JudgeDriver
 from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
 from convoy.broker.monitoring import Monitor
 from convoy.broker.revocations import Revocations
+from convoy.broker.sign_outs import DirectorySignOuts
 from convoy.broker.standing import Standing, dismissal
 from convoy.broker.tasks import Future
 from convoy.errors import ConvoyError, Refused, Unavailable
@@ -35,6 +36,7 @@ from convoy.wire.receipts import Receipt
 from convoy.wire.requests import AnyRequest, Reply
 from convoy.wire.revocation import Revocation
 from convoy.wire.server import Applicant
+from convoy.wire.sign_outs import SignOuts
 
 log = logging.getLogger(__name__)
 
@@ -46,9 +48,15 @@ _REOPEN_S = 1.0
 _ROOM_REVIEW_S = 2.0
 
 Dashboard = Callable[
-    [Credentials, Callable[[Identity, AnyRequest], Awaitable[Reply]], Callable[[Certificate], bool]], Http
+    [
+        Credentials,
+        Callable[[Identity, AnyRequest], Awaitable[Reply]],
+        Callable[[Certificate], bool],
+        SignOuts,
+    ],
+    Http,
 ]
-"""Makes the web pages from the broker's credentials, a way to ask as a user, and a test for revocation."""
+"""Makes the web pages from the broker's credentials, a way to ask as a user, and who is revoked or out."""
 
 
 async def outcome(future: Future[T]) -> T:
@@ -95,6 +103,7 @@ class Service:
             self._credentials,
             self._ask,
             lambda certificate: self._server is None or self._server.is_revoked(certificate),
+            DirectorySignOuts(broker.cluster),
         )
 
     async def _ask(self, who: Identity, request: AnyRequest) -> Reply:

@@ -1,4 +1,4 @@
-"""Who may see the dashboard. Brokers share no secret and store no session: a pass proves itself.
+"""Who may see the dashboard. Brokers share no secret and store no live session: a pass proves itself.
 
 A user's key signs a *link* for one broker, until it restarts. That broker spends it and signs a *cookie*,
 which names the user's certificate. So any broker can check the cookie, and it is void as soon as that
@@ -6,6 +6,7 @@ certificate is revoked.
 """
 
 import base64
+import hashlib
 import os
 import time
 from collections.abc import Callable
@@ -81,15 +82,16 @@ class Passes:
             raise Denied("you have signed in too often; wait a few minutes")
         self._spent[user.identity] = spent | {claim.nonce: claim.expires_unix_s}
         expires_unix_s = min(now_s + COOKIE_S, user.expires_unix_s)
-        return _write(_Claim("dashboard cookie", name, expires_unix_s, b"", user.der), self._broker)
+        return _write(_Claim("dashboard cookie", name, expires_unix_s, claim.nonce, user.der), self._broker)
 
-    def holder(self, cookie: str) -> Identity:
+    def holder(self, cookie: str) -> tuple[Identity, str]:
+        """Its user, and a name for its session that is the same however the cookie is spelt."""
         claim, user, signer = self._read(cookie)
         if claim.kind != "dashboard cookie" or signer.identity.role != "broker":
             raise Denied("no broker made this cookie")
         if time.time() > claim.expires_unix_s:
             raise Denied("your session has expired")
-        return user.identity
+        return user.identity, hashlib.sha256(msgspec.msgpack.encode(claim)).hexdigest()[:32]
 
     def _read(self, text: str) -> tuple[_Claim, Certificate, Certificate]:
         """The claim, its user and its signer."""

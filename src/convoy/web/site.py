@@ -1,5 +1,6 @@
 """What runs inside the broker: the login, the static files, and the way to the analyst."""
 
+import contextlib
 import hashlib
 import os
 from collections.abc import Callable
@@ -8,11 +9,13 @@ from pathlib import PurePath
 
 import msgspec
 
+from convoy.errors import Unavailable
 from convoy.web.messages import Visit, failure, json_response
 from convoy.web.passes import COOKIE_S, Passes
 from convoy.wire.http import Request, Response
 from convoy.wire.identity import Certificate, Credentials, Denied, Identity
 from convoy.wire.liaison import AskBroker, Liaison
+from convoy.wire.sign_outs import SignOuts
 
 _OPEN_ERRANDS = 16  # of one company
 _PUBLIC = frozenset({"login.html", "login.js", "base.css", "icon.svg"})
@@ -39,10 +42,15 @@ class Site:
     """Answers a browser's requests."""
 
     def __init__(
-        self, broker: Credentials, ask: AskBroker, is_revoked: Callable[[Certificate], bool]
+        self,
+        broker: Credentials,
+        ask: AskBroker,
+        is_revoked: Callable[[Certificate], bool],
+        sign_outs: SignOuts,
     ) -> None:
         self._name = broker.identity.name
         self._passes = Passes(broker, is_revoked)
+        self._sign_outs = sign_outs
         self._liaison = Liaison(["convoy.web.analyst"], ask, Response, _discard)
         self._files = {file.name: file.read_bytes() for file in (files("convoy.web") / "static").iterdir()}
         # Browsers keep cookies by host and not by port, and one host may lead to several clusters.
@@ -63,7 +71,7 @@ class Site:
         if request.method == "POST" and path in ("/login", "/logout"):
             if request.headers.get("content-type") != "application/json":  # which no form can send
                 return failure(415, "send JSON")
-            return self._sign_in(request.body) if path == "/login" else self._set_cookie("", 0)
+            return self._sign_in(request.body) if path == "/login" else await self._sign_out(request)
         if request.method not in ("GET", "HEAD"):
             return failure(405, "the dashboard changes nothing")
         if path == "/login":
@@ -71,7 +79,7 @@ class Site:
         name = "index.html" if path == "/" else path.removeprefix("/static/")
         if name in _PUBLIC:
             return self._file(name)
-        who = self._holder(request)
+        who, _ = self._holder(request)
         if name in self._files:
             return self._file(name)
         if path == "/api/session":
@@ -96,11 +104,13 @@ class Site:
     def _file(self, name: str, status: int = 200) -> Response:
         return Response(status, self._files[name], _TYPES[PurePath(name).suffix])
 
-    def _holder(self, request: Request) -> Identity:
+    def _holder(self, request: Request) -> tuple[Identity, str]:
         for cookie in request.headers.get("cookie", "").split(";"):
             name, _, value = cookie.strip().partition("=")
             if name == self._cookie:
-                return self._passes.holder(value)
+                user, session = self._passes.holder(value)
+                if not self._sign_outs.has(user, session):
+                    return user, session
         raise Denied("you are not signed in")
 
     def _sign_in(self, body: bytes) -> Response:
@@ -111,6 +121,14 @@ class Site:
         response = self._set_cookie(self._passes.spend(link), COOKIE_S)
         self._liaison.start()  # it gets ready while the page loads
         return response
+
+    async def _sign_out(self, request: Request) -> Response:
+        try:
+            with contextlib.suppress(Denied):  # it is void already
+                await self._sign_outs.add(*self._holder(request))
+        except Unavailable as error:
+            return failure(503, str(error))  # the page keeps the cookie, and asks again
+        return self._set_cookie("", 0)
 
     def _set_cookie(self, value: str, age_s: int) -> Response:
         cookie = f"{self._cookie}={value}; Max-Age={age_s}; Path=/; Secure; HttpOnly; SameSite=Strict"

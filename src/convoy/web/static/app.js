@@ -34,7 +34,7 @@ function switchTheme() {
   dispatchEvent(new Event("repaint"));
 }
 
-/** Only a broker can remove the cookie, so the wish is kept until one has. */
+/** Only the brokers can void the cookie, so the wish is kept until they have. */
 async function signOut() {
   localStorage.leaving = "yes";
   byId("sign-out").disabled = true;

@@ -1,0 +1,32 @@
+"""Dashboard sessions that have been ended. They lie in the directory, as every broker takes every cookie."""
+
+import asyncio
+
+from convoy.broker.cluster import Cluster
+from convoy.broker.entries import SignedOut
+from convoy.errors import Unavailable
+from convoy.wire.identity import Identity
+
+
+class DirectorySignOuts:
+    """The `wire.sign_outs.SignOuts` of a running broker."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+
+    def has(self, user: Identity, session: str) -> bool:
+        return session in self._cluster.directory.signed_out.get(user, ())
+
+    async def add(self, user: Identity, session: str) -> None:
+        problems: asyncio.Queue[Unavailable | None] = asyncio.Queue()
+
+        async def propose() -> Unavailable | None:
+            try:
+                await self._cluster.directory_log.propose(SignedOut(user, session))
+            except Unavailable as error:
+                return error
+            return None
+
+        self._cluster.tasks.spawn(propose()).then(problems.put_nowait)
+        if problem := await problems.get():
+            raise problem
