@@ -9,6 +9,7 @@ was.
 repeats is refused likewise.
 
 **Cost.** Viewers and operators, who submit nothing, must give ids.
+Runs of 0.3.0 and earlier have no recorded submitter, and still answer to their names for anyone who has no other.
 
 **Test.** `test_a_name_never_stands_for_a_colleagues_run_or_for_one_of_two` in
 `tests/client/test_commands_on_nights.py`.

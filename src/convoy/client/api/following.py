@@ -92,10 +92,11 @@ class Following:
         newest = self.statuses(brief=True, current=True)
         named = [run for run in newest.runs if run.name == target]
         own = [run for run in named if run.submitted_by == newest.asker]
+        own = own or [run for run in named if run.submitted_by is None]  # from before that was recorded
         if named and not own:
             raise Refused(
                 f"no recent run of yours is named {quoted(target)}; to take that of "
-                f"{named[-1].submitted_by or 'someone else'}, give its id, {named[-1].id}"
+                f"{named[-1].submitted_by}, give its id, {named[-1].id}"
             )
         ids = [run.id for run in own if run.batch == own[-1].batch]
         if len(ids) > 1:
