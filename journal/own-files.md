@@ -1,5 +1,7 @@
 # An instance's own files
 
+The hard links below let writes through, and [have been replaced by copies](bugs/013-hard-links.md). [A scout no longer gets made-up answers](bugs/024-unfaithful-scouts.md).
+
 ## The problem
 
 All instances of a model shared its unpacked folder. A model that wrote into `resources/` made the next run finish with

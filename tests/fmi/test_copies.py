@@ -21,9 +21,10 @@ WATCHES = {
     "fork handlers": {"leave": "pthread_atfork(note, note, 0);", "step": "R[2] = noted;"},
     "a lock": {"step": 'close(N[1] ?: -1), R[2] += flock(N[1] = creat("lock", 0600), LOCK_EX | LOCK_NB);'},
 }
-# In a new process, which has no other children or handlers.
+# In a new process, which has no other children or handlers. On one core, a new copy has to wait its turn.
 COPIED = """
-import sys
+import os, sys
+os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
 from pathlib import Path
 from support.fmi import Bench, pack, started, take, unit
 from convoy.fmi.describe import unpack

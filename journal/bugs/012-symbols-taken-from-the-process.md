@@ -1,0 +1,29 @@
+# 12: a model's own symbols were replaced by its process's
+
+**How it showed.** A model with `double gamma = 2` gave 2.4e20 in place of 6, and its `y1` was the Bessel function. Under Debian's
+Python its `crc32` became zlib's, so two hosts of one platform differed.
+
+**Cause.** A plain `dlopen` resolves a library's references in the process first, even those to its own definitions.
+
+**Fix.** Libraries are loaded with `RTLD_DEEPBIND` (`fmi/native/loader.c`). The flag alone would have broken models that worked:
+
+| Trap | Answer |
+| --- | --- |
+| Debian's Python has its own `environ`, by a copy relocation, and libc's stays NULL | Imports of it are rebound after loading; libc's is filled in for constructors. |
+| A model that links libpython would get a second interpreter | Imports of `Py...` are rebound to the process's. |
+| A model that defines `malloc` would free libc's blocks with its own `free` | Those definitions are removed from the instance's copy. |
+| So would any model under a preloaded allocator | It is left out of `LD_PRELOAD` for processes that run models. |
+| The flag is not inherited by what a model loads later | Its `dlopen` is rebound to one that adds it. |
+
+gcc also folds `y1(3)` into the Bessel function's value, so sources are built with `-fno-builtin-` for such names.
+
+| Other options | Why not |
+| --- | --- |
+| `-Wl,-Bsymbolic`, or that flag set in a binary | It misses what one of a model's libraries takes from another, and splits C++ singletons that they share. |
+| `dlmopen` for every unit | glibc has about ten namespaces, and PythonFMU needs the worker's interpreter. |
+
+**Cost.** A preloaded library no longer replaces what a model calls. FMPy still gives such a model the process's symbols, so the two can
+differ. A library that a PythonFMU model loads through `ctypes`, or that a constructor loads, is still bound the plain way.
+The 96 public FMUs that load gave the same rows before and after, in up to 500 steps.
+
+**Test.** `tests/fmi/test_own_symbols.py`.
