@@ -1,5 +1,6 @@
 """A model does not notice the copies made for scouts and snapshots, and a snapshot holds all of its own."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -49,7 +50,7 @@ def built(folder, **snippets):
 def test_a_model_does_not_notice_its_copies(tmp_path, monkeypatch, watch):
     top = HEADERS + "static volatile int noted; static void note() { noted = 1; }"
     fmu = Lab(tmp_path).fmu("m", [U, Y], top=top, link=["-pthread"], **WATCHES[watch])
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[1]))
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[1]), prepend=os.pathsep)
     assert subprocess.check_output([sys.executable, "-c", COPIED, fmu]) == b"[0.0]\n"
 
 

@@ -1,6 +1,7 @@
 """On a real fleet, the copies that scouts and snapshots need change no real unit's inputs or rows."""
 
-from support.lab import U, Y
+from support.lab import ENDED, U, Y
+from support.trust import wait_for
 
 from convoy.scenario.interface import SCOUT_DIFFERS
 
@@ -19,11 +20,18 @@ def reference(lab):
     return lab.read("right.csv")
 
 
-def loop_of(lab, model):
-    """Runs it in a loop with another supplier's lag. Its rows must be the reference's."""
-    run = lab.submit(lab.scenario("run", {"a": f"p/{model}", "b": "q/lag"}, RING, step=0.01, stop=8))
-    assert lab.columns(run) == reference(lab)
-    return lab.status(run)["loops"][0]
+def submit_loop(lab, model, stop):
+    return lab.submit(lab.scenario("run", {"a": f"p/{model}", "b": "q/lag"}, RING, step=0.01, stop=stop))
+
+
+def assert_scouts_end(lab, model, why):
+    """In a run that is long enough for any number of tries."""
+    run = submit_loop(lab, model, stop=10_000)
+    status = lab.wait(
+        run, lambda now: any(why in (loop["scouts_off"] or "") for loop in now.get("loops", ()))
+    )
+    assert status["state"] not in ENDED
+    lab.convoy("cancel", run)
 
 
 def test_taking_snapshots_changes_no_row_of_a_model_that_is_disturbed_by_it(lab):
@@ -49,11 +57,26 @@ def test_a_model_that_waits_for_its_own_child_never_gets_a_scout_instead(lab):
     lab.fmu("waits", [U, Y], supplier="p", top="#include <sys/wait.h>", step=helper + LAG)
     lab.fmu("lag", [U, Y], supplier="q", step=LAG)
     lab.up(round_trip_ms=4, more="scouts = true")
-    assert loop_of(lab, "waits")["scout_steps_per_step"] > 0
+    run = submit_loop(lab, "waits", stop=8)
+    assert lab.columns(run) == reference(lab)
+    assert lab.status(run)["loops"][0]["scout_cpu_s"] > 0
 
 
 def test_a_build_whose_probe_saw_its_scout_differ_gets_none(lab):
     lab.fmu("early", [U, Y], supplier="p", step=f"{LAG} if (m->s.k > 5 && !*mark) R[2] *= 0.999;", **MARK)
     lab.fmu("lag", [U, Y], supplier="q", step=LAG)
     lab.up(round_trip_ms=4, more="scouts = true")
-    assert loop_of(lab, "early")["scouts_off"] == f"p: {SCOUT_DIFFERS}"
+    assert_scouts_end(lab, "early", f"p: {SCOUT_DIFFERS}")
+
+
+def test_nor_does_one_whose_scout_differed_in_a_run_even_after_all_have_restarted(lab):
+    lab.fmu("late", [U, Y], supplier="p", step=f"{LAG} if (m->s.k > 300 && !*mark) R[2] *= 0.999;", **MARK)
+    lab.fmu("lag", [U, Y], supplier="q", step=LAG)
+    lab.up(round_trip_ms=4, more="scouts = true")
+    assert_scouts_end(lab, "late", "disagreed")
+    wait_for(lambda: list(lab.dir.rglob("builds-without-scouts")))
+    for verb in "kill", "start":
+        assert not lab.fleet(verb, "p", "broker-1").returncode
+    wait_for(lambda: SCOUT_DIFFERS in lab.convoy("models", "--json").stdout)
+    assert_scouts_end(lab, "late", f"p: {SCOUT_DIFFERS}")
+    assert len(list(lab.dir.rglob("builds-without-scouts"))) == 1

@@ -1,8 +1,10 @@
-"""A change of policy reaches the scouts of copies that already run."""
+"""A change of policy, or a scout that differs from its unit, ends a model's scouts."""
 
 from msgspec.structs import replace
 from support import toys
 from support.stepping import World
+
+from convoy.scenario.interface import SCOUT_DIFFERS
 
 
 def test_an_owner_who_switches_scouts_off_ends_those_at_work():
@@ -19,3 +21,21 @@ def test_an_owner_who_switches_scouts_off_ends_those_at_work():
     world.finish()
     assert agent.meter.scout_cpu_s == used_s and log.rows() == toys.lockstep(scenario)
     assert log.status().loops[0].scouts_off == "birch: not switched on"
+
+
+def test_a_build_whose_scout_has_differed_gets_none_in_later_runs_on_any_host():
+    world, scenario = World(), toys.ring(["ash", "birch"], 800)
+    for name in "ash", "birch":
+        world.supplier(name, hosts=2, round_trip_s=0.06)
+    world.run(2)
+    world.flaw = lambda what, step: what == "scout" and step == 500
+    first = world.submit(scenario)
+    world.finish()
+    world.run(2)
+    (barred,) = {name[:-2] for name, host in world.hosts.items() if host.agent.unlike_scouts}
+    assert all(world.hosts[f"{barred}-{n}"].agent.unlike_scouts for n in (1, 2))
+    second = world.submit(scenario)
+    world.finish()
+    assert "disagreed" in first.status().loops[0].scouts_off
+    assert second.status().loops[0].scouts_off == f"{barred}: {SCOUT_DIFFERS}"
+    assert second.rows() == toys.lockstep(scenario)

@@ -95,8 +95,8 @@ class Agent:
             elif interface.sha256 in self.unlike_scouts and (interface.scouts or interface.scouts_problem):
                 interface = replace(interface, scouts=False, scouts_problem=SCOUT_DIFFERS)
             models[index] = replace(model, interface=interface)
-        offer = Offer(models, config.cores, config.memory_bytes, self.statement, sorted(self.unfaithful))
-        self.shell.send(broker, offer)
+        distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts)
+        self.shell.send(broker, Offer(models, config.cores, config.memory_bytes, self.statement, *distrusted))
 
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""
@@ -166,6 +166,9 @@ class Agent:
                 self._seats.note_pulse(broker)
                 if not self.unfaithful.issuperset(message.unfaithful):
                     self._distrust_snapshots(message.unfaithful)
+                if not self.unlike_scouts.issuperset(message.unlike_scouts):
+                    self.unlike_scouts.update(message.unlike_scouts)
+                    self.on_unfaithful()
                 self._shedding.usual_steps_per_s = message.usual_steps_per_s
                 if message.level:
                     self._shedding.note_level(message.level, self.shell.now_s())

@@ -1,4 +1,4 @@
-"""Keeps on a host's disk the builds whose snapshots have given wrong rows.
+"""Keeps on a host's disk the builds whose snapshots or scouts have given wrong rows.
 
 Brokers hold them only in memory, and tell a host that has lost its disk.
 """
@@ -13,20 +13,21 @@ from convoy.vault.access import in_thread
 
 logger = logging.getLogger(__name__)
 
-FILE = "unfaithful-builds"  # in the host's data folder
+FILE, _SCOUTS_FILE = "unfaithful-builds", "builds-without-scouts"  # in the host's data folder
 
 
-def read(data: Path) -> set[str]:
-    return set(shelf.read(data / FILE, list[str]) or ())
+def read(data: Path, file: str = FILE) -> set[str]:
+    return set(shelf.read(data / file, list[str]) or ())
 
 
 class Unfaithful:
-    """Loads an agent's list, and saves it whenever it grows."""
+    """Loads an agent's lists, and saves them whenever one grows."""
 
     def __init__(self, agent: Agent) -> None:
         self._agent = agent
         self._writing: asyncio.Task[None] | None = None
         agent.unfaithful |= read(agent.config.data)
+        agent.unlike_scouts |= read(agent.config.data, _SCOUTS_FILE)
         agent.on_unfaithful = self._note_change
 
     def _note_change(self) -> None:
@@ -36,9 +37,14 @@ class Unfaithful:
     async def _write(self, after: asyncio.Task[None] | None) -> None:
         if after:
             await after
-        builds = sorted(self._agent.unfaithful)
-        logger.error("snapshots have given wrong rows, so these builds get no more: %s", ", ".join(builds))
+        await self._save("snapshots", FILE, sorted(self._agent.unfaithful))
+        await self._save("scouts", _SCOUTS_FILE, sorted(self._agent.unlike_scouts))
+
+    async def _save(self, what: str, file: str, builds: list[str]) -> None:
+        if not builds:
+            return
+        logger.error("%s have given wrong rows, so these builds get no more: %s", what, ", ".join(builds))
         try:
-            await in_thread(lambda: shelf.write(self._agent.config.data / FILE, builds))
+            await in_thread(lambda: shelf.write(self._agent.config.data / file, builds))
         except OSError as error:
             logger.error("that cannot be noted on the disk: %s", error)

@@ -128,7 +128,7 @@ class Run:
             self._dataflow.tick()
             self._write(self._saver.due)
         except Inconsistent as error:
-            self._rewind(error.stage)
+            self._rewind(error)
 
     def _follow(self, opening: Opening) -> None:
         if isinstance(opening.outcome, Failure):
@@ -156,7 +156,7 @@ class Run:
             else:
                 self._take_other(copy, message)
         except Inconsistent as error:
-            self._rewind(error.stage)
+            self._rewind(error)
         except Deadlocked:
             self.roster.release_all()
             self.opening = Opening(self.job, self.exact, self.roster, self._around, under_way=True)
@@ -212,7 +212,8 @@ class Run:
             case Outlook():
                 self._crew.note_outlook(copy, message, self._saver.steps_per_s)
 
-    def _rewind(self, stage: Stage) -> None:
+    def _rewind(self, error: Inconsistent) -> None:
+        stage = error.stage
         loop = self._dataflow.loops.get(stage)
         if loop:
             loop.recall()  # its guesses lie beyond the step that the stage goes back to
@@ -220,6 +221,8 @@ class Run:
             loop.forbid(_DISAGREED)
             stage.takes_unconfirmed = False
             self._record.unfaithful_stages.append(stage.index)
+            if error.scouted:
+                self._around.hosts.distrust_scouts(error.scouted.group)
 
     def _write_places(self) -> None:
         if record := self._crew.take_record():

@@ -15,7 +15,7 @@ PLACE_STEPS_PER_S = 100  # a place is sized for a run of this pace
 Amount = Annotated[float, Meta(ge=0, le=1e12)]
 Count = Annotated[int, Meta(ge=0, le=1 << 52)]
 Remark = Annotated[str, Meta(max_length=1000)]
-# The hashes of a supplier's builds whose snapshots have given wrong rows.
+# The hashes of a supplier's builds whose snapshots (`unfaithful`) or scouts have given wrong rows.
 Builds = Annotated[list[Annotated[str, Meta(max_length=64)]], Meta(max_length=10_000)]
 
 
@@ -42,6 +42,7 @@ class Offer(Message):
     memory_bytes: int
     statement: Statement | None = None  # None: what it stated last still stands
     unfaithful: Builds = []
+    unlike_scouts: Builds = []
 
 
 class Elsewhere(Message):
@@ -94,6 +95,7 @@ class Pulse(Message):
     level: Level | None = None
     unfaithful: Builds = []
     usual_steps_per_s: Amount = 0.0  # the median of the supplier's hosts
+    unlike_scouts: Builds = []
 
 
 class Brokers(Message):

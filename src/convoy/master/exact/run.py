@@ -33,8 +33,9 @@ class Failure(NamedTuple):
 class Inconsistent(Exception):
     """Rows that have not left this stage yet cannot all be right."""
 
-    def __init__(self, stage: Stage) -> None:
+    def __init__(self, stage: Stage, scouted: Marks | None = None) -> None:
         self.stage = stage
+        self.scouted = scouted  # the group whose real rows differ from its scouts', if that is how it showed
 
 
 class Diverged(Exception):
@@ -81,7 +82,7 @@ class ExactRun:
         rows, first = self.sheet.rows[marks.index], marks.real + 1
         scouted = min(marks.proven - marks.real, count)
         if scouted and not rows.agrees(first, scouted, marks.signal_cells, block):
-            raise Inconsistent(marks.stage)
+            raise Inconsistent(marks.stage, None if restored else marks)
         rows.put(first, count, block)
         marks.confirmed = min(marks.confirmed, marks.real) if restored else UNLIMITED
         marks.real += count

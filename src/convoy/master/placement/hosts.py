@@ -39,6 +39,7 @@ class Hosts:
         self._by_name: dict[str, Host] = {}
         self.by_supplier: defaultdict[str, list[Host]] = defaultdict(list)
         self._unfaithful: defaultdict[str, set[str]] = defaultdict(set)  # by supplier: builds' hashes
+        self._unlike_scouts: defaultdict[str, set[str]] = defaultdict(set)  # likewise
 
     def __iter__(self) -> Iterator[Host]:
         return iter(self._by_name.values())
@@ -58,6 +59,7 @@ class Hosts:
             raise ValueError(f"{host.name} offers no cores")
         host.offer, host.connected, host.quiet_s = offer, True, 0.0
         self.distrust_snapshots(host.supplier, offer.unfaithful)
+        self._unlike_scouts[host.supplier].update(offer.unlike_scouts)
         host.models = {(m.interface.name, m.interface.sha256, m.interface.platform): m for m in offer.models}
 
     def note_load(self, host: Host, load: Load, now_s: float) -> None:
@@ -100,7 +102,11 @@ class Hosts:
         hosts = [each for each in self.by_supplier[host.supplier] if each.reachable]
         heir_cores = sum(h.offer.cores for h in hosts if h is not host and not h.load.draining)
         usual_steps_per_s = median([h.load.steps_per_s for h in hosts if h.load.steps_per_s] or [0.0])
-        return Pulse(now_s, heir_cores, level, sorted(self._unfaithful[host.supplier]), usual_steps_per_s)
+        unfaithful, unlike = (
+            sorted(self._unfaithful[host.supplier]),
+            sorted(self._unlike_scouts[host.supplier]),
+        )
+        return Pulse(now_s, heir_cores, level, unfaithful, usual_steps_per_s, unlike)
 
     def candidates(self, group: Group, avoid: Container[str] = ()) -> list[Host]:
         """The hosts that would take the group now."""
@@ -146,6 +152,10 @@ class Hosts:
     def distrust_snapshots(self, supplier: str, builds: Iterable[str]) -> None:
         """These builds get no more. Hosts and brokers pass that on to each other."""
         self._unfaithful[supplier].update(builds)
+
+    def distrust_scouts(self, group: Group) -> None:
+        """Likewise. Nothing shows which of the group's units differed from its scout."""
+        self._unlike_scouts[group.supplier].update(unit.sha256 for unit in group.spec.units)
 
     def trusts_snapshots(self, group: Group) -> bool:
         return self._unfaithful[group.supplier].isdisjoint(unit.sha256 for unit in group.spec.units)
