@@ -8,6 +8,7 @@ all runs failed, only the first was named, with exit status 2.
 **Fix.** The earlier file and its manifest are renamed to `_NAME.EXT.stale`, as is a batch's table if no run can be
 written. Every error is named, and the status is 1. A refusal that is the request's fault, such as a misspelt signal,
 still changes nothing. Nor does a refused `results RUN -o FILE`.
+`convoy reference` sets files aside likewise.
 
 **Cost.** `export` of a batch with no finished run returns its errors, where it raised `Refused`. At most one stale file
 is kept for each name.

@@ -72,6 +72,15 @@ def test_a_failed_run_does_not_keep_last_nights_file(nights, tmp_path):
     assert (export(f"{bad}-1").returncode, runs_in(tmp_path)) == (1, [f"{good}-2"])
 
 
+@pytest.mark.parametrize("output", ["out", "out/all.parquet"])
+def test_nor_does_a_failed_reference_run(lab, output):
+    pack(lab)
+    for limit, status in ((99, 0), (0, 1)):
+        scenario = lab.scenario("n", {"a": ("pack", f"parameters.limit = {limit}")}, more=GRID)
+        assert lab.convoy("reference", scenario, "-o", output).returncode == status
+        assert any(lab.folder.glob("out/*.parquet")) == (status == 0)
+
+
 def test_a_name_never_stands_for_a_colleagues_run_or_for_one_of_two(nights, tmp_path):
     operator, profile = Fleet(nights.dir).operator_profile, tmp_path / "colleague.toml"
     invitation = convoy("invite", "customer", "korvath", profile=operator).stdout.strip()

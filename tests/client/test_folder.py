@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from support.client import result_of, variable
 
 from convoy.client.batch_table import BatchTable
-from convoy.client.files import FORMATS
+from convoy.client.files import FORMATS, Written
 from convoy.client.folder import Owner, destinations, set_aside, stem_of
 from convoy.errors import Refused
 
@@ -87,8 +87,9 @@ def test_different_names_have_different_stems(names):
 def test_only_another_runs_file_is_set_aside(tmp_path, format):
     (name,) = export(tmp_path, run("car", "b1-1"), format=format)
     held = sorted(path.read_bytes() for path in tmp_path.iterdir())
-    assert set_aside(tmp_path / name, ["b1-1"]) is None
-    assert set_aside(tmp_path / name, ["b2-1"]) == tmp_path / f"_{name}.stale"
+    failure = Written("car", "b2-1", error="It failed")
+    assert not set_aside(tmp_path / name, ["b1-1"], failure)
+    assert set_aside(tmp_path / name, ["b2-1"], failure) and failure.error.endswith(f"is now _{name}.stale")
     assert sorted(path.read_bytes() for path in tmp_path.glob("_*")) == held
     assert not any(tmp_path.glob("car*"))
 

@@ -44,7 +44,7 @@ def reference(
     from convoy.cli.results import report_written
     from convoy.client.api import load_scenarios
     from convoy.client.files import Written, is_one_table
-    from convoy.client.folder import Owner, destinations
+    from convoy.client.folder import Owner, destinations, set_aside
     from convoy.client.parallel import in_parallel
     from convoy.client.selection import Selection
     from convoy.reference.results import reference_results
@@ -60,7 +60,10 @@ def reference(
         except Refused:
             raise
         except ConvoyError as error:
-            return Written(result.plan.name, None, error=str(error))
+            failure = Written(result.plan.name, None, error=str(error))
+            if path != output:
+                set_aside(path, [], failure)
+            return failure
 
     with reference_results(
         scenarios, models or _models_near(files[0]), selection, hang_timeout_s, jobs
@@ -69,6 +72,8 @@ def reference(
         at_once = jobs or len(os.sched_getaffinity(0))
         if one_table:
             written = _write_table(results, output, at_once)
+            if all(each.error for each in written):
+                set_aside(output, [], written[-1])
         else:
             written = in_parallel(write, results, paths, at_once=at_once)
     report_written(written, output, as_json)

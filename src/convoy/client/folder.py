@@ -15,8 +15,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from convoy.client.files import Format, format_of, manifest_beside
-from convoy.errors import ConvoyError, Refused
+from convoy.client.files import Format, Written, format_of, manifest_beside
+from convoy.errors import Refused
 from convoy.scenario.wording import quoted
 
 _MAX_STEM_BYTES = 180
@@ -64,21 +64,23 @@ def destinations(output: Path, owners: Sequence[Owner], format: Format | None) -
     return [next(paths[owner.name]) for owner in owners]
 
 
-def set_aside(path: Path, runs: Sequence[str | None]) -> Path | None:
-    """Renames a file that could pass for the result of these runs, unless it is. Gives its new name.
+def set_aside(path: Path, runs: Sequence[str], failure: Written) -> bool:
+    """Renames a file that could pass for the result of these runs, unless it is, and says so in the failure.
 
     Readers of a whole folder, such as pyarrow's, skip names that begin with an underscore.
     """
     if not path.is_file() or [owner.run for owner in _owners(path)] == list(runs):
-        return None
+        return False
     aside = path.with_name(f"_{path.name}.stale")
     try:
         path.replace(aside)
         if manifest_beside(path).exists():
             manifest_beside(path).replace(manifest_beside(aside))
+        remark = f"is now {aside.name}"
     except OSError as error:
-        raise ConvoyError(f"{path} is left from earlier, and cannot be renamed: {error.strerror}") from error
-    return aside
+        remark = f"cannot be renamed: {error.strerror}"
+    failure.error = f"{failure.error}. The earlier {path} {remark}"
+    return True
 
 
 def _folded(name: str) -> str:

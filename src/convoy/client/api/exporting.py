@@ -126,7 +126,7 @@ def _as_table(attempts: _Attempts, output: Path) -> list[Written]:
     done = iter(BatchTable(results).write(output) if results else ())
     written = [next(done) if each else attempts.failure(run) for run, each in zip(runs, found, strict=True)]
     if not results:
-        _clear(output, runs, written[-1])
+        set_aside(output, [run.id for run in runs], written[-1])
     return written
 
 
@@ -147,22 +147,10 @@ def _as_files(attempts: _Attempts, paths: Sequence[Path], is_folder: bool) -> li
     attempts.raise_if_refused()
     written = [each or attempts.failure(run) for run, each in zip(runs, done, strict=True)]
     cleared = [
-        _clear(path, [run], each)
+        set_aside(path, [run.id], each)
         for run, path, each in zip(runs, paths, written, strict=True)
         if each.error and is_folder
     ]
     if len(runs) == 1 and attempts.errors and not any(cleared):
         raise attempts.errors[runs[0].id]
     return written
-
-
-def _clear(path: Path, runs: Sequence[RunStatus], failure: Written) -> bool:
-    """Sets aside what an earlier export left in the place of these runs, and says so in the failure."""
-    try:
-        if not (aside := set_aside(path, [run.id for run in runs])):
-            return False
-        remark = f"The earlier {path} is now {aside.name}"
-    except ConvoyError as error:
-        remark = str(error)
-    failure.error = f"{failure.error}. {remark}"
-    return True
