@@ -83,7 +83,7 @@ def cut_off_from_its_table():
         runs = cluster.submit(cases)
         cluster.run(1)
         keepers = holders(cluster, f"{batch_of(runs)}-31")
-        if not keepers & {"b1", "b2", "b3"}:
+        if keepers.isdisjoint(cluster["b1"].logs.members("directory")):
             break
     run = next(run for run in runs if not holders(cluster, run) & keepers)
     for name in keepers:
