@@ -1,7 +1,7 @@
 """One broker, without I/O: events come in through its methods, and sends go out through a `Shell`."""
 
 import logging
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from random import Random
 from typing import Any, Protocol, TypeVar
 
@@ -23,6 +23,7 @@ from convoy.broker.held import Held
 from convoy.broker.operators import OperatorRequests
 from convoy.broker.peers import Peers
 from convoy.broker.placement import fill
+from convoy.broker.probation import REVIEW_S, Probation
 from convoy.broker.receipts import Notary, ReceiptBook
 from convoy.broker.submission import Gone, Submissions
 from convoy.broker.tasks import Future, Tasks
@@ -48,6 +49,7 @@ TICK_S = 0.05
 _TICKS_A_BEAT = 5
 _STOPPING_S = 5.0
 _JUST_NOW_S = 1.5  # less than stalls a run, so that a supplier's death is not taken for a cut
+_REDEEMING_S = 3.0  # a handshake has only a little longer
 _WHILE_HALTED = (rq.GetStatus, rq.GetBrokers, rq.GetTicket, rq.Override)
 
 
@@ -111,9 +113,9 @@ class Broker:
             name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
             self._clock,
         )  # fmt: skip
-        self._receipts = ReceiptBook(logs, shell, self._hosts, random.getrandbits(60))
-        self._probation = halt.Probation(logs, tasks)
-        self.held = held = Held(cluster, self._receipts, self._beat)
+        self.receipts = ReceiptBook(logs, shell, self._hosts, random.getrandbits(60))
+        self._probation = Probation(cluster, unix_s)
+        self.held = held = Held(cluster, self.receipts, self._beat)
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
         self.addresses = Addresses(directory)
@@ -122,15 +124,16 @@ class Broker:
         self._tickets = Tickets(cluster, random)
         self._customers = CustomerRequests(cluster)
         self.verdicts = Verdicts(cluster)
-        self._operators = OperatorRequests(cluster, self._tickets)
+        self._operators = OperatorRequests(cluster, self._tickets, self._probation)
         masters.is_over = held.is_over
-        masters.on_pulse = self._receipts.send  # so that the two share a frame
+        masters.on_pulse = self.receipts.send  # so that the two share a frame
 
     def start(self) -> None:
         self._logs.create(DIRECTORY, self._first_members)
         self._directory_log.follow()
         self._brokers_changed()
         self._beat()
+        self._tasks.repeat(REVIEW_S, self._probation.review)
         self._tasks.repeat(0.25, self._record_models)
         self._tasks.repeat(5.0, self._record_terms)  # a host may be cut off from the directory's master
         self._tasks.repeat(PERIOD_S, self._balancer.spread)
@@ -138,9 +141,18 @@ class Broker:
         self._tasks.repeat(PERIOD_S, self._departures.settle)
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
-        self._tasks.repeat(30.0, self.held.sweep)
-        self._tasks.repeat(10.0, self._customers.expire)
+        self._tasks.repeat(30.0, self._when_sure(self.held.sweep))
+        self._tasks.repeat(10.0, self._when_sure(self._customers.expire))
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
+
+    def _when_sure(self, chore: Callable[[], Awaitable[None]]) -> Callable[[], Awaitable[None]]:
+        """For a chore that deletes by what the directory says, which is old after a restore."""
+
+        async def guarded() -> None:
+            if self._probation.footing == "sure":
+                await chore()
+
+        return guarded
 
     def stop(self) -> Future[None]:
         """Hand every log over to another broker. Done when it is safe to exit without delaying a run."""
@@ -168,6 +180,8 @@ class Broker:
         self._peers.tick(self._logs.alive())
         if not self._ticks % _TICKS_A_BEAT or self.state == "starting" or self._clock.was_set:
             self._beat()
+        self._tasks.now_s = now_s
+        self._probation.tick(unix_s)
         self.work(now_s)
         self.cluster.catalogue.statements.tell(self._shell.to_host)
         others = (beat.heard_hosts for name, beat in self._peers.beats.items() if name != self.name)
@@ -222,9 +236,9 @@ class Broker:
     def saved(self, log: str, index: int, now_s: float) -> None:
         self._tasks.now_s = now_s
         if log == DIRECTORY:
+            self.receipts.note_directory()
             if self._logs.leads(log):
-                self._receipts.note_directory()
-                self._receipts.send()
+                self.receipts.send()
             self._directory_log.follow()
         else:
             self.held.saved(log, index)
@@ -309,6 +323,8 @@ class Broker:
                 return await census.answer(self.cluster, question)
             case peer_wire.FindDoomed():
                 return await census.doomed(self.cluster, question)
+            case peer_wire.Vouch():
+                return self._probation.footing
             case peer_wire.AtRisk():
                 return self._operators.at_risk(question)
 
@@ -332,7 +348,8 @@ class Broker:
     def from_host(self, host: Identity, message: FromHost, now_s: float) -> None:
         """The hot path. Raises Refused for an offer that the host has no right to make."""
         if type(message) is Receipts:
-            self._receipts.check(host.name, message)
+            self.receipts.check(message, host.name)
+            self._probation.host_dialled(host.name)
             return
         if type(message) is Offer:
             check_offer(host.company, message)
@@ -345,7 +362,7 @@ class Broker:
         addresses = {
             name: site.public_address or site.address for name, site in self._directory.brokers.items()
         }
-        self._shell.to_host(host, Brokers(self._directory.brokers_version, addresses))
+        self._shell.to_host(host, Brokers(self._directory_log.brokers_position, addresses))
 
     async def _record_terms(self) -> None:
         for entry in list(self.cluster.catalogue.statements.news()):
@@ -374,7 +391,11 @@ class Broker:
         return result
 
     def redeem(self, token_sha256: str, name: str, key_sha256: str) -> Future[Identity | ConvoyError]:
-        return self._attempt(self._operators.membership.redeem(token_sha256, name, key_sha256))
+        async def redeem() -> Identity:
+            await self._probation.require_no_doubt(_REDEEMING_S)
+            return await self._operators.membership.redeem(token_sha256, name, key_sha256)
+
+        return self._attempt(redeem())
 
     def _attempt(self, work: Coroutine[Any, Any, T]) -> Future[T | ConvoyError]:
         async def attempt() -> T | ConvoyError:
@@ -388,6 +409,16 @@ class Broker:
 
         return self._tasks.spawn(attempt())
 
+    async def _require_standing(self, who: Identity, request: rq.AnyRequest) -> None:
+        """Raises Unavailable while the brokers may have lost data, but for what ends that state."""
+        operating = who.role == "operator" and isinstance(request, rq.OperatorRequest | rq.GetTicket)
+        if operating or isinstance(request, rq.GetBrokers):
+            await self._probation.settle()
+        else:
+            await self._probation.require_no_doubt()
+        if self._logs.losses and not isinstance(request, _WHILE_HALTED):
+            raise Unavailable(halt.explanation(self._logs))
+
     async def _serve(self, who: Identity, request: rq.AnyRequest, gone: Gone) -> rq.Reply:
         if who.role not in PEOPLE:
             raise Refused(f"{who} may make no requests")
@@ -395,10 +426,11 @@ class Broker:
             raise Refused(f"a viewer can change nothing, and these are the credentials of {who}")
         if self._stopping and isinstance(request, rq.Submit):
             raise Unavailable("it is stopping")
-        await self._probation.over()
-        if self._logs.losses and not isinstance(request, _WHILE_HALTED):
-            raise Unavailable(halt.explanation(self._logs))
+        await self._require_standing(who, request)
         doubt = await freshness.establish(self._directory_log, request, gone)
+        if doubt is None and not isinstance(request, rq.Override):
+            await self._probation.find_shown_entries()
+        await self._require_standing(who, request)  # the majority may have come back meanwhile
         customer, customers, tickets = customer_of(who), self._customers, self._tickets
         match request:
             case rq.GetTicket():

@@ -13,7 +13,7 @@ from convoy.broker.placement import majority
 from convoy.broker.tasks import Future, Signal, Tasks
 from convoy.errors import Unavailable
 from convoy.log.logs import Logs
-from convoy.log.model import DIRECTORY
+from convoy.log.model import DIRECTORY, START
 from convoy.wire.peers import Propose
 
 log = logging.getLogger(__name__)
@@ -49,6 +49,7 @@ class DirectoryLog:
         applied: Callable[[list[Effect]], None],
     ) -> None:
         self.epoch: int | None = None  # while this broker is the directory's master
+        self.brokers_position = START  # of the entry that last changed the brokers
         self._directory = directory
         self._logs = logs
         self._peers = peers
@@ -63,12 +64,15 @@ class DirectoryLog:
         if self._logs.overrides and self._is_rewritten():
             log.warning("an override has undone entries of the directory; reading it again")
             self._directory.clear()
+            self.brokers_position = START
         effects, before = [], self._directory.version
         while records := self._logs.read_from(DIRECTORY, self._directory.version + 1, _READ_BYTES):
             for record in records:
                 if effect := self._directory.apply(record.index, _decode(record.data)):
                     effects.append(effect)
                 self._applied_epoch = record.epoch
+                if self._directory.brokers_version == record.index:
+                    self.brokers_position = record.epoch, record.index
         if self._directory.version != before:
             self._applied(effects)
             self._changed.fire()

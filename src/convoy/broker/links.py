@@ -16,6 +16,7 @@ from convoy.wire.channel import PIECE_BYTES
 from convoy.wire.hosting import Load, Message
 from convoy.wire.link import Link
 from convoy.wire.peers import Beat, PeerMessage, State
+from convoy.wire.receipts import Given, Receipt, Shown
 from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, Reply, Rows, SharedTable
 from convoy.wire.stepping import ForCopy, FromHost
 
@@ -159,12 +160,14 @@ class _Client:
     def __init__(self) -> None:
         self.waiting: deque[AnyRequest] = deque()
         self.working = 0
+        self.keeps_receipts = False
+        self.receipt: Receipt | None = None  # the last that it was given
 
 
 class ClientLinks:
     """Customers and operators. One that does not read its replies waits, with only a few held here."""
 
-    message_type = AnyRequest
+    message_type = AnyRequest | Shown
     broker: Broker
 
     def __init__(self) -> None:
@@ -177,9 +180,13 @@ class ClientLinks:
     def connected(self, link: Link) -> None:
         self._clients[link] = _Client()
 
-    def received(self, link: Link, request: AnyRequest) -> None:
+    def received(self, link: Link, request: AnyRequest | Shown) -> None:
         client = self._clients[link]
-        if len(client.waiting) + client.working >= MAX_OPEN_REQUESTS:
+        if isinstance(request, Shown):
+            if not client.keeps_receipts:  # once, as each may cost a look at the disk
+                self.broker.receipts.check(request.receipts)
+            client.keeps_receipts = True
+        elif len(client.waiting) + client.working >= MAX_OPEN_REQUESTS:
             link.send(
                 Failure(f"more than {MAX_OPEN_REQUESTS} requests are open", refused=False, id=request.id)
             )
@@ -197,6 +204,10 @@ class ClientLinks:
     def _serve(self, link: Link, client: _Client) -> None:
         def replied(reply: Reply) -> None:
             client.working -= 1
+            receipt = self.broker.receipts.for_clients() if client.keeps_receipts else None
+            if receipt and receipt is not client.receipt:
+                client.receipt = receipt
+                link.send(Given(receipt))
             (link.send_bulk if isinstance(reply, Rows | SharedTable) else link.send)(reply)
             self._serve(link, client)
 

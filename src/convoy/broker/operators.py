@@ -9,6 +9,7 @@ from convoy.broker.cluster import Cluster
 from convoy.broker.config import check_site
 from convoy.broker.entries import Site
 from convoy.broker.members import Membership, token_digest
+from convoy.broker.probation import Probation
 from convoy.broker.tickets import Proposal, Tickets
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY
@@ -27,7 +28,8 @@ _POLL_S = 0.02
 class OperatorRequests:
     """Lists and changes the brokers and the cluster's settings."""
 
-    def __init__(self, cluster: Cluster, tickets: Tickets) -> None:
+    def __init__(self, cluster: Cluster, tickets: Tickets, probation: Probation) -> None:
+        self._probation = probation
         self._tickets = tickets
         self._cluster = cluster
         self._directory = cluster.directory
@@ -46,7 +48,7 @@ class OperatorRequests:
         delay = next(filter(None, delays), None)
         for row in rows:
             row.waits_because = delay if row.leaving else None
-        return rq.BrokerList(rows, not current, self._directory.retention_days)
+        return rq.BrokerList(rows, not current, self._directory.retention_days, self._probation.doubt())
 
     async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Reply:
         if isinstance(request, rq.GetMembers):
@@ -170,7 +172,7 @@ class OperatorRequests:
     def _accept_losses(self, accept: bool) -> Callable[[], str]:
         logs = self._cluster.logs
         if not logs.losses:
-            raise Refused("the brokers know of no missing data; name those that are gone for good")
+            return self._vouch(accept)
         statement = "\n".join([halt.statement(logs), *self._also_down([], "no log goes on")])
         if not accept:
             return lambda: f"{statement}\n{_UNCHANGED}"
@@ -178,6 +180,21 @@ class OperatorRequests:
         def go_on() -> str:
             log.warning("the loss of saved data was accepted", extra={"losses": logs.losses})
             logs.accept_losses()
+            self._probation.end()
+            return f"{statement}\nDone."
+
+        return go_on
+
+    def _vouch(self, accept: bool) -> Callable[[], str]:
+        if not (doubt := self._probation.doubt()):
+            raise Refused("the brokers know of no missing data; name those that are gone for good")
+        statement = halt.statement_of_doubt(doubt)
+        if not accept:
+            return lambda: f"{statement}\n{_UNCHANGED}"
+
+        def go_on() -> str:
+            log.warning("an operator has vouched for the brokers' data")
+            self._probation.end()
             return f"{statement}\nDone."
 
         return go_on

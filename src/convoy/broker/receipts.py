@@ -1,4 +1,4 @@
-"""Giving hosts receipts for what this broker saves as a master, and checking those that they show."""
+"""Giving hosts and clients receipts for what is saved, and checking those that they show."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import Protocol
 
 import msgspec
+import xxhash
 
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, Position
@@ -39,8 +40,10 @@ class ReceiptBook:
         self._series = series
         self._overrides = logs.overrides
         self._directory: dict[str, Position] = {}
+        self._digest = b""  # of that record
+        self._digests: dict[Position, bytes] = {}  # of the directory's records that were just shown
         self._runs: defaultdict[str, dict[str, Position]] = defaultdict(dict)  # by supplier, the newest last
-        self._signed: dict[str, Receipt] = {}  # by supplier, while it is up to date
+        self._signed: dict[str | None, Receipt] = {}  # by supplier, while it is up to date. None: for clients
         self._sent: dict[str, Receipt] = {}  # by host
         self._believed: set[bytes] = set()  # just now; a supplier's hosts all show the same
 
@@ -57,38 +60,65 @@ class ReceiptBook:
 
     def note_directory(self) -> None:
         self._drop_overridden()
-        self._directory = {DIRECTORY: self._logs.saved_position(DIRECTORY)}
+        position = self._logs.saved_position(DIRECTORY)
+        self._directory, self._digest = {DIRECTORY: position}, self._digest_of(position)
         self._signed.clear()
+
+    def _digest_of(self, position: Position) -> bytes:
+        """Empty if that record of the directory cannot be read here."""
+        record = self._logs.saved_record(DIRECTORY, position)
+        return xxhash.xxh3_64_digest(record.data) if record else b""
 
     def _drop_overridden(self) -> None:
         if self._overrides != self._logs.overrides:
             self._overrides, self._directory = self._logs.overrides, {}
             self._runs.clear()
 
+    def for_clients(self) -> Receipt | None:
+        return self._receipt(None)
+
+    def _receipt(self, supplier: str | None) -> Receipt | None:
+        if supplier not in self._signed:
+            positions = self._directory | (self._runs[supplier] if supplier else {})
+            if positions:
+                saved = msgspec.msgpack.encode(Saved(self._overrides, positions, self._digest))
+                self._signed[supplier] = self._notary.sign(self._series, saved)
+        return self._signed.get(supplier)
+
     def send(self) -> None:
         """To each host that has not had its supplier's newest receipt."""
         sent, self._sent = self._sent, {}
         self._believed.clear()
+        self._digests.clear()
         for host, supplier in self._hosts.items():
-            if supplier not in self._signed and (positions := self._directory | self._runs[supplier]):
-                saved = msgspec.msgpack.encode(Saved(self._overrides, positions))
-                self._signed[supplier] = self._notary.sign(self._series, saved)
-            if receipt := self._signed.get(supplier):
+            if receipt := self._receipt(supplier):
                 self._sent[host] = receipt
                 if sent.get(host) is not receipt:
                     self._notary.to_host(host, receipt)
 
-    def check(self, host: str, shown: Receipts) -> None:
+    def check(self, shown: Receipts, host: str = "") -> None:
         """A signature is checked only where a receipt has news, since every host shows many at once."""
         self._sent.pop(host, None)
         for receipt in (each for each in shown.kept if each.saved not in self._believed):
             with suppress(msgspec.DecodeError):
                 saved = msgspec.msgpack.decode(receipt.saved, type=Saved)
                 news = {log: at for log, at in saved.positions.items() if self._logs.lacks(log, at)}
-                if news and saved.overrides >= self._logs.overrides and self._notary.is_genuine(receipt):
+                replaced = self._is_replaced(saved)
+                void = saved.overrides < self._logs.overrides
+                if (news or replaced) and not void and self._notary.is_genuine(receipt):
                     self._believed.add(receipt.saved)
                     for log, position in news.items():
                         self._logs.was_saved(log, position, saved.overrides)
+                    if replaced:
+                        self._logs.was_replaced(DIRECTORY, saved.positions[DIRECTORY], saved.overrides)
+
+    def _is_replaced(self, saved: Saved) -> bool:
+        """Whether the directory has saved another record under the same epoch and index."""
+        if not (saved.digest and (position := saved.positions.get(DIRECTORY))):
+            return False
+        if position not in self._digests:
+            self._digests[position] = self._digest_of(position)
+        return self._digests[position] not in (b"", saved.digest)
 
 
 def sign(credentials: Credentials, series: int, saved: bytes) -> Receipt:

@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from convoy.broker import damage, receipts
+from convoy.broker.commit_count import CommitCount
 from convoy.broker.config import BrokerConfig
 from convoy.broker.core import TICK_S, Broker
 from convoy.broker.directory import Directory
@@ -90,7 +91,9 @@ class Service:
         self._standing = Standing(config.name, self._credentials.write_offs)
         self._peers, self._hosts, self._clients = PeerLinks(), HostLinks(), ClientLinks()
         self.to_peer, self.to_host = self._peers.send, self._hosts.send
-        self._disk = DiskDriver(config.name, config.data, config.witness, self._peers.send, self)
+        self._disk = DiskDriver(
+            config.name, config.data, config.witness, self._peers.send, self, CommitCount(config.credentials)
+        )
         self.broker = broker = Broker(
             config.name, config.brokers, config.replicas, self._disk.logs, self,
             secrets.randbits(128), time.monotonic(), time.time(),

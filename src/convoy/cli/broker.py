@@ -79,13 +79,16 @@ def list_brokers(profile: Profile = None, json: Json = False) -> None:
     brokers = reply.brokers
     if any(broker.state == "data lost" for broker in brokers):
         complain("The brokers have halted, as saved data may be missing; see `convoy broker override`.")
+    elif reply.doubt:
+        complain(f"Customers are not served: {reply.doubt}.")
     elif reply.stale:
         complain("The broker that answered has no majority, so its list may be old.")
     for broker in brokers:
         if broker.waits_because:
             complain(_delay(broker))
     if json:
-        print_json({"brokers": brokers, "stale": True} if reply.stale else {"brokers": brokers})
+        warnings = {"stale": reply.stale, "doubt": reply.doubt}
+        print_json({"brokers": brokers} | {key: value for key, value in warnings.items() if value})
         return
     table(
         ["broker", "state", "address", "machine", ">leads", ">holds", ">free"],

@@ -18,10 +18,12 @@ from typing import Any, TypeVar
 import msgspec
 
 from convoy.client.profile import Profile
+from convoy.client.receipts import NewestReceipt
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.channel import MESSAGE_LIMIT_BYTES, Link
 from convoy.wire.dialer import dial
 from convoy.wire.identity import Credentials, Denied
+from convoy.wire.receipts import Given, Shown
 from convoy.wire.requests import AnyReply, Change, Failure, GetTicket, Issued, Override, Reply, Request, Void
 from convoy.wire.route import Route
 
@@ -40,7 +42,7 @@ _NAMED_PROBLEMS = 5
 class _Broker:
     """The link to one broker, and the requests that are open on it."""
 
-    def __init__(self, name: str, address: str, changed: Callable[[], None]) -> None:
+    def __init__(self, name: str, address: str, changed: Callable[[], None], receipt: NewestReceipt) -> None:
         self.name = name
         self.address = address
         self.link: Link | None = None
@@ -49,6 +51,7 @@ class _Broker:
         self.problem: ConvoyError | None = None  # why there is no link
         self.replies: dict[int, Reply | None] = {}  # by open request; None until it is answered
         self._changed = changed
+        self._receipt = receipt
 
     @property
     def alive(self) -> bool:
@@ -60,7 +63,7 @@ class _Broker:
     def start_dialling(self, credentials: Credentials, route: Route) -> None:
         async def connect() -> None:
             try:
-                await dial(self.name, self.address, credentials, self, AnyReply, route)
+                await dial(self.name, self.address, credentials, self, AnyReply | Given, route)
             except ConvoyError as error:
                 self.problem = error
             finally:
@@ -72,9 +75,12 @@ class _Broker:
 
     def connected(self, link: Link) -> None:
         self.link, self.problem = link, None
+        link.send(Shown(self._receipt.shown()))
 
     def received(self, link: Link, reply: Reply) -> None:
-        if reply.id in self.replies:
+        if isinstance(reply, Given):
+            self._receipt.keep(reply.receipt)
+        elif reply.id in self.replies:
             self.replies[reply.id] = reply
             self._changed()
 
@@ -94,7 +100,10 @@ class _Brokers:
         self._route = Route(profile.proxy, profile.ca_file)
         self._news = asyncio.Event()
         self._ids = itertools.count(1)
-        self._brokers = [_Broker(name, address, self._changed) for name, address in profile.brokers.items()]
+        receipt = NewestReceipt(self._credentials)
+        self._brokers = [
+            _Broker(name, address, self._changed, receipt) for name, address in profile.brokers.items()
+        ]
         random.shuffle(self._brokers)  # afterwards, whoever answered last comes first
         self.closing = asyncio.Event()
 

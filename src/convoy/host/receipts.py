@@ -1,14 +1,20 @@
 """The brokers' receipts that a host keeps, in memory and over a restart. See `wire.receipts`."""
 
-from contextlib import suppress
+import asyncio
+import logging
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
-from convoy.wire.identity import write_secret
+from convoy.vault.access import in_thread
+from convoy.wire import receipts
+from convoy.wire.identity import Credentials
 from convoy.wire.receipts import MOST_RECEIPTS, Receipt, Receipts
 
-_FILE = "receipts"
+log = logging.getLogger(__name__)
+
+_WRITE_S, _AGAIN_S = 0.5, 2.0
 
 
 class KeptReceipts:
@@ -29,13 +35,50 @@ class KeptReceipts:
         return Receipts(list(self._by_series.values()))
 
 
-def read(data: Path) -> list[Receipt]:
-    """None from a missing or damaged file: the other hosts have theirs."""
-    with suppress(OSError, msgspec.DecodeError):
-        return msgspec.msgpack.decode((data / _FILE).read_bytes(), type=Receipts).kept
-    return []
+class ReceiptFile:
+    """Keeps them beside the credentials. Dialling without them would vouch for restored brokers."""
 
+    def __init__(self, kept: KeptReceipts, credentials: Credentials, data: Path) -> None:
+        self._kept = kept
+        self._path = receipts.file_of(credentials)
+        self._earlier = data / "receipts"  # where releases before 0.5.0 kept them
+        self._failing = False
 
-def write(data: Path, receipts: Receipts) -> None:
-    with suppress(OSError):
-        write_secret(data / _FILE, msgspec.msgpack.encode(receipts))
+    async def load(self) -> None:
+        """Returns once the file is read, or is known to be missing or damaged."""
+        while True:
+            try:
+                found = await in_thread(self._read)
+            except OSError as error:
+                await self._fail("read", error)
+            else:
+                break
+        for receipt in found.kept:
+            self._kept.keep(receipt)
+
+    def _read(self) -> Receipts:
+        try:
+            found = receipts.read(self._path)
+            return found if found.kept else receipts.read(self._earlier)
+        except msgspec.DecodeError:
+            log.error("the brokers' receipts in %s are damaged; new ones will replace them", self._path)
+            return Receipts([])
+
+    async def follow(self) -> None:
+        """Writes every change, for ever."""
+        while True:
+            await asyncio.sleep(_WRITE_S)
+            if self._kept.changed:
+                self._kept.changed = False
+                try:
+                    await in_thread(partial(receipts.write, self._path, self._kept.all()))
+                    self._failing = False
+                except OSError as error:
+                    self._kept.changed = True
+                    await self._fail("write", error)
+
+    async def _fail(self, verb: str, error: OSError) -> None:
+        if not self._failing:
+            log.error("cannot %s the brokers' receipts in %s: %s", verb, self._path, error.strerror)
+        self._failing = True
+        await asyncio.sleep(_AGAIN_S)

@@ -21,13 +21,14 @@ from pathlib import Path
 import uvloop
 
 from convoy.errors import Refused
-from convoy.host import receipts, report
+from convoy.host import report
 from convoy.host.agent import TICK_S, Agent
 from convoy.host.audit import Audit
 from convoy.host.config import HostConfig
 from convoy.host.library import Library
 from convoy.host.processes import Nursery, Process
 from convoy.host.reach import Reach
+from convoy.host.receipts import ReceiptFile
 from convoy.host.rulebook import Rulebook
 from convoy.host.shell import Transferred, WorkerEvents
 from convoy.host.snapshots import Snapshots
@@ -68,7 +69,7 @@ class Service:
         self._ungreeted: set[str] = set()
         self._dialers: dict[str, Dialer] = {}
         self._links: dict[str, Link] = {}
-        self._brokers_version = -1
+        self._brokers_version = (-1, -1)
         self._files = count()
         self._tasks = Background()
         self._fetches: dict[Path, asyncio.Task[None]] = {}
@@ -178,11 +179,11 @@ class Service:
         try:
             await self._library.refresh(_START_PATIENCE_S)
             await self._read_drain_order()
-            for receipt in await in_thread(partial(receipts.read, self._config.data)):
-                self._agent.receipts.keep(receipt)
+            receipts = ReceiptFile(self._agent.receipts, self._credentials, self._config.data)
+            await receipts.load()
             self._dial(self._config.brokers)
             gc.freeze()
-            jobs = self._beat, self._do_chores, self._store_receipts, self._watch_models, self._watch_policy
+            jobs = self._beat, self._do_chores, receipts.follow, self._watch_models, self._watch_policy
             await asyncio.gather(*(job() for job in jobs))
         finally:
             for dialer in self._dialers.values():
@@ -226,14 +227,6 @@ class Service:
     async def _watch_policy(self) -> None:
         if self._path:
             await self._rulebook.follow(self._path)
-
-    async def _store_receipts(self) -> None:
-        kept = self._agent.receipts
-        while True:
-            await asyncio.sleep(TICK_S)
-            if kept.changed:
-                kept.changed = False
-                await in_thread(partial(receipts.write, self._config.data, kept.all()))
 
     async def _watch_models(self) -> None:
         while True:

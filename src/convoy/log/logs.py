@@ -296,6 +296,17 @@ class Logs(Engine):
         if overrides >= self.overrides and (replica := self._held(log)):
             self._losses.was_saved(replica, position)
 
+    def was_replaced(self, log: str, position: Position, overrides: int) -> None:
+        """Takes proof that another record was once saved at a position that is saved here."""
+        self._overrides_heard_of = max(self._overrides_heard_of, overrides)
+        self._state.note_missing(log, position)
+
+    def saved_record(self, log: str, position: Position) -> Record | None:
+        """Of any kind. None unless it can be read here."""
+        if self.lacks(log, position) or not 0 < position[1] <= self.saved_index(log):
+            return None
+        return self._repairs.read(self._state.replicas[log], position[1])
+
     def scrub_counts(self) -> tuple[int, int]:
         """The passes over all records since the start, and the records that are waiting for repair."""
         return self._scrub.passes, len(self._repairs.damaged)

@@ -101,7 +101,7 @@ class Pulse(Message):
 class Brokers(Message):
     """Broker to host: whom to dial. The list with the highest `version` counts."""
 
-    version: int
+    version: tuple[int, int]  # an entry's epoch and index. A restore takes the index back, but not the epoch
     addresses: dict[str, str]  # name: "host:port"
 
 

@@ -7,6 +7,8 @@ from msgspec import Raw, Struct
 from convoy.wire.verdicts import Case
 
 State = Literal["up", "starting", "stopping", "disk failed", "data lost"]
+# In no doubt; in doubt after a start with a witness, a pause or a cut; or after a start without a witness.
+Footing = Literal["sure", "absent", "unproven"]
 
 
 class Part(Struct, tag=True, array_like=True):
@@ -137,7 +139,13 @@ class Census(Part):
     logs: list[str]
 
 
-Question = Store | Propose | Survey | ReadJob | ReadTable | ReadRows | Judge | AtRisk | FindDoomed | Census
+class Vouch(Part):
+    """Answer: the broker's Footing. See `broker.probation`."""
+
+
+Question = (
+    Vouch | Store | Propose | Survey | ReadJob | ReadTable | ReadRows | Judge | AtRisk | FindDoomed | Census
+)
 
 
 class Ask(Part):

@@ -240,6 +240,7 @@ class BrokerList(Reply):
     brokers: list[BrokerStatus]
     stale: bool = False  # the broker has no majority, so its list may be old
     retention_days: float | None = None
+    doubt: str | None = None  # why it serves no customer, though it has not halted
 
 
 class GetJob(Request):

@@ -131,7 +131,7 @@ class Host(stepping.Host):
     def start(self):
         self.process, self.links = Process(self.world.clock), {}
         self.identity = Identity("host", self.interface.supplier, self.name)
-        self._brokers = Brokers(-1, dict.fromkeys(self.world.founders))
+        self._brokers = Brokers((-1, -1), dict.fromkeys(self.world.founders))
         super().start()
 
     def after(self, delay_s, call, *arguments):

@@ -1,0 +1,171 @@
+"""Brokers that may have been restored or written off serve no customer until an outsider has vouched."""
+
+import pytest
+from support.front import OPERATOR, Cluster, ring
+
+from convoy.wire import requests as rq
+from convoy.wire.receipts import Receipts
+from convoy.wire.terms import Statement, Terms
+
+
+def with_known_hosts(seed=0, **options):
+    """With one finished run, whose id it gives too."""
+    cluster = Cluster(seed, **options)
+    for host in cluster.hosts.values():
+        host.agent.statement = Statement(1, {"toy": Terms(customers=("*",), parameters=("*",))})
+        host.agent.offer()
+    (run,) = cluster.finish(cluster.submit([ring(2)]))
+    cluster.run(2)
+    return cluster, run.id
+
+
+def cut(cluster, hosts, is_cut=True):
+    for name in hosts:
+        cluster.hosts[name].cut = is_cut
+        cluster.hosts[name].hang_up()
+
+
+def back_up(cluster):
+    return {name: machine.disk.platter.copy() for name, machine in cluster.machines.items()}
+
+
+def reboot(cluster, names, backups=None):
+    for name in names:
+        cluster[name].kill()
+        cluster[name].disk.lose_power()
+        if backups:
+            cluster[name].disk.swap(backups[name])
+    for name in names:
+        cluster[name].boot()
+
+
+def assert_waits(cluster, request, words="waiting for most hosts"):
+    for name in cluster.live():
+        reply = cluster.ask(request, name)
+        assert isinstance(reply, rq.Failure) and not reply.refused and words in reply.text, reply
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_restored_machines_deny_nothing_while_the_hosts_are_away_and_halt_when_they_are_back(seed):
+    cluster, _ = with_known_hosts(seed)
+    backups = back_up(cluster)
+    (later,) = cluster.finish(cluster.submit([ring(2)]))
+    cluster.run(1)
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(backups), backups)
+    cluster.run(60)
+    assert_waits(cluster, rq.GetStatus([later.id]))
+    assert "waiting for most hosts" in cluster.demand(rq.GetBrokers(), who=OPERATOR).doubt
+    cut(cluster, cluster.hosts, False)
+    for _ in range(20):
+        cluster.run(0.2)
+        assert_waits(cluster, rq.GetStatus([later.id]), "")
+    assert_waits(cluster, rq.GetStatus([later.id]), "the brokers have halted")
+
+
+def test_a_host_that_has_been_away_since_the_backup_does_not_vouch_alone():
+    cluster, _ = with_known_hosts(hosts=2)
+    stale, *others = cluster.hosts
+    cut(cluster, [stale])
+    backups = back_up(cluster)
+    (later,) = cluster.finish(cluster.submit([ring(2)]))
+    cut(cluster, others)
+    reboot(cluster, list(backups), backups)
+    cut(cluster, [stale], False)
+    cluster.run(30)
+    assert_waits(cluster, rq.GetStatus([later.id]))
+
+
+def test_after_a_power_cut_most_hosts_are_enough_and_nobody_has_to_act():
+    cluster, run = with_known_hosts(hosts=2)
+    cut(cluster, list(cluster.hosts)[:1])
+    reboot(cluster, list(cluster.machines))
+    cluster.run(1)
+    assert cluster.status([run])[0].state == "finished"
+
+
+@pytest.mark.parametrize("witnessed", ["all restart", "one reboots"])
+def test_brokers_that_can_prove_themselves_need_no_host(witnessed):
+    cluster, run = with_known_hosts()
+    cut(cluster, cluster.hosts)
+    for machine in cluster.machines.values() if witnessed == "all restart" else ():
+        machine.kill()
+        machine.boot()
+    reboot(cluster, ["b1"])
+    cluster.run(3)
+    assert {cluster.status([run], name)[0].state for name in cluster.machines} == {"finished"}
+
+
+def test_an_operator_can_vouch_and_can_work_meanwhile():
+    cluster, run = with_known_hosts()
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(cluster.machines))
+    cluster.run(10)
+    cluster.demand(rq.SetRetention(7), who=OPERATOR)
+    assert "Nothing was changed" in cluster.demand(rq.Override([]), who=OPERATOR).text
+    assert_waits(cluster, rq.GetStatus([run]))
+    redeemed = cluster["b1"].broker.redeem("0" * 64, "newcomer", "0" * 64)
+    cluster.until(lambda: redeemed.done)
+    assert "waiting for most hosts" in str(redeemed.value)
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(1)
+    assert {cluster.status([run], name)[0].state for name in cluster.machines} == {"finished"}
+
+
+def test_restored_brokers_delete_nothing_by_a_retention_that_was_since_turned_off():
+    cluster, run = with_known_hosts()
+    cluster.demand(rq.SetRetention(60 / 86_400), who=OPERATOR)
+    backups = back_up(cluster)
+    cluster.demand(rq.SetRetention(None), who=OPERATOR)
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(backups), backups)
+    cluster.run(300)
+    assert all(run in machine.runs() for machine in cluster.machines.values())
+
+
+def test_a_majority_that_restarts_without_the_third_waits_for_hosts_as_it_may_be_written_off():
+    cluster, _ = with_known_hosts()
+    cut(cluster, cluster.hosts)
+    for name in cluster.machines:
+        cluster[name].kill()
+    cluster["b1"].boot()
+    cluster["b2"].boot()
+    cluster.run(30)
+    assert_waits(cluster, cluster.submission([ring(2)]))
+    cut(cluster, cluster.hosts, False)
+    cluster.run(3)
+    cluster.finish(cluster.submit([ring(2)]))
+
+
+def test_a_clients_receipt_shows_a_loss_of_which_no_host_knows():
+    cluster, _ = with_known_hosts()
+    cut(cluster, cluster.hosts)
+    backups = back_up(cluster)
+    (run,) = cluster.submit([ring(2)], "b2")
+    receipt = cluster["b2"].broker.receipts.for_clients()
+    reboot(cluster, list(backups), backups)
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    cluster["b3"].broker.receipts.check(Receipts([receipt]))
+    assert not cluster.ask(rq.GetStatus([run]), "b3").refused
+    cluster.run(5)
+    assert_waits(cluster, rq.GetStatus([run]), "of the directory was saved")
+
+
+def test_a_loss_shows_even_if_another_entry_has_taken_its_epoch_and_index(monkeypatch):
+    monkeypatch.setattr("convoy.log.election.LONGEST_STRIDE", 1)
+    cluster = Cluster(hosts=0)
+    backups, receipts = back_up(cluster), []
+    for days in 1, 2:
+        reboot(cluster, list(backups), backups)
+        cluster.run(10)
+        cluster.demand(rq.SetRetention(days), "b1", OPERATOR)
+        receipts.append(
+            (cluster["b1"].logs.saved_position("directory"), cluster["b1"].broker.receipts.for_clients())
+        )
+    (position, lost), (same, kept) = receipts
+    assert position == same
+    cluster["b1"].broker.receipts.check(Receipts([kept]))
+    assert not cluster["b1"].logs.losses
+    cluster["b1"].broker.receipts.check(Receipts([lost]))
+    assert "of the directory was saved" in cluster["b1"].logs.losses[0]

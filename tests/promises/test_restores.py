@@ -1,0 +1,122 @@
+"""On a real fleet, brokers that were restored or written off give no old answer, whoever is out of reach."""
+
+import shutil
+
+import pytest
+from support.brokers import Cluster, until
+
+from convoy.wire import requests as rq
+
+BROKERS = ["broker-1", "broker-2", "broker-3"]
+pytestmark = pytest.mark.heavy
+
+
+def back_up(cluster, *folders):
+    for name in BROKERS:
+        cluster.stop(name)
+        for folder in folders:
+            shutil.copytree(cluster.data(name).with_name(folder), cluster.lab.folder / "kept" / name / folder)
+        cluster.start(name)
+
+
+def restore(cluster):
+    cluster.fleet.kill(*BROKERS, lose_memory=True)
+    for kept in cluster.lab.folder.glob("kept/*/*"):
+        shutil.rmtree(target := cluster.data(kept.parent.name).with_name(kept.name))
+        shutil.copytree(kept, target)
+    cluster.fleet.start(*BROKERS)
+
+
+def halts(cluster):
+    return until(lambda: set(cluster.broker_states().values()) == {"data lost"}, 60)
+
+
+def forget_receipts(cluster, folders="*-credentials"):
+    kept = list(cluster.lab.dir.glob(f"{folders}/receipts-*"))
+    assert kept
+    for path in kept:
+        path.unlink()
+
+
+def other_machine(lab):
+    """The environment of a copy of the customer's profile, which hears nothing from now on."""
+    shutil.copytree(lab.dir / "profile-credentials", lab.folder / "idle/profile-credentials")
+    return {"CONVOY_PROFILE": str(shutil.copy(lab.dir / "profile.toml", lab.folder / "idle"))}
+
+
+def test_restored_data_is_noticed_with_no_host_and_no_client(lab):
+    cluster = Cluster(lab)
+    back_up(cluster, "data")
+    cluster.finish()
+    cluster.fleet.kill("s")
+    forget_receipts(cluster)
+    restore(cluster)
+    assert halts(cluster)
+
+
+def test_restored_machines_wait_for_a_host_which_knows_even_with_its_data_emptied(lab):
+    cluster = Cluster(lab)
+    _, (run,) = cluster.finish()
+    invitation = lab.convoy("invite", "customer", "korvath", "--profile", cluster.fleet.operator_profile)
+    assert not lab.convoy(
+        "join", invitation.stdout.strip(), "--name", "leaver", "-o", "leaver.toml"
+    ).returncode
+    assert not lab.convoy("results", run, "-o", "before.csv", "--profile", "leaver.toml").returncode
+    back_up(cluster, "data", "credentials")
+    cluster.ask(rq.Revoke("korvath", "leaver"))
+    cluster.finish(stop=100)
+    (file,) = lab.dir.glob("nodes/s-1/credentials/receipts-*")
+    written = file.stat().st_mtime_ns
+    cluster.finish()
+    assert until(lambda: file.stat().st_mtime_ns != written, 60)
+    cluster.fleet.kill("s")
+    cluster.empty("s-1")
+    forget_receipts(cluster)
+    restore(cluster)
+    denied = lab.convoy("results", run, "-o", "after.csv", "--profile", "leaver.toml")
+    assert denied.returncode == 1 and "missing: s-1" in " ".join(denied.stderr.split())
+    cluster.fleet.start("s")
+    assert halts(cluster)
+
+
+def test_a_client_shows_the_loss_of_a_batch_that_no_host_heard_of(lab):
+    cluster = Cluster(lab)
+    cluster.finish()
+    cluster.fleet.kill("s")
+    back_up(cluster, "data", "credentials")
+    batch, _ = cluster.submit()
+    restore(cluster)
+    cluster.fleet.start("s")
+    assert until(lambda: cluster.ask(rq.GetBrokers(current=True))[0].doubt is None, 60)
+    asked = lab.convoy("status", batch)
+    assert asked.returncode == 1 and "saved data may be missing" in " ".join(asked.stderr.split())
+
+
+@pytest.mark.parametrize("hosts", ["dial them", "are away"])
+def test_written_off_brokers_that_start_again_accept_no_batch(lab, hosts):
+    cluster = Cluster(lab)
+    cluster.finish()
+    idle = other_machine(lab)
+    cluster.fleet.kill(*BROKERS[:2])
+    assert until(lambda: not cluster.operator("override", *BROKERS[:2], "--accept-loss").returncode, 60)
+    cluster.finish()
+    cluster.fleet.cut("broker-3", *["s"] * (hosts == "are away"))
+    cluster.fleet.start(*BROKERS[:2])
+    done = lab.convoy("submit", "batch.toml", env=idle)
+    reason = "an operator has written broker-1 off" if hosts == "dial them" else "waiting for most hosts"
+    assert done.returncode == 1 and reason in " ".join(done.stderr.split())
+
+
+def test_hosts_learn_of_a_broker_that_is_added_after_a_restore(lab):
+    cluster = Cluster(lab)
+    back_up(cluster, "data")
+    cluster.ask(*map(rq.SetRetention, range(100, 150)))
+    lost = cluster.fleet.add_broker()
+    assert until(lambda: "host connected" in cluster.log(lost), 60)
+    cluster.fleet.kill(lost)
+    restore(cluster)
+    assert halts(cluster)
+    assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
+    assert until(lambda: set(cluster.broker_states().values()) == {"up"}, 60)
+    new = cluster.fleet.add_broker()
+    assert until(lambda: "host connected" in cluster.log(new), 60)
