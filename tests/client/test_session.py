@@ -15,7 +15,6 @@ from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.scenario.definition import Scenario, Unit
 from convoy.wire import requests
 from convoy.wire.link import listen
-from convoy.wire.receipts import Shown
 
 SCENARIO = Scenario("run", "test", 0.1, 1.0, {"u": Unit("acme/m")})
 
@@ -29,13 +28,15 @@ class Scripted(Recorder):
         self.tickets = 0
         self.thaw = threading.Event()
         self._loop = asyncio.new_event_loop()
-        starting = listen("127.0.0.1:0", credentials, lambda peer: (self, requests.AnyRequest | Shown))
+        starting = listen(
+            "127.0.0.1:0", credentials, lambda peer: (self, requests.AnyRequest | requests.Shown)
+        )
         self.server = self._loop.run_until_complete(starting)
         self._thread = threading.Thread(target=self._loop.run_forever)
         self._thread.start()
 
     def received(self, link, message):
-        if isinstance(message, Shown):
+        if isinstance(message, requests.Shown):
             return
         if isinstance(message, requests.GetTicket):
             self.tickets += 1

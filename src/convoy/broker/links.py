@@ -16,8 +16,17 @@ from convoy.wire.channel import PIECE_BYTES
 from convoy.wire.hosting import Load, Message
 from convoy.wire.link import Link
 from convoy.wire.peers import Beat, PeerMessage, State
-from convoy.wire.receipts import Given, Receipt, Shown
-from convoy.wire.requests import MAX_OPEN_REQUESTS, AnyRequest, Failure, Reply, Rows, SharedTable
+from convoy.wire.receipts import Receipt
+from convoy.wire.requests import (
+    MAX_OPEN_REQUESTS,
+    AnyRequest,
+    Failure,
+    Given,
+    Reply,
+    Rows,
+    SharedTable,
+    Shown,
+)
 from convoy.wire.stepping import ForCopy, FromHost
 
 log = logging.getLogger(__name__)

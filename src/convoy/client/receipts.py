@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import msgspec
 
-from convoy.wire import receipts
+from convoy.wire import receipt_file
 from convoy.wire.identity import Credentials
 from convoy.wire.receipts import Receipt, Receipts, Saved
 
@@ -18,16 +18,16 @@ class NewestReceipt:
     """Programs that share the credentials share it. Those that cannot write there keep it until they exit."""
 
     def __init__(self, credentials: Credentials) -> None:
-        self._path = receipts.file_of(credentials)
+        self._path = receipt_file.path_of(credentials)
         self._kept: list[Receipt] = []
 
     def shown(self) -> Receipts:
         with suppress(OSError, msgspec.DecodeError):
-            self._kept = sorted([*self._kept, *receipts.read(self._path).kept], key=_rank)[-1:]
+            self._kept = sorted([*self._kept, *receipt_file.read(self._path).kept], key=_rank)[-1:]
         return Receipts(self._kept)
 
     def keep(self, receipt: Receipt) -> None:
         if all(_rank(receipt) > _rank(each) for each in self.shown().kept):
             self._kept = [receipt]
             with suppress(OSError):
-                receipts.write(self._path, Receipts(self._kept))
+                receipt_file.write(self._path, Receipts(self._kept))

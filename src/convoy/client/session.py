@@ -23,8 +23,19 @@ from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.channel import MESSAGE_LIMIT_BYTES, Link
 from convoy.wire.dialer import dial
 from convoy.wire.identity import Credentials, Denied
-from convoy.wire.receipts import Given, Shown
-from convoy.wire.requests import AnyReply, Change, Failure, GetTicket, Issued, Override, Reply, Request, Void
+from convoy.wire.requests import (
+    AnyReply,
+    Change,
+    Failure,
+    GetTicket,
+    Given,
+    Issued,
+    Override,
+    Reply,
+    Request,
+    Shown,
+    Void,
+)
 from convoy.wire.route import Route
 
 R = TypeVar("R", bound=Reply)

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from convoy.vault.access import in_thread
-from convoy.wire import receipts
+from convoy.wire import receipt_file
 from convoy.wire.identity import Credentials
 from convoy.wire.receipts import MOST_RECEIPTS, Receipt, Receipts
 
@@ -40,7 +40,7 @@ class ReceiptFile:
 
     def __init__(self, kept: KeptReceipts, credentials: Credentials, data: Path) -> None:
         self._kept = kept
-        self._path = receipts.file_of(credentials)
+        self._path = receipt_file.path_of(credentials)
         self._earlier = data / "receipts"  # where releases before 0.5.0 kept them
         self._failing = False
 
@@ -58,8 +58,8 @@ class ReceiptFile:
 
     def _read(self) -> Receipts:
         try:
-            found = receipts.read(self._path)
-            return found if found.kept else receipts.read(self._earlier)
+            found = receipt_file.read(self._path)
+            return found if found.kept else receipt_file.read(self._earlier)
         except msgspec.DecodeError:
             log.error("the brokers' receipts in %s are damaged; new ones will replace them", self._path)
             return Receipts([])
@@ -71,7 +71,7 @@ class ReceiptFile:
             if self._kept.changed:
                 self._kept.changed = False
                 try:
-                    await in_thread(partial(receipts.write, self._path, self._kept.all()))
+                    await in_thread(partial(receipt_file.write, self._path, self._kept.all()))
                     self._failing = False
                 except OSError as error:
                     self._kept.changed = True

@@ -4,15 +4,11 @@ Brokers that are all restored from a backup agree with each other. Only an outsi
 have lost. An outsider cannot forge a receipt, so it cannot halt the cluster with one.
 """
 
-from pathlib import Path
 from typing import Annotated
 
-import msgspec
 from msgspec import Meta, Struct
 
 from convoy.wire.hosting import Message
-from convoy.wire.identity import Credentials, write_secret
-from convoy.wire.requests import Reply, Request
 
 MOST_RECEIPTS = 32
 _Small = Annotated[bytes, Meta(max_length=4096)]
@@ -39,32 +35,3 @@ class Receipts(Message):
     """Host to broker: first on every connection."""
 
     kept: Annotated[list[Receipt], Meta(max_length=MOST_RECEIPTS)]
-
-
-class Shown(Request):
-    """Client to broker: first on a connection. It has no reply, but asks for a `Given` before the others'."""
-
-    receipts: Receipts
-
-
-class Given(Reply):
-    """Broker to client: a receipt for the directory, whenever that has grown."""
-
-    receipt: Receipt
-
-
-def file_of(credentials: Credentials) -> Path:
-    """Beside the credentials, which outlive an emptied data folder."""
-    return credentials.folder / f"receipts-{credentials.cluster}"
-
-
-def read(path: Path) -> Receipts:
-    """No receipts from a missing file. Raises OSError, or DecodeError for a damaged one."""
-    try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=Receipts)
-    except FileNotFoundError:
-        return Receipts([])
-
-
-def write(path: Path, receipts: Receipts) -> None:
-    write_secret(path, msgspec.msgpack.encode(receipts))

@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 from convoy.scenario.interface import Interface
 from convoy.scenario.rules import Rules
 from convoy.wire.identity import InvitedRole
+from convoy.wire.receipts import Receipt, Receipts
 from convoy.wire.records import Job
 from convoy.wire.shared_tables import Numbers
 from convoy.wire.status import HostStatus, RunStatus
@@ -46,6 +47,18 @@ class Done(Reply):
     """A request was carried out."""
 
     text: str = ""  # what happened, for people
+
+
+class Shown(Request):
+    """Client to broker: first on a connection. It has no reply, but asks for a `Given` before the others'."""
+
+    receipts: Receipts
+
+
+class Given(Reply):
+    """Broker to client: a receipt for the directory, whenever that has grown."""
+
+    receipt: Receipt
 
 
 # Changing anything

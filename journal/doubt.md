@@ -1,0 +1,38 @@
+# Who may vouch for brokers that have restarted
+
+## The problem
+
+Brokers that were restored together, or written off together, are a consistent cluster. After a power cut they look just the same. Somebody outside must tell the
+cases apart, and [a fixed wait for the hosts](lost-data.md) failed whenever the hosts came later ([bug 8](bugs/008-restores-go-unnoticed.md), [bug 9](bugs/009-written-off-brokers-swallow-a-batch.md)).
+
+## Options
+
+| Who ends the wait | Outcome |
+| --- | --- |
+| A timer | The bug. |
+| Any host or client that shows a receipt | The first design. Rejected on paper: the revoked member of bug 8 has a receipt from before the backup, and would vouch for itself. So would an idle client, or a host that had been off. |
+| A host whose receipt is as new as the broker's directory | Rejected on paper. After a true power cut the last entry may be on no receipt, so that nobody could vouch. And a host that died just after the backup still passes. |
+| Every host, or every supplier | Rejected: one supplier's outage would need an operator after every power cut. |
+| Half of the hosts | Rejected: of two hosts, the stale one would do. |
+| **More than half of the hosts** | Chosen. To mislead it, most hosts must have been away since the backup. |
+| **An operator** | Chosen as the way out. It is the command that accepts a loss, since the risk is the same. |
+
+Brokers vouch for each other only by answering a fresh question. A heartbeat may have lain in a socket throughout a pause.
+
+The known hosts are those whose terms are in the directory, so nothing new is stored. Hosts that were retired and never revoked count as missing.
+
+## What it costs
+
+| Fault | Customers wait |
+| --- | --- |
+| One broker restarts or reboots | For one question to a peer. It was 2.5 s after a reboot. |
+| All restart with their witnesses | For one question to each. |
+| Most reboot, with the hosts up | 1.25 s after most hosts have dialled. It was 2.5 s from the start. |
+| Most reboot, with most hosts down | Until those return, or an operator vouches. They were served, rightly or not. |
+
+Runs do not wait: they need their hosts, and those bring their receipts.
+
+## Wrong guesses
+
+- That `/health` could show the doubt. A fleet waits for healthy brokers before it revokes dropped hosts, and a load balancer would keep out the very hosts that end it.
+- That gating requests once, on arrival, would do. A broker without a majority must still say `stalled`, and the majority can return while a request waits. The gate is passed again after catching up.
