@@ -245,7 +245,8 @@ class Service:
         self._has_work = False
 
     def crashed(self, error: Exception) -> None:
-        if isinstance(error, Damaged):
+        _, bugs = ExceptionGroup("errors", [error]).split(Damaged)  # the masters raise groups
+        if not bugs:
             return  # no bug: the disk's driver has the broker begin again, and says why
         self._monitor.errors += 1
         log.error("internal error", exc_info=error)
