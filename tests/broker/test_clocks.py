@@ -10,8 +10,7 @@ DAY_S = 86_400
 
 def skew(cluster, name, days):
     """Sets one broker's clock wrong, or with 0 right again."""
-    broker = cluster[name].broker
-    broker.tick = lambda now_s, unix_s: type(broker).tick(broker, now_s, unix_s + days * DAY_S)
+    cluster[name].skew_s = days * DAY_S
     cluster.run(1)
 
 

@@ -6,6 +6,7 @@ from sim.checker import require
 from sim.disk import Image
 
 FAULTY_S = 25.0
+WIDER_FROM = 10_000  # seeds from here on draw further faults; lower ones keep the stories that tests rely on
 
 
 class Faults:

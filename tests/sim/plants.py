@@ -4,6 +4,8 @@ import itertools
 
 from msgspec import structs
 
+from convoy.broker import census
+from convoy.broker.clock import Clock
 from convoy.broker.tickets import Tickets
 from convoy.host.agent import Agent
 from convoy.log.engine import Engine
@@ -13,6 +15,8 @@ from convoy.log.merge import Merge
 from convoy.log.messages import Trust
 from convoy.log.outbox import Outbox
 from convoy.log.replica import Replica
+from convoy.log.replication import Replication
+from convoy.log.state import LogState
 from convoy.master.copies.feeder import Feeder
 from convoy.master.exact.proof import Proof
 from convoy.master.exact.run import ExactRun
@@ -106,3 +110,40 @@ def a_proof_of_one_step_too_many(patch):
 
     patch.setattr(Proof, "extend", overreach)
     patch.setattr(ExactRun, "validate", lambda run: None)  # which would see it before the checker does
+
+
+def silence_counts_as_nothing_to_move(patch):
+    patch.setattr(census, "is_safe_on", lambda copies, brokers: True)
+
+
+def a_change_ends_before_newcomers_have_the_log(patch):
+    end = Replication._end_change
+
+    def hasty(replication, replica, members, held, wished):
+        end(replication, replica, members, dict.fromkeys(members.now, replica.head.length), wished)
+
+    patch.setattr(Replication, "_end_change", hasty)
+    patch.setattr(Replication, "obstacles", lambda *_: set())
+
+
+def a_change_begins_whoever_has_recovered(patch):
+    patch.setattr(Merge, "unready", lambda merge, names: set())
+
+
+def a_rescue_hears_only_the_candidates_members(patch):
+    def members(state, replica):
+        return {state.name, *state.survivors(replica.head.involved)}
+
+    patch.setattr(LogState, "rescuers", members)
+
+
+def a_merge_waits_for_every_set_that_there_ever_was(patch):
+    patch.setattr(Merge, "_current_sets", lambda merge: set(merge._wanted))
+
+
+def lost_runs_are_not_ended(patch):
+    patch.setattr(Logs, "revive", lambda logs, log: None)
+
+
+def one_clock_decides_the_retention(patch):
+    patch.setattr(Clock, "passed_unix_s", Clock.own_unix_s)

@@ -47,6 +47,7 @@ class Machine(SimBroker):
         super().__init__(name, cluster.network, witness, lambda _: self)
         self.cluster = cluster
         self.free_bytes = 1 << 40
+        self.skew_s = 0.0  # of its wall clock
         self.linked = set()
 
     def boot(self):
@@ -55,7 +56,7 @@ class Machine(SimBroker):
         self.linked = set()
         self.broker = Broker(
             self.name, cluster.founders, cluster.replicas, self.logs, self,
-            self.random.getrandbits(64), cluster.now_s, cluster.unix_s,
+            self.random.getrandbits(64), cluster.now_s, cluster.unix_s + self.skew_s,
         )  # fmt: skip
         self.broker.start()
         self.process.after(self.random.random() * TICK_S, self._tick_broker)
@@ -86,7 +87,7 @@ class Machine(SimBroker):
                 self.broker.peer_connected(name)
             elif not welcome:
                 self._unlink(name)
-        self.broker.tick(self.cluster.now_s, self.cluster.unix_s)
+        self.broker.tick(self.cluster.now_s, self.cluster.unix_s + self.skew_s)
         self.process.after(TICK_S, self._tick_broker)
 
     def _receive(self, source, packet):

@@ -1,7 +1,7 @@
 """Asking every broker what it has of every log in the directory, before any step that rests on that."""
 
 from collections import Counter
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Set
 
 from convoy.broker.batches import split
 from convoy.broker.cluster import Cluster
@@ -46,8 +46,11 @@ async def take(
                     yield log, {name: each[index] for name, each in answers.items()}
 
 
-def is_nowhere(copies: Copies) -> bool:
-    return not any(copy.has_records or copy.deleted for copy in copies.values())
+def is_nowhere(copies: Copies, removed: Set[str] = frozenset()) -> bool:
+    """A copy that names one of the `removed` as a member is an old one, and does not count."""
+    return not any(
+        copy.deleted or (copy.has_records and removed.isdisjoint(copy.members)) for copy in copies.values()
+    )
 
 
 async def doomed(cluster: Cluster, question: FindDoomed) -> Doomed | None:

@@ -72,16 +72,17 @@ class Departures:
         brokers = directory.brokers.keys() - cluster.logs.written_off()
         if not brokers <= cluster.peers.beats.keys():
             return
+        removed = directory.counted_out - cluster.logs.written_off()
         suspects, missing = list(directory.batches), None
         for _ in range(2):  # one count can miss a log that moves between two answers
             found = census.take(cluster, suspects, brokers, directory.version)
-            lacking = {name async for name, copies in found if census.is_nowhere(copies)}
+            lacking = {name async for name, copies in found if census.is_nowhere(copies, removed)}
             missing = lacking if missing is None else missing & lacking
             suspects = sorted({batches.split(name)[0] for name in missing})
         if (version, overrides) == (directory.brokers_version, cluster.logs.overrides):
             self._checked_lives = lives
             if missing:
-                cluster.logs.note_loss(f"run {min(missing)} was accepted, and the brokers have lost it")
+                cluster.logs.note_loss(f"the brokers have lost run {min(missing)}, or have old copies only")
 
     async def _forget_leaving(self) -> str:
         """Returns what stands in the way, in words for an operator."""

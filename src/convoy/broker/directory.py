@@ -66,7 +66,7 @@ class Directory:
         self.leaving: set[str] = set()
         self.removed: set[str] = set()
         self.settled_overrides = 0
-        self._counted_out: set[str] = set()  # removed brokers on which no later batch may have been placed
+        self.counted_out: set[str] = set()  # removed brokers on which no later batch may have been placed
         self.models: dict[str, tuple[bytes, ...]] = {}
         self.statements: dict[str, dict[str, Statement]] = {}  # by supplier and host
         self.statements_version = 0
@@ -185,7 +185,7 @@ class Directory:
     def _commit(self, batch: Batch) -> None:
         if batch.id in self.batches or batch.id in self._abandoned:
             return
-        if self._counted_out and any(self._counted_out.intersection(s.members) for s in batch.details.slots):
+        if self.counted_out and any(self.counted_out.intersection(s.members) for s in batch.details.slots):
             self._abandoned.add(batch.id)  # it was stored before a removal, which has not counted it
         elif self._by_key.setdefault((batch.customer, batch.key), batch.id) == batch.id:
             self.batches[batch.id] = batch
@@ -221,7 +221,7 @@ class Directory:
                 self.leaving.add(entry.name)
         elif entry.name in self.leaving and entry.counted_batches in (None, len(self.batches)):
             if entry.counted_batches is not None:
-                self._counted_out.add(entry.name)
+                self.counted_out.add(entry.name)
             self.leaving.remove(entry.name)
             self.removed.add(entry.name)
             del self.brokers[entry.name]

@@ -6,22 +6,31 @@ The brokers must halt unless they still hold every saved record. After an overri
 from convoy.log.model import era
 from sim.checker import require
 from sim.disk import Image
+from sim.faults import WIDER_FROM
 from sim.story import Story
 
 NOTICING_S = 15.0
 
 
 class Disaster(Story):
+    def __init__(self, seed, trace=False):
+        super().__init__(seed, trace)
+        self.also_loses_a_broker = seed >= WIDER_FROM and self.random.random() < 0.5
+
     def run(self):
         self.suffer()
         self.check_progress()
         receipts = self.lose_disks()
         self.clock.run(self.random.choice([0.0, 0.5, 5.0]))  # hosts may dial before or after the elections
+        written_off = self.also_loses_a_broker and self.lose_one_more()
         for _ in range(2):
             self.show(receipts)
             self.clock.run(NOTICING_S / 2)
         self.halted = any(self.cluster[name].losses for name in self.cluster.running())
-        self.override() if self.halted else self.check_kept(receipts)
+        if self.halted:
+            self.override()
+        elif not written_off:
+            self.check_kept(receipts)
         self.clock.run(NOTICING_S)
         self.show(receipts)
         self.cluster.checker.resume()
@@ -61,6 +70,16 @@ class Disaster(Story):
             self.brokers[name].disk.swap(Image() if emptied else backups[name])
         cluster.start(sorted({*lagging, *victims}))
         return receipts
+
+    def lose_one_more(self):
+        """The operator writes it off at once, which accepts the loss of what only it had."""
+        if self.lost:
+            return False
+        self.lost = self.random.choice(self.names)
+        self.note(f"{self.lost} is lost")
+        self.cluster.kill(self.lost)
+        self.cluster.checker.least_copies = 1
+        return True
 
     def show(self, receipts):
         for name in self.cluster.running():

@@ -4,10 +4,11 @@ import pytest
 
 from convoy.log.state import LogState
 from sim.disaster.story import Disaster
+from sim.faults import WIDER_FROM
 from sim.seeds import failure
 
 
-@pytest.mark.parametrize("first", range(0, 60, 15))
+@pytest.mark.parametrize("first", [*range(0, 60, 15), WIDER_FROM, WIDER_FROM + 15])
 def test_seeds(first):
     assert [line for seed in range(first, first + 15) if (line := failure(Disaster, seed))] == []
 

@@ -33,7 +33,7 @@ class Operations:
         self.long_run = None  # one that goes on throughout
         acts = [
             self.remove_several, self.replace_beside_dead, self.write_off, self.lose_while_moving,
-            self.refill_in_turn, self.restore, self.restore,
+            self.refill_in_turn, self.restore, self.restore, self.skew_clock,
         ]  # fmt: skip
         self.acts = random.choices(acts, k=random.randint(2, 4))
         self.note(f"{count} brokers, {self.replicas} replicas, witness {witness}")
@@ -225,7 +225,7 @@ class Operations:
             self.add(1)
             self.remove(name)
             self.cluster.run(self.random.choice([0.0, 3.0, 6.0]))
-            self.insist(rq.SetRetention(None), "a change beside the dead")
+            self.insist(rq.SetRetention(30), "a change beside the dead")
         self.scrap_once_removed(leaving, self.replicas // 2 + 1)
 
     def write_off(self):
@@ -285,6 +285,9 @@ class Operations:
 
     def refill_in_turn(self):
         """Nothing is lost, so neither this nor a power cut after it may halt the brokers."""
+        if self.random.random() < 0.5:
+            self.remove_several()
+            self.check_sound()
         for name in self.some(self.names, 2, 3) if self.replicas > 1 else ():
             self.note(f"{name} is emptied")
             self.cluster[name].kill(empty_disk=True)
@@ -325,6 +328,23 @@ class Operations:
             cluster.run(10.0)
         self.check_losses(whole, lost)
         self.add(max(self.replicas - len(self.names), 0))
+
+    def skew_clock(self):
+        """One broker's is wrong by more than the retention, while runs end and brokers come and go."""
+        if self.replicas == 1:
+            return
+        self.insist(rq.SetRetention(30))
+        master = self.cluster[self.up()].logs.master(DIRECTORY)
+        machine = self.cluster[master if master and self.random.random() < 0.7 else self.up()]
+        machine.skew_s = self.random.choice([-100, 100]) * 86_400
+        self.note(f"the clock of {machine.name} is out by {machine.skew_s} s")
+        self.work()
+        self.cluster.run(12.0)
+        self.states(self.finished)
+        self.random.choice([self.work, self.remove_several, self.replace_beside_dead, self.refill_in_turn])()
+        self.cluster.run(12.0)
+        machine.skew_s = 0.0
+        self.cluster.run(12.0)
 
     def cut_power(self, names):
         self.note(f"{names} lose power")
@@ -377,7 +397,7 @@ class Operations:
                 all(machine.process.running and machine.broker.state == "up" for machine in machines)
                 and all(set(self.directory(name).brokers) == set(self.names) for name in self.names)
                 and all(set(machine.logs.members(DIRECTORY)) <= set(self.names) for machine in machines)
-                and all(len(self.holders(run, self.names)) == self.replicas for run in self.finished)
+                and all(len(self.holders(run, self.names)) >= self.replicas for run in self.finished)
             )
 
         self.wait(is_sound, "every run on its full number of sound brokers")

@@ -10,7 +10,7 @@ from support import toys
 from convoy.log.model import DIRECTORY
 from convoy.wire import requests as rq
 from sim.checker import require
-from sim.faults import FAULTY_S, Faults
+from sim.faults import FAULTY_S, WIDER_FROM, Faults
 from sim.system.checker import leftovers
 from sim.system.clients import Clients
 from sim.system.cluster import Cluster, Host
@@ -65,7 +65,7 @@ class Story(Faults):
         self.names = list(self.brokers)
         self.clients = Clients(self.cluster, random, self.note)
         self.listed = set(self.names)  # the brokers that the operator knows to be in the directory
-        self.leaving = None  # a broker that the operator is replacing
+        self.leaving = set()  # the brokers that the operator is replacing
         self.batches = 0
         self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
         self.limits["convoy.host.tenant._SILENT_S"] = 10.0
@@ -99,6 +99,9 @@ class Story(Faults):
         traps = [self.kill_worker, self.kill_host, self.pause, self.crash, *[self.strand, self.drop_link] * 2]
         self.traps, self.alertness, self.sprung_s = random.sample(traps, 2), random.choice([0.1, 0.5]), 0.0
         self.cluster.tap = self.ambush
+        if seed >= WIDER_FROM:
+            self.skewed = random.choice(self.names)
+            self.broker_faults += random.sample([self.skew_clock, self.replace_several], random.randint(1, 2))
 
     def found(self, supplier):
         """Any one host can hold a whole run, unless places are tight: then it takes all of them together."""
@@ -223,10 +226,23 @@ class Story(Faults):
 
     def replace_broker(self, name):
         """One that works, or one that has just died for good."""
-        if self.leaving is None and name in self.listed and len(self.brokers) < 8:
-            self.leaving = name
+        if not self.leaving:
+            self.replace_too(name)
+
+    def replace_several(self, _):
+        if not self.leaving:
+            for name in self.random.sample(self.names, self.random.randint(2, 3)):
+                self.replace_too(name)
+
+    def replace_too(self, name):
+        if name in self.listed and len(self.brokers) < 8:
+            self.leaving.add(name)
             self.lose_for_good(name)
             self.add_broker(name, lambda: self.clients.operate(rq.RemoveBroker(name)))
+
+    def skew_clock(self, _):
+        """Always the same broker's, by more than any retention."""
+        self.brokers[self.skewed].skew_s = self.random.choice([-200, 0, 200, 200]) * 86_400
 
     # Faults of hosts
 
@@ -374,7 +390,7 @@ class Story(Faults):
 
     def staying(self):
         live = [name for name in self.cluster.live() if self.brokers[name].broker.state != "stopping"]
-        return [name for name in live if name != self.leaving]
+        return [name for name in live if name not in self.leaving]
 
     def check_progress(self):
         self.wait(lambda: not (self.clients.unanswered or self.clients.late), lambda: "every answer")
@@ -417,7 +433,7 @@ class Story(Faults):
 
         def brokers():
             return [
-                set(self.brokers[name].broker.cluster.directory.brokers) == set(self.names) - {self.leaving}
+                set(self.brokers[name].broker.cluster.directory.brokers) == set(self.names) - self.leaving
                 for name in self.staying()
             ]
 

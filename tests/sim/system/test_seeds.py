@@ -10,6 +10,7 @@ import pytest
 
 from sim import plants
 from sim.checker import Violation
+from sim.faults import WIDER_FROM
 from sim.seeds import failure
 from sim.system.checker import Checker
 from sim.system.story import Story
@@ -17,7 +18,7 @@ from sim.system.story import Story
 SEEDS = 200
 
 
-@pytest.mark.parametrize("first", range(0, SEEDS, 10))
+@pytest.mark.parametrize("first", [*range(0, SEEDS, 10), *range(WIDER_FROM, WIDER_FROM + 30, 10)])
 def test_seeds(first):
     assert [line for seed in range(first, first + 10) if (line := failure(Story, seed))] == []
 

@@ -1,0 +1,36 @@
+"""Random operations must pass, and must fail once a bug is planted."""
+
+import pytest
+
+from sim import plants
+from sim.operations.story import Operations
+from sim.seeds import failure
+
+
+@pytest.mark.parametrize("first", range(0, 60, 10))
+def test_seeds(first):
+    assert [line for seed in range(first, first + 10) if (line := failure(Operations, seed))] == []
+
+
+@pytest.mark.parametrize(
+    ("plant", "act", "words"),
+    [
+        (plants.silence_counts_as_nothing_to_move, "remove_several", "was removed with"),
+        (plants.a_change_ends_before_newcomers_have_the_log, "remove_several", "was removed with"),
+        (plants.a_change_begins_whoever_has_recovered, "replace_beside_dead", "a change beside the dead"),
+        pytest.param(
+            plants.a_rescue_hears_only_the_candidates_members, "write_off", "denied", marks=pytest.mark.heavy
+        ),
+        (plants.a_merge_waits_for_every_set_that_there_ever_was, "refill_in_turn", "halted in vain"),
+        (plants.lost_runs_are_not_ended, "write_off", "the end of"),
+        (plants.one_clock_decides_the_retention, "skew_clock", "was deleted by the retention"),
+    ],
+)
+def test_a_planted_bug_is_caught(plant, act, words, monkeypatch):
+    class Aimed(Operations):
+        def __init__(self, seed):
+            super().__init__(seed)
+            self.acts = [getattr(self, act)]
+
+    plant(monkeypatch)
+    assert any(words in (failure(Aimed, seed) or "") for seed in range(300))
