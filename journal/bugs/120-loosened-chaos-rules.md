@@ -8,6 +8,7 @@ any part of a snapshot with five letters or digits in a row, and so a state that
 **Fix.** A worker's fault excuses one run, which was shown on that host or had an audit, whose host status leaves out. From outside
 a worker's run cannot be told, so it is the first such run that stands still. A fault of the nursery or the preparer is marked, and
 excuses that host's runs. The search skips only a snapshot's header, which holds what the broker itself sent.
+The first chaos run then found the hosts' certificates and terms, which they put in the vault and show to brokers too. Those are skipped as well.
 
 **Cost.** None.
 

@@ -5,6 +5,7 @@ import json
 import os
 import socket
 import sqlite3
+import struct
 import zipfile
 from contextlib import closing
 from random import Random
@@ -82,6 +83,18 @@ def test_the_search_skips_only_the_header_of_a_snapshot_that_looks_like_text(mac
     (machine / "vault/text").write_bytes(zstandard.compress((machine / "state").read_bytes()))
     (machine / "data/file").write_bytes(header + state[100:200] * leaks)
     assert inspect(machine, expect=int(leaks)) == ["data/file holds bytes of vault/text"] * leaks
+
+
+@pytest.mark.parametrize("leaks", [False, True])
+def test_the_search_skips_the_certificate_and_the_terms_that_hosts_put_in_the_vault(machine, leaks):
+    certificate, terms, state = (Random(seed).randbytes(400) for seed in (7, 8, 9))
+    certificate = b"\x30\x82\x01\x92\x30\x82" + certificate
+    signed = certificate + bytes(70) + struct.pack("<HH", len(certificate), 70)
+    (machine / "vault/signed").write_bytes(state + signed)
+    (machine / "vault/models-in-use").mkdir()
+    (machine / "vault/models-in-use/build").write_bytes(terms + signed)
+    (machine / "data/file").write_bytes(certificate + terms + state[100:200] * leaks)
+    assert inspect(machine, expect=int(leaks)) == ["data/file holds bytes of vault/signed"] * leaks
 
 
 def test_a_listening_socket_is_found():

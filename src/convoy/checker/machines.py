@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import sqlite3
+import struct
 import tempfile
 import time
 import zipfile
@@ -23,6 +24,10 @@ _SECRET_BYTES = 1 << 16  # of each; a copy of the rest without its beginning is 
 _WEIGHTS = np.random.default_rng(0).integers(1 << 63, size=_WINDOW_BYTES // 8, dtype=np.uint64) | np.uint64(1)
 # A snapshot begins with the size and checksum of its header, which repeats what its broker sent.
 _SNAPSHOT = re.compile(rb"convoy-state-.{3}(.{8}).{8}", re.DOTALL)
+# A vault's object ends with its writer's certificate, a signature, and the sizes of those.
+_SIGNED = struct.Struct("<HH")
+_CERTIFICATE = re.compile(rb"\x30\x82..\x30\x82", re.DOTALL)  # how its DER begins
+_TERMS = "models-in-use"  # a vault's folder of the terms on which brokers are offered each model
 _ZSTD_MAGIC = re.compile(rb"\x28\xb5\x2f\xfd")
 _FEED_BYTES = 1 << 14
 _TROUBLE = re.compile(r"Traceback \(most recent call last\)|internal error")
@@ -40,7 +45,7 @@ class Secrets:
                 for name in set(archive.namelist()) - {"modelDescription.xml"}:
                     self._add(archive.read(name), f"{path.name}:{name}")
         self._of_models = set(self._sources)
-        self._headers: set[bytes] = set()
+        self._public: set[bytes] = set()  # the parts of vaults' objects that brokers rightly hold
 
     def add_snapshots(self, vault: Path) -> None:
         """Call it while runs go on, as their snapshots are deleted when they end."""
@@ -48,10 +53,11 @@ class Secrets:
             for path in (Path(folder, name) for name in names):
                 with contextlib.suppress(OSError):
                     data = path.read_bytes()
-                    for form in (data, *_decompressed(data)):
+                    self._public.add(_certificate(data))
+                    for form in () if path.parent.name == _TERMS else (data, *_decompressed(data)):
                         self._add(form, str(path))
                         if found := _SNAPSHOT.match(form):
-                            self._headers.add(form[: found.end() + int.from_bytes(found[1], "little")])
+                            self._public.add(form[: found.end() + int.from_bytes(found[1], "little")])
 
     def snapshots(self) -> Inspection:
         """How many of the vaults' objects are looked for."""
@@ -84,10 +90,19 @@ class Secrets:
         halves = (
             window[: _WINDOW_BYTES // 2],
             window[_WINDOW_BYTES // 2 :],
-        )  # it may lie across a header's end
-        in_header = any(half in header for half in halves for header in self._headers)
-        secrets = self._of_models if in_header else self._sources
+        )  # it may lie across a part's end
+        is_public = any(half in part for half in halves for part in self._public)
+        secrets = self._of_models if is_public else self._sources
         return min((self._sources[secret] for secret in secrets if window in secret), default=None)
+
+
+def _certificate(data: bytes) -> bytes:
+    """Empty unless the object is signed."""
+    if (end := len(data) - _SIGNED.size) < 0:
+        return b""
+    certificate_bytes, signature_bytes = _SIGNED.unpack_from(data, end)
+    certificate = data[: max(end - signature_bytes, 0)][-certificate_bytes:]
+    return certificate if len(certificate) == certificate_bytes and _CERTIFICATE.match(certificate) else b""
 
 
 def _hashes(data: bytes, shift: int) -> np.typing.NDArray[np.uint64]:

@@ -1,0 +1,14 @@
+# 122: simulated snapshots went wrong only at once
+
+**How it showed.** Thousands of seeds of the system simulator passed on code that had [bug 7](007-unconfirmed-rows-were-saved.md).
+
+**Cause.** A toy's snapshot was spoilt as it was restored, so the steps that it had to repeat always showed it. And the checker allowed withheld rows.
+
+**Fix.** A restored toy can now go wrong in a step that no copy has taken yet. The checker allows no withheld row, and wrong inputs
+after such a step only in a loop with scouts.
+
+On 86f7b32, 13 of seeds 0 to 199 then fail: 5 save a wrong row, and 8 withhold saved ones. With bug 7 fixed, none of seeds 200 to 999 does.
+
+**Cost.** None.
+
+**Test.** `tests/sim/system/test_seeds.py` plants the old behaviour, and requires that it is caught.
