@@ -18,7 +18,7 @@ from convoy.errors import ConvoyError, Refused
 from convoy.log.messages import Envelope
 from convoy.wire import requests as rq
 from convoy.wire import stepping as st
-from convoy.wire.hosting import Brokers, Elsewhere, Offer, Offered, Pulse
+from convoy.wire.hosting import Brokers, Elsewhere, Offer, Offered, Pins, Pulse
 from convoy.wire.identity import CA_FILE, Identity
 from convoy.wire.link import Denied
 from convoy.wire.peers import Ask, Propose, ReadJob
@@ -101,7 +101,7 @@ async def test_a_supplier_gets_only_its_own_signals_and_cannot_speak_for_other_u
     heard = [message for message in player.messages if not isinstance(message, Pulse | Brokers)]
     everything = msgspec.msgpack.encode([m.saved if type(m) is Receipt else m for m in heard])
     assert [word for word in (b"hidden", b"ash", b"birch", b"plain", b"slow") if word in everything] == []
-    kinds = {Elsewhere, Receipt, st.Reserve, st.Start, st.Exchange, st.Inputs, st.Release}
+    kinds = {Elsewhere, Pins, Receipt, st.Reserve, st.Start, st.Exchange, st.Inputs, st.Release}
     assert {type(m) for m in heard} <= kinds
     fed = b"".join(player.inputs_of(message) for message in heard if type(message) is st.Inputs)
     assert fed == result["hidden_feeder.y"].to_numpy()[:-1].tobytes()
@@ -207,7 +207,7 @@ async def test_only_a_broker_speaks_the_replica_protocol_and_only_a_host_the_hos
         link.send(message)
         await link.wait_closed()
         assert "malformed" in link.close_reason
-        assert {message[0] for message in heard.messages} <= {"Pulse", "Brokers", "Elsewhere"}
+        assert {message[0] for message in heard.messages} <= {"Pulse", "Brokers", "Elsewhere", "Pins"}
 
 
 @on_uvloop

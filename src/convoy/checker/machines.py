@@ -50,6 +50,8 @@ class Secrets:
     def add_snapshots(self, vault: Path) -> None:
         """Call it while runs go on, as their snapshots are deleted when they end."""
         for folder, _, names in os.walk(vault):
+            if Path(folder).name == "models-in-use":  # hosts' policies, which they tell the brokers too
+                continue
             for path in (Path(folder, name) for name in names):
                 with contextlib.suppress(OSError):
                     data = path.read_bytes()
