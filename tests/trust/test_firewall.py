@@ -20,9 +20,11 @@ from support import fmus
 from support.net import Keys
 from support.trust import wait_for
 
+from convoy.vault.series import series_name
 from convoy.wire import blocks
 from convoy.wire.identity import Identity
 from convoy.wire.records import Kind
+from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS
 
 PLANT, BROKERS = "192.0.2.100", {"a": "192.0.2.1", "b": "192.0.2.2", "c": "192.0.2.3"}
 FIREWALL = """
@@ -224,7 +226,16 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
     def status():
         return json.loads(cloud.convoy("status", "--json"))["runs"]
 
+    def has_restorable_snapshot():
+        """One is in the vault as soon as its step is saved, and so some steps before it may be restored."""
+        run = status()[0]
+        names = [series_name(f"{run['id']}/{group}") for group in range(len(run["units"]))]
+        files = [file for name in names for file in inside.glob(f"vault/ash/snapshots/{name}/*.whole")]
+        steps = [int(file.name.partition("-")[0]) for file in files]
+        return steps and min(steps) + SNAPSHOT_MARGIN_STEPS <= run["saved_step"]
+
     wait_for(lambda: "state" in found_in_vault(inside / "vault"), timeout_s=60)
+    wait_for(has_restorable_snapshot, timeout_s=60)
     assert plant.listening() == ""
     hosts[status()[0]["units"]["first"]["host"]].kill()
     whole, failing = wait_for(lambda: all(run["ended_at"] for run in status()) and status())
