@@ -3,6 +3,7 @@
 import pytest
 from support import stepping, toys
 
+from convoy.master.copies.feeder import Feeder
 from convoy.wire.stepping import Outputs
 
 SUPPLIERS = ["ash", "birch"]
@@ -46,3 +47,19 @@ def test_a_difference_is_still_traced_to_its_unit_and_step(lost, then_crashes):
     assert status.state == "failed" and status.error.startswith('Unit "u1" (birch/toy) does not repeat')
     assert "at step 123" in status.error
     assert log.rows() == toys.lockstep(SCENARIO)[: status.saved_step + 1]
+
+
+def test_over_a_full_link_a_copy_has_one_block_under_way_and_still_catches_up(lost, monkeypatch):
+    monkeypatch.setattr("convoy.master.copies.feeder._BLOCK_BYTES", 200)
+    (world, log), under_way, send = lost, [], Feeder._send
+
+    def counted(feeder, copy, first, count, rows):
+        under_way.append(count and copy.stream.sent - copy.stream.done)
+        send(feeder, copy, first, count, rows)
+
+    monkeypatch.setattr(Feeder, "_send", counted)
+    for host in world.hosts:
+        world.masters.host_backlogged(host, True)
+    world.finish()
+    assert set(under_way) == {0}
+    assert log.rows() == toys.lockstep(SCENARIO)

@@ -4,6 +4,7 @@ so a party that speaks out of its role only gets its link closed."""
 import logging
 import time
 from collections import deque
+from functools import partial
 
 from convoy.broker.core import Broker
 from convoy.broker.disk import Damaged
@@ -117,6 +118,13 @@ class HostLinks:
                 link.send_bulk(message)
             else:
                 link.send(message, self.inbox.gathering_s)
+            if link.is_full and not link.on_room:
+                self.broker.cluster.masters.host_backlogged(host, True)
+                link.on_room = partial(self._note_room, link)
+
+    def _note_room(self, link: Link) -> None:
+        if self._links.get(link.peer.name) is link and not link.on_room:
+            self.broker.cluster.masters.host_backlogged(link.peer.name, False)
 
     def close_all(self, reason: str) -> None:
         for link in list(self._links.values()):
@@ -128,6 +136,7 @@ class HostLinks:
         link.spare_keepalives()
         self._links[link.peer.name] = link
         self.broker.host_connected(link.peer, time.monotonic())
+        link.on_arriving = partial(self.broker.cluster.masters.host_arriving, link.peer.name)
         log.info("host connected", extra={"host": link.peer.name, "supplier": link.peer.company})
 
     def received(self, link: Link, message: FromHost) -> None:

@@ -48,6 +48,11 @@ class Dues:
         self._behind = self._last_step > 0
         self._since_s, self._silent_s = now_s if self._behind else None, 0.0
 
+    def excuse(self, now_s: float) -> None:
+        """The time until now is not the worker's doing."""
+        if self.owed:
+            self._since_s = now_s
+
     def silent_s(self, elapsed_s: float, idle: bool) -> float:
         """Call it at each tick. Gives how long the worker has been idle while it owed an answer."""
         self._silent_s = self._silent_s + elapsed_s if idle and self.owed else 0.0

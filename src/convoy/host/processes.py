@@ -26,6 +26,7 @@ _DECODER = msgspec.msgpack.Decoder(FromWorker)
 _GOODBYE_S = 5.0  # a model may take this long to terminate
 _OUTPUT_BYTES = 16 << 20  # a worker's output is emptied when it grows past this
 _TAIL_BYTES = 8000
+_READ_BYTES = 256 << 10
 _MOST_DYING = 64  # a killed worker keeps its memory for as long as it waits for the disk
 _DYING_POLL_S = 0.1
 _SHORTAGE_POLL_S = 0.2
@@ -69,6 +70,18 @@ class Process(asyncio.Protocol):
         elif not self._transport.is_closing():
             self._transport.write(frame(message))
 
+    def listen(self, listening: bool) -> None:
+        if self._transport and not self._transport.is_closing():
+            (self._transport.resume_reading if listening else self._transport.pause_reading)()
+
+    def _read_last_answers(self) -> None:
+        """Those that waited for a full link came before its end, and must be told first."""
+        if self._transport and not (self._transport.is_closing() or self._transport.is_reading()):
+            pipe = self._transport.get_extra_info("socket").fileno()
+            with suppress(OSError):
+                while self._events and (data := os.read(pipe, _READ_BYTES)):
+                    self.data_received(data)
+
     def progress(self) -> progress.Progress:
         return progress.Progress(-1, 0, 0) if self.progress_fd is None else progress.read(self.progress_fd)
 
@@ -101,6 +114,7 @@ class Process(asyncio.Protocol):
 
     def ended(self, exit_code: int | None) -> None:
         self._has_folder |= exit_code is not None
+        self._read_last_answers()
         if self.progress_fd is not None and progress.met_full_disk(self.progress_fd):
             exit_code = DISK_FULL
         if self._events:

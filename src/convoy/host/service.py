@@ -35,10 +35,10 @@ from convoy.host.snapshots import Snapshots
 from convoy.host.unfaithful import Unfaithful
 from convoy.vault.access import discard, in_thread
 from convoy.wire.background import Background
-from convoy.wire.hosting import Brokers, Elsewhere, Message, Pins
+from convoy.wire.hosting import Brokers, Elsewhere, Load, Message, Pins
 from convoy.wire.identity import Credentials
 from convoy.wire.link import Dialer, Link, Route
-from convoy.wire.stepping import Guess, Inputs, ToHost
+from convoy.wire.stepping import ForCopy, Guess, Inputs, ToHost
 
 logger = logging.getLogger(__name__)
 
@@ -69,6 +69,7 @@ class Service:
         self._ungreeted: set[str] = set()
         self._dialers: dict[str, Dialer] = {}
         self._links: dict[str, Link] = {}
+        self._waiting: dict[str, dict[str, None]] = {}  # by broker: copies that wait for room on its link
         self._brokers_version = (-1, -1)
         self._files = count()
         self._tasks = Background()
@@ -80,8 +81,25 @@ class Service:
     now_s = staticmethod(time.monotonic)
 
     def send(self, broker: str, message: Message) -> None:
-        if link := self._links.get(broker):
+        if not (link := self._links.get(broker)):
+            return
+        if type(message) is Load:
             link.send(message)
+            return
+        link.send_bulk(message)  # all in one lane, so that only heartbeats overtake
+        if (
+            link.is_full
+            and isinstance(message, ForCopy)
+            and (tenant := self._agent.tenants.get(message.copy))
+        ):
+            tenant.wait_for_link(True)
+            self._waiting.setdefault(broker, {})[message.copy] = None
+            link.on_room = partial(self._resume, broker)
+
+    def _resume(self, broker: str) -> None:
+        for copy in self._waiting.pop(broker, ()):
+            if tenant := self._agent.tenants.get(copy):
+                tenant.wait_for_link(False)
 
     def start_worker(self, events: WorkerEvents) -> Process:
         return self._nursery.start(events)
@@ -132,6 +150,7 @@ class Service:
     def connected(self, link: Link) -> None:
         """Nothing is offered until the broker has spoken, as it begins with the other hosts' terms."""
         self._agent.disconnected(link.peer.name)
+        self._resume(link.peer.name)
         self._library.pinned.lose(link.peer.name)
         link.spare_keepalives()
         self._links[link.peer.name] = link
@@ -163,6 +182,7 @@ class Service:
             del self._links[link.peer.name]
             self._library.pinned.lose(link.peer.name)
             self._agent.disconnected(link.peer.name)
+            self._resume(link.peer.name)
 
     def _dial(self, addresses: dict[str, str]) -> None:
         for name, dialer in list(self._dialers.items()):

@@ -28,6 +28,9 @@ class Worker(Protocol):
 
     def send(self, message: ToWorker) -> None: ...
 
+    def listen(self, listening: bool) -> None:
+        """While the agent does not listen, the worker's answers wait in its pipe, and then so does it."""
+
     def progress(self) -> Progress: ...
 
     def runnable_cpu_s(self) -> float | None:

@@ -76,6 +76,7 @@ class Tenant:
         self._held: list[ToWorker] | None = None  # while its snapshot is fetched
         self._restoring = self.has_snapshots and start.snapshot_step > 0
         self._start = start
+        self._waits_for_link = False
         self._second_chance: SecondChance | None = None
         self._calls, self._stuck_s, self._stuck_cpu_s = 0, 0.0, 0.0
         self._guessed_s = 0.0  # when the latest guess came
@@ -95,6 +96,13 @@ class Tenant:
 
     def follow_policy(self) -> None:
         self._may_scout = all(self._agent.config.may_scout(unit.model) for unit in self.place.spec.units)
+
+    def wait_for_link(self, waiting: bool) -> None:
+        """Its master's link is full, or has room again. The wait is neither a hang nor a lack of CPU."""
+        if waiting != self._waits_for_link:
+            self._waits_for_link = waiting
+            self._worker.listen(not waiting)
+            self._dues.excuse(self._shell.now_s())
 
     def _ask(self, message: ToWorker) -> None:
         self._dues.note_sent(message, self._shell.now_s())
@@ -122,6 +130,8 @@ class Tenant:
         return self._shell.record(event, **who, units=names, models=models, sha256=hashes, **fields)
 
     def receive(self, message: Inputs | Guess | Exchange | Attach) -> None:
+        if type(message) is Attach:
+            self.wait_for_link(False)  # it may have waited for an earlier master's
         if type(message) is Inputs:
             self.snapshotting.note_saved(message.saved_step)
             if not message.count:
@@ -240,8 +250,9 @@ class Tenant:
             elif self._worker.is_held_up():
                 elapsed_s /= _HELD_UP_PATIENCE
         self._stuck_s = self._stuck_s + elapsed_s if still and unit >= 0 else 0.0
+        idle = still and unit < 0 and not self._waits_for_link
         units, library = self.place.spec.units, self._agent.library
-        if self._dues.silent_s(elapsed_s, idle=still and unit < 0) >= _SILENT_S:
+        if self._dues.silent_s(elapsed_s, idle) >= _SILENT_S:
             cause: Literal["hung", "unknown"] = "hung" if self.snapshotting.writing else "unknown"
             self._lose(cause, f"the worker did not answer within {_SILENT_S:.0f} s")
         elif self._stuck_s and self._stuck_s >= library.hang_timeout_s(units[unit % len(units)].model):

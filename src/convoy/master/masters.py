@@ -88,8 +88,15 @@ class Masters:
         known = self.hosts.get(host, supplier)
         if known.supplier != supplier:
             raise ValueError(f"{host} is a host of {known.supplier}, not of {supplier}")
-        known.session, known.linked = known.session + 1, True
+        known.session, known.linked, known.backlogged = known.session + 1, True, False
         self._around.send(host, self.hosts.pulse(known, now_s))
+
+    def host_arriving(self, host: str) -> None:
+        """Some bytes have come. On a full link, a whole message may take longer than a host may be silent."""
+        self.hosts[host].quiet_s = 0.0
+
+    def host_backlogged(self, host: str, backlogged: bool) -> None:
+        self.hosts[host].backlogged = backlogged
 
     def host_lost(self, host: str, now_s: float) -> None:
         self.hosts[host].linked = self.hosts[host].connected = False

@@ -12,6 +12,7 @@ import struct
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import cache
 from typing import Any, Protocol
 
@@ -30,12 +31,14 @@ FRAME_LIMIT_BYTES = 1 + PIECE_BYTES
 STRANGER_LIMIT_BYTES = 4096
 # The largest message, by the role of its sender.
 MESSAGE_LIMIT_BYTES = {"broker": 160 * MIB, "host": 64 * MIB} | dict.fromkeys(PEOPLE, 80 * MIB)
+BUDGET_BYTES = 4 * MIB  # with more than this queued, a link `is_full`, and those who can must wait
 BACKLOG_LIMIT_BYTES = 1024 * MIB  # the last resort: senders watch `backlog_bytes`
 HANDSHAKE_LIMIT_S = 5.0
 TICK_S = 0.25
 
 _UNSENT_LIMIT_BYTES = 2 * PIECE_BYTES
 _TCP_NOTSENT_LOWAT = 25  # of linux/tcp.h: Pythons built against an old glibc, as conda's are, lack the name
+_TCP_INFO = struct.Struct("52xI")  # of linux/tcp.h, up to tcpi_last_data_recv, which is in milliseconds
 _PASS_LIMIT_BYTES = MIB  # in one pass of the event loop, so that other links are served too
 _LINGER_S = 2.0
 _PATIENT_TICKS = 5  # longer than the gap between any two heartbeats
@@ -128,6 +131,8 @@ class Link(WSListener):
         self.silent_s = 0.0
         self.sent_bytes = 0
         self.received_bytes = 0
+        self.on_arriving: Callable[[], None] | None = None  # some bytes of a message have come
+        self.on_room: Callable[[], None] | None = None  # called once, when half the budget is free
         self.on_certificate: Callable[[bytes], None] | None = None
         self.on_write_offs: Callable[[list[WriteOff]], None] | None = None
         self._loop = asyncio.get_running_loop()
@@ -144,6 +149,7 @@ class Link(WSListener):
         self._due = False
         self._socket_full = False
         self._received_by_tick = 0
+        self._had_frame = False  # of any kind, since the last tick
         self._sent_by_tick = 0
         self._idle_ticks, self._keepalive_ticks = 0, 1
 
@@ -183,6 +189,10 @@ class Link(WSListener):
         filling_bytes = len(prompt.filling) + len(bulk.filling) - 2 * len(_HEADER)
         return prompt.sealed_bytes + bulk.sealed_bytes + filling_bytes
 
+    @property
+    def is_full(self) -> bool:
+        return self.backlog_bytes > BUDGET_BYTES
+
     def flush(self) -> None:
         """Writes now what would be written at the end of this pass of the loop."""
         self._due = False
@@ -194,12 +204,15 @@ class Link(WSListener):
             elif bulk.count or bulk.sealed:
                 self._write(bulk.take_frame())
             else:
-                return
+                break
             if self.sent_bytes > stop_at_bytes:
                 self._flush_soon()
                 break
-        if self.backlog_bytes > BACKLOG_LIMIT_BYTES:
+        if (backlog_bytes := self.backlog_bytes) > BACKLOG_LIMIT_BYTES:
             self._reject("it does not read what it is sent")
+        elif self.on_room and backlog_bytes < BUDGET_BYTES // 2:
+            self._loop.call_soon(self.on_room)
+            self.on_room = None
 
     def close(self, reason: str = "closed") -> None:
         """Writes what the socket will take and drops the rest. Nothing more is received."""
@@ -247,9 +260,8 @@ class Link(WSListener):
         self._transport = transport
         stream = transport.underlying_transport
         # What waits in the kernel cannot be overtaken, so keep it short. Bytes in flight do not count.
-        stream.get_extra_info("socket").setsockopt(
-            socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_LIMIT_BYTES
-        )
+        self._socket: socket.socket = stream.get_extra_info("socket")
+        self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_LIMIT_BYTES)
         stream.set_write_buffer_limits(high=PIECE_BYTES // 2, low=0)
         _watch(self, self._loop)
         self._call(self._handler.connected)
@@ -257,6 +269,7 @@ class Link(WSListener):
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
         if self.closed:
             return
+        self._had_frame = True
         try:
             messages = self._read(frame)
         except (ValueError, RecursionError, msgspec.MsgspecError, Refused) as error:
@@ -285,8 +298,11 @@ class Link(WSListener):
         if self._proven and self.received_bytes != self._received_by_tick:
             self._received_by_tick = self.received_bytes
             self.silent_s = 0.0
+        elif self._proven and not self._had_frame and self._is_receiving():
+            self._note_arriving()
         else:
             self.silent_s += TICK_S  # for a stranger, noise does not put off the limit
+        self._had_frame = False
         if self.silent_s > self._silence_limit_s:
             self._mark_closed(f"nothing arrived for {self._silence_limit_s:g} s")
             self._transport.underlying_transport.abort()
@@ -298,6 +314,18 @@ class Link(WSListener):
         self._sent_by_tick = self.sent_bytes
         if self._idle_ticks >= self._keepalive_ticks and self._proven and not self._socket_full:
             self._write(bytes([_KEEPALIVE]))
+
+    def _is_receiving(self) -> bool:
+        """On a line that many share, one frame can take seconds. Only the kernel sees its bytes come."""
+        with suppress(OSError):  # the connection has just been lost
+            info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+            return bool(_TCP_INFO.unpack(info)[0] < 1000 * TICK_S)
+        return False
+
+    def _note_arriving(self) -> None:
+        self.silent_s = 0.0
+        if self.on_arriving:
+            self.on_arriving()
 
     def _answer_ping(self) -> None:
         """A proxy may ask. A stranger, or a peer that does not read, is answered later and only once."""
@@ -321,6 +349,8 @@ class Link(WSListener):
             if len(fragments) > FRAME_LIMIT_BYTES:
                 raise ValueError("oversized")
             self._fragments = None if frame.fin else fragments
+            if self._proven and not frame.fin:
+                self._note_arriving()
             return memoryview(fragments) if frame.fin else None
         return None
 
@@ -336,6 +366,8 @@ class Link(WSListener):
         self.received_bytes += size_bytes
         kind = payload[0]
         if kind < _KEEPALIVE:
+            if self.on_arriving:
+                self.on_arriving()
             lane = kind & _BULK
             parcel = self._arriving[lane]
             if len(parcel) + size_bytes > self._limit_bytes:

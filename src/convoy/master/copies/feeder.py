@@ -96,7 +96,8 @@ class Feeder:
             # A crash between calls loses its whole block, so the blocks are halved down to its step.
             limit = min(limit, marks.real + max(crash_steps // 2, 1))
         limit = min(limit, stream.done + flight_steps, marks.real if stream.bulk else limit)
-        while stream.sent < limit:
+        # On a full link each copy has one block under way, whose answer brings the next.
+        while stream.sent < limit and not (copy.host.backlogged and stream.done < stream.sent):
             first = stream.sent + 1
             last = min(limit, first + _BLOCK_BYTES // step_bytes)
             if first <= marks.real < last:

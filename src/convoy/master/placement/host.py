@@ -29,6 +29,7 @@ class Host:
     session: int = 0  # counts its connections
     linked: bool = False
     connected: bool = False  # and has made its offer
+    backlogged: bool = False  # its link has more to carry to it than its budget
     met: bool = False  # has been reachable since this broker last heard no host at all
     quiet_s: float = 0.0
     steady_s: float = 0.0  # how long it has been reachable
