@@ -1,10 +1,16 @@
 """Which models the brokers know of."""
 
+from msgspec import structs
 from support import toys
 
+from convoy.broker import catalogue as catalogue_module
 from convoy.broker.catalogue import Catalogue
 from convoy.broker.directory import Directory
-from convoy.wire.hosting import Offered
+from convoy.scenario import patterns
+from convoy.scenario.interface import Variable
+from convoy.wire.hosting import Offer, Offered
+from convoy.wire.offers import in_parts
+from convoy.wire.terms import Statement, Terms
 
 
 def test_a_model_is_remembered_though_its_host_leaves_before_the_directory_has_it():
@@ -18,3 +24,41 @@ def test_a_model_is_remembered_though_its_host_leaves_before_the_directory_has_i
     directory.apply(1, entry)
     assert not list(catalogue.news())
     assert Catalogue(directory).visible(None) == {interface.model: [interface]}
+
+
+def model(name, **changes):
+    return Offered(structs.replace(toys.interface("ash"), name=name, **changes), 1e-6, 1)
+
+
+def test_a_bad_model_is_left_out_of_an_offer_which_counts_only_once_it_is_whole():
+    large = [model(f"large{n}", description="x" * 700_000) for n in range(5)]
+    bad = [model("huge", description="x" * (5 << 20)), model("odd", outputs=(Variable("y", cells=2),))]
+    *parts, last = in_parts(Offer([*bad, *large], 1.0, 1))
+    catalogue = Catalogue(Directory({}))
+    for part in parts:
+        catalogue.gather("ash", "ash-1", part.models)
+    assert len(parts) == 3 and not catalogue.visible(None)
+    assert catalogue.hear("ash", "ash-1", last).models == large
+    assert list(catalogue.visible(None)) == [each.interface.model for each in large]
+
+
+def test_a_part_of_an_offer_is_forgotten_with_its_link():
+    catalogue = Catalogue(Directory({}))
+    catalogue.gather("ash", "ash-1", [model("withdrawn")])
+    catalogue.offer("ash-1", [])
+    assert catalogue.hear("ash", "ash-1", Offer([], 1.0, 1)).models == []
+
+
+def test_a_policy_that_lists_names_needs_no_pattern_and_is_applied_once(monkeypatch):
+    names = tuple(f"cell[{number}].t" for number in range(1400))
+    variables = tuple(map(Variable, names))
+    statement = Statement(1, {"wide": Terms(("*",), names[2:], names[1:])})
+    catalogue = Catalogue(Directory({}))
+    monkeypatch.setattr(patterns, "re", None)
+    wide = model("wide", outputs=variables, parameters=variables)
+    catalogue.hear("ash", "ash-1", Offer([wide], 1.0, 1, statement))
+    (shown,) = catalogue.visible("korvath")["ash/wide"]
+    assert (shown.outputs, shown.parameters) == (variables[1:], variables[2:])
+    monkeypatch.setattr(catalogue_module, "narrowed", None)
+    catalogue.offer("birch-1", [])
+    assert catalogue.visible("korvath")["ash/wide"] == [shown]

@@ -1,7 +1,7 @@
 """Which models exist: what connected hosts offer, over what the directory remembers."""
 
 import functools
-import math
+import logging
 from collections import ChainMap, Counter
 from collections.abc import Iterator, Mapping
 
@@ -12,51 +12,19 @@ from convoy.broker.entries import ModelKnown
 from convoy.broker.statements import Statements
 from convoy.errors import Refused
 from convoy.scenario import limits
-from convoy.scenario.interface import Interface, Variable
+from convoy.scenario.interface import Interface
 from convoy.scenario.wording import quoted
 from convoy.wire.hosting import Offer, Offered
+from convoy.wire.offers import Basket, weigh
 from convoy.wire.terms import Terms, narrowed
+
+logger = logging.getLogger(__name__)
 
 Version = bytes
 """An encoded Interface. Comparing these is quick, and holds even where a start value is NaN."""
 
-MAX_MODELS = 5000  # that one host offers
-MAX_INTERFACE_BYTES = 4 << 20
 _REMEMBERED_VERSIONS = 8
-_MAX_DIMENSIONS = 64
-
-
-def check_offer(supplier: str, offer: Offer) -> None:
-    """A host speaks only for its own supplier, and cannot flood the directory with one message."""
-    limits.require(len(offer.models), MAX_MODELS, "models on one host")
-    limits.require(len(msgspec.msgpack.encode(offer.statement)), MAX_INTERFACE_BYTES, "bytes of policy")
-    for offered in offer.models:
-        interface = offered.interface
-        if interface.supplier != supplier:
-            raise Refused(f"a host of {supplier} offered a model of {quoted(interface.supplier)}")
-        size_bytes = len(msgspec.msgpack.encode(interface))
-        limits.require(size_bytes, MAX_INTERFACE_BYTES, f"bytes in the interface of {quoted(interface.name)}")
-        for others in (interface.outputs, interface.parameters):  # an output's start value is a parameter
-            variables = (*interface.inputs, *others)
-            if len({each.name for each in variables}) < len(variables) or not all(map(_is_sound, variables)):
-                raise Refused(f"the variables of {quoted(interface.name)} are malformed")
-
-
-def _is_sound(variable: Variable) -> bool:
-    """A false size would shift other suppliers' signals in a row, and an odd start would upset clients."""
-    elements = math.prod(variable.shape) if len(variable.shape) <= _MAX_DIMENSIONS else -1
-    if min((elements, variable.cells, *variable.shape)) < 0:
-        return False
-    if len(variable.sized_by) not in (0, len(variable.shape)):
-        return False
-    if not all(each.factor and math.isfinite(each.factor + each.offset) for each in variable.display_units):
-        return False
-    if variable.type in ("String", "Binary") and elements:
-        fits = variable.cells >= elements and not variable.cells % elements
-    else:
-        fits = variable.cells == elements
-    starts = variable.start if isinstance(variable.start, list | tuple) else [variable.start]
-    return fits and all(isinstance(start, int | float | str | bytes | None) for start in starts)
+_MAX_STATEMENT_BYTES = 4 << 20
 
 
 class Catalogue:
@@ -65,7 +33,8 @@ class Catalogue:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
         self.statements = Statements(directory)
-        self._narrowed: dict[tuple[Version, tuple[Terms, ...]], Interface] = {}
+        self._narrowed: dict[Version, tuple[tuple[Terms, ...], Interface | None]] = {}
+        self._baskets: dict[str, Basket] = {}  # by host: what has come of its next offer
         self._offers: dict[str, list[tuple[str, Version, bool]]] = {}  # by host: model, version, current
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
@@ -76,17 +45,43 @@ class Catalogue:
         """Every model that was ever offered, whether or not its hosts are still there."""
         return ChainMap(self._directory.models, self._pending)
 
+    def gather(self, supplier: str, host: str, models: list[Offered]) -> None:
+        """Takes a part of an offer. A bad model is left out, but a host speaks only for its own supplier."""
+        basket, problems = self._baskets.setdefault(host, Basket()), []
+        for offered in models:
+            interface = offered.interface
+            if interface.supplier != supplier:
+                raise Refused(f"a host of {supplier} offered a model of {quoted(interface.supplier)}")
+            try:
+                basket.add(offered, weigh(interface))
+            except Refused as error:
+                problems.append(f"{quoted(interface.name)}: {error}")
+        if problems:
+            logger.warning("%d models of %s are left out, such as %s", len(problems), host, problems[0])
+
+    def hear(self, supplier: str, host: str, last: Offer) -> Offer:
+        """Takes the end of an offer, and gives the whole."""
+        limits.require(len(msgspec.msgpack.encode(last.statement)), _MAX_STATEMENT_BYTES, "bytes of policy")
+        self.gather(supplier, host, last.models)
+        whole = msgspec.structs.replace(last, models=self._baskets[host].models)
+        if whole.statement:
+            self.statements.hear(supplier, host, whole.statement)
+        self.offer(host, whole.models)
+        return whole
+
     def offer(self, host: str, models: list[Offered]) -> None:
         """Replace what a host offers. A lost host offers nothing."""
+        self._baskets.pop(host, None)
         self._count(self._offers.pop(host, []), -1)
         if models:
             self._offers[host] = [
                 (m.interface.model, msgspec.msgpack.encode(m.interface), m.current) for m in models
             ]
             self._count(self._offers[host], +1)
-        self._narrowed.clear()
         unrecorded = (self._pending.keys() | self._current.keys()) - self._directory.models.keys()
         self._pending = {model: self.versions(model) for model in unrecorded}
+        kept = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
+        self._narrowed = {version: each for version, each in self._narrowed.items() if version in kept}
 
     def _count(self, offers: list[tuple[str, Version, bool]], change: int) -> None:
         for model, version, current in offers:
@@ -134,7 +129,9 @@ class Catalogue:
                 self._narrow(version, tuple(stated.get(name, ()))) for version in self.versions(model)
             ]
             shared = [
-                v for v in versions if customer is None or v.customers is None or customer in v.customers
+                v
+                for v in versions
+                if v and (customer is None or v.customers is None or customer in v.customers)
             ]
             if shared and shared[0] is versions[0]:
                 # Who else may run a model is its owner's business.
@@ -147,7 +144,13 @@ class Catalogue:
         """How many connected hosts offer the current version."""
         return self._offered[model][self.versions(model)[0]] if model in self._current else 0
 
-    def _narrow(self, version: Version, terms: tuple[Terms, ...]) -> Interface:
-        if (version, terms) not in self._narrowed:
-            self._narrowed[version, terms] = narrowed(msgspec.msgpack.decode(version, type=Interface), terms)
-        return self._narrowed[version, terms]
+    def _narrow(self, version: Version, terms: tuple[Terms, ...]) -> Interface | None:
+        """None if the terms are past a limit, and so cannot be applied."""
+        if version not in self._narrowed or self._narrowed[version][0] != terms:
+            interface = msgspec.msgpack.decode(version, type=Interface)
+            try:
+                self._narrowed[version] = terms, narrowed(interface, terms)
+            except Refused as error:
+                logger.warning("%s is left out: %s", quoted(interface.model), error)
+                self._narrowed[version] = terms, None
+        return self._narrowed[version][1]

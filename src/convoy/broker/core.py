@@ -11,7 +11,7 @@ from convoy.broker import batches, census, entries, freshness, halt, pins
 from convoy.broker.addresses import Addresses
 from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
-from convoy.broker.catalogue import Catalogue, check_offer
+from convoy.broker.catalogue import Catalogue
 from convoy.broker.clock import Clock
 from convoy.broker.cluster import Cluster
 from convoy.broker.customers import CustomerRequests, customer_of
@@ -35,7 +35,7 @@ from convoy.log.model import DIRECTORY
 from convoy.master.masters import Masters
 from convoy.wire import peers as peer_wire
 from convoy.wire import requests as rq
-from convoy.wire.hosting import Brokers, Offer
+from convoy.wire.hosting import Brokers, Offer, OfferPart
 from convoy.wire.identity import PEOPLE, Identity
 from convoy.wire.peers import Beat, PeerMessage, Question, State
 from convoy.wire.receipts import Receipts
@@ -351,11 +351,11 @@ class Broker:
             self.receipts.check(message, host.name)
             self._probation.host_dialled(host.name)
             return
+        if type(message) is OfferPart:
+            self.cluster.catalogue.gather(host.company, host.name, message.models)
+            return
         if type(message) is Offer:
-            check_offer(host.company, message)
-            if message.statement:
-                self.cluster.catalogue.statements.hear(host.company, host.name, message.statement)
-            self.cluster.catalogue.offer(host.name, message.models)
+            message = self.cluster.catalogue.hear(host.company, host.name, message)
         self._masters.receive(host.name, message, now_s)
 
     def _tell_brokers(self, host: str) -> None:

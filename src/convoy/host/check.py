@@ -188,7 +188,7 @@ def _effect(terms: Terms, model: Model) -> object:
     settable = (*model.inputs, *model.parameters)
     return (
         (terms.customers, terms.seats, terms.instances, terms.scouts),
-        [terms.publishes(each) for each in model.parameters],
+        [each.name for each in terms.published(model.parameters)],
         [fits(each.name, terms.outputs) for each in model.outputs],
         [fits(each.name, terms.paths) for each in settable if each.type == "String"],
         [fits(each.name, terms.binaries) for each in settable if each.type == "Binary"],

@@ -22,6 +22,7 @@ from convoy.host.config import HostConfig, Rules, chosen, least
 from convoy.host.depot import Depot, Stock
 from convoy.host.pins import Key, Pinned
 from convoy.host.rota import Rota
+from convoy.host.selection import Selection
 from convoy.host.shelf import Order, Prepared, Shelf
 from convoy.host.version import Stamp, Version, lasting
 from convoy.host.workshop import Workshop
@@ -47,20 +48,28 @@ _SCRUB_BYTES_S = 1e6  # on average, so a large shelf is read less often
 # From a version's withdrawal to its deletion, as a run may have been accepted just then. A count of
 # refreshes, unlike a clock, stands still while the host is paused or a broker is silent.
 _PARTING_REFRESHES = 300
+_UNREADABLE: Stamp = (-1, -1, -1, -1)
 
 Files = dict[str, tuple[Path, Stamp]]  # by model
 
 
 def scan(folder: Path) -> Files:
-    """The FMUs by model name. Hidden files are those of copying tools."""
+    """The FMUs by model name. Hidden files are those of copying tools.
+
+    One that cannot be looked at passes for a changed file, so that preparing it tells what is wrong.
+    """
     found = {}
     with os.scandir(folder) as files:
         for file in files:
             if file.name.lower().endswith(".fmu") and not file.name.startswith("."):
-                with contextlib.suppress(FileNotFoundError):
+                try:
                     stat = file.stat()
                     stamp = (stat.st_size, stat.st_ino, stat.st_mtime_ns, stat.st_ctime_ns)
-                    found[file.name[:-4]] = Path(file.path), stamp
+                except FileNotFoundError:
+                    continue
+                except OSError:
+                    stamp = _UNREADABLE
+                found[os.fsencode(file.name[:-4]).decode(errors="backslashreplace")] = Path(file.path), stamp
     return found
 
 
@@ -85,7 +94,9 @@ class Library:
         self._prepared: dict[Key, Prepared] = {}
         self._needed_s: dict[Key, float] = {}  # when each was last current, pinned or in use
         self._withdrawn: Counter[Key] = Counter()  # with the refreshes since, that found it unneeded
-        self._offers: dict[Key, Offered] = {}
+        self._wanted: dict[Key, bool] = {}  # all that should be on offer, and whether each is current
+        self._offers: dict[Key, Offered] = {}  # those of them that an offer can hold
+        self._selection = Selection()
         self._text_bytes_of: dict[str, int] = {}  # by model: what its current version was prepared with
         self._offers_stale = False
         self._in_use: frozenset[str] = frozenset()
@@ -132,8 +143,17 @@ class Library:
 
         What it closes is closed at once. What it opens waits for a look at the folder, a moment later.
         """
-        self._offers = {key: self._offer(*key, offer.current) for key, offer in self._offers.items()}
+        self._make_offers()
         self._tasks.start(self._look_again())
+
+    def _make_offers(self) -> None:
+        before = self._selection.left_out
+        self._offers = self._selection.make(self._wanted, self._offer)
+        for name, problem in before.items() - self._selection.left_out.items():
+            if self.problems.get(name) == problem:
+                del self.problems[name]
+        for name, problem in self._selection.left_out.items():
+            self._report(name, problem)
 
     async def _look_again(self) -> None:
         with contextlib.suppress(OSError):  # the next refresh reports it
@@ -308,6 +328,7 @@ class Library:
             logger.error("%s: its files on this host are damaged, so it is prepared again", printable(name))
             del self._prepared[name, sha256]
             self._offers.pop((name, sha256), None)
+            self._wanted.pop((name, sha256), None)
             self._offers_stale = True
 
     async def _reopen(self) -> None:
@@ -331,8 +352,8 @@ class Library:
 
     def _prepare(self, version: Version, fmu: Path) -> None:
         """Call it with the lock held. The version is offered once it is ready, and holds up no other."""
-        if not version.name.isprintable():
-            self._report(version.name, "its name is not printable text; rename the file")
+        if not (version.name + fmu.name).isprintable():
+            self._report(version.name, "its name is not printable UTF-8 text; rename the file")
         elif (version.name, fmu) not in self._preparing:
             self._preparing[version.name, fmu] = version, asyncio.create_task(self._take_in(version, fmu))
 
@@ -397,9 +418,9 @@ class Library:
         wanted = {
             key: bool(self._versions[key].stamp) for key in self._prepared if key not in self._withdrawn
         }
-        if self._offers_stale or wanted != {key: offer.current for key, offer in self._offers.items()}:
-            self._offers_stale, self._untidy = False, True
-            self._offers = {key: self._offer(*key, current) for key, current in wanted.items()}
+        if self._offers_stale or wanted != self._wanted:
+            self._offers_stale, self._untidy, self._wanted = False, True, wanted
+            self._make_offers()
             self._on_change()
         known = [structs.replace(version) for version in self._versions.values()]
         if known != self._indexed:

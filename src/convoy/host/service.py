@@ -35,9 +35,10 @@ from convoy.host.snapshots import Snapshots
 from convoy.host.unfaithful import Unfaithful
 from convoy.vault.access import discard, in_thread
 from convoy.wire.background import Background
-from convoy.wire.hosting import Brokers, Elsewhere, Load, Message, Pins
+from convoy.wire.hosting import Brokers, Elsewhere, Load, Message, Offer, Pins
 from convoy.wire.identity import Credentials
 from convoy.wire.link import Dialer, Link, Route
+from convoy.wire.offers import in_parts
 from convoy.wire.stepping import ForCopy, Guess, Inputs, ToHost
 
 logger = logging.getLogger(__name__)
@@ -69,7 +70,8 @@ class Service:
         self._ungreeted: set[str] = set()
         self._dialers: dict[str, Dialer] = {}
         self._links: dict[str, Link] = {}
-        self._waiting: dict[str, dict[str, None]] = {}  # by broker: copies that wait for room on its link
+        self._waiting: dict[Link, dict[str, None]] = {}  # the copies that wait for room on each
+        self._offers: dict[Link, Offer] = {}  # likewise
         self._brokers_version = (-1, -1)
         self._files = count()
         self._tasks = Background()
@@ -86,6 +88,9 @@ class Service:
         if type(message) is Load:
             link.send(message)
             return
+        if type(message) is Offer:
+            self._offer(link, message)
+            return
         link.send_bulk(message)  # all in one lane, so that only heartbeats overtake
         if (
             link.is_full
@@ -93,11 +98,24 @@ class Service:
             and (tenant := self._agent.tenants.get(message.copy))
         ):
             tenant.wait_for_link(True)
-            self._waiting.setdefault(broker, {})[message.copy] = None
-            link.on_room = partial(self._resume, broker)
+            self._waiting.setdefault(link, {})[message.copy] = None
+            link.on_room = partial(self._resume, link)
 
-    def _resume(self, broker: str) -> None:
-        for copy in self._waiting.pop(broker, ()):
+    def _offer(self, link: Link, offer: Offer) -> None:
+        """Of those that find the link full, only the newest goes."""
+        self._offers.pop(link, None)
+        if link.is_full:
+            self._offers[link] = offer
+            link.on_room = partial(self._resume, link)
+        else:
+            for part in in_parts(offer):
+                link.send_bulk(part)
+
+    def _resume(self, link: Link) -> None:
+        """The link has room, or has closed."""
+        if offer := self._offers.pop(link, None):
+            self._offer(link, offer)
+        for copy in self._waiting.pop(link, ()):
             if tenant := self._agent.tenants.get(copy):
                 tenant.wait_for_link(False)
 
@@ -150,7 +168,6 @@ class Service:
     def connected(self, link: Link) -> None:
         """Nothing is offered until the broker has spoken, as it begins with the other hosts' terms."""
         self._agent.disconnected(link.peer.name)
-        self._resume(link.peer.name)
         self._library.pinned.lose(link.peer.name)
         link.spare_keepalives()
         self._links[link.peer.name] = link
@@ -182,7 +199,7 @@ class Service:
             del self._links[link.peer.name]
             self._library.pinned.lose(link.peer.name)
             self._agent.disconnected(link.peer.name)
-            self._resume(link.peer.name)
+        self._resume(link)
 
     def _dial(self, addresses: dict[str, str]) -> None:
         for name, dialer in list(self._dialers.items()):

@@ -34,6 +34,12 @@ class Offered(Struct):
     shared_seats: Count | None = None  # likewise, on all the supplier's hosts together
 
 
+class OfferPart(Message):
+    """Host to broker: more models of the next Offer. They count only once that has come."""
+
+    models: list[Offered]
+
+
 class Offer(Message):
     """Host to broker: first on every connection, and again when its models or terms change."""
 

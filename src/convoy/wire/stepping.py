@@ -12,7 +12,19 @@ from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from convoy.scenario.initialisation import Care, Gaps
 from convoy.scenario.plan import GroupSpec
-from convoy.wire.hosting import Amount, Brokers, Count, Elsewhere, Load, Message, Offer, Pins, Pulse, Remark
+from convoy.wire.hosting import (
+    Amount,
+    Brokers,
+    Count,
+    Elsewhere,
+    Load,
+    Message,
+    Offer,
+    OfferPart,
+    Pins,
+    Pulse,
+    Remark,
+)
 from convoy.wire.receipts import Receipt, Receipts
 from convoy.wire.seating import Ledger, Tally
 
@@ -246,4 +258,4 @@ ToHost = (
     | Release
 )
 FromCopy = Reserved | Declined | Reading | Attached | Outputs | Scouted | Failed | Lost | Outlook
-FromHost = Offer | Load | Receipts | Ledger | Strays | FromCopy
+FromHost = Offer | OfferPart | Load | Receipts | Ledger | Strays | FromCopy

@@ -10,7 +10,7 @@ from typing import Annotated
 from msgspec import Meta, Struct, structs
 
 from convoy.scenario.interface import Interface, Variable
-from convoy.scenario.patterns import fits
+from convoy.scenario.patterns import matcher, require_affordable
 
 EVERYONE = "*"
 
@@ -30,16 +30,15 @@ class Terms(Struct, frozen=True, omit_defaults=True):
     instances: Number | None = None
     scouts: bool = False
 
-    def publishes(self, parameter: Variable) -> bool:
+    def published(self, parameters: Sequence[Variable]) -> list[Variable]:
         """By default only the top level: exporters list every inner component's parameters, with values.
 
         An inner variable's start value is published only under its full name, never by a pattern.
         """
-        if parameter.local:
-            return parameter.name in (self.parameters or ())
         if self.parameters is None:
-            return "." not in parameter.name and parameter.type != "Binary"
-        return fits(parameter.name, self.parameters)
+            return [v for v in parameters if not v.local and "." not in v.name and v.type != "Binary"]
+        named, fits = set(self.parameters), matcher(self.parameters)
+        return [v for v in parameters if (v.name in named if v.local else fits(v.name))]
 
 
 class Statement(Struct, frozen=True):
@@ -61,14 +60,20 @@ def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
     """What is left of the interface once all the terms hold.
 
     Of a model that is open to nobody, that is only what names the build. Its other terms may be unfinished.
+    Raises Refused if their patterns are past a limit.
     """
     customers = _in_all([interface.customers, *(each.customers for each in terms)])
     if customers == ():
         named = interface.supplier, interface.name, interface.sha256, interface.platform
         return Interface(*named, interface.fmi_version, repeatable=interface.repeatable, customers=())
-    outputs = {v.name for v in interface.outputs}
-    hidden = {v.name for v in interface.outputs if not all(fits(v.name, each.outputs) for each in terms)}
-    hidden |= {v.name for v in interface.parameters if not all(each.publishes(v) for each in terms)} - outputs
+    require_affordable((p for each in terms for p in each.outputs), len(interface.outputs))
+    require_affordable((p for each in terms for p in each.parameters or ()), len(interface.parameters))
+    outputs = shown = {v.name for v in interface.outputs}
+    parameters: Sequence[Variable] = interface.parameters
+    for each in terms:
+        shown, parameters = set(filter(matcher(each.outputs), shown)), each.published(parameters)
+    hidden = outputs - shown
+    hidden |= {v.name for v in interface.parameters} - {v.name for v in parameters} - outputs
 
     def left(variables: Iterable[Variable]) -> tuple[Variable, ...]:
         return tuple(_with_fixed(v, hidden) if v.sized_by else v for v in variables if v.name not in hidden)
@@ -77,7 +82,7 @@ def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
         interface,
         customers=customers,
         inputs=left(interface.inputs),
-        parameters=left(v for v in interface.parameters if all(each.publishes(v) for each in terms)),
+        parameters=left(parameters),
         outputs=left(interface.outputs),
         scouts=interface.scouts and all(each.scouts for each in terms),
         scouts_problem=interface.scouts_problem if all(each.scouts for each in terms) else None,

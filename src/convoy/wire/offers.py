@@ -1,0 +1,78 @@
+"""Which models a host's offer may hold, and how a large one travels.
+
+The host judges each model, so that its owner is told what is left out. The broker judges them again.
+"""
+
+import math
+from collections.abc import Iterator
+
+import msgspec
+
+from convoy.errors import Refused
+from convoy.scenario import limits
+from convoy.scenario.interface import Interface, Variable
+from convoy.wire.hosting import Offer, Offered, OfferPart
+
+MAX_MODELS = 5000  # that one host offers
+MAX_INTERFACE_BYTES = 4 << 20
+MAX_OFFER_BYTES = 256 << 20  # of all its interfaces
+_PART_BYTES = 1 << 20
+_MAX_DIMENSIONS = 64
+_ADVICE = "publish fewer `parameters` or `outputs`"
+
+
+def weigh(interface: Interface) -> int:
+    """Its size in bytes. Raises Refused if no offer may hold it."""
+    size_bytes = len(msgspec.msgpack.encode(interface))
+    limits.require(size_bytes, MAX_INTERFACE_BYTES, "bytes of published names and start values", _ADVICE)
+    for others in (interface.outputs, interface.parameters):  # an output's start value is a parameter
+        variables = (*interface.inputs, *others)
+        if len({each.name for each in variables}) < len(variables) or not all(map(_is_sound, variables)):
+            raise Refused("its variables are malformed")
+    return size_bytes
+
+
+def _is_sound(variable: Variable) -> bool:
+    """A false size would shift other suppliers' signals in a row, and an odd start would upset clients."""
+    elements = math.prod(variable.shape) if len(variable.shape) <= _MAX_DIMENSIONS else -1
+    if min((elements, variable.cells, *variable.shape)) < 0:
+        return False
+    if len(variable.sized_by) not in (0, len(variable.shape)):
+        return False
+    if not all(each.factor and math.isfinite(each.factor + each.offset) for each in variable.display_units):
+        return False
+    if variable.type in ("String", "Binary") and elements:
+        fits = variable.cells >= elements and not variable.cells % elements
+    else:
+        fits = variable.cells == elements
+    starts = variable.start if isinstance(variable.start, list | tuple) else [variable.start]
+    return fits and all(isinstance(start, int | float | str | bytes | None) for start in starts)
+
+
+class Basket:
+    """The models of one offer, as they are gathered."""
+
+    def __init__(self) -> None:
+        self.models: list[Offered] = []
+        self._size_bytes = 0
+
+    def add(self, offered: Offered, size_bytes: int) -> None:
+        """Raises Refused if there is no room for it."""
+        limits.require(len(self.models) + 1, MAX_MODELS, "models on one host")
+        total_bytes = self._size_bytes + size_bytes
+        limits.require(total_bytes, MAX_OFFER_BYTES, "bytes of interfaces on one host", _ADVICE)
+        self.models.append(offered)
+        self._size_bytes = total_bytes
+
+
+def in_parts(offer: Offer) -> Iterator[OfferPart | Offer]:
+    """Messages that are each quick to decode and to judge."""
+    models: list[Offered] = []
+    size_bytes = 0
+    for offered in offer.models:
+        if size_bytes >= _PART_BYTES:
+            yield OfferPart(models)
+            models, size_bytes = [], 0
+        models.append(offered)
+        size_bytes += len(msgspec.msgpack.encode(offered))
+    yield msgspec.structs.replace(offer, models=models)
