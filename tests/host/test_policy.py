@@ -141,7 +141,7 @@ def test_any_value_is_refused_in_words_or_has_the_right_type(variable, value):
 
 def test_brackets_in_a_pattern_are_plain_text():
     variables = [Variable(name) for name in ("x[1]", "x1", "cell[2].r0", "cell[2].c1")]
-    chosen = filter(Terms(parameters=("x[1]", "cell[*].r0")).publishes, variables)
+    chosen = Terms(parameters=("x[1]", "cell[*].r0")).published(variables)
     assert [variable.name for variable in chosen] == ["x[1]", "cell[2].r0"]
 
 
