@@ -8,7 +8,7 @@ from msgspec import msgpack, structs
 from support import toys
 from support.front import CUSTOMER, OPERATOR, RIVAL, Cluster, batch_of
 
-from convoy.broker import submission
+from convoy.broker import resolving
 from convoy.scenario.definition import Scenario, Series, Unit, Wire
 from convoy.wire import packing
 from convoy.wire import requests as rq
@@ -120,7 +120,7 @@ def test_a_run_whose_table_is_written_off_fails_and_says_so(cut_off_from_its_tab
 
 
 def test_check_gives_whole_jobs_of_more_than_one_reply_could_hold(monkeypatch):
-    monkeypatch.setattr(submission, "_MAX_CHECKED_BYTES", 10_000)
+    monkeypatch.setattr(resolving, "_MAX_CHECKED_BYTES", 10_000)
     cluster, cases = Cluster(), [case(number) for number in range(100)]
     reply = cluster.demand(rq.Check(packing.pack_scenarios(cases), jobs=True))
     jobs = packing.unpack_jobs(reply.packed_jobs, packing.shared_tables(cases))
@@ -133,9 +133,9 @@ def test_check_gives_whole_jobs_of_more_than_one_reply_could_hold(monkeypatch):
 
 @pytest.mark.parametrize("kind", [rq.Check, rq.Submit])
 def test_the_work_stops_when_its_caller_has_gone(kind, monkeypatch):
-    cluster, resolved, resolve_all = Cluster(), [], submission.resolve_all
+    cluster, resolved, resolve_all = Cluster(), [], resolving.resolve_all
     monkeypatch.setattr(
-        submission, "resolve_all", lambda some, *rest: resolved.extend(some) or resolve_all(some, *rest)
+        resolving, "resolve_all", lambda some, *rest: resolved.extend(some) or resolve_all(some, *rest)
     )
     packed = packing.pack_scenarios([case(number) for number in range(200)])
     ticket = cluster.demand(rq.GetTicket()).ticket

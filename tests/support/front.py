@@ -18,6 +18,7 @@ from support import stepping, toys
 
 from convoy.broker.core import TICK_S, Broker
 from convoy.broker.entries import Site
+from convoy.broker.resolving import Order, Piece, pieces
 from convoy.broker.tasks import Future
 from convoy.log.messages import Envelope
 from convoy.log.model import DIRECTORY
@@ -38,6 +39,26 @@ UNIX_OFFSET_S = 1.8e9
 
 _from_peer = msgpack.Decoder(Envelope | PeerMessage).decode
 _from_host, _to_host = msgpack.Decoder(FromHost).decode, msgpack.Decoder(ToHost).decode
+
+
+class Resolution:
+    """Stands in for a resolver's process."""
+
+    def __init__(self, process, order):
+        self._process = process
+        self._pieces = pieces(msgpack.decode(msgpack.encode(order), type=Order))
+
+    def next(self):
+        def come():
+            if piece := next(self._pieces, None):
+                coming.set(msgpack.decode(msgpack.encode(piece), type=Piece))
+
+        coming = Future()
+        self._process.after(0.0001, come)
+        return coming
+
+    def close(self):
+        self._pieces.close()
 
 
 class Machine(SimBroker):
@@ -107,6 +128,9 @@ class Machine(SimBroker):
 
     def wake(self):
         self.process.after(0.0001, lambda: self.broker.work(self.cluster.now_s))
+
+    def resolve(self, order):
+        return Resolution(self.process, order)
 
     def crashed(self, error):
         raise error

@@ -25,7 +25,8 @@ from convoy.broker.peers import Peers
 from convoy.broker.placement import fill
 from convoy.broker.probation import REVIEW_S, Probation
 from convoy.broker.receipts import Notary, ReceiptBook
-from convoy.broker.submission import Gone, Submissions
+from convoy.broker.resolving import Order
+from convoy.broker.submission import Gone, Resolution, Submissions
 from convoy.broker.tasks import Future, Tasks
 from convoy.broker.tickets import Overtaken, Tickets
 from convoy.broker.verdicts import FOLLOW_S, Verdicts
@@ -68,6 +69,9 @@ class Shell(Notary, Protocol):
 
     def directory_changed(self, directory: Directory) -> None:
         """Its brokers or its revocations have."""
+
+    def resolve(self, order: Order) -> Resolution:
+        """Begins to work out `resolving.pieces`."""
 
     def disk_state(self) -> tuple[int, bool]:
         """The free bytes, and whether the disk is failing."""
@@ -120,7 +124,7 @@ class Broker:
         self._balancer = Balancer(cluster, held)
         self.addresses = Addresses(directory)
         self._departures = Departures(cluster)
-        self._submissions = Submissions(cluster, random)
+        self._submissions = Submissions(cluster, random, shell.resolve)
         self._tickets = Tickets(cluster, random)
         self._customers = CustomerRequests(cluster)
         self.verdicts = Verdicts(cluster)

@@ -24,6 +24,7 @@ from convoy.broker.garbage import Collector
 from convoy.broker.judge_driver import JudgeDriver
 from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
 from convoy.broker.monitoring import Monitor
+from convoy.broker.resolver_driver import Resolvers
 from convoy.broker.revocations import Revocations
 from convoy.broker.sign_outs import DirectorySignOuts
 from convoy.broker.standing import Standing, dismissal
@@ -90,6 +91,8 @@ class Service:
         self._dialers: dict[str, Dialer] = {}
         self._standing = Standing(config.name, self._credentials.write_offs)
         self._peers, self._hosts, self._clients = PeerLinks(), HostLinks(), ClientLinks()
+        self._resolvers = Resolvers()
+        self.resolve = self._resolvers.resolve
         self.to_peer, self.to_host = self._peers.send, self._hosts.send
         self._disk = DiskDriver(
             config.name, config.data, config.witness, self._peers.send, self, CommitCount(config.credentials)
@@ -143,6 +146,7 @@ class Service:
                 job.cancel()
             await asyncio.gather(*jobs, return_exceptions=True)
             self._server = None
+            self._resolvers.close()
             self._disk.close()
 
     async def _stop_on(self, stop: asyncio.Event) -> None:

@@ -1,6 +1,6 @@
 """Accepting a batch: all of its runs or none, whichever broker dies when.
 
-1. Resolve every scenario, under a new random batch id, and deal its groups to hosts.
+1. Have every scenario resolved (see `resolving`), under a new random batch id, and deal its groups to hosts.
 2. Save each job as the first record of its own log, and likewise each shared table.
    Nothing runs yet, and no customer can see it.
 3. Commit the batch with the directory entry that decides the request: see `tickets`.
@@ -8,14 +8,15 @@
 A try that never gets to 3 leaves logs that belong to no batch; `Held.sweep` frees them.
 """
 
-import hashlib
 import logging
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from random import Random
+from typing import NamedTuple, Protocol
 
 import msgspec
-from msgspec import Raw, Struct
+from msgspec import Raw
 
 from convoy.broker import batches
 from convoy.broker.batches import Batch, Details, Slot
@@ -23,29 +24,29 @@ from convoy.broker.cluster import Cluster
 from convoy.broker.entries import Abandoned
 from convoy.broker.held import ORPHAN_S, STORE_S
 from convoy.broker.placement import Placer
+from convoy.broker.resolving import Digest, Finished, Order, Piece, Resolved, Runs, Stopped, Tables, parts
+from convoy.broker.tasks import Future, Signal
 from convoy.broker.tickets import Overtaken, Proposal
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import MAX_RECORD_BYTES
 from convoy.master.placement.dealing import Dealer
 from convoy.scenario.definition import at
-from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.plan import Plan
-from convoy.scenario.resolve import notes, resolve_all
 from convoy.wire.identity import Identity
-from convoy.wire.packing import MAX_BATCH_BYTES, JobPacker, Parcel, unpack_scenarios
 from convoy.wire.peers import NewRun, Store
 from convoy.wire.records import Job
 from convoy.wire.requests import Accepted, Check, Checked, Submit, Submitted
-from convoy.wire.shared_tables import without_shared
 
 log = logging.getLogger(__name__)
 
 MAX_PRIORITY = 1000
 _MAX_KEY_LENGTH = 200
-_MAX_NOTES = 50
-_MAX_CHECKED_BYTES = 128 << 20  # of the packed jobs in one reply
-_SLICE_SCENARIOS = 16
-_SLICE_BYTES = 256 << 10
+_AT_ONCE = 3  # submissions that one broker has in hand, and as many checks; the others wait
+_AT_ONCE_FOR_ONE = 2  # of those, for one company
+_RESOLVING_S = 135.0  # a client waits only a little longer
+_SLICE_RUNS = 16
+_SLICE_BYTES = 4 << 20
+_SLICE_MODELS = 8
 _SLICE_KINDS = 50
 _PARCEL_RUNS = 100
 _PARCEL_BYTES = 4 << 20
@@ -57,65 +58,68 @@ _STORING_S = ORPHAN_S / 2
 _PARCEL_S = 15.0
 _NEWS_S = 0.25
 _SETTLING_S = 5.0  # after its start, a broker may not have met all hosts and peers
-_TABLE_SHARE = 16  # a byte of a shared table is that much less work than one of a scenario
 
 Gone = Callable[[], bool]
 """Whether a request's caller has hung up."""
 
 
-class _Run(Struct, gc=False):
-    """A resolved scenario. Its plan stays encoded, so that a large batch is a few objects a run."""
+class Resolution(Protocol):
+    """The work on one `Order`, which goes on away from the broker's event loop."""
 
-    job: bytes
-    name: str
-    steps: int
-    result_bytes: int
-    units: bytes
-    has_rules: bool
+    def next(self) -> Future[Piece]: ...
+
+    def close(self) -> None:
+        """Ends the work, if there is any left."""
+
+
+class _Work(NamedTuple):
+    """A batch that is being resolved."""
+
+    order: Order
+    resolution: Resolution
+    deadline_s: float
+
+
+class _Outcome(NamedTuple):
+    """A batch that has been resolved."""
+
+    runs: list[Resolved]
+    tables: list[Resolved]
+    notes: list[str]
 
 
 class Submissions:
     """Checks batches of scenarios, and stores those that are submitted."""
 
-    def __init__(self, cluster: Cluster, random: Random) -> None:
+    def __init__(self, cluster: Cluster, random: Random, resolve: Callable[[Order], Resolution]) -> None:
         self._cluster = cluster
         self._random = random
+        self._start = resolve
         self._settled_s = cluster.tasks.now_s + _SETTLING_S
+        self._in_hand: dict[type, Counter[str]] = {Check: Counter(), Submit: Counter()}  # by company
+        self._room = Signal(cluster.tasks)
 
     async def check(self, customer: str, request: Check, gone: Gone) -> Checked:
-        parcel = unpack_scenarios(request.scenarios)
-        runs, said = await self._resolve(customer, "", parcel, 0, request.scouts, gone)
-        await self._place("", [*runs, *_tables(parcel)])
-        jobs: list[bytes] = []
-        if request.jobs:
-            packer = JobPacker()
-            async for part in self._in_slices([len(run.job) // _TABLE_SHARE for run in runs], gone):
-                jobs += [packer.pack(runs[each].job) for each in part]
-        if sum(map(len, jobs)) > _MAX_CHECKED_BYTES:
-            raise Refused("the resolved scenarios are too large to send back; take fewer at a time")
+        async with self._resolution(customer, "", request, gone) as work:
+            runs, tables, said = await self._resolve(work, None, gone)
+            await self._place("", [*runs, *tables])
+        jobs = [run.job for run in runs] if request.jobs else []
         return Checked(said, sum(run.result_bytes for run in runs), jobs)
-
-    async def _in_slices(self, sizes_bytes: list[int], gone: Gone) -> AsyncIterator[range]:
-        """Ranges of work for one slice of the event loop, for as long as the caller is there."""
-        for first, end in _parts(sizes_bytes, _SLICE_SCENARIOS, _SLICE_BYTES):
-            if first:
-                await self._cluster.tasks.pause()
-            if gone():
-                raise Unavailable("its caller has gone")
-            yield range(first, end)
 
     async def prepare(self, who: Identity, request: Submit, gone: Gone) -> Proposal:
         if not 0 < len(request.key) <= _MAX_KEY_LENGTH:
             raise Refused(f"a submission's key has 1 to {_MAX_KEY_LENGTH} characters")
         if abs(request.priority) > MAX_PRIORITY:
             raise Refused(f"the priority must lie between -{MAX_PRIORITY} and {MAX_PRIORITY}")
-        parcel = unpack_scenarios(request.scenarios)
-        digest = await self._digest(parcel, gone)
-        batch = self._cluster.directory.batch_of_key(who.company, request.key)
-        if batch is None:
-            return Proposal(await self._store_batch(who, request, parcel, digest, gone))
+        batch_id = batches.batch_id(self._random.getrandbits(64))
+        async with self._resolution(who.company, batch_id, request, gone) as work:
+            first = await self._next(work, gone)
+            assert isinstance(first, Digest)
+            batch = self._cluster.directory.batch_of_key(who.company, request.key)
+            if batch is None:
+                return Proposal(await self._store_batch(who, request, work, first.digest, gone))
         whose = f"batch {batch.id}" + (f" of {batch.submitted_by}" if batch.submitted_by else "")
-        if batch.digest != digest:
+        if batch.digest != first.digest:
             raise Refused(f"this key was used for other scenarios, in {whose}; choose a new key")
         if (batch.priority, batch.scouts) != (request.priority, request.scouts):
             options = f"priority {batch.priority}, {'with' if batch.scouts else 'no'} scouts"
@@ -135,26 +139,17 @@ class Submissions:
         runs = [Accepted(run, slot.name) for run, slot in zip(batch.run_ids(), details.slots, strict=False)]
         return Submitted(batch.id, runs, details.notes)
 
-    async def _digest(self, parcel: Parcel, gone: Gone) -> bytes:
-        """Of what is submitted, and not of where the files lay or how their paths were spelt."""
-        digest = hashlib.sha256()
-        async for part in self._in_slices([len(entry.scenario) for entry in parcel.entries], gone):
-            for index in part:
-                scenario = msgspec.structs.replace(parcel.bare_scenario(index), origin="")
-                digest.update(msgspec.msgpack.encode((scenario, parcel.entries[index].shared)))
-        async for part in self._in_slices([numbers.size_bytes for numbers in parcel.tables], gone):
-            digest.update(msgspec.msgpack.encode(parcel.tables[part.start : part.stop]))
-        return digest.digest()[:16]
-
     async def _store_batch(
-        self, who: Identity, request: Submit, parcel: Parcel, digest: bytes, gone: Gone
+        self, who: Identity, request: Submit, work: _Work, digest: bytes, gone: Gone
     ) -> Batch:
         cluster, customer = self._cluster, who.company
-        batch_id, submitted_at = batches.batch_id(self._random.getrandbits(64)), cluster.unix_s()
+        batch_id, submitted_at = work.order.batch, work.order.submitted_at
         if cluster.directory.fate(batch_id) != "undecided":
             raise Unavailable("the batch's random id was taken")
-        runs, said = await self._resolve(customer, batch_id, parcel, request.priority, request.scouts, gone)
-        logs = [*runs, *_tables(parcel)]
+        dealer = Dealer(cluster.masters.hosts, cluster.tasks.now_s)
+        runs, tables, said = await self._resolve(work, dealer, gone)
+        await self._deal(dealer, runs)
+        logs = [*runs, *tables]
         slots = await self._place(batch_id, logs)
         new = [
             NewRun(batches.run_id(batch_id, index), slot.members, run.job)
@@ -167,61 +162,86 @@ class Submissions:
         log.info("batch stored", extra={"batch": batch_id, "by": str(who), "runs": len(runs)})
         return Batch(
             batch_id, customer, request.key, digest, submitted_at, request.priority, len(runs), packed,
-            who.name, request.scouts, len(parcel.tables),
+            who.name, request.scouts, len(tables),
         )  # fmt: skip
 
     # Resolving
 
-    async def _resolve(
-        self, customer: str, batch: str, parcel: Parcel, priority: int, scouts: bool, gone: Gone
-    ) -> tuple[list[_Run], list[str]]:
-        cluster = self._cluster
+    @asynccontextmanager
+    async def _resolution(
+        self, customer: str, batch: str, request: Check | Submit, gone: Gone
+    ) -> AsyncIterator[_Work]:
+        """Waits for its turn. Checks have their own, so that no viewer holds up a submission."""
+        in_hand = self._in_hand[type(request)]
+        while in_hand.total() >= _AT_ONCE or in_hand[customer] >= _AT_ONCE_FOR_ONE:
+            await self._room.wait(_NEWS_S)
+            _require_caller(gone)
+        in_hand[customer] += 1
+        try:
+            order = await self._order(customer, batch, request)
+            resolution = self._start(order)
+            try:
+                yield _Work(order, resolution, self._cluster.tasks.now_s + _RESOLVING_S)
+            finally:
+                resolution.close()
+        finally:
+            in_hand[customer] -= 1
+            self._room.fire()
+
+    async def _order(self, customer: str, batch: str, request: Check | Submit) -> Order:
+        cluster, models = self._cluster, dict[str, Raw]()
         visible = cluster.catalogue.visible(customer)
-        models = [version for versions in visible.values() for version in versions]
+
+        def encode(model: str) -> None:
+            models[model] = Raw(msgspec.msgpack.encode(visible[model]))
+
+        await cluster.tasks.sliced(list(visible), _SLICE_MODELS, encode)
         offers = reversed(cluster.masters.hosts.offers())  # so that current versions count
         costs_s = {offered.interface.model: offered.step_cost_s for offered in offers}
-        submitted_at, size_bytes = cluster.unix_s(), 0
-        runs: list[_Run] = []
-        said: Counter[str] = Counter()
-        used: set[str] = set()
-        dealer = Dealer(cluster.masters.hosts, cluster.tasks.now_s)
-        work_bytes = [
-            len(entry.scenario)
-            + sum(parcel.tables[n].size_bytes for n in entry.shared.values()) // _TABLE_SHARE
-            for entry in parcel.entries
-        ]
-        async for part in self._in_slices(work_bytes, gone):
-            scenarios = [parcel.scenario(index) for index in part]
-            for scenario, plan in zip(scenarios, resolve_all(scenarios, models, costs_s), strict=True):
-                run_id = batch and batches.run_id(batch, len(runs))
-                with at(scenario.origin):
-                    self._require_fit(plan)
-                    job = Job(run_id, batch, customer, plan, submitted_at, priority, scouts)
-                    runs.append(_encode(without_shared(job, parcel.entries[len(runs)].shared)))
-                if batch:
-                    dealer.add(job)
-                said.update(notes(plan))
-                used.update(unit.model for unit in scenario.units.values())
-                size_bytes += len(runs[-1].job)
-            if size_bytes > MAX_BATCH_BYTES:
-                raise Refused(f"the resolved batch is over {MAX_BATCH_BYTES >> 20:,} MiB; submit it in parts")
-        if batch:
-            await self._deal(dealer, runs, gone)
-        shown = [note for note, _ in said.most_common(_MAX_NOTES)]
-        if len(said) > len(shown):
-            shown.append(
-                f"and {len(said) - len(shown):,} more notes like these; `convoy status RUN` has a run's"
-            )
-        return runs, [*self._warnings(used), *shown]
+        priority, packs_jobs = (0, request.jobs) if isinstance(request, Check) else (request.priority, False)
+        return Order(
+            request.scenarios, models, costs_s, customer, batch, cluster.unix_s(), priority, request.scouts,
+            packs_jobs,
+        )  # fmt: skip
 
-    async def _deal(self, dealer: Dealer, runs: list[_Run], gone: Gone) -> None:
-        await self._cluster.tasks.sliced(dealer.kinds(), _SLICE_KINDS, dealer.deal)
-        async for part in self._in_slices([len(run.job) // _TABLE_SHARE for run in runs], gone):
+    async def _next(self, work: _Work, gone: Gone) -> Piece:
+        tasks, piece = self._cluster.tasks, None
+        _require_caller(gone)
+        coming = work.resolution.next()
+        while tasks.now_s < work.deadline_s and not (piece := await tasks.within(coming, _NEWS_S)):
+            _require_caller(gone)
+        if piece is None:
+            raise Refused(f"the batch was not resolved within {_RESOLVING_S:.0f} s; submit it in parts")
+        if isinstance(piece, Stopped):
+            raise (Refused if piece.refused else Unavailable)(piece.reason)
+        return piece
+
+    async def _resolve(self, work: _Work, dealer: Dealer | None, gone: Gone) -> _Outcome:
+        runs, tables, order = list[Resolved](), list[Resolved](), work.order
+        while not isinstance(piece := await self._next(work, gone), Finished):
+            if isinstance(piece, Tables):
+                tables += piece.tables
+            elif isinstance(piece, Runs):
+                for run, origin, sketch in piece.runs:
+                    with at(origin):
+                        self._require_fit(sketch)
+                    if dealer:
+                        dealer.add(Job("", order.batch, order.customer, sketch, 0.0, scouts=order.scouts))
+                    runs.append(run)
+        return _Outcome(runs, tables, [*self._warnings(piece.models), *piece.notes])
+
+    async def _deal(self, dealer: Dealer, runs: list[Resolved]) -> None:
+        tasks = self._cluster.tasks
+        await tasks.sliced(dealer.kinds(), _SLICE_KINDS, dealer.deal)
+
+        def note_hosts(part: range) -> None:
             for index in part:
                 fields = msgspec.msgpack.decode(runs[index].job, type=dict[str, Raw])
                 job = msgspec.msgpack.encode({**fields, "first_hosts": dealer.first_hosts[index]})
                 if len(job) <= MAX_RECORD_BYTES:
-                    runs[index].job = job
+                    runs[index].job, runs[index].job_bytes = job, len(job)
+
+        await tasks.sliced(parts([run.job_bytes for run in runs], _SLICE_RUNS, _SLICE_BYTES), 1, note_hosts)
 
     def _require_fit(self, plan: Plan) -> None:
         if reason := self._cluster.masters.hosts.never_fits(plan):
@@ -229,7 +249,7 @@ class Submissions:
                 raise Unavailable("it has only just started, and has not met all hosts")
             raise Refused(f"this run could never start: {reason}")
 
-    def _warnings(self, models: set[str]) -> list[str]:
+    def _warnings(self, models: list[str]) -> list[str]:
         cluster, said = self._cluster, []
         absent = sorted(model for model in models if not cluster.catalogue.hosts_offering(model))
         if absent and not cluster.masters.hosts.awaited:
@@ -242,7 +262,7 @@ class Submissions:
 
     # Placing and storing
 
-    async def _place(self, batch: str, runs: list[_Run]) -> list[Slot]:
+    async def _place(self, batch: str, runs: list[Resolved]) -> list[Slot]:
         cluster = self._cluster
         machines = cluster.machines()
         if cluster.tasks.now_s < self._settled_s:  # or the first brokers to start would get every run
@@ -264,8 +284,8 @@ class Submissions:
         placer = Placer(machines, cluster.replicas, masters, cluster.peers.fit_to_lead(), room_bytes)
         slots: list[Slot] = []
 
-        def place(run: _Run) -> None:
-            size_bytes = run.result_bytes + len(run.job)
+        def place(run: Resolved) -> None:
+            size_bytes = run.result_bytes + run.job_bytes
             members = placer.place(batches.run_id(batch, len(slots)), size_bytes)
             slots.append(Slot(run.name, run.steps, size_bytes, members, Raw(run.units), run.has_rules))
 
@@ -279,8 +299,8 @@ class Submissions:
     async def _store_all(self, runs: list[NewRun]) -> bool:
         tasks = self._cluster.tasks
         deadline_s = tasks.now_s + _STORING_S
-        parts = _parts([len(run.job or b"") for run in runs], _PARCEL_RUNS, _PARCEL_BYTES)
-        parcels = [runs[first:end] for first, end in reversed(parts)]
+        ranges = parts([len(run.job or b"") for run in runs], _PARCEL_RUNS, _PARCEL_BYTES)
+        parcels = [runs[part.start : part.stop] for part in reversed(ranges)]
 
         async def carry() -> bool:
             while parcels:
@@ -317,33 +337,6 @@ class Submissions:
         return not lacking
 
 
-def _parts(sizes_bytes: list[int], count: int, limit_bytes: int) -> list[tuple[int, int]]:
-    """Consecutive ranges of at most `count` items, each ending once it has `limit_bytes`."""
-    parts, first, total_bytes = [], 0, 0
-    for end, size_bytes in enumerate(sizes_bytes, 1):
-        total_bytes += size_bytes
-        if end - first == count or total_bytes >= limit_bytes or end == len(sizes_bytes):
-            parts.append((first, end))
-            first, total_bytes = end, 0
-    return parts
-
-
-def _tables(parcel: Parcel) -> list[_Run]:
-    """A shared table is placed and stored like a run with no steps."""
-    no_units = msgspec.msgpack.encode({})
-    return [
-        _Run(msgspec.msgpack.encode(numbers), "table", 0, 0, no_units, False) for numbers in parcel.tables
-    ]
-
-
-def _encode(job: Job) -> _Run:
-    plan, data = job.plan, msgspec.msgpack.encode(job)
-    if len(data) > MAX_RECORD_BYTES:
-        raise Refused(f"resolved, it is larger than the limit of {MAX_RECORD_BYTES >> 20} MiB")
-    models = {
-        unit.name: f"{group.supplier}/{unit.model}" for group in plan.groups for unit in group.spec.units
-    }
-    units = msgspec.msgpack.encode({name: models[name] for name in plan.units})
-    return _Run(
-        data, plan.name, plan.steps, (plan.steps + 1) * plan.row_cells * CELL_BYTES, units, bool(plan.rules)
-    )
+def _require_caller(gone: Gone) -> None:
+    if gone():
+        raise Unavailable("its caller has gone")

@@ -147,11 +147,15 @@ class Signal:
         fired, self._next = self._next, Future()
         fired.set(None)
 
+    async def wait(self, timeout_s: float) -> None:
+        """Until it next fires, or the time runs out."""
+        await self._tasks.within(self._next, timeout_s)
+
     async def until(self, holds: Callable[[], bool], timeout_s: float) -> bool:
         """Wait until `holds`, which is tested whenever this fires. False if the time runs out."""
         deadline_s = self._tasks.now_s + timeout_s
         while not holds():
             if self._tasks.now_s >= deadline_s:
                 return False
-            await self._tasks.within(self._next, deadline_s - self._tasks.now_s)
+            await self.wait(deadline_s - self._tasks.now_s)
         return True

@@ -26,6 +26,18 @@ _READ_BUFFER_BYTES = 1 << 20
 _decode = msgspec.msgpack.Decoder(Ask | Answer).decode
 
 
+def start_child(command: Sequence[str]) -> tuple[subprocess.Popen[bytes], socket.socket]:
+    """Runs a module with these arguments. The socket's other end is its standard input."""
+    ours, theirs = socket.socketpair()
+    with theirs:  # Popen uses vfork; the event loop's own way would copy the broker's page tables
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", *command],
+            stdin=theirs.fileno(),
+            env=os.environ | {"MALLOC_ARENA_MAX": "2", "OPENBLAS_NUM_THREADS": "1"},
+        )
+    return process, ours
+
+
 class _Open(NamedTuple, Generic[T]):
     """An errand that awaits its answer."""
 
@@ -55,13 +67,7 @@ class Liaison(Generic[T]):
 
     def start(self) -> asyncio.Future[asyncio.StreamWriter]:
         if self._line is None:
-            ours, theirs = socket.socketpair()
-            with theirs:  # Popen uses vfork; the event loop's own way would copy the broker's page tables
-                process = subprocess.Popen(
-                    [sys.executable, "-P", "-m", *self._command],
-                    stdin=theirs.fileno(),
-                    env=os.environ | {"MALLOC_ARENA_MAX": "2", "OPENBLAS_NUM_THREADS": "1"},
-                )
+            process, ours = start_child(self._command)
             self._line = asyncio.get_running_loop().create_future()
             self._tasks.start(self._listen(process, ours, self._line))
         return self._line
