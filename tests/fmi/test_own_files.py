@@ -6,6 +6,7 @@ import zipfile
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from support import fmus, snippets
 from support.fmi import floats, plan_of
 from support.plain_fmpy import Link
@@ -85,7 +86,7 @@ def test_nor_through_a_mapping_in_a_probe_or_a_qualification(tmp_path):
 def test_a_probed_instance_finds_the_folder_of_the_one_before_gone(tmp_path):
     start = f"""y = !access("{tmp_path}/last/small", F_OK);
         unlink("{tmp_path}/last"), symlink(resource(""), "{tmp_path}/last");"""
-    assert probe(built(tmp_path, start=start, files=FILES)).repeatable
+    assert probe(replace(built(tmp_path, start=start, files=FILES), shared_paths=(str(tmp_path),))).repeatable
     assert (tmp_path / "last").is_symlink()
 
 

@@ -1,6 +1,7 @@
 """The probe of a model that is slow to initialise."""
 
 import pytest
+from msgspec.structs import replace
 from support import snippets
 
 from convoy.fmi import trial_processes
@@ -31,7 +32,8 @@ def model(tmp_path, monkeypatch):
         flags = 'canGetAndSetFMUstate="true" canSerializeFMUstate="true" modelIdentifier'
         files = {"modelDescription.xml": snippets._DESCRIPTION.replace("modelIdentifier", flags)}
         top = COUNTING % {"file": tmp_path / "born"} + STATE % restored_bytes
-        return unpack(snippets.build(tmp_path / "m.fmu", top, start, step, files), tmp_path / "unpacked")
+        made = unpack(snippets.build(tmp_path / "m.fmu", top, start, step, files), tmp_path / "unpacked")
+        return replace(made, shared_paths=(str(tmp_path),))
 
     return build
 
@@ -58,7 +60,7 @@ def test_one_with_a_single_licence_passes_all_the_same(model, tmp_path):
 def test_no_more_instances_live_than_it_has_seats(model, tmp_path):
     company = f'if (born() > n) creat("{tmp_path}/company", 0600);'
     found = probe(model(f"arrive(); long n = born(); usleep(700000); {company}"), seats=1)
-    assert not (tmp_path / "company").exists()
+    assert (tmp_path / "born").stat().st_size == 4 and not (tmp_path / "company").exists()
     assert (found.problem, found.restores) == (None, True)
 
 

@@ -15,11 +15,6 @@ MARK = {
 }
 
 
-def reference(lab):
-    assert not lab.convoy("reference", "run.toml", "--models", "models", "-o", "right.csv").returncode
-    return lab.read("right.csv")
-
-
 def submit_loop(lab, model, stop):
     return lab.submit(lab.scenario("run", {"a": f"p/{model}", "b": "q/lag"}, RING, step=0.01, stop=stop))
 
@@ -45,7 +40,7 @@ def test_taking_snapshots_changes_no_row_of_a_model_that_is_disturbed_by_it(lab)
     status = lab.wait(run, lambda _: set(lab.dir.rglob("vault*/**/snapshots/**/*")) - before)
     assert status["state"] == "running"
     lab.write("seen", "")
-    assert lab.columns(run) == reference(lab)
+    assert lab.columns(run) == lab.reference()
 
 
 def test_a_model_that_waits_for_its_own_child_never_gets_a_scout_instead(lab):
@@ -58,7 +53,7 @@ def test_a_model_that_waits_for_its_own_child_never_gets_a_scout_instead(lab):
     lab.fmu("lag", [U, Y], supplier="q", step=LAG)
     lab.up(round_trip_ms=4, more="scouts = true")
     run = submit_loop(lab, "waits", stop=8)
-    assert lab.columns(run) == reference(lab)
+    assert lab.columns(run) == lab.reference()
     assert lab.status(run)["loops"][0]["scout_cpu_s"] > 0
 
 

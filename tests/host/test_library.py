@@ -254,7 +254,8 @@ def test_inner_parameters_and_paths_are_closed_until_the_owner_opens_them(tmp_pa
 
 def test_a_slow_model_holds_up_no_other(tmp_path, fmus, monkeypatch):
     monkeypatch.setattr(workshop, "SLOW_S", 0.01)
-    config, gate = host_config(tmp_path), tmp_path / "gate"
+    policy = Policy(customers=("*",), shared_paths=(str(tmp_path),))
+    config, gate = host_config(tmp_path, defaults=policy), tmp_path / "gate"
     snippets.build(config.models / "slow.fmu", start=f'while (access("{gate}", F_OK)) usleep(10000);')
 
     async def main():

@@ -82,7 +82,7 @@ def test_the_loop_touches_no_file_for_heartbeats_workers_or_snapshots(tmp_path, 
 
     assert asyncio.run(main()) == []
     assert [entry["log"] for entry in audit.entries(config) if "log" in entry] == ["last words"]
-    assert not list(config.data.glob("work/snapshot-*"))
+    assert not list(config.data.glob("transit/snapshot-*"))
 
 
 def test_a_file_that_the_disk_makes_after_its_fetch_was_cancelled_is_deleted(tmp_path, monkeypatch):

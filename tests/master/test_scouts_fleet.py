@@ -27,7 +27,7 @@ hosts = 1
 round_trip_ms = 20
 models = "models/birch"
 scouts = true
-defaults = {{ parameters = ["*"], paths = ["path"] }}
+defaults = {{ parameters = ["*"], paths = ["path"], shared_paths = ["FOLDER"] }}
 [suppliers.capped]
 hosts = 1
 round_trip_ms = 20
@@ -53,7 +53,7 @@ def night(tmp_path_factory):
         (folder / "models" / supplier).mkdir(parents=True)
         for name in names:
             fmus.build(name, folder / "models" / supplier)
-    (folder / "fleet.toml").write_text(FLEET)
+    (folder / "fleet.toml").write_text(FLEET.replace("FOLDER", str(folder)))
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet, Client(fleet.profile) as client:
         yield Night(folder, [], fleet, client)
 
@@ -89,7 +89,7 @@ def test_models_that_cannot_be_copied_step_in_lockstep_and_status_says_why(night
     paths = {"reads_file": f', path = "{source}"'}
     files = [loop_with(night, f"birch/{name}", paths.get(name, "")) for name in UNCOPIABLE]
     runs = finish(night, files)
-    night.assert_matches_reference(runs, files)
+    night.assert_matches_reference(runs, files, shared_paths=(str(night.folder),))
     for run, word in zip(runs, UNCOPIABLE.values(), strict=True):
         assert run.loops[0].scouts_off.startswith("birch: a model uses") and word in run.loops[0].scouts_off
 

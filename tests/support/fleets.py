@@ -57,12 +57,12 @@ class Night:
             time.sleep(0.05)
         return run
 
-    def assert_matches_reference(self, runs, scenarios=None):
+    def assert_matches_reference(self, runs, scenarios=None, **options):
         """The runs finished with the bits of `convoy reference` for the scenario files of the same names."""
         assert [(run.state, run.error) for run in runs] == [("finished", None)] * len(runs)
         by_name = {scenario.name: scenario for scenario in load_scenarios(scenarios or self.scenarios)}
         wanted = [by_name[run.name] for run in runs]
-        with reference_results(wanted, self.folder / "models", Selection()) as references:
+        with reference_results(wanted, self.folder / "models", Selection(), **options) as references:
             for run, reference in zip(runs, references, strict=True):
                 assert self.client.result(run).manifest().digest == reference.manifest().digest, run.name
 

@@ -74,7 +74,9 @@ async def host_and_liar(folder):
     fmus.build("echo", home / "models", version=3)
     async with broker(keys, liar, message_type=st.FromHost) as server:
         brokers = {"broker-1": server.address}
-        configs.write_host(home, keys.authority, Identity("host", "ash", "ash-1"), brokers, SETTINGS)
+        shared = {"shared_paths": [str(folder)]}  # or a write that got through would not be seen
+        settings = SETTINGS | {"defaults": SETTINGS["defaults"] | shared}
+        configs.write_host(home, keys.authority, Identity("host", "ash", "ash-1"), brokers, settings)
         with subprocess.Popen(
             [sys.executable, "-m", "convoy", "host", "--config", home / "host.toml"]
         ) as host:

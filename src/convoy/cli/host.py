@@ -13,6 +13,7 @@ from typing import Annotated
 import typer
 
 from convoy.cli.logs import start_logging
+from convoy.cli.options import SharedPaths
 from convoy.cli.output import print_json, say
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.host import audit, config, masking, report
@@ -206,6 +207,7 @@ def qualify(
     budget_s: Annotated[
         float, typer.Option("--budget", min=0.1, max=1e6, help="Use fewer steps if they take more seconds.")
     ] = 5,
+    shared: SharedPaths = None,
     as_json: Json = False,
 ) -> None:
     """Test whether a model repeats itself, and continues exactly from a state saved by another process.
@@ -214,7 +216,7 @@ def qualify(
     """
     from convoy.host import qualification
 
-    evidence = qualification.gather(fmu, steps, step_s, budget_s)
+    evidence = qualification.gather(fmu, steps, step_s, budget_s, tuple(map(str, shared or ())))
     if as_json:
         print_json(evidence)
     else:

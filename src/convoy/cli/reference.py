@@ -34,6 +34,7 @@ def reference(
             "--hang-timeout", min=0.1, metavar="SECONDS", help="The longest that one step may take."
         ),
     ] = HANG_TIMEOUT_S,
+    shared: options.SharedPaths = None,
     as_json: options.Json = False,
 ) -> None:
     """Run scenarios in a plain loop on this machine, with no cluster. It needs all their FMUs.
@@ -66,7 +67,12 @@ def reference(
             return failure
 
     with reference_results(
-        scenarios, models or _models_near(files[0]), selection, hang_timeout_s, jobs
+        scenarios,
+        models or _models_near(files[0]),
+        selection,
+        hang_timeout_s,
+        jobs,
+        tuple(map(str, shared or ())),
     ) as results:
         show_notes([*dict.fromkeys(said for result in results for said in result.plan.stated.remarks)])
         at_once = jobs or len(os.sched_getaffinity(0))

@@ -49,6 +49,8 @@ TasksMax=infinity
 # Workers have a high niceness. This makes it count among the host's own processes only.
 CPUWeight=100
 KillMode=mixed
+# Each worker takes namespaces, to have a /tmp of its own. Filter no mount calls either.
+RestrictNamespaces=no
 """
 
 

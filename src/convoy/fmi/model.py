@@ -63,6 +63,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     stock: Stock = Stock()
     structural: tuple[str, ...] = ()  # the parameters that are set in configuration mode
     guarded_text: tuple[str, ...] = ()  # the String inputs that may not name a path
+    shared_paths: tuple[str, ...] = ()  # outside their own folders, where its instances may write
     default_step_s: float = 0.01
     timing: Timing = field(default_factory=Timing)
     time_unit_s: float = 1.0  # of the times in its calls

@@ -203,8 +203,8 @@ class _Trials:
         return self.run(*passes)
 
     def run(self, *passes: Pass) -> list[Outcome]:
-        """The passes, one after another, in no process that an earlier call has used."""
-        task = Task(self._model, self._step_s, self.varies, [], self.sweeps, self.stop_step, self.late)
+        """The passes, one after another, each in a new process."""
+        task = Task(self._model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
         return self._processes.run(task, passes)
 
 

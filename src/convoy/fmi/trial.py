@@ -1,6 +1,6 @@
-"""The child process of a qualification: it runs one model alone, and reports after each pass.
+"""The child process of a qualification: it runs one instance of a model, and reports how that went.
 
-Run as `python -m convoy.fmi.trial`, in a folder that holds the file `task`. Saved states lie above it.
+Run as `python -m convoy.fmi.trial`, in a folder that holds the file `task`. Saved states lie beside that.
 """
 
 import math
@@ -17,7 +17,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi import isolate, layout, progress
+from convoy.fmi import confinement, isolate, layout, offspring, progress
 from convoy.fmi.group import Group
 from convoy.fmi.model import Model
 from convoy.scenario.initialisation import Care
@@ -30,14 +30,15 @@ SCOUTED_STEPS = 20  # in a window
 SCOUTED_WINDOWS = 5
 PROGRESS = "progress"  # a file beside `task`, as are the next two
 PASS = "pass"  # for a task that came with none
-ENOUGH = "enough"  # tells it to begin no further pass
+OUTCOME = "outcome"
+_STATES = "states"
 _WIDEST_RANGE = 1e9  # a wider one only stands for no limit
 
 
 class Pass(Struct):
     """One life of an instance."""
 
-    steps: int | None  # None: as many as the pass before took
+    steps: int | None  # None: as many as the pass before took, which `Processes` fills in
     budget_s: float = math.inf  # it stops early once this is spent
     save_at: tuple[int, ...] = ()  # fractions of the steps, in percent
     restore_from: int | None = None  # the step of a state that an earlier pass saved
@@ -51,7 +52,7 @@ class Task(Struct):
     model: Model
     step_s: float
     varies: bool  # the inputs move about their start values
-    passes: list[Pass]  # with none, it initialises an instance and waits for one
+    one: Pass | None  # with none, it initialises an instance and waits for one
     sweeps: bool = False  # those with a range move through all of it
     stop_step: int = 0  # if it is told a stop time
     late: bool = False  # its inputs are set before it is read, and start at 1 in place of 0
@@ -73,41 +74,40 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     folder, parent = Path.cwd(), os.getppid()
     task = msgspec.msgpack.decode((folder / "task").read_bytes(), type=Task)
+    offspring.join(family := offspring.family_of(folder))
+    folder.with_name(_STATES).mkdir(exist_ok=True)
+    confinement.confine(folder, [task.model], [folder.with_name(_STATES)])
     isolate.dedicate_process()
     (folder / "partial").unlink(missing_ok=True)
     progress_fd = progress.create(folder / "partial")
     (folder / "partial").rename(folder / PROGRESS)
-    steps = 0
-    for index, one in enumerate([*task.passes] or [None]):
-        outcome = Outcome()
-        try:
-            _Life(task, folder, outcome, progress_fd).run(one or _awaited_pass(folder, parent), steps)
-        except ConvoyError as error:
-            outcome.problem = str(error)
-        for own in folder.glob("unit-*"):  # as on another host, should a saved state hold a path
-            shutil.rmtree(own, ignore_errors=True)
-        steps = max(outcome.rows, default=0)
-        (folder / "partial").write_bytes(msgspec.msgpack.encode(outcome))
-        (folder / "partial").rename(folder / f"outcome-{index}")
-        if (folder / ENOUGH).exists():
-            break
+    outcome = Outcome()
+    try:
+        _Life(task, folder, outcome, progress_fd).run(task.one or _awaited_pass(folder, parent))
+    except ConvoyError as error:
+        outcome.problem = str(error)
+    offspring.end(family)  # its parent would too, but may be gone
+    for own in folder.glob("unit-*"):  # as on another host, should a saved state hold a path
+        shutil.rmtree(own, ignore_errors=True)
+    (folder / "partial").write_bytes(msgspec.msgpack.encode(outcome))
+    (folder / "partial").rename(folder / OUTCOME)
     os._exit(0)  # a model may block while it is unloaded
 
 
 def _awaited_pass(folder: Path, parent: int) -> Pass:
     while not (folder / PASS).exists():
         if os.getppid() != parent:
-            os._exit(0)
+            raise ConvoyError("its parent has ended")
         time.sleep(0.02)
     return msgspec.msgpack.decode((folder / PASS).read_bytes(), type=Pass)
 
 
 class _Life:
-    """One instance of the model, from its start to its last pass."""
+    """One instance of the model, from its start to the end of its pass."""
 
     def __init__(self, task: Task, folder: Path, outcome: Outcome, progress_fd: int) -> None:
         self._model = model = task.model
-        self._states = folder.parent
+        self._states = folder.with_name(_STATES)
         self._outcome = outcome
         self._scouted: dict[
             int, int | None
@@ -133,8 +133,8 @@ class _Life:
         group.read()
         self._first_row = group.start()
 
-    def run(self, one: Pass, steps_before: int) -> None:
-        steps = steps_before if one.steps is None else one.steps
+    def run(self, one: Pass) -> None:
+        steps = one.steps or 0
         group, outcome = self._group, self._outcome
         self._nudged_from = one.nudged_from
         deadline_s = time.monotonic() + one.budget_s

@@ -14,8 +14,8 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from convoy.fmi import environment, progress
-from convoy.fmi.trial import ENOUGH, PASS, PROGRESS, Outcome, Pass, Task
+from convoy.fmi import environment, offspring, progress
+from convoy.fmi.trial import OUTCOME, PASS, PROGRESS, Outcome, Pass, Task
 
 SLOW_S = 1.0  # in one call of the model
 _LOOK_S = 0.25
@@ -33,47 +33,45 @@ class Processes:
         self._spares: list[_Child] = []
 
     def run(self, task: Task, passes: Sequence[Pass]) -> list[Outcome]:
-        """`task` has no passes of its own."""
+        """`task` has no pass of its own. Once one has crashed or hung, the rest are taken to do the same."""
         outcomes: list[Outcome] = []
         while left := list(passes[len(outcomes) :]):
             if outcomes and left[0].steps is None:
                 left[0] = replace(left[0], steps=max(outcomes[-1].rows, default=0))
-            found = self._run_some(task, left)
-            if self._wanted < self._allowed and not found[0].rows and not self.hung:
+            found, ending = self._run_one(task, left[0])
+            if self._wanted < self._allowed and not (found and found.rows) and not self.hung:
                 self.close()  # it may have a licence for only one instance
                 self._allowed = self._wanted = 0
             else:
-                outcomes += found
+                outcomes += [found] if found else [Outcome(problem=ending) for _ in left]
         return outcomes
 
     def close(self) -> None:
         while self._spares:
             self._spares.pop().end()
 
-    def _run_some(self, task: Task, passes: list[Pass]) -> list[Outcome]:
+    def _run_one(self, task: Task, one: Pass) -> tuple[Outcome | None, str]:
+        """What the process reported, and how it ended."""
         if self._spares and self._spares[0].task != task:
             self.close()
             self._wanted = self._allowed
         if self._spares:
-            child, passes = self._spares.pop(0), passes[:1]
-            child.give(passes[0])
+            child = self._spares.pop(0)
+            child.give(one)
         else:
-            child = _Child(replace(task, passes=passes), self._folder)
+            child = _Child(replace(task, one=one), self._folder)
         try:
-            ending = child.wait(self._timeout_s, lambda size_bytes: self._add_spares(task, child, size_bytes))
+            ending = child.wait(self._timeout_s, lambda size_bytes: self._add_spares(task, size_bytes))
         finally:
             child.end()
-        self.hung, outcomes = child.hung, child.outcomes()
-        if outcomes and self._spares and not self.hung:
-            return outcomes
-        return outcomes + [Outcome(problem=ending) for _ in passes[len(outcomes) :]]
+        self.hung = child.hung
+        return child.outcome(), ending
 
-    def _add_spares(self, task: Task, slow: "_Child", size_bytes: int) -> None:
+    def _add_spares(self, task: Task, size_bytes: int) -> None:
         room = int(_MEMORY_SHARE * psutil.virtual_memory().available / max(size_bytes, 1))
         if count := min(self._wanted, room):
             self._wanted = 0
             self._spares += (_Child(task, self._folder) for _ in range(count))
-            (slow.folder / ENOUGH).touch()
 
 
 class _Child:
@@ -117,13 +115,14 @@ class _Child:
             f"it crashed ({signal.strsignal(-status)})" if status < 0 else f"it exited with status {status}"
         )
 
-    def outcomes(self) -> list[Outcome]:
-        paths = sorted(self.folder.glob("outcome-*"))
-        return [msgspec.msgpack.decode(path.read_bytes(), type=Outcome) for path in paths]
+    def outcome(self) -> Outcome | None:
+        path = self.folder / OUTCOME
+        return msgspec.msgpack.decode(path.read_bytes(), type=Outcome) if path.exists() else None
 
     def end(self) -> None:
         self._process.kill()
         self._process.wait()
+        offspring.end(offspring.family_of(self.folder))
 
     def _watch(self, ended: threading.Event, timeout_s: float, on_slow: Callable[[int], None]) -> None:
         before, still_s = None, 0.0

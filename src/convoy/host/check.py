@@ -14,6 +14,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec import structs
 
 from convoy.errors import ConvoyError, Unavailable
+from convoy.fmi import confinement
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
 from convoy.host import audit, report, rulebook
@@ -66,7 +67,8 @@ class _Listener:
 async def findings(config: HostConfig) -> AsyncIterator[Finding]:
     """Safe while the agent runs: it disturbs neither its connections nor its data."""
     shared: list[Shared] = []
-    for examine in (partial(network, shared=shared), vault, audit_log, partial(models, shared=shared)):
+    parts = partial(network, shared=shared), vault, audit_log, instances, partial(models, shared=shared)
+    for examine in parts:
         for finding in await examine(config):
             yield finding
 
@@ -158,6 +160,19 @@ async def audit_log(config: HostConfig) -> list[Finding]:
         return [Finding("ok", "audit log", f"{folder} can be written")]
     text = f"{folder} cannot be written; check its mount and rights. Until then this host starts no unit"
     return [Finding("problem", "audit log", text)]
+
+
+async def instances(config: HostConfig) -> list[Finding]:
+    found = [Finding("ok", "instances", "each has its own /tmp, and writes only there and to shared_paths")]
+    if shortfall := confinement.shortfall():
+        advice = "Allow user namespaces, on Linux 5.12 or later; see docs/fmus.md"
+        found = [Finding("note", "instances", f"{shortfall}. {advice}")]
+    shared = {path for each in (config.defaults, *config.policy.values()) for path in each.shared_paths or ()}
+    return found + [
+        Finding("problem", "shared_paths", f"{path} does not exist; make it, as no instance can")
+        for path in sorted(shared)
+        if not os.path.exists(path)
+    ]
 
 
 async def models(config: HostConfig, shared: Sequence[Shared] = ()) -> list[Finding]:

@@ -43,6 +43,12 @@ class Policy(Struct, frozen=True):
     host_seats: Count | None = None  # instances at once on this host
     hang_timeout_s: Positive | None = None
     text_bytes: Annotated[int, Meta(ge=1, le=65_536)] | None = None  # of a String or Binary signal
+    shared_paths: tuple[str, ...] | None = None  # folders outside their own that instances write, and share
+
+    def __post_init__(self) -> None:
+        for path in self.shared_paths or ():
+            if not path.startswith("/") or "\0" in path or os.path.realpath(path) == "/":
+                raise ValueError(f'shared_paths: {quoted(path)} is not a full path such as "/srv/licences"')
 
 
 class Rules(Struct, frozen=True):

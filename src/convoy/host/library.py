@@ -116,7 +116,7 @@ class Library:
         model = self._prepared[name, sha256].model
         rules = self._rules(name, [sha256])
         texts = tuple(variable.name for variable in inlets(model) if policy.guarded(variable, rules))
-        return structs.replace(model, guarded_text=texts)
+        return structs.replace(model, guarded_text=texts, shared_paths=self._shared_paths(name))
 
     def prepared(self, name: str, sha256: str) -> Prepared:
         return self._prepared[name, sha256]
@@ -273,7 +273,7 @@ class Library:
         )
         for name in names:
             path, stamp = files[name]
-            if known.get(name) in self._prepared and self._text_bytes_of[name] == self._text_bytes(name):
+            if name in known and self._is_prepared_as_told(known[name]):
                 continue
             if self.policy_is_unread and name not in known:
                 self._report(name, "its file waits until the error in the host's file is mended")
@@ -283,6 +283,11 @@ class Library:
                 )
             elif self._rota.is_due((name, stamp)):
                 self._prepare(Version(name, "", stamp, lasting(self._config.rules_of(name))), path)
+
+    def _is_prepared_as_told(self, key: Key) -> bool:
+        name, prepared = key[0], self._prepared.get(key)
+        told = self._text_bytes(name), self._shared_paths(name)
+        return prepared is not None and (self._text_bytes_of[name], prepared.model.shared_paths) == told
 
     def _is_needed(self, key: Key) -> bool:
         return bool(self._versions[key].stamp) or key in self.pinned.customers or key[1] in self._in_use
@@ -362,6 +367,7 @@ class Library:
         rules = self._config.rules_of(name)
         bounds = self.hang_timeout_s(name), least(rules.seats, rules.host_seats)
         order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds, version.sha256)
+        order.shared_paths = self._shared_paths(name)
         try:
             answer = await self._workshop.prepare(order)
             load = partial(where.load, answer.sha256, text_bytes)
@@ -412,6 +418,9 @@ class Library:
 
     def _text_bytes(self, name: str) -> int:
         return self._config.policy_of(name).text_bytes or TEXT_BYTES
+
+    def _shared_paths(self, name: str) -> tuple[str, ...]:
+        return self._config.policy_of(name).shared_paths or ()
 
     async def _publish(self, finished: Version | None = None) -> None:
         """Call it with the lock held. `finished` is no longer being prepared."""

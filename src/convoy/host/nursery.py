@@ -1,7 +1,7 @@
 """The lean process that forks an agent's workers, so that each starts in a millisecond and shares its memory.
 
 It reads orders from the socket that is its standard input, and reports there how each worker ended. It
-ends with its agent, and its workers end with it.
+ends with its agent, and its workers end with it. What a worker's models started ends with that worker.
 """
 
 import ctypes
@@ -18,7 +18,7 @@ from typing import NoReturn
 
 import msgspec
 
-from convoy.fmi import progress
+from convoy.fmi import namespaces, offspring, progress
 from convoy.host import worker
 from convoy.host.pipe import OUTPUT
 
@@ -27,13 +27,14 @@ _NICENESS = 5  # heartbeats come before steps
 _prctl = ctypes.CDLL(None).prctl
 
 
-def _become_worker(folder: Path, socket_fd: int, progress_fd: int, parent: int) -> NoReturn:
+def _become_worker(folder: Path, socket_fd: int, progress_fd: int, parent: int, family: int) -> NoReturn:
     status = 1
     try:
         _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         if os.getppid() == parent:
+            offspring.join(family)
             progress.sign(progress_fd)
             os.nice(_NICENESS)
             with progress.noting_full_disk(progress_fd):
@@ -50,7 +51,7 @@ def _become_worker(folder: Path, socket_fd: int, progress_fd: int, parent: int) 
         os._exit(status)
 
 
-def main() -> None:
+def _serve(family: int) -> None:
     agent = socket.socket(fileno=sys.stdin.fileno())
     woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the agent's to handle
@@ -58,13 +59,19 @@ def main() -> None:
     signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
     numbers: dict[int, int] = {}  # by pid
     me = os.getpid()
+    namespaces.refusal()  # once for all workers
     gc.freeze()  # or a collection would copy every shared page into each worker
     while True:
         ready = select.select([agent.fileno(), woken], [], [])[0]
         if woken in ready:
             os.read(woken, 4096)
-        while numbers and (ended := os.waitpid(-1, os.WNOHANG))[0]:
-            agent.send(msgspec.msgpack.encode((numbers.pop(ended[0]), os.waitstatus_to_exitcode(ended[1]))))
+        ended: dict[int, int] = {}
+        while len(ended) < len(numbers) and (found := os.waitpid(-1, os.WNOHANG))[0]:
+            ended[found[0]] = os.waitstatus_to_exitcode(found[1])
+        if ended:  # before the agent hears of it, and starts another that needs the same licence
+            offspring.end(family, ended)
+        for pid, exit_code in ended.items():
+            agent.send(msgspec.msgpack.encode((numbers.pop(pid), exit_code)))
         if agent.fileno() not in ready:
             continue
         data, fds, _, _ = socket.recv_fds(agent, 8192, 2)
@@ -84,10 +91,18 @@ def main() -> None:
             agent.send(msgspec.msgpack.encode((number, None)))
         else:
             if not pid:
-                _become_worker(Path(folder), fds[0], fds[1], me)
+                _become_worker(Path(folder), fds[0], fds[1], me, family)
             numbers[pid] = number
         for fd in fds:
             os.close(fd)
+
+
+def main() -> None:
+    family = int(sys.argv[1])
+    try:
+        _serve(family)
+    finally:
+        offspring.end(family)
 
 
 if __name__ == "__main__":

@@ -17,8 +17,9 @@ from msgspec.structs import asdict, replace
 
 from convoy.errors import ConvoyError
 from convoy.fmi.describe import unpack
+from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
-from convoy.fmi.qualify import probe
+from convoy.fmi.qualify import Probe, probe
 from convoy.host.shelf import Answer, Order, Prepared, Shelf
 
 _NICENESS = 10
@@ -41,19 +42,26 @@ def prepare(order: Order) -> Answer:
         lock = stack.enter_context((shelf.folder / sha256 / "lock").open("w"))
         fcntl.flock(lock, fcntl.LOCK_EX)  # the same file under another name, or a killed agent's helper
         if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.mend(prepared):
+            if prepared.model.shared_paths != order.shared_paths:  # its files stay, as runs may be using them
+                model, found = _probed(prepared.model, order)
+                shelf.save(order.text_bytes, replace(prepared, model=model, **asdict(found)))
             return Answer(sha256)
         folder = shelf.unpacked(sha256, order.text_bytes)
         shelf.record(sha256, order.text_bytes).unlink(missing_ok=True)
         shutil.rmtree(folder, ignore_errors=True)
         try:
-            model = unpack(copy, folder, order.text_bytes)
-            found = probe(model, order.hang_timeout_s, order.seats)
+            model, found = _probed(unpack(copy, folder, order.text_bytes), order)
         except ConvoyError as error:
             return Answer(problem=str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: "))
         copy.replace(shelf.fmu(sha256))
         model = replace(model, stock=replace(model.stock, archive=str(shelf.fmu(sha256))))
         shelf.save(order.text_bytes, Prepared(model, shelf.platform, shelf.installed_ns, **asdict(found)))
     return Answer(sha256)
+
+
+def _probed(model: Model, order: Order) -> tuple[Model, Probe]:
+    model = replace(model, shared_paths=order.shared_paths)
+    return model, probe(model, order.hang_timeout_s, order.seats)
 
 
 def main() -> None:

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import msgspec
 
-from convoy.fmi import environment, progress
+from convoy.fmi import environment, offspring, progress
 from convoy.host.pipe import OUTPUT, FromWorker, Reader, ToWorker, frame
 from convoy.host.shell import DISK_FULL, WorkerEvents
 from convoy.vault.access import discard, remove
@@ -133,8 +133,11 @@ class Nursery:
     def __init__(self, folder: Path, cleared: Callable[[], Awaitable[bool]]) -> None:
         """A worker is forked, and its folder removed, only after `cleared`, which is asked later."""
         self._cleared = cleared
-        remove(folder)  # what an earlier life left
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        folder.parent.mkdir(parents=True, exist_ok=True)
+        self._family = offspring.family_of(folder)
+        offspring.end(self._family)  # what an earlier life left
+        remove(folder)
+        folder.mkdir(mode=0o700, exist_ok=True)
         self._folder = folder
         self._loop = asyncio.get_running_loop()
         self._numbers = count(1)
@@ -149,7 +152,7 @@ class Nursery:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             try:
-                command = [sys.executable, "-m", "convoy.host.nursery"]
+                command = [sys.executable, "-P", "-m", "convoy.host.nursery", str(self._family)]
                 self._process = subprocess.Popen(command, stdin=theirs.fileno(), env=environment.for_models())
             except OSError:
                 ours.close()
@@ -258,3 +261,4 @@ class Nursery:
         self._orders.clear()
         self._process.send_signal(signal.SIGKILL)
         self._process.wait()
+        offspring.end(self._family)

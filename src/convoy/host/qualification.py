@@ -6,6 +6,8 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from convoy.errors import Refused
 from convoy.fmi.describe import unpack
 from convoy.fmi.qualify import Evidence, evidence
@@ -14,11 +16,14 @@ _LONG_RUN_STEPS = 150_000
 _NOISY = 1e-12  # some thousands of last bits
 
 
-def gather(fmu: Path, steps: int, step_s: float | None, budget_s: float) -> Evidence:
+def gather(
+    fmu: Path, steps: int, step_s: float | None, budget_s: float, shared_paths: tuple[str, ...]
+) -> Evidence:
     if step_s is not None and not (math.isfinite(step_s) and step_s > 0):
         raise Refused(f"--step must be a number of seconds above 0, not {step_s}")
     with tempfile.TemporaryDirectory(prefix="convoy-qualify-") as folder:
-        return evidence(unpack(fmu, Path(folder)), steps, step_s, budget_s)
+        model = replace(unpack(fmu, Path(folder, "model")), shared_paths=shared_paths)
+        return evidence(model, steps, step_s, budget_s)
 
 
 def explain(name: str, found: Evidence) -> Iterator[str]:

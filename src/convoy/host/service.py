@@ -26,6 +26,7 @@ from convoy.host.agent import TICK_S, Agent
 from convoy.host.audit import Audit
 from convoy.host.config import HostConfig
 from convoy.host.library import Library
+from convoy.host.pipe import TRANSIT
 from convoy.host.processes import Nursery, Process
 from convoy.host.reach import Reach
 from convoy.host.receipts import ReceiptFile
@@ -33,7 +34,7 @@ from convoy.host.rulebook import Rulebook
 from convoy.host.shell import Transferred, WorkerEvents
 from convoy.host.snapshots import Snapshots
 from convoy.host.unfaithful import Unfaithful
-from convoy.vault.access import discard, in_thread
+from convoy.vault.access import discard, in_thread, remove
 from convoy.wire.background import Background
 from convoy.wire.hosting import Brokers, Elsewhere, Load, Message, Offer, Pins
 from convoy.wire.identity import Credentials
@@ -58,9 +59,11 @@ class Service:
         self._config = config
         self._loop = asyncio.get_running_loop()
         self._credentials = Credentials.load(config.credentials)
-        self._work = config.data / "work"
+        self._transit = config.data / TRANSIT
+        remove(self._transit)  # what an earlier life left
+        self._transit.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._audit = Audit(config)
-        self._nursery = Nursery(self._work, self._audit.written)
+        self._nursery = Nursery(config.data / "work", self._audit.written)
         self._snapshots = Snapshots(config)
         self._library = Library(config, lambda: self._rulebook.offer())
         self._agent = Agent(config, self._library, self)
@@ -126,7 +129,7 @@ class Service:
         return self._audit.record(event, **fields)
 
     def new_file(self) -> Path:
-        return self._work / f"snapshot-{next(self._files)}"
+        return self._transit / f"snapshot-{next(self._files)}"
 
     def discard(self, file: Path) -> None:
         if fetch := self._fetches.pop(file, None):

@@ -49,6 +49,7 @@ class Order(Struct):
     hang_timeout_s: float
     seats: int | None = None
     sha256: str = ""  # if it is known, a file with another is not loaded
+    shared_paths: tuple[str, ...] = ()
 
 
 class Answer(Struct):

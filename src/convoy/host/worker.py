@@ -13,11 +13,11 @@ from pathlib import Path
 
 import msgspec
 
-from convoy.fmi import isolate, pristine
+from convoy.fmi import confinement, isolate, pristine, progress
 from convoy.fmi.group import Group
 from convoy.fmi.scouts import thread_ids
 from convoy.host._native import relay
-from convoy.host.pipe import Create, Reader, ToWorker, encode, frame
+from convoy.host.pipe import TRANSIT, Create, Reader, ToWorker, encode, frame
 from convoy.host.stepper import Stepper
 
 _DECODER = msgspec.msgpack.Decoder(ToWorker)
@@ -76,6 +76,8 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
     stepper: Stepper | None = None
 
     def create(message: Create) -> Stepper:
+        with progress.noting_full_disk(progress_fd):
+            confinement.confine(folder, message.models, [folder.parent.with_name(TRANSIT)])
         care = (message.start.beginning or message.start).care
         return Stepper(
             message,

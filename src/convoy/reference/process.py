@@ -4,7 +4,6 @@ So a model's crash or hang fails one scenario, what it prints goes to standard e
 to its process reaches the next scenario or the writers.
 """
 
-import os
 import signal
 import subprocess
 import sys
@@ -16,16 +15,15 @@ from pathlib import Path
 import msgspec
 
 from convoy.errors import ConvoyError
-from convoy.fmi import environment, progress
+from convoy.fmi import environment, offspring, progress
 from convoy.fmi.model import Model
+from convoy.reference.child import ERROR_FILE, ORDER_FILE, PROGRESS_FOLDER, STOP_FILE, TREATMENTS_FILE
 from convoy.scenario.initialisation import Treatments
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.lookout import Stop
 from convoy.scenario.plan import Plan
 
 _READ_BYTES = 1 << 20
-_ORDER_FILE, _ERROR_FILE, _PROGRESS_FOLDER = "order", "error", "progress"
-_TREATMENTS_FILE, _STOP_FILE = "treatments", "stop"
 HANG_TIMEOUT_S = 60.0
 _LOOKS = 10  # at the units' progress, in one hang timeout
 
@@ -74,15 +72,15 @@ def _attempt(
 ) -> Iterator[tuple[int, int, bytes]]:
     row_bytes = plan.row_cells * CELL_BYTES
     with tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch:
-        Path(scratch, _ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models, treatments)))
-        Path(scratch, _PROGRESS_FOLDER).mkdir()
+        Path(scratch, ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models, treatments)))
+        Path(scratch, PROGRESS_FOLDER).mkdir()
         child = subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__, scratch],
+            [sys.executable, "-P", "-m", "convoy.reference.child", scratch],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             env=environment.for_models(),
         )
-        watch = _Watch(child, Path(scratch, _PROGRESS_FOLDER), hang_timeout_s)
+        watch = _Watch(child, Path(scratch, PROGRESS_FOLDER), hang_timeout_s)
         with child:
             assert child.stdout
             try:
@@ -98,16 +96,17 @@ def _attempt(
             finally:
                 watch.stop()
                 child.kill()
-        if (error := Path(scratch, _ERROR_FILE)).exists():
+                offspring.end(offspring.family_of(Path(scratch)))
+        if (error := Path(scratch, ERROR_FILE)).exists():
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
-        if (stop := Path(scratch, _STOP_FILE)).exists():
+        if (stop := Path(scratch, STOP_FILE)).exists():
             raise _Stopped(msgspec.msgpack.decode(stop.read_bytes(), type=Stop))
         if status or row_bytes:
             how = signal.strsignal(-status) if status < 0 else f"exit status {status}"
             deed = f"hung for {hang_timeout_s:g} s" if watch.hung else f"ended its process ({how})"
             if call := watch.call():
                 treatments = msgspec.msgpack.decode(
-                    Path(scratch, _TREATMENTS_FILE).read_bytes(), type=Treatments
+                    Path(scratch, TREATMENTS_FILE).read_bytes(), type=Treatments
                 )
                 kind = "hung" if watch.hung else "crashed"
                 if not call.step and treatments.note_failure(
@@ -148,32 +147,3 @@ class _Watch:
             if looks == _LOOKS:
                 self.hung = True
                 child.kill()
-
-
-def _child(scratch: Path) -> None:
-    from convoy.fmi.isolate import dedicate_process
-    from convoy.fmi.reference import Attempts, run
-
-    pipe = os.fdopen(os.dup(1), "wb")
-    os.dup2(2, 1)
-    plan, models, treatments = msgspec.msgpack.decode(
-        (scratch / _ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model], Treatments]
-    )
-    attempts = Attempts(
-        plan, treatments, lambda each: (scratch / _TREATMENTS_FILE).write_bytes(msgspec.msgpack.encode(each))
-    )
-    dedicate_process()
-    with pipe:
-        try:
-            for rows in run(plan, models, scratch / _PROGRESS_FOLDER, scratch, attempts):
-                if attempts.lookout.stop:  # now, as a model may block while it is closed
-                    (scratch / _STOP_FILE).write_bytes(msgspec.msgpack.encode(attempts.lookout.stop))
-                pipe.write(rows)
-                pipe.flush()
-        except ConvoyError as error:
-            (scratch / _ERROR_FILE).write_text(str(error), errors="backslashreplace")
-
-
-if __name__ == "__main__":
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
-    _child(Path(sys.argv[1]))

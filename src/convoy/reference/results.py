@@ -9,6 +9,8 @@ from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from convoy.client.result import Result
 from convoy.client.selection import Selection
 from convoy.errors import ConvoyError, Refused
@@ -35,6 +37,7 @@ def reference_results(
     selection: Selection,
     hang_timeout_s: float = HANG_TIMEOUT_S,
     jobs: int | None = None,
+    shared_paths: tuple[str, ...] = (),
 ) -> Iterator[list[Result]]:
     """A result for each scenario, which is computed as it is read. `folder` holds SUPPLIER/MODEL.fmu.
 
@@ -45,7 +48,8 @@ def reference_results(
         fmus = _find_fmus(scenarios, folder)
         with ThreadPoolExecutor(jobs or len(os.sched_getaffinity(0))) as pool:
             text_bytes = _USUAL_TEXT_BYTES
-            plans, by_hash = _resolved(scenarios, fmus, Path(scratch), text_bytes)
+            resolved = partial(_resolved, scenarios, fmus, Path(scratch), shared_paths)
+            plans, by_hash = resolved(text_bytes)
             while True:
                 tried = list(pool.map(partial(_try, by_hash, hang_timeout_s), plans))
                 needed_bytes = max((size for _, size in tried if size <= _MOST_TEXT_BYTES), default=0)
@@ -53,7 +57,7 @@ def reference_results(
                     break
                 text_bytes = 1 << (needed_bytes - 1).bit_length()
                 try:
-                    plans, by_hash = _resolved(scenarios, fmus, Path(scratch), text_bytes)
+                    plans, by_hash = resolved(text_bytes)
                 except Refused:  # no row has that much room, so those runs fail and say why
                     break
         yield [
@@ -66,7 +70,11 @@ def reference_results(
 
 
 def _resolved(
-    scenarios: Sequence[Scenario], fmus: dict[str, Path], scratch: Path, text_bytes: int
+    scenarios: Sequence[Scenario],
+    fmus: dict[str, Path],
+    scratch: Path,
+    shared_paths: tuple[str, ...],
+    text_bytes: int,
 ) -> tuple[list[Plan], dict[str, Model]]:
     """The plans, and their models by SHA-256."""
     models = {
@@ -74,7 +82,7 @@ def _resolved(
         for number, (name, fmu) in enumerate(fmus.items())
     }
     plans = resolve_all(scenarios, [_interface(name, model) for name, model in models.items()])
-    return plans, {model.sha256: model for model in models.values()}
+    return plans, {model.sha256: replace(model, shared_paths=shared_paths) for model in models.values()}
 
 
 def _try(models: dict[str, Model], hang_timeout_s: float, plan: Plan) -> tuple[Stop | None, int]:

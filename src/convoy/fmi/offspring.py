@@ -1,0 +1,53 @@
+"""Ends the programs that a model has started, once the process that ran the model is gone.
+
+They are known by a mark that every child inherits, even one that leaves its process group, clears its
+environment or loses its parent: the soft limit on file locks, which Linux has not enforced since 2.4.25.
+The mark's high bits name a *family*, such as all the workers of one agent, and the rest is a member's pid.
+"""
+
+import os
+import resource
+import signal
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+
+import xxhash
+
+_RLIMIT_LOCKS = 10
+_PID_BITS, _FAMILY_BITS = 22, 40
+
+
+def family_of(folder: Path) -> int:
+    """Of the processes that work in this folder, now or in an earlier life of their parent."""
+    above = folder.parent.stat()
+    name = b"%d %d %s" % (above.st_dev, above.st_ino, os.fsencode(folder.name))
+    return 1 << _FAMILY_BITS | xxhash.xxh3_64_intdigest(name) % (1 << _FAMILY_BITS)
+
+
+def join(family: int) -> None:
+    """Marks this process, and all that it will start."""
+    with suppress(ValueError):  # someone has set a hard limit
+        most = resource.getrlimit(_RLIMIT_LOCKS)[1]
+        resource.setrlimit(_RLIMIT_LOCKS, (family << _PID_BITS | os.getpid(), most))
+
+
+def end(family: int, members: Collection[int] | None = None) -> None:
+    """Kills the processes with these pids, or all the family's, and whatever they started."""
+    killed = {os.getpid()}
+    while found := _marked(family, members) - killed:  # one may have forked meanwhile
+        for pid in found:
+            with suppress(ProcessLookupError, PermissionError):
+                os.kill(pid, signal.SIGKILL)
+        killed |= found
+
+
+def _marked(family: int, members: Collection[int] | None) -> set[int]:
+    found: set[int] = set()
+    with suppress(OSError):  # with no file to spare, its caller must still go on
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with suppress(ProcessLookupError, PermissionError):
+                its_family, member = divmod(resource.prlimit(pid, _RLIMIT_LOCKS)[0], 1 << _PID_BITS)
+                if its_family == family and (members is None or member in members):
+                    found.add(pid)
+    return found

@@ -1,0 +1,72 @@
+"""The programs that a model starts end with the process that ran the model, however that ends."""
+
+from contextlib import suppress
+
+import psutil
+import pytest
+from support.lab import GAIN, Y
+from support.trust import wait_for
+
+# The solver leaves its parent, its session and its environment behind. The line names the worker and it.
+START = """int told[2], solver; pipe(told);
+    if (!fork()) {
+        setsid();
+        if (!(solver = fork())) close(0), close(1), close(2), execle("/bin/sleep", "sleep", "600", NULL, NULL);
+        write(told[1], &solver, sizeof solver), _exit(0);
+    }
+    read(told[0], &solver, sizeof solver);
+    FILE *list = fopen("%s", "a"); fprintf(list, "%%d %%d\\n", getpid(), solver); fclose(list);
+"""  # noqa: E501
+
+
+class Solvers:
+    def __init__(self, lab):
+        self._list = lab.write("solvers", "")
+        lab.fmu("m", [Y, GAIN], leave=START % self._list, step="if (R[3] > 1) usleep(20000);")
+
+    def started(self):
+        """The pids of each one's worker, and its own."""
+        return [tuple(map(int, line.split())) for line in self._list.read_text().splitlines()]
+
+    def alive(self):
+        found = set()
+        for _, pid in self.started():
+            with suppress(psutil.NoSuchProcess):
+                if psutil.Process(pid).cmdline() == ["sleep", "600"]:
+                    found.add(pid)
+        return found
+
+
+@pytest.fixture
+def solvers(lab):
+    yield (solvers := Solvers(lab))
+    lab.down()
+    for pid in solvers.alive():
+        psutil.Process(pid).kill()
+
+
+def test_none_outlives_a_probe_a_run_or_the_reference(lab, solvers):
+    for deed in lab.up, lambda: lab.run({"a": "m"}), lab.reference:
+        before = len(solvers.started())
+        deed()
+        assert len(solvers.started()) > before
+        wait_for(lambda: not solvers.alive())
+
+
+@pytest.mark.parametrize("generations_up", [0, 1, 2], ids=["worker", "nursery", "agent"])
+def test_nor_a_killed_process_while_other_workers_keep_theirs(lab, solvers, generations_up):
+    lab.up()
+    pairs = []
+    for name in "other", "run":
+        run = lab.submit(lab.scenario(name, {"a": ("m", "parameters.gain = 2")}, stop=10_000))
+        lab.wait(run, lambda status: status["saved_step"])
+        pairs.append(solvers.started()[-1])
+    (_, others), (worker, solver) = pairs
+    assert {others, solver} <= solvers.alive()
+    process = psutil.Process(worker)
+    [process, *process.parents()][generations_up].kill()
+    wait_for(lambda: solver not in solvers.alive())
+    if generations_up:
+        wait_for(lambda: others not in solvers.alive())
+    else:
+        assert others in solvers.alive()
