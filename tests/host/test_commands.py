@@ -128,7 +128,8 @@ def test_one_command_joins_and_may_be_repeated(tmp_path, fmus):
         server.close()
         return {finding.subject for finding in found if finding.verdict == "ok"}
 
-    assert asyncio.run(main()) == {"credentials", "proxy", "broker-1", "vault", "audit log", "lag"}
+    passed = asyncio.run(main()) - {"instances"}  # which depends on the machine
+    assert passed == {"credentials", "proxy", "broker-1", "vault", "audit log", "lag"}
     assert path.stat().st_mode & 0o077 == 0
 
 
