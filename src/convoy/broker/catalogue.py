@@ -10,6 +10,7 @@ import msgspec
 from convoy.broker.directory import Directory
 from convoy.broker.entries import ModelKnown
 from convoy.broker.statements import Statements
+from convoy.broker.tasks import Tasks
 from convoy.errors import Refused
 from convoy.scenario import limits
 from convoy.scenario.interface import Interface
@@ -23,8 +24,19 @@ logger = logging.getLogger(__name__)
 Version = bytes
 """An encoded Interface. Comparing these is quick, and holds even where a start value is NaN."""
 
+_Entry = tuple[str, Version, bool]  # of an offer: model, version, current
+
 _REMEMBERED_VERSIONS = 8
+_SLICE_BYTES = 256 << 10
 _MAX_STATEMENT_BYTES = 4 << 20
+
+
+def _is_open(interface: Interface, customer: str | None) -> bool:
+    return customer is None or interface.customers is None or customer in interface.customers
+
+
+def _entry(offered: Offered) -> _Entry:
+    return offered.interface.model, msgspec.msgpack.encode(offered.interface), offered.current
 
 
 class Catalogue:
@@ -34,8 +46,8 @@ class Catalogue:
         self._directory = directory
         self.statements = Statements(directory)
         self._narrowed: dict[Version, tuple[tuple[Terms, ...], Interface | None]] = {}
-        self._baskets: dict[str, Basket] = {}  # by host: what has come of its next offer
-        self._offers: dict[str, list[tuple[str, Version, bool]]] = {}  # by host: model, version, current
+        self._baskets: dict[str, tuple[Basket, list[_Entry]]] = {}  # by host: what has come of its next offer
+        self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
         self._pending: dict[str, tuple[Version, ...]] = {}  # until the directory has the model
@@ -47,13 +59,14 @@ class Catalogue:
 
     def gather(self, supplier: str, host: str, models: list[Offered]) -> None:
         """Takes a part of an offer. A bad model is left out, but a host speaks only for its own supplier."""
-        basket, problems = self._baskets.setdefault(host, Basket()), []
+        (basket, entries), problems = self._baskets.setdefault(host, (Basket(), [])), []
         for offered in models:
             interface = offered.interface
             if interface.supplier != supplier:
                 raise Refused(f"a host of {supplier} offered a model of {quoted(interface.supplier)}")
             try:
                 basket.add(offered, weigh(interface))
+                entries.append(_entry(offered))
             except Refused as error:
                 problems.append(f"{quoted(interface.name)}: {error}")
         if problems:
@@ -63,27 +76,28 @@ class Catalogue:
         """Takes the end of an offer, and gives the whole."""
         limits.require(len(msgspec.msgpack.encode(last.statement)), _MAX_STATEMENT_BYTES, "bytes of policy")
         self.gather(supplier, host, last.models)
-        whole = msgspec.structs.replace(last, models=self._baskets[host].models)
-        if whole.statement:
-            self.statements.hear(supplier, host, whole.statement)
-        self.offer(host, whole.models)
-        return whole
+        basket, entries = self._baskets[host]
+        if last.statement:
+            self.statements.hear(supplier, host, last.statement)
+        self._replace(host, entries)
+        return msgspec.structs.replace(last, models=basket.models)
 
     def offer(self, host: str, models: list[Offered]) -> None:
         """Replace what a host offers. A lost host offers nothing."""
+        self._replace(host, [_entry(offered) for offered in models])
+
+    def _replace(self, host: str, entries: list[_Entry]) -> None:
         self._baskets.pop(host, None)
         self._count(self._offers.pop(host, []), -1)
-        if models:
-            self._offers[host] = [
-                (m.interface.model, msgspec.msgpack.encode(m.interface), m.current) for m in models
-            ]
-            self._count(self._offers[host], +1)
+        if entries:
+            self._offers[host] = entries
+            self._count(entries, +1)
         unrecorded = (self._pending.keys() | self._current.keys()) - self._directory.models.keys()
         self._pending = {model: self.versions(model) for model in unrecorded}
         kept = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
         self._narrowed = {version: each for version, each in self._narrowed.items() if version in kept}
 
-    def _count(self, offers: list[tuple[str, Version, bool]], change: int) -> None:
+    def _count(self, offers: list[_Entry], change: int) -> None:
         for model, version, current in offers:
             for table in (self._offered, self._current) if current else (self._offered,):
                 counts = table.setdefault(model, Counter())
@@ -114,6 +128,20 @@ class Catalogue:
             if known[:1] != versions[:1] or not set(versions) <= set(known):
                 yield ModelKnown(model, versions)
 
+    async def apply_terms(self, tasks: Tasks) -> None:
+        """Does in slices what the next `visible` would do at once, which for large models takes seconds."""
+        terms_of, size_bytes = functools.cache(self.statements.terms), 0
+        for model in sorted(self._known.keys() | self._current.keys()):
+            supplier, _, name = model.partition("/")
+            for version in self.versions(model):
+                before = self._narrowed.get(version)
+                self._narrow(version, tuple(terms_of(supplier).get(name, ())))
+                size_bytes += len(version) * (self._narrowed[version] is not before)
+                if size_bytes > _SLICE_BYTES:
+                    size_bytes = 0
+                    await tasks.pause()
+                    terms_of.cache_clear()
+
     def visible(self, customer: str | None) -> dict[str, list[Interface]]:
         """By model, the versions that a customer may see, the current one first. None sees all.
 
@@ -128,11 +156,7 @@ class Catalogue:
             versions = [
                 self._narrow(version, tuple(stated.get(name, ()))) for version in self.versions(model)
             ]
-            shared = [
-                v
-                for v in versions
-                if v and (customer is None or v.customers is None or customer in v.customers)
-            ]
+            shared = [v for v in versions if v and _is_open(v, customer)]
             if shared and shared[0] is versions[0]:
                 # Who else may run a model is its owner's business.
                 visible[model] = [

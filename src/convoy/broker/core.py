@@ -431,6 +431,8 @@ class Broker:
         if self._stopping and isinstance(request, rq.Submit):
             raise Unavailable("it is stopping")
         await self._require_standing(who, request)
+        if isinstance(request, rq.Submit | rq.Check | rq.GetModels | rq.GetHosts):
+            await self.cluster.catalogue.apply_terms(self._tasks)
         doubt = await freshness.establish(self._directory_log, request, gone)
         if doubt is None and not isinstance(request, rq.Override):
             await self._probation.find_shown_entries()
@@ -463,7 +465,7 @@ class Broker:
             case rq.GetBatches():
                 return customers.batches(customer, request)
             case rq.GetModels():
-                return customers.models(customer)
+                return customers.models(customer, request)
             case rq.GetHosts():
                 return customers.hosts(customer)
             case rq.GetBrokers():

@@ -16,7 +16,7 @@ from convoy.broker import batches
 from convoy.broker.batches import Batch
 from convoy.broker.cluster import Cluster
 from convoy.broker.entries import Cancelled, Deleted
-from convoy.broker.status import RIDE_OUT_S, Surveyor, outline
+from convoy.broker.status import PAGE_BYTES, RIDE_OUT_S, Surveyor, outline
 from convoy.broker.tickets import Proposal
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY
@@ -82,8 +82,8 @@ class CustomerRequests:
 
     # Status
 
-    async def _gather(self, runs: list[str], cancel: bool = False, brief: bool = False) -> list[RunStatus]:
-        """The runs' statuses, with who submitted and who cancelled them."""
+    async def _gather(self, runs: list[str], cancel: bool = False, brief: bool = False) -> rq.Statuses:
+        """The first page of the runs' statuses, with who submitted and who cancelled them."""
 
         def add_names(status: RunStatus) -> None:
             if batch := self._directory.batches.get(status.batch):
@@ -91,22 +91,24 @@ class CustomerRequests:
             if status.state == "cancelled" and (act := self._directory.cancellation(status.id)):
                 status.cancelled_by, status.cancelled_at = act.by, act.at
 
-        statuses = await self._surveyor.gather(runs, cancel, brief)
+        statuses, rest = await self._surveyor.page(runs, cancel, brief)
         await self._cluster.tasks.sliced(statuses, 2000, add_names)
-        return statuses
+        return rq.Statuses(statuses, rest=rest)
 
     async def status(self, who: Identity, request: rq.GetStatus, doubt: Unavailable | None) -> rq.Statuses:
         """With a `doubt` about the directory, the only thing worth saying is that runs lack their brokers."""
         try:
-            runs, older_runs = self._select(who, request.targets)
+            runs, older_runs = self._select(who, request)
         except Refused as refusal:
             raise (doubt or refusal) from None
-        statuses = await self._gather(runs, brief=request.brief)
+        cancel = request.rest_of == "cancel" and all(map(self._directory.cancellation, runs))
+        page = await self._gather(runs, cancel, request.brief and (len(runs) > 1 or bool(request.rest_of)))
+        statuses = page.runs
         if doubt:
-            if not any(map(_lacks_brokers, statuses)):
+            if not (request.rest_of or any(map(_lacks_brokers, statuses))):
                 raise doubt
             statuses = [self._unproven(s) for s in statuses if self._directory.fate(s.id) == "committed"]
-        return rq.Statuses(statuses, older_runs, stale=bool(doubt), asker=who.name)
+        return rq.Statuses(statuses, older_runs, stale=bool(doubt), asker=who.name, rest=page.rest)
 
     def _unproven(self, status: RunStatus) -> RunStatus:
         """Without a current directory, the run may have been cancelled or deleted, or its asker revoked."""
@@ -119,8 +121,10 @@ class CustomerRequests:
         )
         return stalled
 
-    def _select(self, who: Identity, targets: list[str]) -> tuple[list[str], int]:
+    def _select(self, who: Identity, request: rq.GetStatus) -> tuple[list[str], int]:
         """In the order of submission, and with the number of older runs that were left out."""
+        targets = request.targets
+        find = self._find if request.rest_of else self._existing  # a run may be deleted between two pages
         if targets in ([], ["last"]):
             newest, older_runs = self._newest_runs(who, only_last=bool(targets))
             if targets and not newest:
@@ -130,7 +134,7 @@ class CustomerRequests:
             return newest, older_runs
         runs: dict[str, None] = {}
         for target in dict.fromkeys(targets):
-            runs.update(dict.fromkeys(self._existing(customer_of(who), target)))
+            runs.update(dict.fromkeys(find(customer_of(who), target)))
             limits.require(len(runs), _MAX_STATUS_RUNS, "runs in one status")
         if len(targets) == 1:
             return list(runs), 0
@@ -167,14 +171,21 @@ class CustomerRequests:
         own = (batch for batch in directory.batches.values() if customer in (None, batch.customer))
         return rq.Batches([describe(batch) for batch in own if batch.packed or request.deleted])
 
-    def models(self, customer: str | None) -> rq.Models:
-        catalogue = self._cluster.catalogue
-        visible = catalogue.visible(customer)
+    def models(self, customer: str | None, request: rq.GetModels) -> rq.Models:
+        catalogue, visible, size_bytes, next_model = self._cluster.catalogue, {}, 0, None
+        for model, versions in catalogue.visible(customer).items():
+            if size_bytes > PAGE_BYTES:
+                next_model = model
+                break
+            if model >= request.first:
+                visible[model] = versions
+                size_bytes += sum(map(len, catalogue.versions(model)))
         return rq.Models(
             [versions[0] for versions in visible.values()],
             {model: catalogue.hosts_offering(model) for model in visible},
             [version for versions in visible.values() for version in versions[1:]],
             {model: cost_s for model, cost_s in self._step_costs_s().items() if model in visible},
+            next_model,
         )
 
     def _step_costs_s(self) -> dict[str, float]:
@@ -242,10 +253,10 @@ class CustomerRequests:
 
     async def cancelled(self, customer: str | None, request: rq.Cancel) -> rq.Statuses:
         """The reply, once the request has been granted."""
-        return rq.Statuses(await self._gather(self._find(customer, request.target), cancel=True))
+        return await self._gather(self._find(customer, request.target), cancel=True)
 
     async def prepare_delete(self, who: Identity, request: rq.Delete) -> Proposal:
-        statuses = await self._surveyor.gather(self._find(customer_of(who), request.target))
+        statuses = await self._surveyor.outcomes(self._find(customer_of(who), request.target))
         if not statuses:
             return Proposal(None, f"{request.target} is deleted")
         owner = self._directory.batches[batches.split(request.target)[0]].submitted_by
@@ -272,7 +283,7 @@ class CustomerRequests:
         for batch in self._batches(None):
             if (limit := self._expiry_unix_s()) is None or batch.submitted_at > limit:
                 continue
-            statuses = await self._surveyor.gather(self._directory.runs_of(batch))
+            statuses = await self._surveyor.outcomes(self._directory.runs_of(batch))
             limit = self._expiry_unix_s()  # the operator may have thought again meanwhile
             if limit is not None and all(s.state in ENDED and (s.ended_at or 0.0) <= limit for s in statuses):
                 act = rq.Act("the retention setting", self._cluster.unix_s())

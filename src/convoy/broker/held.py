@@ -32,6 +32,7 @@ _RETRY_S = 0.5
 _LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
 _REPORTS_A_SLICE = 200
 _LOOKUPS_A_SLICE = 2000
+_FINDINGS_BYTES = 4 << 20
 _decode_job = msgspec.msgpack.Decoder(Job).decode
 
 
@@ -360,8 +361,13 @@ class Held:
         if question.cancel:
             proven.clear()  # only an END will do
 
+        room_bytes = _FINDINGS_BYTES
+
         def report(run: str) -> None:
-            if self._logs.ended(run) and (end := self._logs.read(run, Kind.END, -1, 1)):
+            nonlocal room_bytes
+            if room_bytes < 0:
+                findings.more = True
+            elif self._logs.ended(run) and (end := self._logs.read(run, Kind.END, -1, 1)):
                 findings.statuses[run] = end[0].data
             elif run in proven and (status := self._masters.status(run, question.brief)):
                 if status.waiting_for:
@@ -370,6 +376,7 @@ class Held:
             elif self._logs.holds(run):
                 lacking = self._awaiting.get((run, self.epochs.get(run, 0))) or self._logs.waiting_for(run)
                 findings.unsure[run] = (self._logs.members(run), lacking)
+            room_bytes -= len(findings.statuses.get(run, b""))
 
         await self._tasks.sliced(runs, _REPORTS_A_SLICE, report)
         return findings

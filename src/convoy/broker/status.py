@@ -17,10 +17,11 @@ from convoy.wire.peers import Findings, Survey
 from convoy.wire.status import ENDED, RunStatus, UnitStatus
 
 RIDE_OUT_S = 6.0  # longer than the worst failover
+PAGE_BYTES = 8 << 20  # of statuses or models in one reply, apart from the last
 _GRACE_S = 1.0  # for brokers that have only just started, or whose links are being redialled
 _SURVEY_S = 4.0
 _RETRY_S = 0.05
-_FINAL_STATUSES = 4096
+_FINAL_STATUSES, _FINAL_BYTES = 4096, 32 << 20
 _DECODES_A_SLICE = 500
 _decode = msgspec.msgpack.Decoder(RunStatus).decode
 
@@ -38,12 +39,25 @@ def outline(directory: Directory, run: str, lost: bool = False) -> RunStatus:
     return status
 
 
+def _cut_to_page(runs: list[str], found: dict[str, bytes]) -> list[str]:
+    """The first runs, up to the one whose status fills a page. What was found of the others is dropped."""
+    size_bytes = 0
+    for count, run in enumerate(runs, 1):
+        size_bytes += len(found.get(run, b""))
+        if size_bytes > PAGE_BYTES:
+            for later in runs[count:]:
+                found.pop(later, None)
+            return runs[:count]
+    return runs
+
+
 class _Round:
     """What has come in so far of the answers to one survey."""
 
     def __init__(self, runs: list[str], asked: int) -> None:
         self.lacking = set(runs)
         self.unanswered = asked
+        self.more = False  # some broker had no room for all that it knows
         self.answered: set[str] = set()
         self.members: dict[str, tuple[str, ...]] = {}
         self.waiting_for: dict[str, set[str]] = {}
@@ -60,50 +74,78 @@ class Surveyor:
         self._tasks = cluster.tasks
         self._overrides = cluster.logs.overrides
         self._final: OrderedDict[str, bytes] = OrderedDict()  # spares the disks while a night is polled
+        self._final_bytes = 0
 
-    async def gather(self, runs: list[str], cancel: bool = False, brief: bool = False) -> list[RunStatus]:
-        """The runs' statuses, in order, but for any that were deleted meanwhile. `brief` is GetStatus's."""
+    async def outcomes(self, runs: list[str]) -> list[RunStatus]:
+        """The statuses of any number of runs, without the lists that can make one large."""
+        statuses: list[RunStatus] = []
+        while runs:
+            page, runs = await self.page(runs, brief=True)
+            statuses += (msgspec.structs.replace(status, recoveries=[], notes=[]) for status in page)
+        return statuses
+
+    async def page(
+        self, runs: list[str], cancel: bool = False, brief: bool = False
+    ) -> tuple[list[RunStatus], list[str]]:
+        """The first runs' statuses, but for any that were deleted meanwhile, and the runs that are left."""
         if self._overrides != self._logs.overrides:  # one may have undone an end
             self._overrides = self._logs.overrides
             self._final.clear()
-        if self._logs.losses:
-            return [self._halted(run) for run in runs if self._directory.fate(run) == "committed"]
-        started_s, brief = self._tasks.now_s, brief and len(runs) > 1
-        found = {run: self._final[run] for run in runs if run in self._final}
-        doubts: dict[str, RunStatus] = {}
-        while lacking := [
-            run for run in runs if run not in found and self._directory.fate(run) == "committed"
-        ]:
-            latest = await self._survey(Survey(self._directory.version, lacking, cancel, brief), found)
-            lacking = [
-                run for run in lacking if run not in found and self._directory.fate(run) == "committed"
-            ]
-            if not lacking:
-                break
-            hopeful = any(self._may_recover(run, latest) for run in lacking)
-            if self._tasks.now_s - started_s >= (RIDE_OUT_S if hopeful else _GRACE_S):
-                doubts = {run: self._doubt(run, latest) for run in lacking}
-                break
-            await self._tasks.sleep(_RETRY_S * (1 + len(lacking) // 500))
+            self._final_bytes = 0
+        found: dict[str, bytes] = {}
+        asked, latest = (runs, None) if self._logs.losses else await self._gather(runs, found, cancel, brief)
         statuses: list[RunStatus] = []
+        size_bytes = done = 0
+        for run in asked:
+            if size_bytes > PAGE_BYTES:
+                break
+            done += 1
+            if not done % _DECODES_A_SLICE:
+                await self._tasks.pause()
+            if data := found.get(run):
+                status = _decode(data)
+                if status.state in ENDED:
+                    self._remember(run, data)
+            elif self._directory.fate(run) == "committed":
+                status = self._doubt(run, latest) if latest else self._halted(run)
+            else:
+                continue
+            if brief:
+                status.units, status.loops, status.moves = {}, [], []
+            size_bytes += len(data or msgspec.msgpack.encode(status))
+            statuses.append(status)
+        return statuses, runs[done:]
 
-        def add(run: str) -> None:
-            if run in found:
-                statuses.append(_decode(found[run]))
-                if statuses[-1].state in ENDED:
-                    self._remember(run, found[run])
-            elif run in doubts:
-                statuses.append(doubts[run])
-            if brief and statuses:
-                statuses[-1].units, statuses[-1].loops, statuses[-1].moves = {}, [], []
+    async def _gather(
+        self, runs: list[str], found: dict[str, bytes], cancel: bool, brief: bool
+    ) -> tuple[list[str], _Round]:
+        """Fills `found` for the first runs, as far as brokers can vouch. Gives those, and the last round."""
 
-        await self._tasks.sliced(runs, _DECODES_A_SLICE, add)
-        return statuses
+        def lacking() -> list[str]:
+            return [run for run in runs if run not in found and self._directory.fate(run) == "committed"]
+
+        started_s, latest = self._tasks.now_s, _Round([], 0)
+        found.update((run, self._final[run]) for run in runs if run in self._final)
+        runs = _cut_to_page(runs, found)
+        while asked := lacking():
+            latest = await self._survey(Survey(self._directory.version, asked, cancel, brief), found)
+            runs = _cut_to_page(runs, found)
+            if latest.more:
+                started_s = self._tasks.now_s
+            elif missing := lacking():
+                hopeful = any(self._may_recover(run, latest) for run in missing)
+                if self._tasks.now_s - started_s >= (RIDE_OUT_S if hopeful else _GRACE_S):
+                    break
+                await self._tasks.sleep(_RETRY_S * (1 + len(missing) // 500))
+        return runs, latest
 
     async def stalled_by_full_disks(self, runs: list[str]) -> set[str]:
         """Those that can have no working master: most replicas are full, or wait for one that is."""
         found: dict[str, bytes] = {}
         latest = await self._survey(Survey(self._directory.version, runs, False, True), found)
+        while latest.more and (lacking := [run for run in runs if run not in found]):
+            found = dict.fromkeys(found, b"")
+            latest = await self._survey(Survey(self._directory.version, lacking, False, True), found)
         full = {name for name, beat in self._peers.beats.items() if beat.state == "disk failed"}
 
         def is_stalled(run: str) -> bool:
@@ -124,6 +166,7 @@ class Surveyor:
             this.unanswered -= 1
             if findings is not None:
                 this.answered.add(peer)
+                this.more |= findings.more
                 found.update(findings.statuses)
                 this.lacking.difference_update(findings.statuses)
                 for run, (members, waiting_for) in findings.unsure.items():
@@ -166,7 +209,7 @@ class Surveyor:
         return status
 
     def _remember(self, run: str, data: bytes) -> None:
+        self._final_bytes += len(data) - len(self._final.pop(run, b""))
         self._final[run] = data
-        self._final.move_to_end(run)
-        if len(self._final) > _FINAL_STATUSES:
-            self._final.popitem(last=False)
+        while len(self._final) > _FINAL_STATUSES or self._final_bytes > _FINAL_BYTES:
+            self._final_bytes -= len(self._final.popitem(last=False)[1])

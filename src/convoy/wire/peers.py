@@ -76,6 +76,7 @@ class Findings(Struct, array_like=True):
 
     statuses: dict[str, bytes]  # an encoded RunStatus: final, or from a master that has proven itself
     unsure: dict[str, tuple[tuple[str, ...], list[str]]]  # the log's members, and whom it waits for
+    more: bool = False  # it had no room for some runs, so ask again
 
 
 class ReadJob(Part):

@@ -149,6 +149,7 @@ class GetStatus(Request):
     targets: list[str] = []
     brief: bool = False  # of several runs, leave out the units, loops and moves, which are most of the work
     current: bool = False  # fail rather than give a stale answer
+    rest_of: Literal["status", "cancel"] | None = None  # the targets are the `rest` of the reply to that
 
 
 class Statuses(Reply):
@@ -158,6 +159,7 @@ class Statuses(Reply):
     older_runs: int = 0  # left out of an answer without targets
     stale: bool = False  # the broker has no majority: all runs show as stalled, and the list may be old
     asker: str = ""  # the name that `submitted_by` has for the asker's own runs
+    rest: list[str] = []  # the ids of later runs, for which this page had no room
 
 
 class GetRunIds(Request):
@@ -207,6 +209,8 @@ class Batches(Reply):
 class GetModels(Request):
     """Reply: Models."""
 
+    first: str = ""  # the `next` of the page before
+
 
 class Models(Reply):
     """The models that the asker may run."""
@@ -215,6 +219,7 @@ class Models(Reply):
     hosts: dict[str, int]  # SUPPLIER/MODEL: how many connected hosts offer that version
     older: list[Interface] = []  # versions that a scenario can still pin
     step_costs_s: dict[str, float] = {}  # SUPPLIER/MODEL: the median of what its hosts measured
+    next: str | None = None  # the first model for which this page had no room
 
 
 class GetHosts(Request):

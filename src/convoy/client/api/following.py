@@ -3,7 +3,7 @@
 import time
 from collections.abc import Iterator, Sequence
 from os import PathLike
-from typing import TYPE_CHECKING, Self, TypeVar
+from typing import TYPE_CHECKING, Literal, Self, TypeVar
 
 from convoy.client import profile as profiles
 from convoy.client.parallel import in_parallel
@@ -50,7 +50,15 @@ class Following:
 
     def models(self) -> requests.Models:
         """What the suppliers offer to this customer."""
-        return self.session.ask(requests.GetModels(), requests.Models)
+        whole = self.session.ask(requests.GetModels(), requests.Models)
+        while whole.next is not None:
+            page = self.session.ask(requests.GetModels(whole.next), requests.Models)
+            whole.models += page.models
+            whole.older += page.older
+            whole.hosts |= page.hosts
+            whole.step_costs_s |= page.step_costs_s
+            whole.next = page.next
+        return whole
 
     def hosts(self) -> list[HostStatus]:
         return self.session.ask(requests.GetHosts(), requests.Hosts).hosts
@@ -80,8 +88,24 @@ class Following:
 
         Without a majority the reply is `stale`, and may lack the newest batches. `current` raises instead.
         """
+        return self._completed(
+            self._page(requests.GetStatus(list(ids), brief, current)), "status", brief, current
+        )
+
+    def _completed(
+        self, whole: requests.Statuses, of: Literal["status", "cancel"], brief: bool, current: bool
+    ) -> requests.Statuses:
+        """Adds the later pages to the first."""
+        while whole.rest:
+            page = self._page(requests.GetStatus(whole.rest, brief, current, of))
+            whole.runs += page.runs
+            whole.stale |= page.stale
+            whole.rest = page.rest
+        return whole
+
+    def _page(self, request: requests.GetStatus) -> requests.Statuses:
         return self.session.ask(
-            requests.GetStatus(list(ids), brief, current),
+            request,
             requests.Statuses,
             doubtful=lambda reply: reply.stale or any(run.saved_step is None for run in reply.runs),
         )
@@ -151,7 +175,8 @@ class Following:
 
     def cancel(self, target: Target) -> list[RunStatus]:
         """End the target's runs and keep their saved rows. One that lacks its brokers ends later."""
-        return self._ask_by_id(requests.Cancel(_word(target)), requests.Statuses).runs
+        first = self._ask_by_id(requests.Cancel(_word(target)), requests.Statuses)
+        return self._completed(first, "cancel", brief=False, current=False).runs
 
     def delete(self, target: Target, *, not_mine: bool = False) -> str:
         """Delete an ended run, or a batch of ended runs, for good. Returns what happened.
