@@ -192,9 +192,11 @@ def test_a_bug_in_one_runs_tick_does_not_starve_the_others(monkeypatch):
         tick(run)
 
     monkeypatch.setattr(Run, "tick", faulty)
-    with pytest.raises(ExceptionGroup):
-        for _ in range(4):
-            world.masters.tick(world.now_s, world.now_s)
+    bugs = []
+    world.masters.on_bug = bugs.append
+    for _ in range(4):
+        world.masters.tick(world.now_s, world.now_s)
+    assert [type(bug) for bug in bugs] == [ZeroDivisionError]
     assert {"run0", "run4"} <= tended
 
 

@@ -149,11 +149,12 @@ def check_unharmed(night):
     (broker,) = night.fleet.status("broker-1")
 
     def ended():
-        # An error that a lie raises is logged as it closes the liar's link. Nothing else may be.
+        # An error that a lie raises is logged as it closes the liar's link, or drops the liar's run.
         lines = [json.loads(line) for line in Path(broker.log).read_text().splitlines()]
-        assert [
-            line for line in lines if "traceback" in line and not line["event"].startswith("closing the link")
-        ] == []
+        errors = [line for line in lines if "traceback" in line]
+        for line in (line for line in errors if not line["event"].startswith("closing the link")):
+            run, host = re.search(r"in run (\S+), on a message from (\S+)", line["traceback"]).groups()
+            assert not run.startswith(batch) and host.rpartition("-")[0] in LIES
         return all(run.ended_at for run in night.client.status(batch))
 
     wait_for(ended)

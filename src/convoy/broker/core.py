@@ -130,6 +130,7 @@ class Broker:
         self.verdicts = Verdicts(cluster)
         self._operators = OperatorRequests(cluster, self._tickets, self._probation)
         masters.is_over = held.is_over
+        masters.on_bug = shell.crashed
         masters.on_pulse = self.receipts.send  # so that the two share a frame
 
     def start(self) -> None:

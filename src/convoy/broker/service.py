@@ -28,7 +28,7 @@ from convoy.broker.resolver_driver import Resolvers
 from convoy.broker.revocations import Revocations
 from convoy.broker.sign_outs import DirectorySignOuts
 from convoy.broker.standing import Standing, dismissal
-from convoy.broker.tasks import Future
+from convoy.broker.tasks import Crashed, Future
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.master.placement.host import SHORT_LAG_S
 from convoy.wire.http import Http, Request, Response
@@ -64,9 +64,9 @@ Dashboard = Callable[
 async def outcome(future: Future[T]) -> T:
     """Await one of the broker's futures from asyncio."""
     done = asyncio.Event()
-    future.then(lambda _: done.set())
+    future.when_done(done.set)
     await done.wait()
-    return future.value
+    return future.result()
 
 
 class Service:
@@ -160,7 +160,7 @@ class Service:
         cluster, data = self.broker.cluster, self._config.data
         while True:
             await asyncio.sleep(_ROOM_REVIEW_S)
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, Crashed):
                 files = await asyncio.to_thread(damage.crowding_files, data, self._disk.free_bytes())
                 if not files:
                     continue
@@ -249,8 +249,7 @@ class Service:
         self._has_work = False
 
     def crashed(self, error: Exception) -> None:
-        _, bugs = ExceptionGroup("errors", [error]).split(Damaged)  # the masters raise groups
-        if not bugs:
+        if isinstance(error, Damaged):
             return  # no bug: the disk's driver has the broker begin again, and says why
         self._monitor.errors += 1
         log.error("internal error", exc_info=error)

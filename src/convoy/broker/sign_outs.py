@@ -18,8 +18,6 @@ class DirectorySignOuts:
         return session in self._cluster.directory.signed_out.get(user, ())
 
     async def add(self, user: Identity, session: str) -> None:
-        problems: asyncio.Queue[Unavailable | None] = asyncio.Queue()
-
         async def propose() -> Unavailable | None:
             try:
                 await self._cluster.directory_log.propose(SignedOut(user, session))
@@ -27,6 +25,8 @@ class DirectorySignOuts:
                 return error
             return None
 
-        self._cluster.tasks.spawn(propose()).then(problems.put_nowait)
-        if problem := await problems.get():
+        proposal, done = self._cluster.tasks.spawn(propose()), asyncio.Event()
+        proposal.when_done(done.set)
+        await done.wait()
+        if problem := proposal.result():
             raise problem

@@ -48,7 +48,7 @@ class TableStore:
         if name not in self._fetching:
             members = self._cluster.directory.slot(name)[1].members
             self._fetching[name] = self._cluster.tasks.spawn(self._fetch(name, members))
-            self._fetching[name].then(lambda _: self._forget(name))
+            self._fetching[name].when_done(lambda: self._forget(name))
         if isinstance(outcome := await self._fetching[name], ConvoyError):
             raise outcome
         return outcome

@@ -11,45 +11,68 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Sequence
 from typing import Any, Generic, TypeVar
 
-from convoy.errors import Unavailable
+from convoy.errors import ConvoyError, Unavailable
 
 T = TypeVar("T")
+
+
+class Crashed(ConvoyError):
+    """The coroutine that was awaited met a bug, which has been reported."""
 
 
 class Future(Generic[T]):
     """A value that comes later. The first `set` counts."""
 
-    __slots__ = ("_waiters", "done", "value")
+    __slots__ = ("_waiters", "crashed", "done", "value")
     value: T
 
     def __init__(self) -> None:
-        self.done = False
-        self._waiters: list[Callable[[T], None]] = []
+        self.done = self.crashed = False
+        self._waiters: list[Callable[[], None]] = []
 
     def set(self, value: T) -> None:
         if not self.done:
-            self.done, self.value = True, value
-            waiters, self._waiters = self._waiters, []
-            for waiter in waiters:
-                waiter(value)
+            self.value = value
+            self._settle()
 
-    def then(self, waiter: Callable[[T], None]) -> None:
+    def crash(self) -> None:
+        """No value will come. Whoever awaits it gets `Crashed`."""
+        if not self.done:
+            self.crashed = True
+            self._settle()
+
+    def _settle(self) -> None:
+        self.done, waiters, self._waiters = True, self._waiters, []
+        for waiter in waiters:
+            waiter()
+
+    def when_done(self, waiter: Callable[[], None]) -> None:
         if self.done:
-            waiter(self.value)
+            waiter()
         else:
             self._waiters.append(waiter)
+
+    def then(self, waiter: Callable[[T], None]) -> None:
+        """Only if there is a value."""
+        self.when_done(lambda: None if self.crashed else waiter(self.value))
+
+    def result(self) -> T:
+        """Once it is done."""
+        if self.crashed:
+            raise Crashed("an internal error; the broker's log has the details")
+        return self.value
 
     def __await__(self) -> Generator["Future[T]", None, T]:
         if not self.done:
             yield self
-        return self.value
+        return self.result()
 
 
 class Tasks:
     """Runs coroutines, only ever from `run`, so that none resumes inside another part's callback.
 
     `wake` asks the owner to call `run` soon, after whatever input is waiting. An exception that a
-    coroutine lets out is a bug: it ends that coroutine alone, and goes to `crashed`.
+    coroutine lets out is a bug: it goes to `crashed`, and those that await the coroutine get `Crashed`.
     """
 
     def __init__(self, wake: Callable[[], None], crashed: Callable[[Exception], None], now_s: float) -> None:
@@ -68,10 +91,13 @@ class Tasks:
                 awaited = work.send(None)
             except StopIteration as stop:
                 result.set(stop.value)
+            except Crashed:
+                result.crash()
             except Exception as error:
+                result.crash()
                 self.crashed(error)
             else:
-                awaited.then(lambda _: self.soon(step))
+                awaited.when_done(lambda: self.soon(step))
 
         self.soon(step)
         return result
@@ -84,7 +110,7 @@ class Tasks:
                 await self.sleep(period_s)
                 try:
                     await chore()
-                except Unavailable:
+                except (Unavailable, Crashed):
                     continue
                 except Exception as error:
                     self.crashed(error)
@@ -118,9 +144,9 @@ class Tasks:
         """The future's value, or None if it takes too long."""
         if not future.done:
             over = self.sleep(timeout_s)
-            future.then(lambda _: over.set(None))  # the timer must not keep a large value alive
+            future.when_done(lambda: over.set(None))  # the timer must not keep a large value alive
             await over
-        return future.value if future.done else None
+        return future.result() if future.done else None
 
     def run(self, now_s: float) -> bool:
         """Do one slice: what is due and ready now, but not what that makes ready. True if there is such."""

@@ -2,23 +2,24 @@
 
 import math
 from collections.abc import Callable, Collection
-from contextlib import suppress
+from functools import partial
 
-from convoy.master import report, saver
+from convoy.master import saver
 from convoy.master.copies.copy import Copy
 from convoy.master.placement import moves
-from convoy.master.placement.admission import Admission
+from convoy.master.placement.admission import Admission, Applicant
 from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
 from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
+from convoy.master.tenure import Tenure
 from convoy.wire.hosting import Load, Message, Offer
 from convoy.wire.records import Job
 from convoy.wire.seating import Ledger
 from convoy.wire.status import RunStatus
-from convoy.wire.stepping import ForCopy, FromHost, Release, Strays
+from convoy.wire.stepping import Detach, ForCopy, FromHost, Release, Strays
 
 _SHIFTS = 4  # each run is tended at every fourth tick, so five times a second
 _SHIFT_RUNS = 128  # at most, or tending would hold up the event loop and crowd out steps
@@ -29,20 +30,28 @@ _LONGEST_TICK_S = 0.25  # time that this broker spent paused or starved does not
 _AFTER_EVERY_EPOCH = 1 << 62
 
 
+def _raise(error: Exception) -> None:
+    raise error
+
+
 class Masters:
-    """Takes a broker's events, and passes each to the run that it concerns."""
+    """Takes a broker's events, and passes each to the run that it concerns.
+
+    An exception in a run goes to `on_bug`, and costs that run alone: see `tenure`.
+    """
 
     def __init__(self, name: str, send: Callable[[str, Message], None], seed: int) -> None:
         self.hosts = Hosts(seed)
         self.is_over: Callable[[str], bool] = lambda run_id: False
         self.on_pulse: Callable[[], None] = lambda: None
+        self.on_bug: Callable[[Exception], None] = _raise
         self._around = Surroundings(name, send, self.hosts)
         self._clock = self._around.clock
         self._copies: dict[str, Copy] = {}
         self._standings = Standings()
         self._admission = Admission()
         self._runs: dict[str, Run] = {}
-        self._unreadable: dict[str, tuple[Job, int, RunLog]] = {}
+        self._tenures: dict[str, Tenure] = {}  # of those, and of runs that wait to be built from their logs
         self._ticks = 0
         self._tick_s = self._pulse_s = float("-inf")
 
@@ -55,9 +64,7 @@ class Masters:
         self.hosts.age(min(now_s - self._tick_s, _LONGEST_TICK_S))
         late_s = max(min(now_s - self._tick_s, _LATE_S) - _PUNCTUAL_S, 0.0)
         self._clock.lag_s += (late_s + wait_s - self._clock.lag_s) / 60
-        opening = [(run.roster.rank, run.opening) for run in self._runs.values() if run.opening]
-        running = len(self._runs) - len(opening)
-        self._admission.tick(opening, running, min(now_s - self._tick_s, _LONGEST_WAIT_S) + wait_s)
+        running = self._admit(min(now_s - self._tick_s, _LONGEST_WAIT_S) + wait_s)
         self._clock.save_gap_s = saver.gap_s(running)
         self._tick_s = now_s
         self._ticks += 1
@@ -70,19 +77,40 @@ class Masters:
                         self._around.send(host.name, self.hosts.pulse(host, now_s, levels.get(host)))
             self.on_pulse()
             self.forget_hosts(self.hosts.long_gone())
-            for job, epoch, log in list(self._unreadable.values()):
-                self.lead(job, epoch, log, now_s)
+            for run_id in sorted(self._tenures.keys() - self._runs.keys()):
+                self._guard(run_id, partial(self._build, self._tenures[run_id]))
         for host, tally in self._around.seating.review():
             self._around.send(host.name, tally)
-        shifts, bugs = max(_SHIFTS, math.ceil(len(self._runs) / _SHIFT_RUNS)), []
+        shifts = max(_SHIFTS, math.ceil(len(self._runs) / _SHIFT_RUNS))
         for run in list(self._runs.values())[self._ticks % shifts :: shifts]:
-            try:
-                run.tick()
-            except Exception as error:  # one run's trouble must not starve the others
-                error.add_note(f"in run {run.job.id}")
-                bugs.append(error)
-        if bugs:
-            raise ExceptionGroup("runs could not be tended", bugs)
+            self._guard(run.job.id, run.tick)
+
+    def _admit(self, wait_s: float) -> int:
+        """Gives how many runs step."""
+        runs: dict[Applicant, Run] = {run.opening: run for run in self._runs.values() if run.opening}
+        openings = [(run.roster.rank, opening) for opening, run in runs.items()]
+        running = len(self._runs) - len(runs)
+        for opening in self._admission.tick(openings, running, wait_s):
+            self._guard(runs[opening].job.id, opening.reserve)
+        return running
+
+    def _guard(self, run_id: str, action: Callable[[], None]) -> None:
+        try:
+            action()
+        except Exception as error:
+            self._drop(run_id, error)
+
+    def _drop(self, run_id: str, error: Exception, host: str | None = None) -> None:
+        """Nothing of a run that has raised can be relied on, so none of its code is called."""
+        self._runs.pop(run_id, None)
+        for copy in [copy for copy in self._copies.values() if copy.run == run_id]:
+            del self._copies[copy.name]
+            self._around.send(copy.host.name, Detach(copy.name))
+        if not isinstance(error, Unreadable):
+            if tenure := self._tenures.get(run_id):
+                tenure.note_fault(error, host)
+            error.add_note(f"in run {run_id}" + (f", on a message from {host}" if host else ""))
+            self.on_bug(error)
 
     def host_connected(self, host: str, supplier: str, now_s: float) -> None:
         known = self.hosts.get(host, supplier)
@@ -115,7 +143,10 @@ class Masters:
             self.hosts[host].quiet_s = 0.0  # a busy host's steps may get out sooner than its heartbeats
             copy = self._copies.get(message.copy)
             if copy and copy.host.name == host:
-                self._runs[copy.run].receive(copy, message)
+                try:
+                    self._runs[copy.run].receive(copy, message)
+                except Exception as error:
+                    self._drop(copy.run, error, host)
         elif isinstance(message, Load):
             self.hosts.note_load(self.hosts[host], message, now_s)
         elif isinstance(message, Offer):
@@ -136,29 +167,39 @@ class Masters:
 
     def lead(self, job: Job, epoch: int, log: RunLog, now_s: float) -> None:
         self.depose(job.id, now_s)
-        self._unreadable[job.id] = job, epoch, log
-        with suppress(Unreadable):
-            self._runs[job.id] = run = Run(job, epoch, log, self._around, self._copies, self._standings)
-            del self._unreadable[job.id]
+        self._tenures[job.id] = tenure = Tenure(job, epoch, log, self._around)
+        self._guard(job.id, partial(self._build, tenure))
+
+    def _build(self, tenure: Tenure) -> None:
+        if tenure.has_end or not tenure.is_saved:
+            return
+        if tenure.cancelled or tenure.is_hopeless:
+            tenure.end()
+        else:
+            self._runs[tenure.job.id] = run = Run(tenure, self._around, self._copies, self._standings)
             run.tick()
 
     def depose(self, run_id: str, now_s: float) -> None:
         self._clock.now_s = now_s
-        self._unreadable.pop(run_id, None)
+        self._tenures.pop(run_id, None)
         if run := self._runs.pop(run_id, None):
-            run.roster.detach_all()
+            self._guard(run_id, run.roster.detach_all)
 
     def saved(self, run_id: str, index: int, now_s: float) -> None:
         self._clock.now_s = now_s
         if run := self._runs.get(run_id):
-            run.note_saved(index)
-            if run.over:
-                del self._runs[run_id]
+            self._guard(run_id, partial(run.note_saved, index))
+        if tenure := self._tenures.get(run_id):
+            tenure.note_saved(index)
+            if tenure.has_end and tenure.is_saved:
+                self.depose(run_id, now_s)
 
     def cancel(self, run_id: str, now_s: float) -> None:
         self._clock.now_s = now_s
+        if tenure := self._tenures.get(run_id):
+            tenure.cancelled = True
         if run := self._runs.get(run_id):
-            run.end("cancelled")
+            self._guard(run_id, partial(run.end, "cancelled"))
 
     def is_initialising(self, run_id: str) -> bool:
         """Another master would have to start its models afresh."""
@@ -166,11 +207,13 @@ class Masters:
         return bool(run and run.opening and not run.opening.is_queued)
 
     def status(self, run_id: str, brief: bool = False) -> RunStatus | None:
-        if run_id in self._unreadable:
-            return report.outline(self._unreadable[run_id][0], self._around.broker)
-        if (run := self._runs.get(run_id)) is None:
-            return None
-        return run.status(brief)
+        if run := self._runs.get(run_id):
+            try:
+                return run.status(brief)
+            except Exception as error:
+                self._drop(run_id, error)
+        tenure = self._tenures.get(run_id)
+        return tenure.status() if tenure else None
 
     def validate(self) -> None:
         for run in self._runs.values():

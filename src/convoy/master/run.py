@@ -19,12 +19,14 @@ from convoy.master.exact.run import Diverged, ExactRun, Failure, Inconsistent
 from convoy.master.forecast import Forecast
 from convoy.master.opening import Opening
 from convoy.master.report import Report
-from convoy.master.runlog import ExchangeRecord, PlacesRecord, RunLog, Unreadable
+from convoy.master.runlog import ExchangeRecord, PlacesRecord, Unreadable, read_exchange, write_exchange
 from convoy.master.saver import Saver
+from convoy.master.scouts.layout import too_wide
 from convoy.master.scouts.scouting import Scouting
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
-from convoy.wire.records import Job, Kind
+from convoy.master.tenure import Tenure
+from convoy.wire.records import Kind
 from convoy.wire.status import RunStatus, State
 from convoy.wire.stepping import Attached, Declined, Failed, FromCopy, Lost, Outlook, Outputs, Scouted
 
@@ -36,17 +38,14 @@ class Run:
 
     def __init__(
         self,
-        job: Job,
-        epoch: int,
-        log: RunLog,
+        tenure: Tenure,
         around: Surroundings,
         routes: dict[str, Copy],
         standings: Standings,
     ) -> None:
         """Raises Unreadable, having done nothing, if the log cannot be read yet."""
-        self.job = job
-        self.over = False  # its end is saved
-        self._log = log
+        self.job = job = tenure.job
+        self._log = log = tenure
         self._around = around
         self._standings = standings
         rows, exchange, places = (log.last(kind) for kind in (Kind.ROWS, Kind.EXCHANGE, Kind.PLACES))
@@ -55,7 +54,7 @@ class Run:
             self._record = msgspec.msgpack.decode(places[1], type=PlacesRecord)
         self.exact = ExactRun(job.plan, log, rows[0] if rows else -1, self._record.unconfirmed)
         self._differences = Differences(job.id, self.exact, self._record)
-        self.roster = Roster(job, epoch, log, self.exact, around, routes)
+        self.roster = Roster(job, tenure.epoch, log, self.exact, around, routes, tenure.numbers)
         self._feeder = Feeder(self.exact, around.send)
         self._dataflow = Dataflow(self.exact, self.roster.slots, self._feeder)
         self.roster.on_turn_end = self._dataflow.note_turn_end
@@ -67,7 +66,7 @@ class Run:
         self._end_index: int | None = None
         self.opening: Opening | None = Opening(job, self.exact, self.roster, around, under_way=False)
         if exchange:
-            self._begin(msgspec.msgpack.decode(exchange[1], type=ExchangeRecord))
+            self._begin(read_exchange(log, exchange[1]))
 
     def status(self, brief: bool = False) -> RunStatus:
         return self._report.summary(self.opening) if brief else self._report.status(self.opening)
@@ -79,7 +78,8 @@ class Run:
             for marks, beginning in zip(exact.groups, exchange.beginnings, strict=True):
                 exact.take_first_row(marks, beginning.row)
         for stage in exact.stages:
-            if len(stage.groups) > 1:
+            # A loop that only an empty array closes has no cycle of values, and needs no scouts.
+            if len(stage.groups) > 1 and all(marks.inner and marks.readers for marks in stage.groups):
                 # Whoever allows scouts has accepted steps on rows that are compared only afterwards.
                 stage.takes_unconfirmed = self._scouts_off(stage) is None
                 self._dataflow.loops[stage] = Scouting(
@@ -104,6 +104,8 @@ class Run:
             return "the run was submitted with --no-scouts"
         if stage.index in self._record.unfaithful_stages:
             return _DISAGREED
+        if reason := self._log.scouts_off or too_wide(stage):
+            return reason
         unwilling = sorted({marks.group.supplier for marks in stage.groups if not marks.group.scouts})
         return f"not switched on by {', '.join(unwilling)}" if unwilling else None
 
@@ -137,7 +139,7 @@ class Run:
             self._record.started_at = self._around.clock.unix_s
             self._begin(opening.outcome)
             self._write_places()  # first, so that a master that finds the exchange also finds the copies
-            self._log.append(Kind.EXCHANGE, 0, msgspec.msgpack.encode(opening.outcome))
+            write_exchange(self._log, opening.outcome)
             self.tick()
         elif opening.outcome == "placed":
             self.opening = None
@@ -257,4 +259,3 @@ class Run:
                     self._feeder.tell_saved(slot.working)
         if self._end_index is not None and index >= self._end_index:
             self.roster.release_all(run_over=True)
-            self.over = True

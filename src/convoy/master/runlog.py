@@ -2,11 +2,14 @@
 
 from typing import Literal, Protocol
 
+import zstandard
 from msgspec import Struct, msgpack
 
 from convoy.wire.records import Kind
 from convoy.wire.status import Recovery, RunStatus
 from convoy.wire.stepping import Beginning
+
+_PART_BYTES = 4 << 20
 
 
 class RunLog(Protocol):
@@ -31,6 +34,34 @@ class ExchangeRecord(Struct):
 
     beginnings: list[Beginning]  # one for each group
     settled: bool
+    parts: tuple[int, int] | None = None  # the first and the last mark of the records that hold it instead
+
+
+def write_exchange(log: RunLog, exchange: ExchangeRecord) -> None:
+    """It has a row for each round, and a ring takes a round for each unit, so no one record may hold it."""
+    data = msgpack.encode(exchange)
+    if len(data) > _PART_BYTES:
+        packed = zstandard.compress(data, level=1)
+        earlier = log.last(Kind.EXCHANGE_PART)  # of a master that died before it had written them all
+        starts = range(0, len(packed), _PART_BYTES)
+        first = earlier[0] + 1 if earlier else 0
+        for mark, start in enumerate(starts, first):
+            log.append(Kind.EXCHANGE_PART, mark, packed[start : start + _PART_BYTES])
+        data = msgpack.encode(ExchangeRecord([], exchange.settled, (first, first + len(starts) - 1)))
+    log.append(Kind.EXCHANGE, 0, data)
+
+
+def read_exchange(log: RunLog, data: bytes) -> ExchangeRecord:
+    """From the data of the EXCHANGE record. Raises Unreadable."""
+    exchange = msgpack.decode(data, type=ExchangeRecord)
+    if exchange.parts is None:
+        return exchange
+    parts = []
+    for mark in range(exchange.parts[0], exchange.parts[1] + 1):
+        if not (records := log.read(Kind.EXCHANGE_PART, mark, 1)):
+            raise Unreadable
+        parts.append(records[0][1])
+    return msgpack.decode(zstandard.decompress(b"".join(parts)), type=ExchangeRecord)
 
 
 class Place(Struct):

@@ -18,6 +18,7 @@ class Kind(IntEnum):
     ROWS = 18  # saved rows, packed by `wire.blocks`; the mark is the last row's step
     PLACES = 19  # where the groups run, and what has befallen them; the newest counts
     END = 20  # the final RunStatus, once, after all others
+    EXCHANGE_PART = 21  # of a large exchange, before the EXCHANGE record that names it; marks count them
 
 
 class Job(Struct, frozen=True):

@@ -222,7 +222,7 @@ def leftovers(machines, hosts, deleted_runs):
     for machine in machines:
         masters, held = machine.broker.cluster.masters, machine.broker.held
         tables[machine.name] = {
-            "runs": masters._runs, "unreadable runs": masters._unreadable, "copies": masters._copies,
+            "runs": masters._runs, "tenures": masters._tenures, "copies": masters._copies,
             "led runs": held.led, "arriving jobs": held._arriving, "awaited tables": held._awaiting,
             "promised bytes": held.promised_bytes,
             "deleted runs": machine.runs() & deleted_runs,

@@ -1,7 +1,6 @@
 """Makes, attaches and releases the copies of one run's groups, and gives them their roles."""
 
-from collections.abc import Callable
-from itertools import count
+from collections.abc import Callable, Iterator
 
 from convoy.master.copies.copy import Copy, Slot, Stream
 from convoy.master.copies.table import Role
@@ -15,6 +14,7 @@ from convoy.wire.hosting import Message
 from convoy.wire.records import Job
 from convoy.wire.stepping import Attach, Detach, Release, Reserve
 
+_TURNS = 1 << 63  # hosts hold a turn in 64 bits, and only ask whether it is the present one
 _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
 _NO_SESSION = -1
 
@@ -35,6 +35,7 @@ class Roster:
         exact: ExactRun,
         around: Surroundings,
         routes: dict[str, Copy],
+        numbers: Iterator[int],
     ) -> None:
         """`routes` has the copies of all the broker's runs by name, and is kept up to date."""
         self.slots = [Slot(marks) for marks in exact.groups]
@@ -45,7 +46,7 @@ class Roster:
         self._log = log
         self._around = around
         self._routes = routes
-        self._numbers = count((epoch << 24) + 1)  # no two masters of a run use the same number
+        self._numbers = numbers
         self._copies: dict[str, Copy] = {}
         self._retired: dict[Copy, int | None] = {}  # and the record that names its successor, once written
 
@@ -53,7 +54,7 @@ class Roster:
         self._around.send(copy.host.name, message)
 
     def _stream(self, session: int, turn: int) -> Stream:
-        return Stream(session, turn, Past(self._job.plan, self._log))
+        return Stream(session, turn % _TURNS, Past(self._job.plan, self._log))
 
     def adopt(self, name: str, slot: Slot, host: Host, role: Role = Role.WORKING) -> Copy:
         """Take on a copy that an earlier master made. It has no session yet, so it will be attached."""
@@ -70,7 +71,7 @@ class Roster:
     def reserve(self, slot: Slot, host: Host, role: Role, urgent: bool) -> Copy:
         job, number, marks = self._job, next(self._numbers), slot.marks
         copy = self.adopt(f"{job.id}.{number:x}", slot, host, role)
-        copy.stream.session, copy.stream.turn = host.session, number
+        copy.stream.session, copy.stream.turn = host.session, number % _TURNS
         cores, memory_bytes = host.demand(marks.group)
         host.promised_cores += cores
         place = job.id, marks.index, self._epoch, job.customer, marks.group.spec

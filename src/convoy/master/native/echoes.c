@@ -2,6 +2,9 @@
 #include "solver.h"
 
 enum { STRENGTH_STEPS = 128 };
+/* Steps of models that a round may spend on a strength, or on all its echoes: about 50 ms. Each pushed signal may reach
+ * every other, so past this the remaining ones are not pushed. */
+enum { MOST_WORK = 1 << 23 };
 static const double FAINT = 1e-3; /* an echo that is weaker, against the ranges of its signal and its pin, is left out */
 static const double SLOW = 0.01;  /* as a decay in each step */
 
@@ -15,6 +18,7 @@ typedef struct {
     bool *wanted;   /* by signal */
     int *order;     /* the signals that are both */
     double *rows;   /* of changes, for each step from 0 */
+    Size work;      /* so far */
 } Push;
 
 static bool begin(Push *push, Solver *solver, Size steps) {
@@ -46,7 +50,7 @@ static void find_ways(Push *push, int pushed, const Member *deaf, bool finely) {
     push->ways[push->pushed = pushed] = 1;
     finely &= !solver->current[pushed]->quantum;
     for (bool grew = true; grew;) {
-        grew = false;
+        grew = false, push->work += solver->signal_count;
         for (int s = 0; s < solver->signal_count; s++) {
             const Model *model = solver->current[s];
             int member = solver->signals[s].member;
@@ -83,6 +87,7 @@ static void follow(Push *push, Size steps) {
             if (push->ways[from] && !push->wanted[from]) push->wanted[from] = true, push->order[count++] = from;
         }
     }
+    push->work += steps * count;
     for (Size step = 1; step <= steps; step++)
         for (int i = 0; i < count; i++) {
             int s = push->order[i];
@@ -101,6 +106,7 @@ double strength_of(Solver *solver, const Member *member) {
     double most = 0;
     bool ready = begin(&push, solver, STRENGTH_STEPS);
     for (int s = member->first_signal; ready && s < member->first_signal + member->sent_signals; s++) {
+        if (push.work > MOST_WORK) break;
         find_ways(&push, s, NULL, false);
         push.wanted[s] = true;
         follow(&push, STRENGTH_STEPS);
@@ -168,6 +174,7 @@ int find_echoes(Solver *solver, const Member *member, const char *allowed, Echo 
     char *open = PyMem_Malloc(member->crossing_pins);
     bool ready = begin(&push, solver, LONGEST_ECHO) && open;
     for (int s = member->first_signal; ready && s < member->first_signal + member->sent_signals; s++) {
+        if ((push.work += member->crossing_pins) > MOST_WORK / solver->member_count) break;
         for (int p = 0; p < member->crossing_pins; p++) {
             const Pin *pin = solver->pins + member->first_pin + p; /* a scout knows only the rounded value of some */
             open[p] = *allowed++ && solver->signals[pin->signal].is_float && !solver->current[pin->signal]->quantum &&

@@ -36,17 +36,19 @@ class Admission:
         self._wait_s = 0.0
         self._credit = _BURST_RUNS
 
-    def tick(self, openings: Collection[tuple[Rank, Applicant]], running: int, wait_s: float) -> None:
-        """Let the first of the waiting runs ask the hosts for places. `wait_s` is what a step waits now."""
+    def tick(
+        self, openings: Collection[tuple[Rank, Applicant]], running: int, wait_s: float
+    ) -> list[Applicant]:
+        """The waiting runs that may now ask the hosts for places. `wait_s` is what a step waits now."""
         self._wait_s += (wait_s - self._wait_s) / 8
         self._credit = 0 if self._wait_s > _FULL_S else min(self._credit + _RUNS_A_TICK, _BURST_RUNS)
         ready = [(rank, opening) for rank, opening in openings if opening.wants_admission]
         if not ready:
-            return
+            return []
         initialising = sum(opening.phase in ("exchanging", "leaving") for _, opening in openings)
         asking = sum(opening.phase == "reserving" for _, opening in openings)
         admitted = running + initialising + asking
         room = max(min(self._credit, _MOST_INITIALISING - initialising), _FEWEST_ADMITTED - admitted)
-        for _, opening in nsmallest(room, ready, key=lambda pair: pair[0]):
-            opening.reserve()
-            self._credit = max(self._credit - 1, 0)
+        chosen = [opening for _, opening in nsmallest(room, ready, key=lambda pair: pair[0])]
+        self._credit = max(self._credit - len(chosen), 0)
+        return chosen

@@ -11,6 +11,8 @@ from functools import cache
 
 from convoy.master.exact.marks import Marks
 
+_MOST_WAYS = 1024  # from group to group. The search grows by their square, so a denser loop gets no echoes.
+
 
 def _reached(starts: Iterable[Marks], onward: Callable[[Marks], list[Marks]], avoided: Marks) -> set[Marks]:
     found, todo = {avoided}, list(starts)
@@ -25,6 +27,8 @@ def allowed_echoes(marks: Marks) -> bytes:
     """For each of its signals and each of its pins, 1 if at least two other suppliers lie between them."""
     inside = {member.index: member for member in marks.stage.groups}
     producers = [inside[source.producer] for source in marks.group.sources if source.producer in inside]
+    if sum(len(member.inner) for member in inside.values()) > _MOST_WAYS:
+        return bytes(len(array("i", marks.signal_cells)) * len(producers))
     behind = {p: _reached([p], lambda m: [inner[0] for inner in m.inner], marks) for p in set(producers)}
     readers = defaultdict[int, set[Marks]](set)
     for reader in marks.readers:

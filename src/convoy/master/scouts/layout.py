@@ -8,6 +8,10 @@ from convoy.master.exact.marks import Marks, Stage
 from convoy.master.exact.sheet import Sheet
 from convoy.scenario.plan import Feed, last_fed_step
 
+# A round's work and the solver's memory grow with these, in part by their square, on the broker's one thread.
+_MOST_CELLS = 8192  # of a loop's signals and pins together
+_PLAIN_STEPS_WORK = 65_536
+
 
 class Layout(NamedTuple):
     """A group's cells, as Int32s."""
@@ -24,7 +28,17 @@ def _inside_feeds(marks: Marks) -> list[tuple[int, Feed]]:
     """With their numbers as pins."""
     spec = marks.group.spec
     feeds = enumerate((feed for unit in spec.units for feed in unit.feeds), spec.input_cells)
-    return [(number, feed) for number, feed in feeds if feed.inside]
+    # An empty array has the cell at which the next output would begin, which may be none.
+    return [(number, feed) for number, feed in feeds if feed.inside and feed.cell < spec.output_cells]
+
+
+def too_wide(stage: Stage) -> str | None:
+    """Why the loop gets no scouts, if a round would hold up its broker."""
+    inside = {marks.index for marks in stage.groups}
+    pins = sum(len(_pins(marks, inside)) + len(_inside_feeds(marks)) for marks in stage.groups)
+    if (cells := pins + len(signals_of(stage))) > _MOST_CELLS:
+        return f"the loop has {cells:,} connected inputs and outputs, and scouts serve up to {_MOST_CELLS:,}"
+    return None
 
 
 def layout_of(marks: Marks) -> Layout:
@@ -74,9 +88,10 @@ def rounded_share(stage: Stage) -> float:
     return sum(bool(source.resolution) for source in sources) / len(sources)
 
 
-def plain_steps(stage: Stage, rounds: int = 64) -> float:
+def plain_steps(stage: Stage) -> float:
     """The steps a round that the loop's delays and sampling give it without scouts."""
     steps = dict.fromkeys(stage.groups, 0)
+    rounds = max(min(_PLAIN_STEPS_WORK // max(sum(len(marks.inner) for marks in steps), 1), 64), 2)
     for _ in range(rounds):
         steps = {
             marks: min(last_fed_step(steps[p], *timing) for p, *timing in marks.inner) for marks in steps
