@@ -27,8 +27,7 @@ poses as a broker; `tests/wire/test_proxies.py` goes through squid 5.7 and mitmp
   one broker, but there is no first, unverified connection to get right.
 - **The broker pushes renewals** on any open link, so no program needs a timer or a command for them. The
   price is that the key stays the same, and that every broker holds the authority's key.
-- **A revocation is a name and a time.** A certificate carries the time of its enrolment through all its
-  renewals. Serial numbers would need a list of every renewal, and a bare name could never be invited again.
+- **A revocation was a name and a time**, until clocks and races voided some. [The register](register.md) replaced that.
 
 ## A wrong first version
 

@@ -41,8 +41,7 @@ durable: whoever leads the run later ends it, and its entry names who asked.
   a setting that is gone. Its entry now names the setting, and is void under another. Tickets would not do here, as a long
   series of expiries would keep voiding the operator's attempt to switch them off.
 
-Enrolment has no ticket. It is part of the handshake, a late copy can only enrol the same name and key, and joining again is
-meant to succeed once the cause of a refusal has gone.
+Enrolment is part of the handshake, and has [a ticket of its own kind](bugs/118-enrolment-had-no-ticket.md).
 
 **How it is checked.** The system simulator holds back a copy of half of all changes for up to 12 s, deletes batches that are
 still running, and changes the retention. All answers to one ticket must agree. With tickets planted out, it fails. `convoy chaos`

@@ -88,7 +88,7 @@ def test_a_request_ends_when_catching_up_has_revoked_its_caller():
     ticket = cluster.demand(rq.GetTicket()).ticket
     cluster.network.cut(["b3"], ["b1", "b2"])
     cluster.demand(rq.Revoke(CUSTOMER.company, CUSTOMER.name), "b1", OPERATOR)
-    revocations = cluster["b3"].broker.cluster.directory.revocations
+    revocations = cluster["b3"].broker.cluster.directory.register.revocations
     assert not revocations
     cluster.network.heal()
     reply = cluster["b3"].broker.ask(CUSTOMER, rq.Delete(run, ticket=ticket), gone=lambda: bool(revocations))

@@ -93,7 +93,7 @@ def test_a_late_revocation_does_not_void_the_invitation_that_followed_it():
     assert cluster.demand(request, "b2", OPERATOR) == answer
     joined = cluster["b3"].broker.redeem("0" * 64, "cy", "key")
     cluster.run(1)
-    assert joined.value == COLLEAGUE
+    assert Identity(joined.value.role, joined.value.company, joined.value.name) == COLLEAGUE
 
 
 def test_a_refused_override_stays_refused_when_the_broker_dies():

@@ -9,6 +9,7 @@ from convoy.errors import Refused
 from convoy.wire import requests as rq
 from convoy.wire.hosting import Offer, Offered
 from convoy.wire.identity import Identity
+from convoy.wire.revocation import Holder
 
 TOKEN = "a" * 64
 
@@ -88,7 +89,7 @@ def test_an_invitation_is_spent_once_even_on_two_brokers_at_once():
     cluster = invited()
     outcomes = [cluster[f"b{n}"].broker.redeem(TOKEN, f"cedar-{n}", f"key-{n}") for n in (1, 2)]
     cluster.run(1)
-    [winner] = [outcome.value for outcome in outcomes if isinstance(outcome.value, Identity)]
+    [winner] = [outcome.value for outcome in outcomes if isinstance(outcome.value, Holder)]
     assert (winner.role, winner.company) == ("host", "cedar")
     assert redeem(cluster, winner.name, f"key-{winner.name[-1]}") == winner  # its answer was lost
     assert "has been used" in str(redeem(cluster, winner.name, "another key"))
@@ -97,7 +98,7 @@ def test_an_invitation_is_spent_once_even_on_two_brokers_at_once():
 def test_an_invitation_must_be_known_and_current_and_the_name_free():
     cluster = invited(uses=5)
     assert "no such invitation" in str(redeem(cluster, "cedar-1", "key", token="b" * 64))
-    assert isinstance(redeem(cluster, "cedar-1", "key"), Identity)
+    assert isinstance(redeem(cluster, "cedar-1", "key"), Holder)
     assert "is enrolled" in str(redeem(cluster, "cedar-1", "another key"))
     assert "another supplier" in str(redeem(cluster, "ash-1", "another key"))
     cluster.unix_offset_s += 61
@@ -114,4 +115,4 @@ def test_a_revoked_host_cannot_use_its_invitation_again_but_its_name_is_free():
     assert "revoked" in str(redeem(cluster, "cedar-1", "key"))
     assert "revoked" in str(redeem(cluster, "cedar-2", "key"))
     cluster.demand(rq.Invite("b" * 64, "host", "cedar", cluster.unix_s + 60), who=OPERATOR)
-    assert isinstance(redeem(cluster, "cedar-1", "new key", token="b" * 64), Identity)
+    assert isinstance(redeem(cluster, "cedar-1", "new key", token="b" * 64), Holder)

@@ -18,6 +18,7 @@ from convoy.fleet import processes
 from convoy.wire.identity import Identity
 from convoy.wire.joining import Invitation, join, new_token
 from convoy.wire.link import Denied, Route
+from convoy.wire.revocation import Holder
 
 
 @pytest.fixture
@@ -41,7 +42,7 @@ class Office:
         self.applicants.append(applicant)
         if len(self.applicants) <= self.failures:
             raise Unavailable("no majority")
-        return Identity("host", "voltcell", applicant.name)
+        return Holder("host", "voltcell", applicant.name, applicant.key_sha256, 0.0, applicant.token_sha256)
 
 
 def test_an_invitation_survives_mail_and_never_turns_into_another(keys):

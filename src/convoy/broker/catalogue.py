@@ -97,6 +97,12 @@ class Catalogue:
         kept = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
         self._narrowed = {version: each for version, each in self._narrowed.items() if version in kept}
 
+    def forget_unoffered(self, supplier: str) -> None:
+        """Of a supplier one of whose hosts was revoked, so that the directory does not learn them now."""
+        for model in self._pending.keys() - self._current.keys():
+            if model.partition("/")[0] == supplier:
+                del self._pending[model]
+
     def _count(self, offers: list[_Entry], change: int) -> None:
         for model, version, current in offers:
             for table in (self._offered, self._current) if current else (self._offered,):
@@ -126,7 +132,7 @@ class Catalogue:
             known = self._directory.models.get(model, ())
             versions = self.versions(model)[:_REMEMBERED_VERSIONS]
             if known[:1] != versions[:1] or not set(versions) <= set(known):
-                yield ModelKnown(model, versions)
+                yield ModelKnown(model, versions, len(self._directory.register.revocations))
 
     async def apply_terms(self, tasks: Tasks) -> None:
         """Does in slices what the next `visible` would do at once, which for large models takes seconds."""

@@ -1,13 +1,13 @@
 """One broker, without I/O: events come in through its methods, and sends go out through a `Shell`."""
 
 import logging
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from random import Random
 from typing import Any, Protocol, TypeVar
 
 import msgspec
 
-from convoy.broker import batches, census, entries, freshness, halt, pins
+from convoy.broker import batches, census, entries, freshness, halt, members, pins
 from convoy.broker.addresses import Addresses
 from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
@@ -40,6 +40,7 @@ from convoy.wire.hosting import Brokers, Offer, OfferPart
 from convoy.wire.identity import PEOPLE, Identity
 from convoy.wire.peers import Beat, PeerMessage, Question, State
 from convoy.wire.receipts import Receipts
+from convoy.wire.revocation import Holder
 from convoy.wire.stepping import FromHost
 
 logger = logging.getLogger(__name__)
@@ -129,6 +130,7 @@ class Broker:
         self._customers = CustomerRequests(cluster)
         self.verdicts = Verdicts(cluster)
         self._operators = OperatorRequests(cluster, self._tickets, self._probation)
+        self.membership = self._operators.membership
         masters.is_over = held.is_over
         masters.on_bug = shell.crashed
         masters.on_pulse = self.receipts.send  # so that the two share a frame
@@ -148,10 +150,11 @@ class Broker:
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
         self._tasks.repeat(30.0, self._when_sure(self.held.sweep))
         self._tasks.repeat(10.0, self._when_sure(self._customers.expire))
+        self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
 
     def _when_sure(self, chore: Callable[[], Awaitable[None]]) -> Callable[[], Awaitable[None]]:
-        """For a chore that deletes by what the directory says, which is old after a restore."""
+        """For a chore that acts on what the directory says, which is old after a restore."""
 
         async def guarded() -> None:
             if self._probation.footing == "sure":
@@ -264,15 +267,21 @@ class Broker:
                     self.held.discard([*batch.run_ids(), *batch.table_ids()])
                 elif entry.index is not None:
                     self.held.discard([batches.run_id(batch.id, entry.index)])
-        if {type(entry) for entry in applied} & {entries.BrokerAdded, entries.BrokerRemoved, entries.Revoked}:
+        kinds = {type(entry) for entry in applied}
+        if revoked := kinds & {entries.Revoked, entries.RevokedAgain}:
+            self.membership.discard_what_was_sent(self._hosts)
+        if revoked or kinds & {entries.BrokerAdded, entries.BrokerRemoved}:
             self._brokers_changed()
 
     # Other brokers
 
     def admits(self, peer: Identity) -> bool:
         if peer.role == "host":  # or it could take over the place of another supplier's host
+            register = self._directory.register
+            if register.supplier_of(peer.name) not in (None, peer.company):
+                return False
             holder = self._masters.hosts.get(peer.name, peer.company)
-            if holder.supplier != peer.company and self._directory.has_revoked(holder.supplier, holder.name):
+            if holder.supplier != peer.company and register.has_revoked("host", holder.supplier, holder.name):
                 self._masters.forget_hosts([holder])
             return self._masters.hosts.get(peer.name, peer.company).supplier == peer.company
         return peer.role != "broker" or not (peer.name == self.name or self.has_dismissed(peer.name))
@@ -395,10 +404,12 @@ class Broker:
         self._attempt(self._serve(who, request, gone)).then(replied)
         return result
 
-    def redeem(self, token_sha256: str, name: str, key_sha256: str) -> Future[Identity | ConvoyError]:
-        async def redeem() -> Identity:
+    def redeem(
+        self, token_sha256: str, name: str, key_sha256: str, enforced: Iterable[str] = ()
+    ) -> Future[Holder | ConvoyError]:
+        async def redeem() -> Holder:
             await self._probation.require_no_doubt(_REDEEMING_S)
-            return await self._operators.membership.redeem(token_sha256, name, key_sha256)
+            return await self.membership.redeem(token_sha256, name, key_sha256, enforced)
 
         return self._attempt(redeem())
 

@@ -5,7 +5,7 @@ every broker.
 """
 
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from typing import Literal
 
 from msgspec import structs
@@ -26,17 +26,21 @@ from convoy.broker.entries import (
     Enrolled,
     Invited,
     LossesSettled,
+    Met,
     MetricsToken,
     ModelKnown,
     Retention,
     Revoked,
+    RevokedAgain,
     SignedOut,
     Site,
     Stated,
     Withdrawn,
 )
+from convoy.broker.register import Register
 from convoy.wire.identity import Identity
 from convoy.wire.requests import Act
+from convoy.wire.revocation import Revocation
 from convoy.wire.terms import Statement
 
 _REVOKED_REVISIONS = 1 << 20  # more than a host's statements can be ahead of the directory
@@ -72,8 +76,7 @@ class Directory:
         self.statements_version = 0
         self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
         self.retention_days: float | None = None
-        self.invitations: dict[str, Invited] = {}
-        self.revocations: list[Revoked] = []
+        self.register = Register()
         self.metrics_token_sha256: str | None = None
         self.signed_out: dict[Identity, deque[str]] = {}  # each user's latest dashboard sessions to end
         self.decisions = Decisions()
@@ -82,9 +85,7 @@ class Directory:
         self._by_key: dict[tuple[str, str], str] = {}
         self._abandoned: set[str] = set()
         self._deleted: dict[str, set[int]] = {}  # of batches that still have other runs
-        self._enrolled: dict[str, list[Enrolled]] = {}  # by token
-        self._host_keys: dict[str, tuple[str, str]] = {}  # by host: its supplier and key
-        self._void: set[Enrolled | str] = set()  # enrolments and tokens that a revocation has ended
+        self._lifted: dict[tuple[str, str], int] = {}  # by supplier and revoked host: its last revision
 
     def apply(self, index: int, entry: AnyEntry) -> Effect | None:
         """Returns what took effect, for the broker to act on."""
@@ -119,17 +120,22 @@ class Directory:
             case LossesSettled():
                 self.settled_overrides = max(self.settled_overrides, entry.overrides)
             case ModelKnown():
-                self.models[entry.model] = entry.versions
+                self._know(entry)
             case Stated():
-                self._state(entry.supplier, entry.host, entry.statement)
+                self._state(entry)
             case Invited():
-                self.invitations.setdefault(entry.token_sha256, entry)
+                self.register.invite(entry)
             case Withdrawn():
-                self._void.add(entry.token_sha256)
+                self.register.withdraw(entry.token_sha256)
             case Enrolled():
-                self._enrol(entry)
+                self.register.enrol(entry)
+            case Met():
+                for holder in entry.holders:
+                    self.register.meet(holder)
             case Revoked():
-                self._revoke(entry)
+                self._revoke(self.register.scope(entry))
+            case RevokedAgain() if entry.revocation.id not in self.register.revocation_ids:
+                self._revoke(entry.revocation)
             case SignedOut():
                 self.signed_out.setdefault(entry.user, deque(maxlen=_SIGN_OUTS)).append(entry.session)
             case MetricsToken():
@@ -226,85 +232,40 @@ class Directory:
             self.removed.add(entry.name)
             del self.brokers[entry.name]
 
-    # Terms
+    # What hosts have sent
 
-    def _state(self, supplier: str, host: str, statement: Statement) -> None:
-        hosts = self.statements.setdefault(supplier, {})
-        if host not in hosts or statement.revision > hosts[host].revision:
-            hosts[host], self.statements_version = statement, self.version
+    def _revoked_since(self, entry: ModelKnown | Stated) -> list[Revocation]:
+        return [] if entry.revocations is None else self.register.revocations[entry.revocations :]
 
-    def _lift_terms(self, entry: Revoked) -> None:
-        """An empty statement far ahead, so that an entry that was on its way cannot bring them back."""
-        hosts = self.statements.get(entry.company, {})
-        for host in list(hosts) if entry.name is None else [entry.name]:
-            revision = hosts[host].revision if host in hosts else 0
-            self._state(entry.company, host, Statement(min(revision + _REVOKED_REVISIONS, 1 << 52), {}))
+    def _know(self, entry: ModelKnown) -> None:
+        supplier = entry.model.partition("/")[0]
+        if not any(each.company == supplier for each in self._revoked_since(entry)):
+            self.models[entry.model] = entry.versions
 
-    # Enrolment
-
-    def parties(self) -> set[tuple[str, str | None]]:
-        """Each company that the directory names, alone and with each name that it has enrolled."""
-        companies = {batch.customer for batch in self.batches.values()}
-        companies.update(invitation.company for invitation in self.invitations.values())
-        enrolled = [entry for entries in self._enrolled.values() for entry in entries]
-        named = [(self.invitations[entry.token_sha256].company, entry.name) for entry in enrolled]
-        named += [(supplier, host) for supplier, hosts in self.statements.items() for host in hosts]
-        return {*named, *((company, None) for company in companies)}
-
-    def enrolments(self) -> Iterator[tuple[Invited, Enrolled]]:
-        """Those that have not been revoked."""
-        for token, enrolled in self._enrolled.items():
-            yield from ((self.invitations[token], entry) for entry in enrolled if entry not in self._void)
-
-    def uses_left(self, token_sha256: str) -> int:
-        """Of an invitation, whether or not it has expired."""
-        used = len(self._enrolled.get(token_sha256, ()))
-        return 0 if token_sha256 in self._void else self.invitations[token_sha256].uses - used
-
-    def is_enrolled(self, entry: Enrolled) -> bool:
-        """Whether this token has been spent on this name and key."""
-        return any(
-            (earlier.name, earlier.key_sha256) == (entry.name, entry.key_sha256) and earlier not in self._void
-            for earlier in self._enrolled.get(entry.token_sha256, ())
-        )
-
-    def has_revoked(self, company: str, name: str) -> bool:
-        return any(entry.company == company and entry.name in (None, name) for entry in self.revocations)
-
-    def objection(self, entry: Enrolled) -> str | None:
-        """Why this enrolment cannot be granted."""
-        invitation = self.invitations.get(entry.token_sha256)
-        if invitation is None:
-            return "this cluster knows no such invitation; ask the operator for a new one"
-        if entry.token_sha256 in self._void:
-            return "the invitation was revoked; ask the operator for a new one"
-        if entry.unix_s > invitation.expires_unix_s:
-            return "the invitation has expired; ask the operator for a new one"
-        if len(self._enrolled.get(entry.token_sha256, ())) >= invitation.uses:
-            return "the invitation has been used; ask the operator for a new one"
-        holder = (invitation.company, entry.key_sha256)
-        if invitation.role == "host" and self._host_keys.get(entry.name, holder) != holder:
-            return f"a host named {entry.name} is enrolled; choose another name, or have that one revoked"
-        return None
-
-    def _enrol(self, entry: Enrolled) -> None:
-        if self.is_enrolled(entry) or self.objection(entry):
+    def _state(self, entry: Stated) -> None:
+        supplier, host, revision = entry.supplier, entry.host, entry.statement.revision
+        if any(each.names("host", supplier, host) for each in self._revoked_since(entry)):
             return
-        self._enrolled.setdefault(entry.token_sha256, []).append(entry)
-        invitation = self.invitations[entry.token_sha256]
-        if invitation.role == "host":
-            self._host_keys[entry.name] = (invitation.company, entry.key_sha256)
+        lifted = self._lifted.get((supplier, host))
+        if entry.revocations is None and lifted is not None and revision <= lifted + _REVOKED_REVISIONS:
+            return  # before 0.5.0, only this told a late entry from one of the name's next holder
+        hosts = self.statements.setdefault(supplier, {})
+        if host not in hosts or revision > hosts[host].revision:
+            hosts[host], self.statements_version = entry.statement, self.version
 
-    def _revoke(self, entry: Revoked) -> None:
-        """Also voids the invitations that the revoked party holds, or it could simply enrol again."""
-        self.revocations.append(entry)
-        self._lift_terms(entry)
-        for token, invitation in self.invitations.items():
-            if invitation.company != entry.company or (entry.name is None and invitation.role == "operator"):
-                continue
-            covered = [e for e in self._enrolled.get(token, ()) if entry.name in (None, e.name)]
-            if covered or entry.name is None:
-                self._void.update([token, *covered])
-        for name, (supplier, _) in list(self._host_keys.items()):
-            if supplier == entry.company and entry.name in (None, name):
-                del self._host_keys[name]
+    def _revoke(self, revocation: Revocation) -> None:
+        """A model stays only if no revoked host had it and another has. Hosts that are up offer anew."""
+        supplier, ended = revocation.company, self.register.revoke(revocation)
+        hosts, theirs = self.statements.get(supplier, {}), set[str]()
+        named = [host for host in hosts if revocation.names("host", supplier, host)]
+        gone = [host for host in named if not self.register.holders_of(supplier, host)]
+        for host in gone:
+            statement = hosts.pop(host)
+            theirs.update(statement.terms)
+            self._lifted[supplier, host], self.statements_version = statement.revision, self.version
+        if gone or revocation.name is None or any(each.role == "host" for each in ended):
+            kept = {model for statement in hosts.values() for model in statement.terms} - theirs
+            for model in list(self.models):
+                owner, _, name = model.partition("/")
+                if owner == supplier and name not in kept:
+                    del self.models[model]

@@ -10,6 +10,7 @@ from convoy.broker.batches import Batch
 from convoy.broker.decisions import Claim, Outcome
 from convoy.wire.identity import Identity, InvitedRole
 from convoy.wire.requests import Act
+from convoy.wire.revocation import Holder, Revocation
 from convoy.wire.terms import Statement
 
 
@@ -56,6 +57,7 @@ class ModelKnown(Entry, frozen=True):
 
     model: str
     versions: tuple[bytes, ...]  # encoded Interfaces, the current one first
+    revocations: int | None = None  # as in `Stated`
 
 
 class Stated(Entry, frozen=True):
@@ -64,6 +66,7 @@ class Stated(Entry, frozen=True):
     supplier: str
     host: str
     statement: Statement
+    revocations: int | None = None  # how many its proposer knew of; a later one of the sender voids it
 
 
 class Abandoned(Entry, frozen=True):
@@ -118,14 +121,29 @@ class Enrolled(Entry, frozen=True):
     name: str
     key_sha256: str
     unix_s: float
+    # The ids of the name's revocations when the request was begun; one more voids it. None before 0.5.0.
+    ticket: tuple[str, ...] | None = None
+
+
+class Met(Entry, frozen=True):
+    """These credentials exist, though no `Enrolled` says so."""
+
+    holders: tuple[Holder, ...]
 
 
 class Revoked(Entry, frozen=True):
-    """Credentials from before this time are void."""
+    """The keys and invitations that the party has at this entry are void. See `Revocation`."""
 
     company: str
     name: str | None  # None: all but its operators
     unix_s: float
+    nonce: str = ""
+
+
+class RevokedAgain(Entry, frozen=True):
+    """A revocation that a broker had kept, and that a restore or an override took out of the directory."""
+
+    revocation: Revocation
 
 
 class MetricsToken(Entry, frozen=True):
@@ -144,7 +162,7 @@ class SignedOut(Entry, frozen=True):
 Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
-    | SignedOut
+    | SignedOut | Met | RevokedAgain
 )  # fmt: skip
 
 

@@ -52,6 +52,7 @@ class OperatorRequests:
 
     async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Reply:
         if isinstance(request, rq.GetMembers):
+            await self.membership.record()
             return self.membership.listing()
         log.info("operator request", extra={"operator": operator.name, "request": repr(request)[:500]})
         if isinstance(request, rq.Override):
@@ -76,6 +77,7 @@ class OperatorRequests:
             case rq.Withdraw():
                 return self.membership.withdraw(request)
             case rq.Revoke():
+                await self.membership.record()
                 return self.membership.revoke(operator, request)
         assert isinstance(request, rq.SetMetricsToken)
         return Proposal(entries.MetricsToken(token_digest(request.token_sha256)))

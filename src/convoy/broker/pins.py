@@ -10,7 +10,6 @@ from convoy.errors import Unavailable
 from convoy.log.model import DIRECTORY
 from convoy.wire.hosting import Message, Pin, Pins
 from convoy.wire.records import Kind
-from convoy.wire.revocation import Revocation
 
 PERIOD_S = 1.0
 _LOOKUPS_A_SLICE = 2000
@@ -68,8 +67,8 @@ class Pinning:
         self._tell(host)
 
     def _tell(self, host: str) -> None:
-        supplier, revocations = self._hosts[host], self._cluster.directory.revocations
-        revoked = [Revocation(r.company, r.name, r.unix_s) for r in revocations if r.company == supplier]
+        supplier, revocations = self._hosts[host], self._cluster.directory.register.revocations
+        revoked = [each for each in revocations if each.company == supplier]
         message = Pins(self._by_supplier.get(supplier, []), self._complete, revoked)
         if message != self._told.get(host):
             self._told[host] = message

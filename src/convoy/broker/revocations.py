@@ -1,6 +1,7 @@
 """The revocations that a broker has ever enforced, kept beside its credentials.
 
-A data folder that is restored from a backup has forgotten the newer ones. They must hold all the same.
+A data folder that is restored from a backup has forgotten the newer ones. They hold all the same, and
+the broker puts them back into the directory.
 """
 
 import logging

@@ -32,11 +32,11 @@ from convoy.broker.tasks import Crashed, Future
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.master.placement.host import SHORT_LAG_S
 from convoy.wire.http import Http, Request, Response
-from convoy.wire.identity import Authority, Certificate, Credentials, Identity
+from convoy.wire.identity import Authority, Certificate, Credentials, Identity, read_issued
 from convoy.wire.link import Dialer, Handler, Route, Server, listen
 from convoy.wire.receipts import Receipt
 from convoy.wire.requests import AnyRequest, Reply
-from convoy.wire.revocation import Revocation
+from convoy.wire.revocation import Holder
 from convoy.wire.server import Applicant
 from convoy.wire.sign_outs import SignOuts
 
@@ -102,6 +102,7 @@ class Service:
             secrets.randbits(128), time.monotonic(), time.time(),
         )  # fmt: skip
         self._peers.broker = self._hosts.broker = self._clients.broker = broker
+        broker.membership.expect(read_issued(self._credentials))
         self._monitor = Monitor(broker)
         self._judge = JudgeDriver(config.name, config.data, self._ask)
         broker.verdicts.judge = self._judge.judge
@@ -128,6 +129,7 @@ class Service:
                 self._authority,
                 self._redeem,
                 self._config.tls,
+                self.broker.membership.meet,
             )
             self.directory_changed(self.broker.cluster.directory)
             log.info("listening", extra={"broker": self._config.name, "address": self._server.address})
@@ -211,11 +213,13 @@ class Service:
         handler = links.get(peer.role, self._clients)
         return handler, handler.message_type
 
-    async def _redeem(self, applicant: Applicant) -> Identity:
+    async def _redeem(self, applicant: Applicant) -> Holder:
         if self._standing.dismissed:
             raise Unavailable(self._standing.dismissal)
         granted = await outcome(
-            self.broker.redeem(applicant.token_sha256, applicant.name, applicant.key_sha256)
+            self.broker.redeem(
+                applicant.token_sha256, applicant.name, applicant.key_sha256, applicant.enforced
+            )
         )
         if isinstance(granted, ConvoyError):
             raise granted
@@ -266,7 +270,8 @@ class Service:
     def directory_changed(self, directory: Directory) -> None:
         if self._server is None:
             return
-        self._revocations.add(Revocation(r.company, r.name, r.unix_s) for r in directory.revocations)
+        self._revocations.add(directory.register.revocations)
+        self.broker.membership.kept = self._revocations.all
         self._server.set_revocations(self._revocations.all)
         self._peers.close_unwelcome()
         wanted = {name: at for name, at in self.broker.addresses.all().items() if name != self._config.name}

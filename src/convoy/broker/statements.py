@@ -30,6 +30,14 @@ class Statements:
             self._holders.pop(supplier, None)
             self._untold.add(supplier)
 
+    def forget(self, is_revoked: Callable[[str, str], bool]) -> None:
+        """Drops what was heard from the hosts for whose supplier and name `is_revoked` holds."""
+        for supplier, hosts in self._heard.items():
+            for host in [host for host in hosts if is_revoked(supplier, host)]:
+                del hosts[host]
+                self._holders.pop(supplier, None)
+                self._untold.add(supplier)
+
     def _known(self, supplier: str, host: str) -> Statement | None:
         tables = self._directory.statements, self._heard
         found = [table[supplier][host] for table in tables if host in table.get(supplier, ())]
@@ -66,7 +74,7 @@ class Statements:
             recorded = self._directory.statements.get(supplier, {})
             for host, statement in hosts.items():
                 if host not in recorded or statement.revision > recorded[host].revision:
-                    yield Stated(supplier, host, statement)
+                    yield Stated(supplier, host, statement, len(self._directory.register.revocations))
 
     def greet(self, supplier: str, host: str) -> Elsewhere:
         """The first message on a host's link."""

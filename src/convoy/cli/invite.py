@@ -113,10 +113,7 @@ def members(
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:
-    """List the hosts and people who may connect, and the invitations that can still be used.
-
-    Credentials from `convoy deploy` appear once their host has connected, or their holder has submitted.
-    """
+    """List the hosts and people who may connect, and the invitations that can still be used."""
     with Client(profile) as client:
         reply = client.session.ask(requests.GetMembers(), requests.Members)
     joined = [each for each in reply.members if company in (None, each.company)]
@@ -154,6 +151,6 @@ def revoke(
     elif company is None or everyone == (name is not None):
         raise Refused("give a company, and either a name or --all; or --invitation ID")
     else:
-        request = requests.Revoke(company, name, only_known=not force)
+        request = requests.Revoke(company, name, only_known=not force, unix_s=time.time())
     with Client(profile) as client:
         say(client.session.ask(request, requests.Done).text)

@@ -12,13 +12,14 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 import tomli_w
+from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec import Struct
 
 from convoy.broker.entries import Site
 from convoy.errors import Refused
 from convoy.host.config import HostConfig
 from convoy.scenario import toml_file
-from convoy.wire.identity import Authority, Credentials, Identity, write_secret
+from convoy.wire.identity import ISSUED_FILE, Authority, Credentials, Identity, write_secret
 from convoy.wire.route import split_address
 
 T = TypeVar("T", bound=Struct)
@@ -86,6 +87,21 @@ def write_client(
 ) -> None:
     _ensure_credentials(credentials_of(path), authority, identity)
     write_profile(path, brokers, settings)
+
+
+def tell_brokers(authority: Authority, folders: Iterable[Path]) -> None:
+    """Gives the brokers among these credentials the others' certificates, to know each before it dials."""
+    held = []
+    for folder in sorted(folders):
+        with contextlib.suppress(Refused):  # left over, and of no use to anyone
+            held.append(Credentials.load(folder))
+    held = [each for each in held if each.ca == authority.ca]
+    issued = [
+        each.certificate.x509.public_bytes(Encoding.PEM) for each in held if each.identity.role != "broker"
+    ]
+    for each in held:
+        if each.identity.role == "broker":
+            write_secret(each.folder / ISSUED_FILE, b"".join(issued))
 
 
 def credentials_of(profile: Path) -> Path:

@@ -108,6 +108,8 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
         profile = out / "customers" / f"{company}.toml"
         configs.write_client(profile, authority, Identity("customer", company, company), public, {})
 
+    people = [configs.credentials_of(out / "operator.toml"), *out.glob(f"customers/*-{configs.CREDENTIALS}")]
+    configs.tell_brokers(authority, [*people, *out.glob(f"machines/*/*/{configs.CREDENTIALS}")])
     homes = sorted(path.parent for path in out.glob(f"machines/*/*/{configs.CREDENTIALS}"))
     return Deployment(
         machines,

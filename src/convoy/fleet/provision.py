@@ -80,6 +80,8 @@ def write(folder: Path, layout: Layout, description: Description, path: Path) ->
         home = node_folder(folder, node.name)
         configs.write_host(home, authority, identity, layout.brokers, settings[node.company] | own)
     _write_profiles(folder, layout)
+    people = [configs.credentials_of(folder / name) for name in (PROFILE, OPERATOR_PROFILE)]
+    configs.tell_brokers(authority, [*people, *folder.glob(f"nodes/*/{configs.CREDENTIALS}")])
 
 
 def write_added_broker(folder: Path, layout: Layout, node: Node) -> None:

@@ -56,4 +56,5 @@ class Signer:
         except Refused:
             return None
         is_colleague = (writer.identity.role, writer.identity.company) == ("host", own.identity.company)
-        return content if is_colleague and not any(each.covers(writer) for each in self.revoked) else None
+        is_revoked = any(each.covers(writer.holder) for each in self.revoked)
+        return content if is_colleague and not is_revoked else None

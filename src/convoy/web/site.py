@@ -99,7 +99,15 @@ class Site:
             if response:
                 _discard(response)
             raise
+        request.is_allowed = lambda: self._is_signed_in(request)
         return response or failure(503, "the dashboard's process ended; it starts again")
+
+    def _is_signed_in(self, request: Request) -> bool:
+        try:
+            self._holder(request)
+        except Denied:
+            return False
+        return True
 
     def _file(self, name: str, status: int = 200) -> Response:
         return Response(status, self._files[name], _TYPES[PurePath(name).suffix])

@@ -31,6 +31,8 @@ class Request(Struct):
     query: dict[str, str]
     headers: dict[str, str]  # names in lower case
     body: bytes = b""
+    # A handler sets this if its answer is for some callers only. Once it says no, the rest is not sent.
+    is_allowed: Callable[[], bool] | None = None
 
 
 class Response(Struct):
@@ -57,8 +59,14 @@ class Gate(asyncio.Protocol):
         self._http = http
         self._data = b""
         self._answering: asyncio.Task[None] | None = None
+        self._request: Request | None = None
         self._writable = asyncio.Event()
         self._writable.set()
+
+    def review(self) -> None:
+        """Cuts off an answer that its reader may no longer have."""
+        if self._request and self._request.is_allowed and not self._request.is_allowed():
+            self._transport.abort()
 
     def pause_writing(self) -> None:
         self._writable.clear()
@@ -72,6 +80,7 @@ class Gate(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._deadline.cancel()
+        self._request = None
         if self._answering:
             self._answering.cancel()
 
@@ -110,6 +119,7 @@ class Gate(asyncio.Protocol):
             headers = {name.decode(): value.decode("latin-1") for name, value in head.headers}
             request = Request(head.method.decode(), unquote(path), dict(parse_qsl(query)), headers, body)
             self._allow_time()
+            self._request = request
             self._answering = asyncio.create_task(self._answer(parser, request))
 
     def _allow_time(self) -> None:

@@ -1,12 +1,13 @@
 """Who a party is, and the keys and certificates that prove it."""
 
 import datetime
+import hashlib
 import ipaddress
 import os
 import re
 import tempfile
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal, Self, get_args
 
@@ -15,13 +16,14 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.hazmat.primitives.serialization import Encoding
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from convoy.errors import Refused
+from convoy.wire.revocation import Holder
+from convoy.wire.revocation import Role as Role
 from convoy.wire.write_offs import WriteOffs
 
-Role = Literal["broker", "host", "customer", "viewer", "operator"]
 InvitedRole = Literal["host", "customer", "viewer", "operator"]
 PEOPLE = ("customer", "viewer", "operator")  # the roles that make requests
 
@@ -29,6 +31,7 @@ KEY_FILE = "key.pem"
 CERTIFICATE_FILE = "certificate.pem"
 CA_FILE = "ca.pem"
 CA_KEY_FILE = "ca-key.pem"
+ISSUED_FILE = "issued.pem"  # a broker's: the certificates of those who needed no invitation
 
 DAY_S = 86_400
 LIFETIME_S = 365 * DAY_S
@@ -36,6 +39,7 @@ RENEW_WITHIN_S = 270 * DAY_S  # so a machine that is switched off for nine month
 _CA_LIFETIME_S = 30 * LIFETIME_S
 _CLOCK_SLACK_S = DAY_S
 _NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}")
+_ENROLMENT = "urn:convoy:enrolment"  # followed by the token's hash and the revocations' ids, after colons
 _SIGNING = ec.ECDSA(hashes.SHA256())
 
 
@@ -68,6 +72,10 @@ def new_key() -> ec.EllipticCurvePrivateKey:
     return ec.generate_private_key(ec.SECP256R1())  # browsers accept no Ed25519 certificate
 
 
+def key_sha256(key: ec.EllipticCurvePublicKey) -> str:
+    return hashlib.sha256(key.public_bytes(Encoding.X962, PublicFormat.CompressedPoint)).hexdigest()
+
+
 def write_secret(path: Path, data: bytes) -> None:
     """Replaces a file in one durable step. Only its owner can read it."""
     with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
@@ -88,7 +96,7 @@ class Certificate:
             role = subject[NameOID.ORGANIZATIONAL_UNIT_NAME]
             company, name = subject[NameOID.ORGANIZATION_NAME], subject[NameOID.COMMON_NAME]
             self.identity = msgspec.convert({"role": role, "company": company, "name": name}, Identity)
-            self.enrolled_unix_s = float(subject[NameOID.SERIAL_NUMBER])  # a renewal keeps it
+            issued_unix_s = float(subject[NameOID.SERIAL_NUMBER])  # a renewal keeps it
         except (
             ValueError,
             TypeError,
@@ -103,6 +111,15 @@ class Certificate:
         self.key = key
         self.der = der
         self.expires_unix_s = self.x509.not_valid_after_utc.timestamp()
+        self.starts_unix_s = self.x509.not_valid_before_utc.timestamp()
+        token, follows = None, []
+        for uri in self._other_names():
+            if isinstance(uri, x509.UniformResourceIdentifier):
+                token, *follows = uri.value.removeprefix(f"{_ENROLMENT}:").split(":")
+        who = self.identity
+        self.holder = Holder(
+            who.role, who.company, who.name, key_sha256(key), issued_unix_s, token, tuple(follows)
+        )
 
     def check_proof(self, signature: bytes, statement: bytes) -> None:
         """Checks that the certificate is current, and that its holder signed the statement."""
@@ -119,13 +136,16 @@ class Certificate:
         except InvalidSignature:
             raise Denied(f"the proof was not signed with the key of {self.identity}") from None
 
-    def serves(self, hostnames: Iterable[str]) -> bool:
+    def _other_names(self) -> list[x509.GeneralName]:
         lists = [each.value for each in self.x509.extensions]
-        names = [name for each in lists if isinstance(each, x509.SubjectAlternativeName) for name in each]
-        return all(_general_name(hostname) in names for hostname in hostnames)
+        return [name for each in lists if isinstance(each, x509.SubjectAlternativeName) for name in each]
+
+    def serves(self, hostnames: Iterable[str]) -> bool:
+        return all(_general_name(hostname) in self._other_names() for hostname in hostnames)
 
     def due_for_renewal(self) -> bool:
-        return time.time() > self.expires_unix_s - RENEW_WITHIN_S
+        """Also if it has yet to start, as when the clock that made it was ahead."""
+        return not self.starts_unix_s <= time.time() <= self.expires_unix_s - RENEW_WITHIN_S
 
 
 class Credentials:
@@ -172,12 +192,13 @@ class Credentials:
         return signer.identity.name if signer.identity.role == "broker" else None
 
     def renew(self, der: bytes) -> None:
-        """Adopts a certificate of the same key and identity, if it lasts longer."""
+        """Adopts a certificate of the same key and identity, if it is valid whenever this one is."""
         renewed = Credentials(self.folder, self._key, der, self.ca)
         if renewed.identity != self.identity:
             raise Denied(f"the renewed certificate is for {renewed.identity}")
-        if renewed.certificate.expires_unix_s > self.certificate.expires_unix_s:
-            self.certificate = renewed.certificate
+        new, old = renewed.certificate, self.certificate
+        if new.starts_unix_s <= old.starts_unix_s and new.expires_unix_s >= old.expires_unix_s:
+            self.certificate = new
             self._save_certificate()
 
     def _save_certificate(self) -> None:
@@ -236,6 +257,7 @@ class Authority:
         key: ec.EllipticCurvePublicKey,
         hostnames: Iterable[str] = (),
         lifetime_s: float = LIFETIME_S,
+        enrolment: Sequence[str] = (),
     ) -> bytes:
         assert identity.role in get_args(Role)
         subject = x509.Name(
@@ -256,12 +278,21 @@ class Authority:
             .add_extension(x509.ExtendedKeyUsage([purpose]), critical=False)
             .add_extension(issuer, critical=False)
         )
-        if names := [_general_name(hostname) for hostname in hostnames]:
+        names = [_general_name(hostname) for hostname in hostnames]
+        if enrolment:
+            names.append(x509.UniformResourceIdentifier(":".join([_ENROLMENT, *enrolment])))
+        if names:
             builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
         return builder.sign(self._key, hashes.SHA256()).public_bytes(Encoding.DER)
 
+    def certify_enrolled(self, holder: Holder, key: ec.EllipticCurvePublicKey) -> bytes:
+        assert holder.token_sha256
+        identity = Identity(holder.role, holder.company, holder.name)
+        return self.certify(identity, key, enrolment=[holder.token_sha256, *holder.follows])
+
     def renew(self, old: Certificate) -> bytes:
-        builder = _builder(old.x509.subject, self.ca.subject, old.key, LIFETIME_S)
+        """The new certificate is valid whenever the old one is, so a wrong clock takes nothing away."""
+        builder = _builder(old.x509.subject, self.ca.subject, old.key, LIFETIME_S, old.x509)
         for extension in old.x509.extensions:
             if not isinstance(extension.value, x509.SubjectKeyIdentifier):
                 builder = builder.add_extension(extension.value, extension.critical)
@@ -269,16 +300,26 @@ class Authority:
 
 
 def _builder(
-    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePublicKey, lifetime_s: float
+    subject: x509.Name,
+    issuer: x509.Name,
+    key: ec.EllipticCurvePublicKey,
+    lifetime_s: float,
+    old: x509.Certificate | None = None,
 ) -> x509.CertificateBuilder:
     now = datetime.datetime.now(datetime.UTC)
+    start, end = (
+        now - datetime.timedelta(seconds=_CLOCK_SLACK_S),
+        now + datetime.timedelta(seconds=lifetime_s),
+    )
+    if old:
+        start, end = min(start, old.not_valid_before_utc), max(end, old.not_valid_after_utc)
     return x509.CertificateBuilder(
         issuer_name=issuer,
         subject_name=subject,
         public_key=key,
         serial_number=x509.random_serial_number(),
-        not_valid_before=now - datetime.timedelta(seconds=_CLOCK_SLACK_S),
-        not_valid_after=now + datetime.timedelta(seconds=lifetime_s),
+        not_valid_before=start,
+        not_valid_after=end,
     ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
 
 
@@ -303,6 +344,17 @@ def read_key(path: Path) -> ec.EllipticCurvePrivateKey:
     if not isinstance(key, ec.EllipticCurvePrivateKey):
         raise Refused(f"{path}: not an unencrypted elliptic-curve key in PEM form")
     return key
+
+
+def read_issued(broker: Credentials) -> list[Holder]:
+    path = broker.folder / ISSUED_FILE
+    try:
+        certificates = x509.load_pem_x509_certificates(_read(path)) if path.exists() else []
+        return [Certificate(each.public_bytes(Encoding.DER), broker.ca).holder for each in certificates]
+    except (ValueError, Denied):
+        raise Refused(
+            f"{path}: not this cluster's certificates; copy another broker's, or delete it"
+        ) from None
 
 
 def _read_certificate(path: Path) -> x509.Certificate:

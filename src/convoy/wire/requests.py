@@ -433,6 +433,7 @@ class Revoke(Change):
     company: str
     name: str | None = None
     only_known: bool = False  # refuse a party that the brokers have not heard of
+    unix_s: float = 0.0  # by the operator's clock, which stamps what `convoy deploy` issues
 
 
 class SetMetricsToken(Change):

@@ -1,25 +1,54 @@
 """Which credentials a revocation voids. Workers import this, so it loads no cryptography."""
 
-from typing import TYPE_CHECKING
+import hashlib
+from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
-if TYPE_CHECKING:
-    from convoy.wire.identity import Certificate
+Role = Literal["broker", "host", "customer", "viewer", "operator"]
+
+
+class Holder(Struct, frozen=True):
+    """One key and whose it is, as a certificate and all its renewals say. It is stored."""
+
+    role: Role
+    company: str
+    name: str
+    key_sha256: str
+    issued_unix_s: float
+    token_sha256: str | None = None  # of its invitation. No certificate from before 0.5.0 names one
+    follows: tuple[str, ...] = ()  # the ids of the revocations of its name that came before it enrolled
 
 
 class Revocation(Struct, frozen=True):
-    """Voids the credentials that a party got before `unix_s`, with all their renewals."""
+    """Voids all that a party had been given. It is stored.
+
+    A certificate from an invitation is void unless it says that it follows this revocation. Any other is void
+    if the brokers knew its key. Only for the rest, which were issued where no broker saw it, a time decides.
+    """
 
     company: str
     name: str | None  # None: all the company's hosts, customers and viewers
     unix_s: float
+    nonce: str = ""  # empty before 0.5.0, when the time decided for every certificate
+    keys: tuple[str, ...] = ()  # SHA-256s, as are the tokens
+    tokens: tuple[str, ...] = ()  # of the invitations that it voids
 
-    def covers(self, certificate: "Certificate") -> bool:
-        identity = certificate.identity
-        named = (
-            identity.role in ("host", "customer", "viewer")
-            if self.name is None
-            else identity.name == self.name
-        )
-        return named and identity.company == self.company and certificate.enrolled_unix_s <= self.unix_s
+    @property
+    def id(self) -> str:
+        data = msgpack.encode([self.company, self.name, float(self.unix_s), self.nonce])
+        return hashlib.sha256(data).hexdigest()[:12]
+
+    def names(self, role: Role, company: str, name: str) -> bool:
+        if company != self.company or role == "broker":
+            return False
+        return role != "operator" if self.name is None else name == self.name
+
+    def covers(self, holder: Holder) -> bool:
+        if not self.names(holder.role, holder.company, holder.name):
+            return False
+        if holder.key_sha256 in self.keys:
+            return True
+        if self.id in holder.follows:
+            return False
+        return bool(self.nonce and holder.token_sha256) or holder.issued_unix_s <= self.unix_s

@@ -1,7 +1,6 @@
 """The side of a connection that listens: a broker."""
 
 import asyncio
-import hashlib
 import logging
 import os
 import re
@@ -44,9 +43,10 @@ from convoy.wire.identity import (
     Denied,
     Identity,
     check_name,
+    key_sha256,
 )
 from convoy.wire.lobby import Attempts, Lobby, Visitor
-from convoy.wire.revocation import Revocation
+from convoy.wire.revocation import Holder, Revocation
 from convoy.wire.route import join_address, split_address
 
 log = logging.getLogger(__name__)
@@ -65,10 +65,13 @@ class Applicant(Struct, frozen=True):
     token_sha256: str
     name: str
     key_sha256: str  # the same applicant may ask again, if an answer was lost
+    enforced: frozenset[str] = frozenset()  # the revocations' ids, from before it could ask
 
 
 # Spends the token and says who the applicant now is. Raises Refused for good, or Unavailable for now.
-Redeem = Callable[[Applicant], Awaitable[Identity]]
+Redeem = Callable[[Applicant], Awaitable[Holder]]
+# Is told of each key that is about to be admitted, and may raise as `Redeem` does.
+Meet = Callable[[Holder], None]
 
 
 class PublicTls(Struct, frozen=True):
@@ -101,6 +104,7 @@ class Server:
         authority: Authority | None,
         redeem: Redeem | None,
         public: PublicTls | None,
+        meet: Meet,
     ) -> None:
         self.public_sha256s: dict[x509.ObjectIdentifier, bytes] = {}  # OpenSSL keeps one for each kind of key
         self._public = public
@@ -109,8 +113,11 @@ class Server:
         self._accept = accept
         self._authority = authority
         self._redeem = redeem
+        self._meet = meet
+        self._gates: weakref.WeakSet[Gate] = weakref.WeakSet()
         self._links: weakref.WeakKeyDictionary[Link, Certificate | None] = weakref.WeakKeyDictionary()
         self._revocations: list[Revocation] = []
+        self.enforced: frozenset[str] = frozenset()  # their ids
         self._written_off: dict[str, WriteOff] = {}  # as the links have been told
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self._tls.num_tickets = 0
@@ -119,13 +126,18 @@ class Server:
     async def open(self, address: str, http: Http | None) -> None:
         host, port = split_address(address)
         self._load_certificate()
-        self._lobby = Lobby(self._tls, lambda visitor: Gate(partial(self._websocket, visitor), http))
+        self._lobby = Lobby(self._tls, partial(self._gate, http))
         try:
             await self._lobby.open(host, port)
         except OSError as error:
             raise ConvoyError(f"cannot listen on {address}: {error.strerror}") from None
         self.address = join_address(host, self._lobby.listeners[0].getsockname()[1])
         self._renew_all()
+
+    def _gate(self, http: Http | None, visitor: Visitor) -> Gate:
+        gate = Gate(partial(self._websocket, visitor), http)
+        self._gates.add(gate)
+        return gate
 
     def close(self) -> None:
         """Stops listening, and closes every link."""
@@ -135,8 +147,11 @@ class Server:
             link.close("the broker is stopping")
 
     def set_revocations(self, revocations: Iterable[Revocation]) -> None:
-        """Replaces the list, and closes the open links that it covers."""
+        """Replaces the list, and ends the open links and downloads that it covers."""
         self._revocations = list(revocations)
+        self.enforced = frozenset(each.id for each in self._revocations)
+        for gate in list(self._gates):
+            gate.review()
         for link, certificate in list(self._links.items()):
             if certificate and self.is_revoked(certificate):
                 link.close("these credentials were revoked")
@@ -175,12 +190,13 @@ class Server:
         accepted = self._accept(peer)
         if accepted is None:
             raise Denied(f"{peer} is not allowed to connect")
+        self._meet(certificate.holder)
         self._links[link] = certificate
         link.send(Welcome())
         link.establish(peer, *accepted, _SILENCE_LIMIT_S[peer.role])
         self._renew(link, certificate)
 
-    async def enrol(self, request: Enrol, source: str) -> bytes:
+    async def enrol(self, request: Enrol, source: str, enforced: frozenset[str]) -> bytes:
         if not (self._authority and self._redeem):
             raise ConvoyError("this broker enrols nobody")
         if not self._enrolments.begin(source, time.monotonic()):
@@ -189,14 +205,14 @@ class Server:
             key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), request.public_key)
         except ValueError:
             raise Denied("the key is not a P-256 point") from None
-        name, key_sha256 = check_name(request.name, "name"), hashlib.sha256(request.public_key).hexdigest()
-        identity = await self._redeem(Applicant(token_sha256(request.token), name, key_sha256))
+        name = check_name(request.name, "name")
+        holder = await self._redeem(Applicant(token_sha256(request.token), name, key_sha256(key), enforced))
         self._enrolments.forgive(source)
-        log.info("enrolled %s", identity)
-        return self._authority.certify(identity, key)
+        log.info("enrolled %s %s of %s", holder.role, holder.name, holder.company)
+        return self._authority.certify_enrolled(holder, key)
 
     def is_revoked(self, certificate: Certificate) -> bool:
-        return any(revocation.covers(certificate) for revocation in self._revocations)
+        return any(revocation.covers(certificate.holder) for revocation in self._revocations)
 
     def _renew(self, link: Link, certificate: Certificate) -> None:
         if self._authority and certificate.due_for_renewal() and not link.closed:
@@ -257,6 +273,7 @@ class _Doorman:
         self._credentials = server.credentials
         self._nonce = os.urandom(handshake.NONCE_BYTES)
         self._context = (server.credentials.identity.name, dialler_nonce, self._nonce)
+        self._enforced = server.enforced
         self._answered = False
         self._enrolling: asyncio.Task[None] | None = None
 
@@ -291,7 +308,7 @@ class _Doorman:
 
     async def _enrol(self, link: Link, request: Enrol) -> None:
         try:
-            link.send(Enrolled(await self._server.enrol(request, self._visitor.source)))
+            link.send(Enrolled(await self._server.enrol(request, self._visitor.source, self._enforced)))
         except ConvoyError as error:
             self._refuse(link, error)
         finally:
@@ -311,8 +328,9 @@ async def listen(
     authority: Authority | None = None,
     redeem: Redeem | None = None,
     public: PublicTls | None = None,
+    meet: Meet = lambda _: None,
 ) -> Server:
     """Opens a broker's port. `accept` gives a proven peer's handler and message type, or None to refuse."""
-    server = Server(credentials, accept, authority, redeem, public)
+    server = Server(credentials, accept, authority, redeem, public, meet)
     await server.open(address, http)
     return server

@@ -1,0 +1,18 @@
+# 74. A revocation was granted and had no effect
+
+**How it showed.** Found by the directed tests of 0.4.0. `convoy revoke` said "revoked", and the member still exported results: when the brokers' clocks
+were 10 minutes behind, when one had been 2 hours ahead at the join (8 members of 8), and when it repeated its join meanwhile. After a
+restore its old invitation let it back. A download went on for 38 MiB.
+
+**Cause.** A revocation compared its own clock's stamp with the certificate's. The copy beside the credentials had no invitations. Nothing
+looked at an HTTP answer once it had begun.
+
+**Fix.** [The register](../register.md): a revocation has an id, keys and invitations, and a certificate from an invitation says which
+revocations it follows. Brokers put kept revocations back into the directory. Each revocation has the server ask again whether its open answers are allowed.
+
+**Cost.** See the register. A name that was revoked before any key of it was known returns only by invitation.
+
+**Limits.** `--all` still goes by time for a key from `deploy` that no broker was told of or has seen. A broker that is cut off ends a download only once it hears of the revocation.
+
+**Test.** `tests/broker/test_register.py`, `tests/trust/test_revoking.py`, and `tests/releases`. The race with a repeated join is rare: in one rerun of 8 tries
+it did not show on 0.4.0 either. A repeated join now gives a certificate that follows the same revocations, so there is nothing left to race.

@@ -1,0 +1,185 @@
+"""Names, keys and revocations, on simulated brokers and in the directory alone."""
+
+from random import Random
+
+import msgspec
+import pytest
+from support import toys
+from support.front import CUSTOMER, OPERATOR, Cluster, ring
+
+from convoy.broker.directory import Directory
+from convoy.broker.entries import Enrolled, Invited, Met, ModelKnown, Revoked, RevokedAgain, Stated
+from convoy.errors import Refused, Unavailable
+from convoy.wire import requests as rq
+from convoy.wire.revocation import Holder, Revocation
+from convoy.wire.terms import Statement, Terms
+
+A, B, C = (letter * 64 for letter in "abc")
+
+
+def directory_of(*entries):
+    directory = Directory({})
+    for index, entry in enumerate(entries, 1):
+        directory.apply(index, entry)
+    return directory
+
+
+def invited(token, role="customer", company="acme", uses=9):
+    return Invited(token, role, company, 1e12, uses)
+
+
+def invite(cluster, token, role="customer", company="acme"):
+    cluster.demand(rq.Invite(token, role, company, cluster.unix_s + 1e6, 9), who=OPERATOR)
+
+
+def redeem(cluster, token, name, key, enforced=()):
+    outcome = cluster["b1"].broker.redeem(token, name, key, enforced)
+    cluster.until(lambda: outcome.done)
+    return outcome.value
+
+
+def register_of(cluster):
+    cluster.run(0.5)
+    return cluster["b1"].broker.cluster.directory.register
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_whatever_the_clocks_say_a_revocation_ends_exactly_those_who_came_before(seed):
+    chance, directory, expected = Random(seed), Directory({}), {}
+    register = directory.register
+    for number in range(60):
+        name, unix_s = chance.choice(["ann", "bo", "cy"]), chance.uniform(0, 1e9)
+        if chance.random() < 0.4:
+            name = chance.choice([name, name, None])
+            directory.apply(number, Revoked("acme", name, unix_s, str(number)))
+            expected.update({each: True for each in expected if name in (None, each.name)})
+            continue
+        token = str(number)
+        directory.apply(number, invited(token))
+        entry = Enrolled(token, name, f"key-{number}", unix_s, register.ticket(token, name, ()))
+        directory.apply(number, entry)
+        is_held = any(each.name == name and not revoked for each, revoked in expected.items())
+        assert (register.granted(entry) is None) == is_held
+        if holder := register.granted(entry):
+            expected[holder] = False
+    assert {each: register.is_revoked(each) for each in expected} == expected
+
+
+def test_a_certificate_from_an_enrolment_that_the_directory_has_lost_is_revoked_all_the_same():
+    register = directory_of(Revoked("acme", None, 0.0, "nonce")).register
+    assert register.is_revoked(Holder("customer", "acme", "ann", "key", 1e9, A))
+
+
+def test_a_directly_issued_key_is_revoked_whatever_its_date_and_may_be_issued_anew():
+    old, new = (Holder("host", "ash", "ash-1", key, 1e9) for key in ("old", "new"))
+    register = directory_of(Met((old,)), Revoked("ash", "ash-1", 0.0, "nonce")).register
+    assert (register.is_revoked(old), register.is_revoked(new)) == (True, False)
+
+
+def test_a_name_whose_key_was_never_seen_comes_back_only_by_invitation():
+    cluster = Cluster()
+    cluster.demand(rq.Revoke("acme", "ann"), who=OPERATOR)
+    assert register_of(cluster).is_revoked(Holder("customer", "acme", "ann", "key", cluster.unix_s + 1e8))
+    invite(cluster, A)
+    assert not register_of(cluster).is_revoked(redeem(cluster, A, "ann", "new key"))
+
+
+def test_entries_of_earlier_releases_keep_their_effect_and_their_revocations_gain_the_keys():
+    twins = Enrolled(A, "ann", "one", 500.0), Enrolled(A, "ann", "two", 500.0)
+    assert len(directory_of(invited(A), *twins).register.holders_of("acme", "ann")) == 2
+    again = invited(B), Enrolled(B, "ann", "three", 600.0)
+    register = directory_of(invited(A), *twins, Revoked("acme", "ann", 100.0), *again).register
+    certificates = [("one", 500.0), ("two", 500.0), ("unseen", 99.0), ("three", 600.0)]
+    revoked = [register.is_revoked(Holder("customer", "acme", "ann", *each)) for each in certificates]
+    assert revoked == [True, True, True, False]
+
+
+def test_an_earlier_releases_kept_revocation_spares_whoever_joined_after_it():
+    (kept,) = msgspec.json.decode(b'[{"company":"acme","name":"ann","unix_s":550.0}]', type=list[Revocation])
+    joined = Enrolled(A, "ann", "one", 500.0), Enrolled(B, "ann", "two", 600.0)
+    register = directory_of(invited(A), invited(B), *joined, RevokedAgain(kept)).register
+    assert [each.key_sha256 for each in register.holders()] == ["two"]
+    assert (register.uses_left(A), register.uses_left(B)) == (0, 8)
+
+
+def test_no_newcomer_gets_a_name_that_is_in_use():
+    cluster = Cluster()
+    cluster.submit([ring()])
+    cluster["b2"].broker.membership.expect([Holder("host", "oak", "oak-1", "key", 0.0)])
+    cluster.run(1)
+    invite(cluster, A, "viewer", CUSTOMER.company)
+    invite(cluster, B, "operator", CUSTOMER.company)
+    invite(cluster, C, "host", "ash")
+    assert isinstance(redeem(cluster, A, "ann", "key"), Holder)
+    for token, name in (B, "ann"), (B, CUSTOMER.name), (B, "b1"), (C, "oak-1"), (C, "ash-1"):
+        refusal = redeem(cluster, token, name, "another key")
+        assert isinstance(refusal, Refused) and "choose another name" in str(refusal)
+    assert isinstance(redeem(cluster, C, "ann", "key"), Holder)  # of another company
+    with pytest.raises(Unavailable, match="another key holds"):
+        cluster["b1"].broker.membership.meet(Holder("customer", CUSTOMER.company, "ann", "issued", 0.0))
+
+
+def test_a_member_that_has_a_brokers_name_can_be_revoked():
+    cluster = Cluster()
+    members = [Holder("operator", company, "b1", "key", 0.0) for company in ("acme", OPERATOR.company)]
+    assert "is a broker" in cluster.refusal(rq.Revoke(OPERATOR.company, "b1"), who=OPERATOR)
+    cluster["b1"].broker.membership.expect(members)
+    for member in members:
+        cluster.demand(rq.Revoke(member.company, "b1", only_known=True), "b1", OPERATOR)
+        assert register_of(cluster).is_revoked(member)
+    assert not register_of(cluster).is_revoked(Holder("broker", OPERATOR.company, "b1", "its key", 0.0))
+
+
+def test_an_enrolment_that_was_begun_before_a_revocation_does_not_land_after_it():
+    cluster = Cluster()
+    invite(cluster, A)
+    cluster.demand(rq.Revoke("acme", "ann"), who=OPERATOR)
+    assert isinstance(redeem(cluster, A, "ann", "key"), Unavailable)
+    assert not list(register_of(cluster).holders())
+    assert isinstance(redeem(cluster, A, "ann", "key", register_of(cluster).revocation_ids), Holder)
+
+
+def test_a_late_copy_of_an_enrolment_gives_its_key_no_second_name():
+    cluster = Cluster()
+    invite(cluster, A)
+    assert redeem(cluster, A, "anna", "key").name == "anna"
+    assert "has joined as anna" in str(redeem(cluster, A, "ann", "key"))
+
+
+def stated(host, *models, revision=1, revocations=0):
+    return Stated("ash", host, Statement(revision, dict.fromkeys(models, Terms())), revocations)
+
+
+def test_a_revocation_removes_what_its_hosts_sent_and_no_late_entry_brings_it_back():
+    sent = [ModelKnown(f"ash/{name}", (b"",), 0) for name in ("own", "withdrawn", "other")]
+    sent += [
+        stated("ash-1", "own", revision=1 << 52),
+        stated("ash-2", "other"),
+        ModelKnown("oak/m", (b"",), 0),
+    ]
+    directory = directory_of(*sent, Revoked("ash", "ash-1", 0.0, "nonce"), *sent)
+    assert (sorted(directory.models), list(directory.statements["ash"])) == (
+        ["ash/other", "oak/m"],
+        ["ash-2"],
+    )
+    directory.apply(99, stated("ash-1", "own", revocations=1))  # the name's next holder
+    assert "ash-1" in directory.statements["ash"]
+    assert len(directory_of(*sent, Revoked("ash", "a-person", 0.0, "nonce")).models) == 4
+
+
+def test_no_broker_remembers_a_revoked_suppliers_models():
+    cluster = Cluster()
+    cluster.start_host("oak-1", toys.interface("oak"))
+    cluster.run(1)
+    cluster.hosts["oak-1"].kill()
+    cluster.run(1)
+
+    def suppliers():
+        listings = [cluster.demand(rq.GetModels(), at, OPERATOR).models for at in cluster.live()]
+        return {each.supplier for listing in listings for each in listing}
+
+    assert "oak" in suppliers()
+    cluster.demand(rq.Revoke("oak"), who=OPERATOR)
+    cluster.run(6)
+    assert "oak" not in suppliers() and "ash" in suppliers()
+    assert not cluster["b1"].broker.cluster.directory.statements.get("oak")

@@ -1,0 +1,96 @@
+"""A revocation holds on a real fleet: against a wrong date, a restore, and a download under way."""
+
+import http.client
+import json
+import ssl
+import time
+
+import pytest
+from support.brokers import Cluster, until
+from support.lab import var
+
+from convoy.fleet import configs
+from convoy.wire.identity import Authority, Credentials, Identity
+
+
+def operate(cluster, *words):
+    done = cluster.lab.convoy(*words, "--profile", cluster.fleet.operator_profile)
+    assert not done.returncode, done.stderr
+    return done.stdout
+
+
+def invite(cluster, role="customer"):
+    return json.loads(operate(cluster, "invite", role, "korvath", "--uses", 5, "--json"))["invitation"]
+
+
+def join(cluster, invitation, name, profile):
+    return cluster.lab.convoy("join", invitation, "--name", name, "-o", profile, "--proxy", "")
+
+
+def test_a_restore_brings_back_neither_a_member_nor_its_invitation(lab):
+    cluster = Cluster(lab, 1)
+    invitation = invite(cluster)
+    join(cluster, invitation, "leaver", "leaver.toml").check_returncode()
+    assert "choose another name" in join(cluster, invitation, "leaver", "twin.toml").stderr
+    cluster.back_up("broker-1")
+    operate(cluster, "revoke", "korvath", "leaver")
+    cluster.stop("broker-1")
+    cluster.restore("broker-1")
+    cluster.fleet.start("broker-1")
+    assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 30)
+    assert "revoked" in lab.convoy("batches", "--profile", "leaver.toml").stderr
+    assert "invitation was revoked" in join(cluster, invitation, "another", "again.toml").stderr
+    assert "leaver" not in operate(cluster, "members")
+    join(cluster, invite(cluster), "leaver", "back.toml").check_returncode()
+    lab.convoy("batches", "--profile", "back.toml").check_returncode()
+
+
+def test_credentials_that_were_issued_with_a_wrong_date_are_revoked(lab, monkeypatch):
+    cluster = Cluster(lab, 1)
+    authority, who = Authority.load(lab.dir / "authority"), Identity("customer", "korvath", "early")
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda now=time.time: now() + 7200)
+        configs.write_client(
+            lab.folder / "early.toml", authority, who, cluster.fleet.layout.brokers, {"proxy": ""}
+        )
+    assert Credentials.load(lab.folder / "early-credentials").certificate.holder.issued_unix_s > time.time()
+    lab.convoy("batches", "--profile", "early.toml").check_returncode()
+    assert (
+        "choose another name" in join(cluster, invite(cluster), "engineer", "twin.toml").stderr
+    )  # never dialled
+    operate(cluster, "revoke", "korvath", "--all")
+    assert "revoked" in lab.convoy("batches", "--profile", "early.toml").stderr
+
+
+def test_a_download_ends_with_its_readers_revocation(lab):
+    lab.fmu(
+        "wide",
+        [var(f"y{n}", n, "output") for n in range(1, 21)],
+        step="for (int i = 1; i < 21; i++) R[i] += h / i;",
+    )
+    cluster = Cluster(lab, 1)
+    run = lab.submit(lab.scenario("night", {"a": "wide"}, step=0.01, stop=1000))
+    assert lab.wait(run)["state"] == "finished"
+    join(cluster, invite(cluster, "viewer"), "leaver", "leaver.toml").check_returncode()
+
+    def ask(*request):
+        context = ssl.create_default_context(cafile=lab.folder / "leaver-credentials/ca.pem")
+        link = http.client.HTTPSConnection(
+            cluster.fleet.layout.brokers["broker-1"], timeout=60, context=context
+        )
+        link.request(*request)
+        return link.getresponse()
+
+    def download(profile):
+        url = lab.convoy("dashboard", "--direct", "--no-open", "--profile", profile).stdout.strip()
+        with ask(
+            "POST", "/login", json.dumps(url.partition("#login=")[2]), {"Content-Type": "application/json"}
+        ) as login:
+            cookie = login.headers["Set-Cookie"].partition(";")[0]
+        return ask("GET", f"/api/download?id={run}&format=csv", None, {"Cookie": cookie})
+
+    with download("leaver.toml") as revoked, download(cluster.fleet.profile) as colleague:
+        operate(cluster, "revoke", "korvath", "leaver")
+        with pytest.raises((OSError, http.client.IncompleteRead)):
+            revoked.read()
+        assert len(colleague.read()) > 30 << 20  # far more than the sockets hold
