@@ -4,13 +4,17 @@ from random import Random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from support import toys
 from support.front import CUSTOMER, OPERATOR, Cluster, ring
 
+from convoy.broker import quota
+from convoy.broker.catalogue import Catalogue
 from convoy.broker.directory import Directory
 from convoy.broker.entries import Enrolled, Invited, Met, ModelKnown, Revoked, RevokedAgain, Stated
 from convoy.errors import Refused, Unavailable
 from convoy.wire import requests as rq
+from convoy.wire.hosting import Offered
 from convoy.wire.revocation import Holder, Revocation
 from convoy.wire.terms import Statement, Terms
 
@@ -183,3 +187,24 @@ def test_no_broker_remembers_a_revoked_suppliers_models():
     cluster.run(6)
     assert "oak" not in suppliers() and "ash" in suppliers()
     assert not cluster["b1"].broker.cluster.directory.statements.get("oak")
+
+
+@pytest.mark.parametrize("at_once", [3, 30])
+def test_a_supplier_that_keeps_renaming_its_models_stays_within_its_quota(monkeypatch, at_once):
+    monkeypatch.setattr(quota, "SUPPLIER_BYTES", 200_000)
+    directory = directory_of(ModelKnown("oak/m", (b"",), 0))
+    catalogue, cut_off = Catalogue(directory), Catalogue(Directory({}))
+    for turn in range(20):
+        names = [f"m{turn}-{number}" for number in range(at_once)]
+        for each in catalogue, cut_off:
+            each.offer(
+                "ash-1", [Offered(replace(toys.interface("ash"), name=name), 1e-6, 1) for name in names]
+            )
+        for _ in range(3):
+            for entry in list(catalogue.news()):
+                directory.apply(directory.version + 1, entry)
+        assert not list(catalogue.news())  # or the directory's log would grow for ever
+        assert all(catalogue.versions(f"ash/{name}") for name in names)
+    cut_off.offer("ash-1", [])
+    assert 10 <= len(directory.models) <= 13 and 10 <= len(cut_off.visible(None)) <= 12
+    assert {"oak/m", "ash/m19-0"} <= directory.models.keys()

@@ -3,10 +3,11 @@
 import functools
 import logging
 from collections import ChainMap, Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
+from convoy.broker import quota
 from convoy.broker.directory import Directory
 from convoy.broker.entries import ModelKnown
 from convoy.broker.statements import Statements
@@ -93,14 +94,19 @@ class Catalogue:
             self._offers[host] = entries
             self._count(entries, +1)
         unrecorded = (self._pending.keys() | self._current.keys()) - self._directory.models.keys()
-        self._pending = {model: self.versions(model) for model in unrecorded}
+        self._pending = dict(quota.fitting(self._offered_first(unrecorded)))
         kept = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
         self._narrowed = {version: each for version, each in self._narrowed.items() if version in kept}
+
+    def _offered_first(self, models: Iterable[str]) -> Iterator[tuple[str, quota.Versions]]:
+        """With the versions that are worth remembering."""
+        for model in sorted(models, key=lambda model: (model not in self._current, model)):
+            yield model, self.versions(model)[:_REMEMBERED_VERSIONS]
 
     def forget_unoffered(self, supplier: str) -> None:
         """Of a supplier one of whose hosts was revoked, so that the directory does not learn them now."""
         for model in self._pending.keys() - self._current.keys():
-            if model.partition("/")[0] == supplier:
+            if quota.supplier_of(model) == supplier:
                 del self._pending[model]
 
     def _count(self, offers: list[_Entry], change: int) -> None:
@@ -128,9 +134,10 @@ class Catalogue:
 
     def news(self) -> Iterator[ModelKnown]:
         """What the directory lacks. A version that merely went out of reach is no news."""
-        for model in sorted(self._current.keys() | self._pending.keys()):
+        for model, versions in quota.fitting(
+            self._offered_first(self._current.keys() | self._pending.keys())
+        ):
             known = self._directory.models.get(model, ())
-            versions = self.versions(model)[:_REMEMBERED_VERSIONS]
             if known[:1] != versions[:1] or not set(versions) <= set(known):
                 yield ModelKnown(model, versions, len(self._directory.register.revocations))
 

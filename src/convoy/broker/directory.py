@@ -10,7 +10,7 @@ from typing import Literal
 
 from msgspec import structs
 
-from convoy.broker import batches
+from convoy.broker import batches, quota
 from convoy.broker.batches import Batch, Slot
 from convoy.broker.decisions import Decisions
 from convoy.broker.entries import (
@@ -71,7 +71,8 @@ class Directory:
         self.removed: set[str] = set()
         self.settled_overrides = 0
         self.counted_out: set[str] = set()  # removed brokers on which no later batch may have been placed
-        self.models: dict[str, tuple[bytes, ...]] = {}
+        self._remembered = quota.Remembered()
+        self.models = self._remembered.models
         self.statements: dict[str, dict[str, Statement]] = {}  # by supplier and host
         self.statements_version = 0
         self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
@@ -238,9 +239,9 @@ class Directory:
         return [] if entry.revocations is None else self.register.revocations[entry.revocations :]
 
     def _know(self, entry: ModelKnown) -> None:
-        supplier = entry.model.partition("/")[0]
+        supplier = quota.supplier_of(entry.model)
         if not any(each.company == supplier for each in self._revoked_since(entry)):
-            self.models[entry.model] = entry.versions
+            self._remembered.add(entry.model, entry.versions)
 
     def _state(self, entry: Stated) -> None:
         supplier, host, revision = entry.supplier, entry.host, entry.statement.revision
@@ -265,7 +266,6 @@ class Directory:
             self._lifted[supplier, host], self.statements_version = statement.revision, self.version
         if gone or revocation.name is None or any(each.role == "host" for each in ended):
             kept = {model for statement in hosts.values() for model in statement.terms} - theirs
-            for model in list(self.models):
-                owner, _, name = model.partition("/")
-                if owner == supplier and name not in kept:
-                    del self.models[model]
+            for model in self._remembered.of(supplier):
+                if model.partition("/")[2] not in kept:
+                    self._remembered.discard(model)
