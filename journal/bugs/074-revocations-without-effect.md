@@ -9,10 +9,12 @@ looked at an HTTP answer once it had begun.
 
 **Fix.** [The register](../register.md): a revocation has an id, keys and invitations, and a certificate from an invitation says which
 revocations it follows. Brokers put kept revocations back into the directory. Each revocation has the server ask again whether its open answers are allowed.
+Read: a revoked operator kept the invitations that it had made, and a request that was on its way could take effect after its caller's revocation. Both are now void.
 
 **Cost.** See the register. A name that was revoked before any key of it was known returns only by invitation.
 
 **Limits.** `--all` still goes by time for a key from `deploy` that no broker was told of or has seen. A broker that is cut off ends a download only once it hears of the revocation.
+Invitations from before 0.5.0 do not say who made them.
 
 **Test.** `tests/broker/test_register.py`, `tests/trust/test_revoking.py`, and `tests/releases`. The race with a repeated join is rare: in one rerun of 8 tries
 it did not show on 0.4.0 either. A repeated join now gives a certificate that follows the same revocations, so there is nothing left to race.

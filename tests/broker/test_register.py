@@ -11,10 +11,11 @@ from support.front import CUSTOMER, OPERATOR, Cluster, ring
 from convoy.broker import quota
 from convoy.broker.catalogue import Catalogue
 from convoy.broker.directory import Directory
-from convoy.broker.entries import Enrolled, Invited, Met, ModelKnown, Revoked, RevokedAgain, Stated
+from convoy.broker.entries import Decided, Enrolled, Invited, Met, ModelKnown, Revoked, RevokedAgain, Stated
 from convoy.errors import Refused, Unavailable
 from convoy.wire import requests as rq
 from convoy.wire.hosting import Offered
+from convoy.wire.identity import Identity
 from convoy.wire.revocation import Holder, Revocation
 from convoy.wire.terms import Statement, Terms
 
@@ -208,3 +209,33 @@ def test_a_supplier_that_keeps_renaming_its_models_stays_within_its_quota(monkey
     cut_off.offer("ash-1", [])
     assert 10 <= len(directory.models) <= 13 and 10 <= len(cut_off.visible(None)) <= 12
     assert {"oak/m", "ash/m19-0"} <= directory.models.keys()
+
+
+def test_a_revoked_operator_cannot_return_by_an_invitation_that_it_made():
+    cluster, leaver = Cluster(), Identity("operator", "acme", "leaver")
+    cluster.demand(rq.Invite(A, "operator", "other", cluster.unix_s + 1e6, 9), who=leaver)
+    invite(cluster, B)
+    colleague = redeem(cluster, A, "colleague", "key")
+    cluster.demand(rq.Revoke("acme", "leaver"), who=OPERATOR)
+    assert "was revoked" in str(redeem(cluster, A, "alias", "another key"))
+    assert not register_of(cluster).is_revoked(colleague) and register_of(cluster).uses_left(B) == 9
+
+
+def test_a_request_that_was_on_its_way_has_no_effect_after_its_callers_revocation():
+    cluster, leaver = Cluster(), Identity("operator", "acme", "leaver")
+    directory_log, held = cluster["b2"].broker.cluster.directory_log, []
+    propose = directory_log.propose
+
+    async def hold_back(entry, *limit):
+        if isinstance(entry, Decided):
+            held.append(entry)
+            raise Unavailable("paused")
+        await propose(entry, *limit)
+
+    directory_log.propose = hold_back
+    cluster.ask(rq.SetRetention(1.0), "b2", leaver)
+    cluster.demand(rq.Revoke("acme", "leaver"), "b1", OPERATOR)
+    (entry,) = held
+    saved = cluster["b2"].broker.cluster.tasks.spawn(propose(entry))
+    cluster.until(lambda: saved.done)
+    assert cluster.demand(rq.GetBrokers(current=True), who=OPERATOR).retention_days is None

@@ -94,7 +94,7 @@ class Directory:
         effect: Effect | None
         if not isinstance(entry, Decided):
             effect = entry
-        elif self.decisions.decide(index, entry.claim, entry.outcome):
+        elif not self._is_too_late(entry) and self.decisions.decide(index, entry.claim, entry.outcome):
             effect = entry.effect
         else:
             effect = Abandoned(entry.effect.id) if isinstance(entry.effect, Batch) else None
@@ -103,6 +103,10 @@ class Directory:
         if effect is not None:
             self._take_effect(effect)
         return effect
+
+    def _is_too_late(self, entry: Decided) -> bool:
+        who = entry.by
+        return any(who and each.names(who.role, who.company, who.name) for each in self._revoked_since(entry))
 
     def _take_effect(self, entry: Effect) -> None:
         match entry:
@@ -235,7 +239,7 @@ class Directory:
 
     # What hosts have sent
 
-    def _revoked_since(self, entry: ModelKnown | Stated) -> list[Revocation]:
+    def _revoked_since(self, entry: ModelKnown | Stated | Decided) -> list[Revocation]:
         return [] if entry.revocations is None else self.register.revocations[entry.revocations :]
 
     def _know(self, entry: ModelKnown) -> None:

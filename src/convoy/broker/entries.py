@@ -106,6 +106,7 @@ class Invited(Entry, frozen=True):
     company: str
     expires_unix_s: float
     uses: int
+    by: Identity | None = None  # whose revocation withdraws it
 
 
 class Withdrawn(Entry, frozen=True):
@@ -172,6 +173,8 @@ class Decided(Entry, frozen=True):
     claim: Claim
     outcome: Outcome
     effect: Effect | None
+    by: Identity | None = None
+    revocations: int | None = None  # as in `Stated`
 
 
 AnyEntry = Effect | Decided

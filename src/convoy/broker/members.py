@@ -114,14 +114,16 @@ class Membership:
                 return Proposal(entries.Withdrawn(token), text)
         raise Refused(f"there is no invitation {quoted(request.invitation)}; `convoy members` lists them")
 
-    def invite(self, request: rq.Invite) -> Proposal:
+    def invite(self, operator: Identity, request: rq.Invite) -> Proposal:
         company = check_name(request.company, "company")
         if not 1 <= request.uses <= _MAX_USES:
             raise Refused(f"an invitation has 1 to {_MAX_USES:,} uses")
         if not self._cluster.unix_s() < request.expires_unix_s < math.inf:
             raise Refused("an invitation must expire, and in the future; check the clocks")
         token = token_digest(request.token_sha256)
-        return Proposal(entries.Invited(token, request.role, company, request.expires_unix_s, request.uses))
+        return Proposal(
+            entries.Invited(token, request.role, company, request.expires_unix_s, request.uses, operator)
+        )
 
     def revoke(self, operator: Identity, request: rq.Revoke) -> Proposal:
         company, name = check_name(request.company, "company"), request.name

@@ -73,7 +73,7 @@ class OperatorRequests:
             case rq.SetRetention():
                 return self._set_retention(request.days)
             case rq.Invite():
-                return self.membership.invite(request)
+                return self.membership.invite(operator, request)
             case rq.Withdraw():
                 return self.membership.withdraw(request)
             case rq.Revoke():

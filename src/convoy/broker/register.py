@@ -131,13 +131,14 @@ class Register:
         return named and not self.holders_of(company, name)
 
     def scope(self, entry: Revoked) -> Revocation:
-        """With the party's keys, and its invitations too, or it could simply enrol again."""
+        """With the party's keys, and the invitations that it used or made, or it could simply enrol again."""
         bare = Revocation(entry.company, entry.name, entry.unix_s, entry.nonce)
         holders = [each for each in self.holders() if bare.names(each.role, each.company, each.name)]
         tokens = {each.token_sha256 for each in holders if each.token_sha256}
-        if entry.name is None:
-            invitations = self.invitations.items()
-            tokens.update(token for token, each in invitations if bare.names(each.role, each.company, ""))
+        for token, each in self.invitations.items():
+            is_theirs = entry.name is None and bare.names(each.role, each.company, "")
+            if is_theirs or (each.by and bare.names(each.by.role, each.by.company, each.by.name)):
+                tokens.add(token)
         keys = {each.key_sha256 for each in holders}
         return structs.replace(bare, keys=tuple(sorted(keys)), tokens=tuple(sorted(tokens)))
 

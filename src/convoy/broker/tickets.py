@@ -63,12 +63,13 @@ class Tickets:
         subject = _subject(who, request)[:_MAX_SUBJECT_LENGTH]
         claim = Claim(f"{who.company} {who.name} {ticket.nonce}", subject, ticket.version)
         if cluster.directory.decisions.standing(claim) == "open":
+            revocations = len(cluster.directory.register.revocations)
             try:
                 effect, text = await prepare()
                 outcome = Outcome(text, refused=False)
             except Refused as error:
                 effect, outcome = None, Outcome(str(error)[:_MAX_TEXT_LENGTH], refused=True)
-            await cluster.directory_log.propose(Decided(claim, outcome, effect))
+            await cluster.directory_log.propose(Decided(claim, outcome, effect, who, revocations))
         match cluster.directory.decisions.standing(claim):
             case "decided":
                 return _told(cluster.directory.decisions.outcome(claim))
