@@ -1,5 +1,8 @@
 """Models that cannot pass the plain initialisation."""
 
+from itertools import product
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 from support.tiny import U, Y, var
@@ -10,6 +13,7 @@ from convoy.fmi.group import ModelError
 from convoy.reference.results import reference_results
 from convoy.scenario import file
 from convoy.scenario.initialisation import Rounds, Treatments
+from convoy.scenario.search import Search, Symptom
 
 DIVIDES = {
     "error": "if (!V[1] || V[9]) return V[9] = 1, ERROR; V[2] = 1000 / V[1]",
@@ -93,14 +97,28 @@ def test_the_reference_outlives_a_model_that_crashes_without_its_inputs(lab):
         assert result.table()["a.y"].to_pylist() == [2.5] * 11
 
 
-def test_a_passing_trouble_leaves_no_treatment(lab):
+def searched(plan, refusals, random, needs_stop=False):
+    """The treatments that a run goes on with, if each start takes one of `refusals`. None if it fails."""
+    search, refusals = Search(), iter(refusals)
+    while True:
+        lacks = needs_stop and not search.treatments.told_stop and not search.wants_control
+        if next(refusals, False) or lacks:
+            verdict = search.note_failure(plan, Symptom("a", "error", "setup"), random)
+        else:
+            verdict = search.note_success(random)
+        if verdict in ("go", "fail"):
+            return search.treatments if verdict == "go" else None
+
+
+@pytest.mark.parametrize("needs_stop", [False, True])
+def test_a_passing_trouble_leaves_no_treatment_and_hides_no_need(lab, needs_stop):
     lab.model("m", [Y])
-    plan, treatments = lab.plan({"a": "m"}), Treatments()
-    assert treatments.note_failure(plan, "a", "error", "setup")
-    assert treatments.care(plan, 0).told_stop == (0,)
-    assert not treatments.note_success()
-    assert treatments.note_success()
-    assert treatments.care(plan, 0).told_stop == ()
+    plan, random = lab.plan({"a": "m"}), Random(21)
+    short = [each for length in range(9) for each in product([True, False], repeat=length)]
+    for refusals in [*short, *(each * 30 for each in short[:31])]:
+        assert searched(plan, refusals, random, needs_stop) == Treatments(
+            told_stop={"a"} if needs_stop else set()
+        )
 
 
 def test_a_host_can_probe_such_models(lab):

@@ -95,7 +95,7 @@ def test_a_failure_ends_a_run_in_which_a_block_reaches_past_it():
     scenario = scenario_of(units, ["ud"], 150)
     world.run(2)
     log = world.submit(scenario)
-    world.until(lambda: log.last(Kind.PLACES))
+    world.until(lambda: log.last(Kind.EXCHANGE))
     (worker,) = host_of(world, log, "d").workers
     world.until(lambda: worker.stepper.group.step == 150)
     host_of(world, log, "u").kill()

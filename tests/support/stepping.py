@@ -118,7 +118,7 @@ class Worker:
 
     def progress(self):
         if self.stuck:
-            return Progress(self.stuck.unit, self.stuck.step, 1)
+            return Progress(self.stuck.unit, self.stuck.step, int(self.stuck.unit >= 0 or bool(self.stepper)))
         return Progress(-1, self.stepper.group.step if self.stepper else 0, 0)
 
     def runnable_cpu_s(self):
@@ -238,7 +238,16 @@ class Host:
 
     def offers(self):
         shared = least(self.config.defaults.seats, self.config.defaults.instances)
-        return [Offered(self.interface, 1e-5, 1000, seats=least(self.seats, shared), shared_seats=shared)]
+        return [
+            Offered(
+                self.interface,
+                1e-5,
+                1000,
+                seats=least(self.seats, shared),
+                shared_seats=shared,
+                start="plain",
+            )
+        ]
 
     def refusal(self, customer, spec, running, of_customer):
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None

@@ -12,11 +12,12 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from convoy.fmi.model import Model
 from convoy.fmi.trial import Outcome, Pass, Task, has_range
 from convoy.fmi.trial_processes import Processes
-from convoy.scenario.interface import SCOUT_DIFFERS
+from convoy.scenario.interface import SCOUT_DIFFERS, ProbedStart
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
 _FEWEST_PROBED_STEPS = 20
@@ -34,6 +35,7 @@ class Probe(Struct, frozen=True):
     problem: str | None = None  # why it did not run with its default parameters; it may with others
     restore_problem: str | None = None
     scouts_problem: str | None = None  # why it can have none
+    start: ProbedStart = ""
 
 
 class Restore(Struct, frozen=True):
@@ -81,7 +83,8 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         cut_short = first.problem if len(first.rows) < _FEWEST_PROBED_STEPS else None
         if second.scouts_off not in (None, SCOUT_DIFFERS):  # a busy machine can make a model seem so once
             second.scouts_off = trials.run(plain)[0].scouts_off
-        return _verdict(first, second, problem or cut_short)
+        start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"
+        return replace(_verdict(first, second, problem or cut_short), start=start)
 
 
 def evidence(

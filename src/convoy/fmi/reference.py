@@ -10,6 +10,7 @@ import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from itertools import accumulate
 from pathlib import Path
+from random import Random
 from typing import NamedTuple
 
 import numpy as np
@@ -24,6 +25,7 @@ from convoy.scenario.initialisation import Care, Gaps, Moment, Rounds, Treatment
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.lookout import Lookout
 from convoy.scenario.plan import Feed, GroupSpec, Plan
+from convoy.scenario.search import Search, Symptom
 from convoy.scenario.tables import table_rows
 
 BLOCK_BYTES = 1 << 20
@@ -55,9 +57,9 @@ class Attempts:
     """What a caller may want to know of a run, or go on from after a model has crashed its process."""
 
     def __init__(
-        self, plan: Plan, treatments: Treatments | None = None, on_each: Callable[[Treatments], object] = id
+        self, plan: Plan, search: Search | None = None, on_each: Callable[[Search], object] = id
     ) -> None:
-        self.treatments = treatments or Treatments()
+        self.search = search or Search()
         self.on_each = on_each  # attempt at initialising
         self.lookout = Lookout(plan)
 
@@ -75,18 +77,18 @@ def run(
     progress file in `progress_folder`, named after its place in `plan.units`.
     """
     attempts = attempts or Attempts(plan)
-    treatments = attempts.treatments
+    search = attempts.search
     with tempfile.TemporaryDirectory(prefix="convoy-reference-", dir=scratch) as folder:
         while True:
-            attempts.on_each(treatments)
-            system = _System(plan, treatments)
+            attempts.on_each(search)
+            system = _System(plan, search.treatments)
             try:
                 system.instantiate(models, Path(folder), progress_folder)
                 row = system.initialise()
-                if treatments.note_success():
+                if search.note_success(Random()) == "go":
                     break
             except ModelError as error:
-                if not treatments.note_failure(plan, error.unit, error.kind, system.moment):
+                if not search.is_worth_repeating(plan, Symptom(error.unit, error.kind, system.moment)):
                     raise
             system.close()
         yield from _loop(plan, system.units, system.wiring, row, attempts.lookout)

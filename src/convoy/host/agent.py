@@ -32,6 +32,7 @@ from convoy.wire.stepping import (
     Release,
     Reserve,
     Reserved,
+    Resume,
     Start,
     Strays,
     ToHost,
@@ -181,7 +182,7 @@ class Agent:
                 self._reserve(broker, message)
             case Start():
                 self._start(broker, message)
-            case Attach():
+            case Attach() | Resume():
                 self._attach(broker, message)
             case Detach() | Release():
                 self._let_go(broker, message)
@@ -243,7 +244,8 @@ class Agent:
             return
         if self._seats.take(place):
             self.places.dequeue(place)
-            self._unseated[start.copy] = start, self.shell.now_s() + _SEAT_PATIENCE_S * bool(start.beginning)
+            patient = place.urgent or bool(start.beginning)
+            self._unseated[start.copy] = start, self.shell.now_s() + _SEAT_PATIENCE_S * patient
         else:
             self._house(start)
 
@@ -273,7 +275,7 @@ class Agent:
         self.places.started.add(place)
         tenant.record("started")
 
-    def _attach(self, broker: str, attach: Attach) -> None:
+    def _attach(self, broker: str, attach: Attach | Resume) -> None:
         tenant = self.tenants.get(attach.copy)
         if tenant is None:
             self.shell.send(broker, Lost(attach.copy))

@@ -470,7 +470,8 @@ class Library:
         interface = narrowed(interface, rules.terms)
         shared_seats = least(rules.seats, rules.instances)
         seats = least(shared_seats, rules.host_seats)
-        return Offered(interface, prepared.step_cost_s, prepared.memory_bytes, current, seats, shared_seats)
+        costs = prepared.step_cost_s, prepared.memory_bytes
+        return Offered(interface, *costs, current, seats, shared_seats, prepared.start)
 
     def _stock(self) -> list[Stock]:
         return [

@@ -17,6 +17,7 @@ from msgspec import Struct
 from convoy import fmi
 from convoy.fmi import pristine
 from convoy.fmi.model import Model
+from convoy.scenario.interface import ProbedStart
 
 T = TypeVar("T")
 
@@ -36,6 +37,7 @@ class Prepared(Struct):
     problem: str | None  # why it does not run with its default parameters
     restore_problem: str | None
     scouts_problem: str | None
+    start: ProbedStart
     fmu_checksum: int = 0
 
 

@@ -18,6 +18,7 @@ from convoy.host.second_chance import SecondChance
 from convoy.host.shedding import Burden
 from convoy.host.shell import DISK_FULL, Shell
 from convoy.host.snapshotting import Snapshotting
+from convoy.host.transcript import Transcript
 from convoy.scenario.interface import SCOUT_DIFFERS
 from convoy.scenario.plan import GroupSpec
 from convoy.wire.hosting import Message
@@ -30,7 +31,10 @@ from convoy.wire.stepping import (
     Lost,
     Outlook,
     Outputs,
+    Reading,
     Reserve,
+    Resume,
+    Resumed,
     Scouted,
     Start,
     fingerprint,
@@ -85,6 +89,7 @@ class Tenant:
         self.burden = Burden(Gauge(start.cores, place.cores), first=start.beginning is None)
         self._reference: str | None = None
         self._builds = {unit.sha256 for unit in place.spec.units}
+        self._transcript = None if start.beginning else Transcript(start.care, self._tell)
         self.follow_policy()
         create = Create(start, place.spec, models, self._restoring)
         if self._restoring:
@@ -129,10 +134,15 @@ class Tenant:
         hashes = [unit.sha256 for unit in units]
         return self._shell.record(event, **who, units=names, models=models, sha256=hashes, **fields)
 
-    def receive(self, message: Inputs | Guess | Exchange | Attach) -> None:
+    def receive(self, message: Inputs | Guess | Exchange | Attach | Resume) -> None:
+        if isinstance(message, Exchange | Resume):
+            self._initialise(message)
+            return
         if type(message) is Attach:
             self.wait_for_link(False)  # it may have waited for an earlier master's
         if type(message) is Inputs:
+            if message.saved_step >= 0:  # so is the exchange, and no master will ask for it again
+                self._transcript = None
             self.snapshotting.note_saved(message.saved_step)
             if not message.count:
                 return
@@ -151,6 +161,19 @@ class Tenant:
             self._ask(message)
         else:
             self._held.append(message)
+
+    def _initialise(self, message: Exchange | Resume) -> None:
+        transcript = self._transcript
+        if transcript and isinstance(message, Resume) and message.care == transcript.care:
+            self._tell(Resumed(message.copy, message.turn))
+            transcript.resume()
+        elif transcript and isinstance(message, Exchange) and transcript.expected in (None, message):
+            if not transcript.expected:
+                self._ask(message)
+            transcript.note_question(message)
+        else:
+            self._tell(Lost(self.place.copy))
+            self._agent.evict(self)
 
     def _why_no_scout(self, guess: Guess) -> str | None:
         if not self._may_scout:
@@ -193,7 +216,14 @@ class Tenant:
             elif type(message) is Broke:
                 step, detail = message.failed.step, message.detail
                 self._reference = self._reference or self._record_failure(step, detail)
-                self._tell(replace(message.failed, reference=self._reference))
+                failed = replace(message.failed, reference=self._reference)
+                if self._transcript and not step:
+                    self._transcript.note_answer(failed)
+                else:
+                    self._tell(failed)
+                continue
+            elif type(message) is Reading and self._transcript:
+                self._transcript.note_answer(message)
                 continue
             self._tell(message)
         self.burden.gauge.note_answer(cpu_s + ANSWER_CPU_S)
@@ -214,7 +244,9 @@ class Tenant:
             self._lose("crashed", f"the worker exited with status {exit_code}")
 
     def _lose(self, cause: Literal["unknown", "killed", "crashed", "hung", "disk_full"], detail: str) -> None:
-        unit, step, _ = self._worker.progress()
+        unit, step, calls = self._worker.progress()
+        if not calls and cause == "crashed":
+            cause = "unknown"  # it had not even loaded a model
         lost = Lost(self.place.copy, cause, unit, step, self._record_failure(step, detail))
         if self.snapshotting.writing and cause in ("crashed", "hung"):
             lost.cause = "saving"

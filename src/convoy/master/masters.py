@@ -202,7 +202,7 @@ class Masters:
             self._guard(run_id, partial(run.end, "cancelled"))
 
     def is_initialising(self, run_id: str) -> bool:
-        """Another master would have to start its models afresh."""
+        """Another master would have to begin its search for treatments afresh."""
         run = self._runs.get(run_id)
         return bool(run and run.opening and not run.opening.is_queued)
 

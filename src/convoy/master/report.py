@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from convoy.master.copies import differences
+from convoy.master.copies import differences, losses
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.crew import Crew, expected_recovery_s
 from convoy.master.copies.table import Role
@@ -137,9 +137,13 @@ class Report:
         for slot in lacking:
             supplier = slot.marks.group.supplier
             if self._around.hosts.reachable(supplier):
-                yield slot.history.trouble or (
-                    f"No host of {supplier} will take {_names(slot)}: each is draining,"
-                    " has no seat free, or lacks the model version or platform that this run pinned."
+                yield (
+                    slot.history.trouble
+                    or losses.reason(slot)
+                    or (
+                        f"No host of {supplier} will take {_names(slot)}: each is draining,"
+                        " has no seat free, or lacks the model version or platform that this run pinned."
+                    )
                 )
             for host in self._around.hosts.by_supplier[supplier]:
                 if host.reachable and host.load.disk_failed:

@@ -67,6 +67,8 @@ class Run:
         self.opening: Opening | None = Opening(job, self.exact, self.roster, around, under_way=False)
         if exchange:
             self._begin(read_exchange(log, exchange[1]))
+        elif places:
+            self.opening.adopt(msgspec.msgpack.decode(places[1], type=PlacesRecord))
 
     def status(self, brief: bool = False) -> RunStatus:
         return self._report.summary(self.opening) if brief else self._report.status(self.opening)
@@ -144,6 +146,8 @@ class Run:
         elif opening.outcome == "placed":
             self.opening = None
             self._crew.relaunch()
+        elif record := opening.take_record():
+            self._saver.write_places(record)
 
     def receive(self, copy: Copy, message: FromCopy) -> None:
         if self._end_index is not None or copy.role is Role.RETIRED:

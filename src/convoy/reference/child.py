@@ -10,24 +10,24 @@ import msgspec
 from convoy.errors import ConvoyError
 from convoy.fmi import confinement, isolate, offspring
 from convoy.fmi.model import Model
-from convoy.scenario.initialisation import Treatments
 from convoy.scenario.plan import Plan
+from convoy.scenario.search import Search
 
 ORDER_FILE, ERROR_FILE, PROGRESS_FOLDER = "order", "error", "progress"
-TREATMENTS_FILE, STOP_FILE = "treatments", "stop"
+SEARCH_FILE, STOP_FILE = "search", "stop"
 
 
 def _compute(scratch: Path) -> None:
     pipe = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
-    plan, models, treatments = msgspec.msgpack.decode(
-        (scratch / ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model], Treatments]
+    plan, models, search = msgspec.msgpack.decode(
+        (scratch / ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model], Search]
     )
     confinement.confine(scratch, models.values())
     from convoy.fmi.reference import Attempts, run  # only now, as numpy starts threads
 
     attempts = Attempts(
-        plan, treatments, lambda each: (scratch / TREATMENTS_FILE).write_bytes(msgspec.msgpack.encode(each))
+        plan, search, lambda each: (scratch / SEARCH_FILE).write_bytes(msgspec.msgpack.encode(each))
     )
     isolate.dedicate_process()
     with pipe:

@@ -17,11 +17,11 @@ import msgspec
 from convoy.errors import ConvoyError
 from convoy.fmi import environment, offspring, progress
 from convoy.fmi.model import Model
-from convoy.reference.child import ERROR_FILE, ORDER_FILE, PROGRESS_FOLDER, STOP_FILE, TREATMENTS_FILE
-from convoy.scenario.initialisation import Treatments
+from convoy.reference.child import ERROR_FILE, ORDER_FILE, PROGRESS_FOLDER, SEARCH_FILE, STOP_FILE
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.lookout import Stop
 from convoy.scenario.plan import Plan
+from convoy.scenario.search import Search, Symptom
 
 _READ_BYTES = 1 << 20
 HANG_TIMEOUT_S = 60.0
@@ -38,8 +38,8 @@ class _Stopped(Exception):
 class _Again(Exception):
     """A model crashed as it initialised, and may not if it is treated so."""
 
-    def __init__(self, treatments: Treatments) -> None:
-        self.treatments = treatments
+    def __init__(self, search: Search) -> None:
+        self.search = search
 
 
 def find_stop(plan: Plan, models: Mapping[str, Model], hang_timeout_s: float) -> Stop | None:
@@ -58,21 +58,21 @@ def blocks(
     plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, _first_wanted: int
 ) -> Iterator[tuple[int, int, bytes]]:
     """All the plan's rows, as `client.result.Blocks`. `models` is keyed by SHA-256."""
-    treatments = Treatments()
+    search = Search()
     while True:
         try:
-            yield from _attempt(plan, models, hang_timeout_s, treatments)
+            yield from _attempt(plan, models, hang_timeout_s, search)
             return
         except _Again as again:
-            treatments = again.treatments
+            search = again.search
 
 
 def _attempt(
-    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, treatments: Treatments
+    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, search: Search
 ) -> Iterator[tuple[int, int, bytes]]:
     row_bytes = plan.row_cells * CELL_BYTES
     with tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch:
-        Path(scratch, ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models, treatments)))
+        Path(scratch, ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models, search)))
         Path(scratch, PROGRESS_FOLDER).mkdir()
         child = subprocess.Popen(
             [sys.executable, "-P", "-m", "convoy.reference.child", scratch],
@@ -105,14 +105,12 @@ def _attempt(
             how = signal.strsignal(-status) if status < 0 else f"exit status {status}"
             deed = f"hung for {hang_timeout_s:g} s" if watch.hung else f"ended its process ({how})"
             if call := watch.call():
-                treatments = msgspec.msgpack.decode(
-                    Path(scratch, TREATMENTS_FILE).read_bytes(), type=Treatments
-                )
+                search = msgspec.msgpack.decode(Path(scratch, SEARCH_FILE).read_bytes(), type=Search)
                 kind = "hung" if watch.hung else "crashed"
-                if not call.step and treatments.note_failure(
-                    plan, plan.units[call.unit_index], kind, "reading"
+                if not call.step and search.is_worth_repeating(
+                    plan, Symptom(plan.units[call.unit_index], kind, "reading")
                 ):
-                    raise _Again(treatments)
+                    raise _Again(search)
                 raise ConvoyError(f"{plan.name}: {plan.units[call.unit_index]} {deed} at step {call.step}")
             raise ConvoyError(f"{plan.name}: a model {deed} at step {step} or later")
         yield 0, plan.steps + 1, b""  # no unit has an output

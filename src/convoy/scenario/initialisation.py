@@ -2,7 +2,7 @@
 
 Such a unit is told the stop time, or is *late*: it sleeps, neither set nor read, until the others' values
 have settled. Each failure changes the treatment of one unit, and the run begins again. So a scenario that
-passes the plain way never sees any of this.
+passes the plain way never sees any of this. `search` decides when a failure is believed.
 """
 
 from collections.abc import Iterable
@@ -41,7 +41,6 @@ class Treatments(Struct):
     late: dict[str, int] = {}  # how often each was moved behind its loop's other late units
     told_stop: set[str] = set()
     unsound: list[str] = []  # in this attempt, those that gave a NaN or an infinity, earliest first
-    passed_with: tuple[dict[str, int], set[str]] | None = None
 
     def care(self, plan: Plan, group: int) -> Care:
         return Care(plan.steps, _places(plan, group, self.told_stop), _places(plan, group, self.late))
@@ -61,17 +60,6 @@ class Treatments(Struct):
             self.told_stop.add(unit)
             return True
         return moment == "leaving" and self._delay(plan, unit)
-
-    def note_success(self) -> bool:
-        """Whether the run may go on. Otherwise it begins the plain way again, and must arrive here once more.
-
-        A passing trouble, such as a busy licence server, would else leave a treatment that may change bits.
-        """
-        found = self.late, self.told_stop
-        if not any(found) or found == self.passed_with:
-            return True
-        self.late, self.told_stop, self.unsound, self.passed_with = {}, set(), [], found
-        return False
 
     def waking_order(self, plan: Plan) -> list[str]:
         """Producers first, as far as loops allow."""

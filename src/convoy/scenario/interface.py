@@ -19,6 +19,9 @@ VariableType = Literal[
 FLOATS = ("Float64", "Float32")
 SCOUT_DIFFERS = "a copy of the model gives other outputs than the model"  # a `scouts_problem` that is final
 
+ProbedStart = Literal["", "plain", "told_stop"]
+"""How a host's probe has started a model with its default values. Empty if it could not."""
+
 Value = Any
 """A bool, int, float, str or bytes, or a flat list of them for an array."""
 

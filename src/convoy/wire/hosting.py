@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from convoy.scenario.interface import Interface
+from convoy.scenario.interface import Interface, ProbedStart
 from convoy.wire.revocation import Revocation
 from convoy.wire.terms import Shared, Statement
 
@@ -32,6 +32,7 @@ class Offered(Struct):
     current: bool = True  # False: its owner has replaced it, and only runs that pin it may use it
     seats: Count | None = None  # the most instances that this host will run for one customer
     shared_seats: Count | None = None  # likewise, on all the supplier's hosts together
+    start: ProbedStart = ""
 
 
 class OfferPart(Message):

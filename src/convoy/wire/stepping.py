@@ -95,6 +95,17 @@ class Exchange(ForCopy):
     gaps: Gaps = Gaps()
 
 
+class Resume(ForCopy):
+    """Begin a turn before row 0. Answered with Resumed, and then as if it were Start.
+
+    A copy that was made with another `care`, or is now given other inputs than before, answers with Lost.
+    """
+
+    epoch: int
+    turn: int
+    care: Care
+
+
 class Attach(ForCopy):
     """Begin a turn. The master holds the group's rows up to `held_step`."""
 
@@ -164,6 +175,12 @@ class Reading(ForCopy):
     changed: bool
     unread: tuple[int, ...] = ()  # cells that hold no value, as their units sleep
     unsound: tuple[int, ...] = ()  # units that gave a NaN or an infinity
+
+
+class Resumed(ForCopy):
+    """What follows belongs to this turn."""
+
+    turn: int
 
 
 class Attached(ForCopy):
@@ -251,11 +268,12 @@ ToHost = (
     | Reserve
     | Start
     | Exchange
+    | Resume
     | Attach
     | Inputs
     | Guess
     | Detach
     | Release
 )
-FromCopy = Reserved | Declined | Reading | Attached | Outputs | Scouted | Failed | Lost | Outlook
+FromCopy = Reserved | Declined | Reading | Resumed | Attached | Outputs | Scouted | Failed | Lost | Outlook
 FromHost = Offer | OfferPart | Load | Receipts | Ledger | Strays | FromCopy

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 
-from convoy.master.copies import failure
+from convoy.master.copies import failure, losses
 from convoy.master.copies.copy import Copy, Slot, Suspicion
 from convoy.master.copies.crew import Crew
 from convoy.master.copies.differences import Differences
@@ -16,8 +16,6 @@ from convoy.master.runlog import Rivals
 from convoy.wire.stepping import fingerprint
 
 _MOST_REWINDS = 3
-_STRIKES = {"crashed": 3, "hung": 3, "killed": 1}  # anyone can kill a process
-_MOST_STRIKES = 6  # at one step
 
 
 class Deadlocked(Exception):
@@ -69,6 +67,7 @@ class Blame:
     def note_mishap(self, copy: Copy, mishap: Mishap) -> None:
         """Raises Inconsistent or Deadlocked if the run must act as a whole."""
         crew, slot = self._crew, copy.slot
+        slot.history.last_reference = mishap.reference
         match ACTIONS[copy.role, mishap.event]:
             case Action.DROP:
                 crew.drop(copy)
@@ -134,15 +133,13 @@ class Blame:
 
     def _strike(self, copy: Copy, mishap: Mishap) -> None:
         """Once the run is to fail, the next copy is fed only the steps before that one."""
-        slot, crashes, next_step = copy.slot, copy.slot.history.crashes, copy.slot.marks.real + 1
+        slot, next_step = copy.slot, copy.slot.marks.real + 1
         if mishap.unit >= 0:
-            crashes[mishap.unit, mishap.step] += _STRIKES[mishap.kind]
-            if crashes[mishap.unit, mishap.step] >= _MOST_STRIKES:
+            if losses.strike(slot, mishap, mishap.step):
                 self._fail(slot, mishap)
         else:  # between calls, so any step since its last row may have done the harm
             slot.history.crashed_by_step = mishap.step
-            crashes[-1, next_step] += mishap.step <= next_step
-            if crashes[-1, next_step] >= _MOST_STRIKES:
+            if mishap.step <= next_step and losses.strike(slot, mishap, next_step):
                 self._exact.fail(failure.crash_between_calls(slot.marks, next_step))
         self._crew.drop(copy)
 

@@ -23,6 +23,7 @@ class Stream:
     attached: bool = False  # the turn has begun, so the copy can be fed
     sent: int = 0  # the last step whose inputs have gone
     done: int = 0  # the last step whose outputs have come back
+    resumed: bool = False  # the turn began before row 0, and with no new worker
     bulk: bool = False  # its blocks wait behind all other traffic
 
 
@@ -70,6 +71,10 @@ class History:
     refused_since_s: float | None = None  # until a copy begins a turn
     losses: int = 0  # since a copy last caught up
     lost_on: Counter[Host] = field(default_factory=Counter)  # likewise, successors included
+    futile: int = 0  # losses since the group last got any further...
+    futile_step: int = 0  # ...than this
+    last_host: str = ""  # of the last of those
+    last_reference: str = ""
     shunned: dict[str, float] = field(default_factory=dict)  # host: until when
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
     crashed_by_step: int = 0  # its worker last crashed between calls, having come so far

@@ -5,6 +5,7 @@ up while the host has its time to come back, and is dropped if it does. Only a s
 restore a snapshot, and an audit from step 0 then follows it. An audit also judges a replay that differed.
 """
 
+from convoy.master.copies import losses
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.feeder import Feeder
@@ -23,8 +24,6 @@ _SUSPECT_S = 1.2  # of silence: two heartbeats are missing
 _HEARD_S = 0.7  # a host that has spoken so long after another fell silent does not share its outage
 _STANDBY_FROM_S = 2.0  # a group that is rebuilt sooner than this gets no standby
 _RESUME_S = 0.6  # from a group's catching up until new rows are saved, with the ticks that it waits for
-_SHUN_S = 5.0  # how long a host that declined a group, or could not start it, is not asked again
-_REFUSED_S = 20.0  # a group that is declined for so long may wait for a run that waits for this one
 _MOVE_S = 60.0  # a move or a standby that has not caught up by then never will...
 _MOVE_REPLAYS = 4  # ...but a long replay is given so many times its CPU
 _AUDIT_TRIES = 3  # after so many are lost or declined, the restored copy gives up its place to the replay
@@ -80,18 +79,12 @@ class Crew:
         self._changed = True  # since the record was last taken
         restored = {each.unit for each in record.recoveries if each.from_step}
         for slot, place in zip(roster.slots, record.places, strict=False):
-            if place and (copy := self._adopt(slot, place, Role.WORKING)):
+            if place and (copy := roster.adopt_place(slot, place, Role.WORKING)):
                 copy.may_restore, slot.history.lost_at = slot.marks.group.exact_state, place.lost_at
             if audit := record.audits.get(slot.marks.index):
-                self._adopt(slot, audit, Role.AUDIT)
+                roster.adopt_place(slot, audit, Role.AUDIT)
             if restored.intersection(slot.marks.units):  # what it fed to its loop may be unsaved still
                 slot.history.restored_until_step = feeder.ceiling
-
-    def _adopt(self, slot: Slot, place: Place, role: Role) -> Copy | None:
-        supplier = slot.marks.group.supplier
-        host = self._hosts.get(place.host, supplier)
-        ours = host.supplier == supplier  # a revoked host's name is free
-        return self._roster.adopt(place.copy, slot, host, role) if ours else None
 
     def take_record(self) -> PlacesRecord | None:
         """The places, if they must be saved before any more rows are."""
@@ -134,6 +127,8 @@ class Crew:
         copy = slot.working
         if slot.history.trouble and self._has_work(slot) and slot.history.lost_at is not None:
             return True
+        if losses.reason(slot) and self._has_work(slot):
+            return True
         if copy and copy.host.quiet_s < UNREACHABLE_S:
             return False
         if self._has_work(slot):
@@ -141,8 +136,7 @@ class Crew:
         return not self._hosts.reachable(slot.marks.group.supplier)  # promise 3 holds even if it is done
 
     def _candidates(self, slot: Slot) -> list[Host]:
-        avoid = {host for host, until_s in slot.history.shunned.items() if until_s > self._clock.now_s}
-        return self._hosts.candidates(slot.marks.group, avoid)
+        return losses.candidates(slot, self._hosts, self._clock.now_s)
 
     def tick(self) -> None:
         for slot in self._roster.slots:
@@ -264,25 +258,20 @@ class Crew:
     def drop(self, copy: Copy, silent_s: float = 0.0) -> None:
         """Give up on a copy. A working one is replaced at once, unless copies keep being lost."""
         slot, history, working = copy.slot, copy.slot.history, copy.role is Role.WORKING
-        history.lost_on[copy.host] += 1
+        losses.note(copy, self._clock.now_s)
         self._roster.release(copy)
         if working:
             self._changed = True
             history.lost_at = history.lost_at or self._clock.unix_s - silent_s
-            history.retry_s = self._clock.now_s + min(max(history.losses - 2, 0), _SHUN_S)
-            history.losses += 1
             if self._has_work(slot):
                 self._tend(slot)
 
     def shun(self, copy: Copy) -> None:
-        copy.slot.history.shunned[copy.host.name] = self._clock.now_s + _SHUN_S
+        losses.shun(copy.slot, copy.host, self._clock.now_s)
         self.drop(copy)
 
     def is_deadlocked(self, slot: Slot) -> bool:
-        """Notes a refusal. True if only giving up the run's other places is likely to end them."""
-        if slot.history.refused_since_s is None:
-            slot.history.refused_since_s = self._clock.now_s
-        return self._clock.now_s - slot.history.refused_since_s >= _REFUSED_S
+        return losses.is_deadlocked(slot, self._clock.now_s)
 
     def relaunch(self) -> None:
         """Rebuild every group in the place that it has just been granted."""

@@ -33,13 +33,18 @@ def culprit(marks: Marks, mishap: Mishap) -> int:
 def _sentence(marks: Marks, mishap: Mishap, deed: str) -> str:
     spec, supplier = marks.group.spec.units[culprit(marks, mishap)], marks.group.supplier
     when = f"at step {mishap.step}" if mishap.step > 0 else "at step 0, while initialising"
-    sentence = f'Unit "{spec.name}" ({supplier}/{spec.model}) {deed} {when}.'
-    if mishap.reference:
-        sentence += f" {supplier} can look up the details under reference {printable(mishap.reference[:64])}."
-    return sentence
+    return f'Unit "{spec.name}" ({supplier}/{spec.model}) {deed} {when}.{_lookup(marks, mishap.reference)}'
+
+
+def _lookup(marks: Marks, reference: str) -> str:
+    if not reference:
+        return ""
+    return f" {marks.group.supplier} can look up the details under reference {printable(reference[:64])}."
 
 
 def describe(marks: Marks, mishap: Mishap) -> Failure:
+    if mishap.unit < 0 and mishap.kind == "crashed":
+        return crash_between_calls(marks, mishap.step)
     sentence = _sentence(marks, mishap, _DEEDS.get(mishap.kind, "failed"))
     return Failure(mishap.step, marks.index, sentence, mishap.digest)
 
@@ -58,6 +63,13 @@ def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
         deed = f"could not be started on {host}: it {_TROUBLES.get(mishap.kind, 'failed')}"
         sentence = _sentence(marks, mishap, deed)
     return f"{sentence} Convoy keeps trying its supplier's hosts."
+
+
+def futility(marks: Marks, count: int, host: str, reference: str) -> str:
+    sentence = (
+        f"The worker of {', '.join(marks.units)} was lost {count} times with no progress, last on {host}."
+    )
+    return f"{sentence}{_lookup(marks, reference)} Convoy keeps trying its supplier's hosts."
 
 
 def unit_of_cell(plan: Plan, marks: Marks, cell: int) -> int:

@@ -31,6 +31,20 @@ def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:
     return Mishap(_of_loss(copy, message), message.cause, message.unit, message.step, message.reference)
 
 
+def before_row_0(message: Failed | Lost | Declined, repeating: bool) -> Mishap:
+    """A copy is `repeating` while it is asked only what an earlier one has answered."""
+    if isinstance(message, Declined):
+        return Mishap(Event.DECLINED)
+    if isinstance(message, Failed):
+        event, kind = Event.TROUBLE if repeating else Event.FAILED, message.kind
+    elif message.cause == "disk_full":
+        event, kind = Event.TROUBLE, message.cause
+    else:
+        suspect = message.cause in ("crashed", "hung") or (message.cause == "killed" and message.unit >= 0)
+        event, kind = Event.CRASHED if suspect and message.step <= 0 else Event.LOST, message.cause
+    return Mishap(event, kind, message.unit, 0, message.reference)
+
+
 def of_difference(copy: Copy, unit: int, step: int, row: bytes) -> Mishap:
     event = Event.STRAYED if copy.from_snapshot else _from_step_0(copy, "differs", step)
     assert event
@@ -42,7 +56,7 @@ def _of_loss(copy: Copy, lost: Lost) -> Event:
         return Event.SUSPECT
     if lost.cause == "disk_full":
         return Event.TROUBLE
-    if lost.cause == "killed" and lost.unit >= 0 and lost.step > copy.slot.marks.real:
+    if lost.cause == "killed" and lost.step > copy.slot.marks.real:
         return Event.CRASHED  # perhaps for want of memory
     if lost.cause not in ("crashed", "hung"):
         return Event.LOST
@@ -50,7 +64,7 @@ def _of_loss(copy: Copy, lost: Lost) -> Event:
         return Event.SUSPECT
     if lost.unit >= 0:
         return _from_step_0(copy, lost.cause, lost.step) or Event.CRASHED
-    if lost.step <= 0:
+    if lost.step <= 0 and copy.slot.marks.real > 0:
         return Event.LOST
     # Between calls, as on spoilt memory, and so after the step that it names.
     return Event.TROUBLE if lost.step < copy.slot.marks.stage.released else Event.CRASHED

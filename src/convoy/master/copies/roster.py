@@ -8,11 +8,13 @@ from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Past
 from convoy.master.placement.admission import Rank
 from convoy.master.placement.host import Host
-from convoy.master.runlog import RunLog
+from convoy.master.runlog import Place, RunLog
 from convoy.master.surroundings import Surroundings
+from convoy.scenario.initialisation import Care
+from convoy.scenario.plan import GroupSpec
 from convoy.wire.hosting import Message
 from convoy.wire.records import Job
-from convoy.wire.stepping import Attach, Detach, Release, Reserve
+from convoy.wire.stepping import Attach, Detach, Release, Reserve, Resume
 
 _TURNS = 1 << 63  # hosts hold a turn in 64 bits, and only ask whether it is the present one
 _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
@@ -68,13 +70,22 @@ class Roster:
             slot.successor = copy
         return copy
 
-    def reserve(self, slot: Slot, host: Host, role: Role, urgent: bool) -> Copy:
+    def adopt_place(self, slot: Slot, place: Place, role: Role = Role.WORKING) -> Copy | None:
+        supplier = slot.marks.group.supplier
+        host = self._around.hosts.get(place.host, supplier)
+        ours = host.supplier == supplier  # a revoked host's name is free
+        return self.adopt(place.copy, slot, host, role) if ours else None
+
+    def reserve(
+        self, slot: Slot, host: Host, role: Role, urgent: bool, spec: GroupSpec | None = None
+    ) -> Copy:
+        """A `spec` stands in for the group's own."""
         job, number, marks = self._job, next(self._numbers), slot.marks
         copy = self.adopt(f"{job.id}.{number:x}", slot, host, role)
         copy.stream.session, copy.stream.turn = host.session, number % _TURNS
         cores, memory_bytes = host.demand(marks.group)
         host.promised_cores += cores
-        place = job.id, marks.index, self._epoch, job.customer, marks.group.spec
+        place = job.id, marks.index, self._epoch, job.customer, spec or marks.group.spec
         self.send(copy, Reserve(copy.name, *place, self.rank, cores, memory_bytes, urgent))
         return copy
 
@@ -82,6 +93,11 @@ class Roster:
         self._end_turn(copy)
         copy.stream = self._stream(copy.host.session, next(self._numbers))
         self.send(copy, Attach(copy.name, self._epoch, copy.stream.turn, copy.slot.marks.real))
+
+    def resume(self, copy: Copy, care: Care) -> None:
+        copy.stream = self._stream(copy.host.session, next(self._numbers))
+        copy.stream.resumed = True
+        self.send(copy, Resume(copy.name, self._epoch, copy.stream.turn, care))
 
     def promote(self, copy: Copy) -> None:
         """Make a successor the working copy."""

@@ -46,6 +46,7 @@ class Action(Enum):
     RECHECK = auto()  # note it for a replay to judge, and drop it; if a second differs too, fail the run
     REWIND = auto()  # forget the rows that have not left the stage, and rebuild all its groups
     FAIL = auto()  # fail the run at that step
+    TREAT = auto()  # let `scenario.search` find out whether it is a need, a trouble or the run's failure
     STRIKE = auto()  # drop it; after enough of these in one step, fail the run
 
 
@@ -65,3 +66,6 @@ _ROWS = {
 }  # fmt: skip
 
 ACTIONS = {(role, event): action for event in Event for role, action in zip(Role, _ROWS[event], strict=True)}
+
+BEFORE_ROW_0 = {event: ACTIONS[Role.WORKING, event] for event in Event} | {Event.FAILED: Action.TREAT}
+"""A run's first copies are working ones, but a failure or a last strike is first treated."""

@@ -45,7 +45,7 @@ class Admission:
         ready = [(rank, opening) for rank, opening in openings if opening.wants_admission]
         if not ready:
             return []
-        initialising = sum(opening.phase in ("exchanging", "leaving") for _, opening in openings)
+        initialising = sum(opening.phase == "exchanging" for _, opening in openings)
         asking = sum(opening.phase == "reserving" for _, opening in openings)
         admitted = running + initialising + asking
         room = max(min(self._credit, _MOST_INITIALISING - initialising), _FEWEST_ADMITTED - admitted)

@@ -1,0 +1,1 @@
+"""The parts of a run's opening: its places, and its attempts at initialising."""

@@ -1,0 +1,136 @@
+"""A run's wait for its places: all of them or none."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Literal
+
+from convoy.master.copies.copy import Copy, Slot
+from convoy.master.copies.roster import Roster
+from convoy.master.copies.table import Role
+from convoy.master.exact.run import Failure
+from convoy.master.placement.host import Host
+from convoy.master.surroundings import Surroundings
+from convoy.scenario.plan import Group
+from convoy.scenario.wording import printable
+from convoy.wire.records import Job
+from convoy.wire.stepping import Declined, FromCopy, Lost, Reserved
+
+_REPLACE_S = 5.0  # a place that is not granted within this time is sought afresh
+_DEALT_S = 60.0  # after its submission, the hosts that a run was dealt are no better than any others
+_RETRY_S = 0.5
+
+
+class Reserving:
+    """Asks the hosts for a place for each group, until all are granted at once."""
+
+    def __init__(self, job: Job, roster: Roster, around: Surroundings, under_way: bool) -> None:
+        self._under_way = under_way
+        self._roster = roster
+        self._slots = roster.slots
+        self._around = around
+        self._dealt = {} if under_way else dict(zip(roster.slots, job.first_hosts, strict=False))
+        self._dealt_until = job.submitted_at + _DEALT_S
+        self.phase: Literal["waiting", "reserving", "placed"] = "waiting"
+        self.wants_admission = False  # only its broker's room holds it back
+        self.pending = set(roster.slots)
+        self.refusal: Failure | None = None  # once all of a supplier's hosts have refused a new run
+        self._retry_s = 0.0
+        self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
+        self._refusals: dict[Slot, dict[str, str]] = {slot: {} for slot in roster.slots}  # host: reason
+
+    def homeless(self) -> list[Slot]:
+        return [slot for slot in self._slots if not self._around.hosts.would_take(slot.marks.group)]
+
+    def waits(self, stalled: bool) -> Iterator[str]:
+        for slot in self._slots:
+            units, supplier = ", ".join(slot.marks.units), slot.marks.group.supplier
+            if slot.working and self._around.seating.lacks_seats(supplier, slot.working.name):
+                yield f"{units}: waiting for seats, as {supplier} limits how many instances run at once."
+        if self._cramped and self.phase == "waiting":
+            yield (
+                "No way has been found to fit its groups into the hosts' seats and memory, even with no other"
+                " run there. A feedback loop's units of one supplier must share a host."
+            )
+        if self.wants_admission and not stalled:
+            yield f"It is queued on {self._around.broker}, which starts runs as it has room."
+
+    def tick(self) -> None:
+        now_s = self._around.clock.now_s
+        copies = [slot.working for slot in self._slots if slot.working]
+        if any(not copy.is_connected or not copy.host.reachable for copy in copies):
+            self.start_over()
+        elif self.phase == "waiting" and now_s >= self._retry_s and not self.wants_admission:
+            self.wants_admission = not self.homeless()
+            if self.wants_admission and self._under_way:
+                self.reserve()  # it was admitted long ago
+        elif self.phase == "reserving":
+            for copy in copies:
+                if self._around.seating.lacks_seats(copy.host.supplier, copy.name):
+                    copy.placed_s = now_s
+                elif copy.slot in self.pending and now_s - copy.placed_s > _REPLACE_S:
+                    copy.slot.history.lost_on.clear()  # the host that failed it may be free, and well again
+                    self._place(copy.slot)
+
+    def reserve(self) -> None:
+        self.wants_admission = False
+        self.phase, self.pending = "reserving", set(self._slots)
+        for slot in sorted(self._slots, key=lambda slot: -len(slot.marks.group.spec.units)):
+            self._place(slot)
+
+    def _place(self, slot: Slot) -> None:
+        hosts, refusals = self._around.hosts, self._refusals[slot]
+        if self.phase != "reserving":
+            return
+        if candidates := hosts.candidates(slot.marks.group, refusals):
+            host = self._choose(slot, candidates)
+            if host is None:
+                self._cramped = True
+                self.start_over()
+                return
+            if slot.working and slot.working.host is host:
+                slot.working.placed_s = self._around.clock.now_s
+                return
+            if slot.working:
+                self._roster.release(slot.working)
+            self._roster.reserve(slot, host, Role.WORKING, urgent=False)
+        elif refusals and hosts.candidates(slot.marks.group) and not self._under_way:
+            reason = printable(next(iter(refusals.values()))[:500]).rstrip(".")
+            sentence = f"{slot.marks.group.supplier} refused the run: {reason}."
+            self.refusal = Failure(0, slot.marks.index, sentence)
+        else:
+            refusals.clear()
+            self.start_over()
+
+    def _choose(self, slot: Slot, candidates: list[Host]) -> Host | None:
+        """A host on which the group fits beside those of this run that are there."""
+        hosts, beside = self._around.hosts, defaultdict[Host, list[Group]](list)
+        for other in self._slots:
+            if other.working and other is not slot:
+                beside[other.working.host].append(other.marks.group)
+        roomy = [h for h in candidates if not beside[h] or h.could_hold(slot.marks.group, *beside[h])]
+        if not roomy:
+            return None
+        if self._cramped:
+            return hosts.random.choice(roomy)
+        clock = self._around.clock
+        dealt = self._dealt.pop(slot, "") if clock.unix_s < self._dealt_until else ""
+        return hosts.choose(slot.marks.group, roomy, slot.history.lost_on, clock.now_s, dealt=dealt)
+
+    def start_over(self) -> None:
+        self._roster.release_all()
+        self.phase, self._retry_s = "waiting", self._around.clock.now_s + _RETRY_S
+
+    def receive(self, copy: Copy, message: FromCopy) -> None:
+        slot = copy.slot
+        match message:
+            case Reserved(granted=True):
+                self.pending.discard(slot)
+                self.phase = "reserving" if self.pending else "placed"
+            case Reserved():
+                self.pending.add(slot)
+            case Declined():
+                self._refusals[slot][copy.host.name] = message.reason
+                self._place(slot)
+            case Lost():
+                slot.history.lost_on[copy.host] += 1
+                self.start_over()

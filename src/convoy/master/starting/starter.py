@@ -1,0 +1,250 @@
+"""Initialises a run that has its places. A lost copy is replaced alone, and a new master carries on."""
+
+from collections.abc import Iterator
+
+from convoy.master.copies import failure, losses, mishaps
+from convoy.master.copies.blame import Deadlocked
+from convoy.master.copies.copy import Copy, History, Slot
+from convoy.master.copies.mishaps import Mishap
+from convoy.master.copies.roster import Roster
+from convoy.master.copies.table import BEFORE_ROW_0, Action, Role
+from convoy.master.exact.run import ExactRun, Failure
+from convoy.master.placement.host import DEAD_S, Host
+from convoy.master.runlog import ExchangeRecord
+from convoy.master.starting.attempt import Attempt, Dialogue, control
+from convoy.master.surroundings import Surroundings
+from convoy.scenario.search import Search, Symptom, Verdict
+from convoy.wire.stepping import Declined, Exchange, Failed, FromCopy, Lost, Reading, Resumed, Start
+
+_SLOW_START_S = 8.0
+_SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.25, 8.0
+
+
+class Starter:
+    """Makes the attempts that the search calls for. Raises Deadlocked if the run must queue again."""
+
+    def __init__(self, exact: ExactRun, roster: Roster, around: Surroundings) -> None:
+        self.outcome: ExchangeRecord | Failure | None = None
+        self._exact = exact
+        self._roster = roster
+        self._slots = roster.slots
+        self._hosts, self._clock = around.hosts, around.clock
+        self._started_s = 0.0
+        self._search = Search()
+        self._attempt = Attempt(exact, self._search.treatments)
+        self._dialogues: dict[int, Dialogue] = {}  # by group: the attempt's, or one control
+        self._suspects: dict[Slot, Host] = {}  # groups that have failed, and where they are tried again
+        self._failed: tuple[Slot, Mishap] | None = None  # in the latest attempt that did, apart from controls
+        self._stuck_at: dict[Slot, int] = {}  # a group's trouble is over once it has given this answer
+        self._pause_s = 0.0  # between two trials, for a licence that comes free some time after its instance
+        self._granted: set[Copy] = set()  # sent a Start in the place that they queued for, and yet to answer
+        self._resuming: set[Copy] = set()  # until they have confirmed their new turn
+
+    def begin(self, adopted: bool) -> None:
+        """With the copies that the slots have: just granted, or `adopted` from an earlier master."""
+        self._started_s, self._search, self._suspects = self._clock.now_s, Search(), {}
+        self._attempt = Attempt(self._exact, self._search.treatments)
+        self._dialogues, self._resuming = self._attempt.dialogues, set()
+        self._granted = set() if adopted else {slot.working for slot in self._slots if slot.working}
+        for slot in self._slots:
+            slot.history.refused_since_s = None
+            if slot.working and not adopted:
+                self._start(slot.working)
+
+    def waits(self) -> Iterator[str]:
+        if self._clock.now_s - self._started_s >= _SLOW_START_S:
+            for marks in (
+                self._slots[at].marks for at, each in self._dialogues.items() if not each.has_answered
+            ):
+                yield f"It waits for {', '.join(marks.units)} ({marks.group.supplier}) to initialise."
+
+    def tick(self) -> None:
+        for slot in [self._slots[at] for at, each in self._dialogues.items() if not each.failure]:
+            copy = slot.working
+            if copy is None:
+                self._replace(slot)
+            elif copy.host.quiet_s >= DEAD_S:
+                if any(host.steady for host in self._candidates(slot)):
+                    self._drop(copy)
+            elif copy.host.connected and not copy.is_connected:
+                self._resume(copy)
+
+    def _candidates(self, slot: Slot) -> list[Host]:
+        return losses.candidates(slot, self._hosts, self._clock.now_s)
+
+    def _start(self, copy: Copy) -> None:
+        dialogue = self._dialogues[copy.slot.marks.index]
+        dialogue.asked = dialogue.heard = 0
+        snapshots = copy.slot.marks.group.exact_state and not self._search.wants_control
+        self._roster.send(copy, Start(copy.name, copy.stream.turn, snapshots, care=dialogue.care))
+
+    def _resume(self, copy: Copy) -> None:
+        """Its host answers from memory for as long as the questions are those that it has had."""
+        dialogue = self._dialogues[copy.slot.marks.index]
+        dialogue.asked = dialogue.heard = 0
+        self._resuming.add(copy)
+        self._roster.resume(copy, dialogue.care)
+
+    def _replace(self, slot: Slot) -> None:
+        dialogue, history, now_s = self._dialogues.get(slot.marks.index), slot.history, self._clock.now_s
+        if not dialogue or dialogue.failure or now_s < history.retry_s:
+            return
+        if candidates := self._candidates(slot):
+            # Trials on several hosts would compare the hosts, and not the treatments.
+            host = self._suspects.get(slot)
+            if host is None or host not in candidates:
+                host = self._hosts.choose(slot.marks.group, candidates, history.lost_on, now_s, orphan=True)
+            self._start(self._roster.reserve(slot, host, Role.WORKING, urgent=True, spec=dialogue.spec))
+
+    def _drop(self, copy: Copy) -> None:
+        slot = copy.slot
+        losses.note(copy, self._clock.now_s)
+        self._suspects.pop(slot, None)
+        self._release(copy)
+        if dialogue := self._dialogues.get(slot.marks.index):
+            dialogue.heard = 0
+            self._replace(slot)
+
+    def _release(self, copy: Copy) -> None:
+        self._roster.release(copy)
+        self._granted.discard(copy)
+        self._resuming.discard(copy)
+
+    def receive(self, copy: Copy, message: FromCopy) -> None:
+        dialogue = self._dialogues.get(copy.slot.marks.index)
+        match message:
+            case Resumed() if message.turn == copy.stream.turn:
+                self._resuming.discard(copy)
+            case Lost() | Declined():
+                self._note_mishap(copy, message, dialogue)
+            case _ if not dialogue or copy in self._resuming or dialogue.heard > dialogue.asked:
+                pass  # no answer is due
+            case Failed(step=0):
+                self._note_mishap(copy, message, dialogue)
+            case Reading():
+                self._take(copy, message, dialogue)
+        self._advance()
+
+    def _take(self, copy: Copy, reading: Reading, dialogue: Dialogue) -> None:
+        slot, history = copy.slot, copy.slot.history
+        self._granted.discard(copy)
+        further = dialogue.is_leaving or dialogue.heard >= self._stuck_at.get(slot, 0)
+        if further and not self._search.wants_control:
+            history.trouble = history.refused_since_s = None
+        if not dialogue.is_repeating:
+            history.losses = history.futile = 0
+        if not dialogue.take(reading) and not self._search.wants_control:
+            losses.note(copy, self._clock.now_s)
+            self._try_again()  # with what this copy gives
+
+    def _note_mishap(self, copy: Copy, message: Failed | Lost | Declined, dialogue: Dialogue | None) -> None:
+        slot, now_s = copy.slot, self._clock.now_s
+        mishap = mishaps.before_row_0(message, repeating=not dialogue or dialogue.is_repeating)
+        slot.history.last_reference = mishap.reference
+        match BEFORE_ROW_0[mishap.event]:
+            case Action.QUEUE if copy in self._granted or losses.is_deadlocked(slot, now_s):
+                losses.note(copy, now_s)
+                raise Deadlocked
+            case Action.QUEUE:
+                losses.shun(slot, copy.host, now_s)
+            case Action.RETRY:
+                self._note_trouble(slot, copy.host, mishap, dialogue.heard if dialogue else 0)
+            case Action.STRIKE if not losses.strike(slot, mishap, 0):
+                pass
+            case Action.STRIKE | Action.TREAT if dialogue:
+                dialogue.fail(mishap, isinstance(message, Failed) and message.in_setup)
+                self._suspects[slot] = copy.host
+                self._release(copy)
+                return
+        self._drop(copy)
+
+    def _note_trouble(self, slot: Slot, host: Host, mishap: Mishap, stuck_at: int) -> None:
+        """The run's other models may hold the very licences that another run waits for."""
+        slot.history.trouble = failure.trouble(slot.marks, host.name, mishap)
+        self._stuck_at[slot] = stuck_at
+        losses.shun(slot, host, self._clock.now_s)
+        if losses.is_deadlocked(slot, self._clock.now_s):
+            slot.history.lost_on[host] += 1
+            raise Deadlocked
+
+    def _advance(self) -> None:
+        """All answer a round, and the first group's failure counts, so that no verdict depends on timing."""
+        dialogues = self._dialogues
+        if all(each.has_answered for each in dialogues.values()):
+            failures = ((self._slots[at], each) for at, each in dialogues.items() if each.failure)
+            if failed := next(failures, None):
+                self._note_failure(*failed)
+            elif self._search.wants_control or not self._attempt.go_on():
+                self._follow(self._search.note_success(self._hosts.random))
+        for at, dialogue in self._dialogues.items():
+            if (copy := self._slots[at].working) and (question := dialogue.next_question()):
+                self._roster.send(copy, Exchange(copy.name, *question))
+
+    def _note_failure(self, slot: Slot, dialogue: Dialogue) -> None:
+        assert dialogue.failure
+        (mishap, moment), search, host = dialogue.failure, self._search, self._suspects[slot]
+        if not search.wants_control:
+            self._failed = slot, mishap
+            self._stuck_at[slot] = max(self._stuck_at.get(slot, 0), dialogue.heard)
+        unit = dialogue.spec.units[mishap.unit].name if 0 <= mishap.unit < len(dialogue.spec.units) else ""
+        if mishap.kind == "load" and not control(slot.marks.group, host, 0):
+            self._search, verdict = Search(), "trouble"  # loading takes nothing from the scenario
+        else:
+            symptom = Symptom(unit, mishap.kind if unit else "lost", moment if unit else "setup")
+            verdict = search.note_failure(self._exact.plan, symptom, self._hosts.random)
+        if verdict == "trouble":
+            if search.has_passed:
+                self._pause_s = min(max(2 * self._pause_s, _SHORTEST_PAUSE_S), _LONGEST_PAUSE_S)
+            self._search = Search()
+            units = slot.marks.units
+            mishap = mishap._replace(unit=units.index(unit) if unit else -1)
+            self._note_trouble(slot, host, mishap, self._stuck_at.get(slot, 0))
+        self._follow("fail" if verdict == "fail" else "again")
+
+    def _follow(self, verdict: Verdict) -> None:
+        if verdict == "go":
+            self._finish()
+        elif verdict == "fail":
+            assert self._failed
+            self.outcome = failure.describe(self._failed[0].marks, self._failed[1])
+        else:
+            self._try_again()
+
+    def _try_again(self) -> None:
+        """Groups that have had no part in a failure keep their copies, if they are asked the same again."""
+        search, plan = self._search, self._exact.plan
+        troubled = {symptom.unit for _, symptom in search.tried if symptom}
+        for slot in self._slots:
+            if slot in self._suspects or troubled.intersection(slot.marks.units):
+                slot.history.retry_s = self._clock.now_s + self._pause_s
+                if slot.working:
+                    self._release(slot.working)
+        if search.wants_control:
+            assert self._failed
+            slot = self._failed[0]
+            host = self._suspects.get(slot)
+            if not (host and (dialogue := control(slot.marks.group, host, plan.steps))):
+                self._follow(search.note_success(self._hosts.random))  # nothing speaks for a trouble
+                return
+            if slot.working:
+                self._release(slot.working)
+            self._dialogues = {slot.marks.index: dialogue}
+        else:
+            self._attempt = Attempt(self._exact, search.treatments)
+            self._dialogues = self._attempt.dialogues
+        for slot in (self._slots[at] for at in self._dialogues):
+            if slot.working:
+                self._resume(slot.working)
+            else:
+                self._replace(slot)
+
+    def _finish(self) -> None:
+        for slot in self._slots:
+            copy, slot.history = slot.working, History()
+            assert copy
+            copy.restored_step = 0
+            if copy.stream.resumed:  # its worker knows an earlier turn, and may even have stepped in it
+                self._roster.attach(copy)
+            else:
+                copy.stream.attached = True
+        self.outcome = self._attempt.record()

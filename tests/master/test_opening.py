@@ -1,0 +1,166 @@
+"""Faults before row 0 cost only the lost copy, and a run that gets no further says why."""
+
+from collections import Counter
+
+import pytest
+from support import toys
+from support.stepping import Worker, World
+
+from convoy.fmi.group import ModelError
+from convoy.host.pipe import Create
+from convoy.wire.records import Kind
+from convoy.wire.stepping import Exchange
+
+SUPPLIERS = ["ash", "birch"]
+
+
+def world_with(on_message, hosts=2, **settings):
+    """`on_message(worker, message)` comes before each message that a worker takes, and may give a delay."""
+
+    class Scripted(Worker):
+        def _receive(self, message):
+            if isinstance(message, Create):
+                self.create, self.supplier = message, self.host.config.supplier
+                world.starts[self.supplier] += not message.start.beginning
+            if delay_s := on_message(self, message):
+                self.host.after(delay_s, self._attempt, super()._receive, message)
+            elif self.events:
+                super()._receive(message)
+
+    world = World()
+    world.starts = Counter()
+    for name in SUPPLIERS:
+        world.supplier(name, hosts, **settings)
+    for host in world.hosts.values():
+        host.worker_type = Scripted
+    return world
+
+
+def leaves(message):
+    return isinstance(message, Exchange) and message.inputs is None
+
+
+def slow_ash(worker, message):
+    return 30 * (worker.supplier == "ash" and leaves(message))
+
+
+def finishes(world, log, scenario):
+    world.finish()
+    status = log.status()
+    assert (status.state, status.notes, log.rows()) == ("finished", [], toys.lockstep(scenario))
+
+
+def restart(host):
+    host.kill()
+    host.start()
+
+
+FAULTS = {
+    "takeover": lambda world, units: world.fail_over(),
+    "own link": lambda world, units: world.hosts[units["u0"].host].hang_up(),
+    "other link": lambda world, units: world.hosts[units["u1"].host].hang_up(),
+    "other host": lambda world, units: restart(world.hosts[units["u1"].host]),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_slow_start_is_made_once_whatever_befalls_the_others(fault, hosts):
+    world, scenario = world_with(slow_ash, hosts), toys.ring(SUPPLIERS, 20)
+    log = world.submit(scenario)
+    for _ in range(3):
+        world.run(8)
+        assert (log.status().state, log.status().saved_step) == ("running", -1)
+        FAULTS[fault](world, log.status().units)
+    finishes(world, log, scenario)
+    assert (world.starts["ash"], world.starts["birch"]) == (1, 4 if fault == "other host" else 1)
+
+
+def test_a_new_master_takes_on_copies_that_stepped_before_their_exchange_was_saved():
+    world, scenario = world_with(lambda worker, message: 0), toys.ring(SUPPLIERS, 200)
+    log = world.submit(scenario)
+    world.until(lambda: log.last(Kind.PLACES))
+    log._save, saved = lambda epoch, index: None, log.saved
+    world.run(3)
+    assert Kind.EXCHANGE in [kind for kind, _, _ in log.records[saved:]]
+    del log.records[saved:], log._save
+    world.fail_over()
+    finishes(world, log, scenario)
+    assert (world.starts, log.status().recoveries) == ({"ash": 1, "birch": 1}, [])
+
+
+def refuse(worker, kind="error"):
+    def fail(*_):
+        raise ModelError(worker.create.spec.units[0].name, 0, kind, "a secret")
+
+    worker.stepper.group.start = fail
+
+
+@pytest.mark.parametrize("kind", ["load", "error", "crash", "kill"])
+def test_a_licence_that_is_refused_for_a_quarter_of_an_hour_only_stalls_a_new_run(kind):
+    def on_message(worker, message):
+        if busy and worker.supplier == "birch" and leaves(message):
+            if kind in ("crash", "kill"):
+                worker.stuck = toys.Crash(0, 0, False)
+                worker.events.ended(-11 if kind == "crash" else -9)
+            refuse(worker, kind)
+
+    busy, world, scenario = True, world_with(on_message), toys.ring(SUPPLIERS, 20)
+    log = world.submit(scenario)
+    world.run(30)
+    for _ in range(90):
+        world.run(10)
+        status = log.status()
+        assert (status.state, status.waiting_for) == ("stalled", ["birch"])
+        assert '"u1" (birch/toy) could not be started' in status.notes[0]
+    busy = False
+    finishes(world, log, scenario)
+
+
+@pytest.mark.parametrize(
+    ("unit", "code", "words"),
+    [(0, None, "reported an error"), (0, -11, "crashed"), (0, -9, "was killed"), (-1, -6, "keeps crashing")],
+)
+def test_a_start_that_fails_only_with_the_scenarios_values_fails_the_run(unit, code, words):
+    def on_message(worker, message):
+        if worker.supplier == "birch" and leaves(message) and worker.create.spec.units[0].parameters:
+            if code:
+                worker.stuck = toys.Crash(unit, 0, False)
+                worker.events.ended(code)
+            refuse(worker)
+
+    world = world_with(on_message)
+    log = world.submit(toys.ring(SUPPLIERS, 20))
+    world.finish()
+    assert log.status().state == "failed" and "u1" in log.status().error and words in log.status().error
+
+
+@pytest.mark.parametrize("under_way", [False, True])
+def test_workers_that_keep_vanishing_stall_their_run_with_the_reason(under_way):
+    def on_message(worker, message):
+        if vanish and worker.supplier == "birch":
+            worker.events.ended(None)
+
+    vanish, world, scenario = not under_way, world_with(on_message), toys.ring(SUPPLIERS, 300)
+    log = world.submit(scenario, scouts=False)
+    world.run(5)
+    assert (log.status().saved_step > 0) == under_way
+    vanish = True
+    world.run(60)
+    assert (log.status().state, log.status().waiting_for) == ("stalled", ["birch"])
+    assert "with no progress" in log.status().notes[0] and "reference" in log.status().notes[0]
+    vanish = False
+    finishes(world, log, scenario)
+
+
+def test_a_search_for_one_units_treatment_starts_no_other_again():
+    def on_message(worker, message):
+        if worker.supplier == "birch" and leaves(message) and not worker.create.start.care.told_stop:
+            refuse(worker)
+        return slow_ash(worker, message)
+
+    world = world_with(on_message, seats=1)
+    log = world.submit(toys.ring(SUPPLIERS, 20))
+    world.finish()
+    assert log.status().notes == ["u1 was told the stop time, as it did not start without."]
+    assert (log.status().state, world.starts["ash"]) == ("finished", 1)

@@ -1,0 +1,40 @@
+"""Real models that start with difficulty, on a fleet."""
+
+from support.lab import U, Y, var
+
+AT = var("at", 3, "parameter", 0)
+
+
+def test_a_licence_that_is_refused_now_and_then_changes_no_bit(lab):
+    answers = lab.write("answers", "")  # a letter for each request: n refuses
+    ask = f"""FILE *f = fopen("{answers}", "r+"); int c;
+        while ((c = fgetc(f)) == '-') {{}}
+        if (c != EOF) {{ fseek(f, -1, SEEK_CUR); fputc('-', f); }}
+        fclose(f); if (c == 'n') return 3;"""
+    lab.fmu("m", [U, Y, AT], setup="R[4] = has_stop;", enter=ask, step="R[2] += 1 + R[4];")
+    lab.up()
+    for letters in "nyn", "nynynyn", "nnyn":
+        answers.write_text(letters)
+        assert lab.run({"a": ("m", "parameters = { at = 1 }")})["a.y"][-1] == 10
+        assert answers.read_text().startswith("-")
+
+
+def test_a_busy_licence_stalls_a_run_and_a_bad_parameter_fails_one(lab):
+    busy = lab.folder / "busy"
+    lab.fmu("m", [U, Y, AT], enter=f'if (R[3] < 0 || !access("{busy}", F_OK)) return 3;', step="R[2] += 1;")
+    lab.up()
+    bad = lab.wait(lab.submit(lab.scenario("bad", {"a": ("m", "parameters = { at = -1 }")})))
+    assert bad["state"] == "failed" and "while initialising" in bad["error"]
+    busy.touch()
+    run = lab.submit(lab.scenario("good", {"a": ("m", "parameters = { at = 1 }")}))
+    status = lab.wait(run, lambda status: status["state"] == "stalled" and status["notes"])
+    assert status["state"] == "stalled" and "could not be started" in status["notes"][0]
+    busy.unlink()
+    assert lab.columns(run)["a.y"][-1] == 10
+
+
+def test_a_model_that_closes_its_workers_descriptors_ends_its_run(lab):
+    lab.fmu("m", [Y], step="if (m->s.k == 2) for (int fd = 3; fd < 64; fd++) close(fd);")
+    lab.up()
+    status = lab.wait(lab.submit(lab.scenario("run", {"a": "m"}, stop=0.4)))
+    assert status["state"] == "failed" and "keeps crashing its worker" in status["error"]
