@@ -106,16 +106,16 @@ def test_shared_paths_are_shared_by_the_models_that_have_them(lab, refused):
     lab.prefix = refusing.prefix(*refused) if refused else []
     log = lab.write("licences/log", "")
     for model in "m", "other":
-        lab.fmu(model, [Y, GAIN], top=GROW, step=f'if (R[3] > 1) R[2] = grow("{log}");')
+        lab.fmu(model, [Y, GAIN], top=GROW, step=f'if (R[3] > 1) R[2] = grow("{log}") > 0;')
     lab.shares_folder = False
     lab.up(more=f'policy.m.shared_paths = ["{log.parent}"]')
     found = lab.run({unit: (unit, "parameters.gain = 2") for unit in ("m", "other")})
-    assert found["m.y"] == COUNTS and found["other.y"][1:] == [-1] * 10
-    size_bytes = log.stat().st_size
-    assert size_bytes >= 10
+    assert found["m.y"][1:] == [1] * 10 and found["other.y"][1:] == [0] * 10
+    assert log.stat().st_size == 20  # both computations wrote there
     lab.scenario("run", {"m": ("m", "parameters.gain = 2")})
-    assert lab.reference()["m.y"][-1] == -1
-    assert lab.reference("--shared-path", log.parent)["m.y"][-1] == size_bytes + 10
+    assert lab.reference()["m.y"][-1] == 0
+    assert lab.reference("--shared-path", log.parent)["m.y"][-1] == 1
+    assert log.stat().st_size == 30
 
 
 @needs_landlock

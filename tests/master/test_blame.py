@@ -8,6 +8,8 @@ from convoy.cli.status_view import headline, remark
 from convoy.fmi.group import ModelError
 from convoy.wire.records import Kind
 
+pytestmark = pytest.mark.usefixtures("late_second_copies")
+
 SUPPLIERS = ["ash", "birch"]
 STEPS = 700
 

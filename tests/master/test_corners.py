@@ -114,7 +114,7 @@ def test_a_run_pauses_for_an_unreachable_supplier_whose_unit_has_taken_its_last_
     host = world.hosts["cedar-1"]
     host.agent.draining = drained
     world.run(2)
-    assert bool(host.agent.tenants) != drained
+    assert host.agent.tenants  # no other host could compute it again
     host.cut = True
     host.hang_up()
     world.run(4)
@@ -151,7 +151,7 @@ def test_the_rows_of_a_drained_group_are_checked_while_the_rest_of_its_loop_scou
     world.until(lambda: log.status().saved_step >= 0)
     ahead, *lost = (host_of(world, log, unit) for unit in units)
     monkeypatch.setattr(log, "_save", lambda epoch, index: None)
-    world.until(lambda: log.records[-1][0] == Kind.END)
+    world.until(lambda: log.records[-1][:2] == (Kind.ROWS, 40))
     monkeypatch.undo()
     del log.records[log.saved :]
     for host in lost:

@@ -12,6 +12,8 @@ from convoy.scenario.resolve import resolve
 from convoy.wire.records import Job
 from convoy.wire.requests import GetJob
 
+pytestmark = pytest.mark.usefixtures("late_second_copies")
+
 
 def dealt(hosts, jobs):
     dealer = Dealer(hosts, 0.0)

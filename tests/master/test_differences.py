@@ -6,6 +6,8 @@ from support.stepping import World
 
 from convoy.wire.records import Kind
 
+pytestmark = pytest.mark.usefixtures("late_second_copies")
+
 SUPPLIERS = ["ash", "birch"]
 SCENARIO = toys.ring(SUPPLIERS, 1200)
 ROWS = toys.lockstep(SCENARIO)

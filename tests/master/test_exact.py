@@ -62,6 +62,8 @@ def test_released_rows_are_locksteps_whatever_the_blocks_and_the_guesses(seed):
     bench = Bench(toys.random_scenario(random, SUPPLIERS, 60))
     exact = bench.exact
     proofs = {stage: Proof(stage.groups, exact.sheet) for stage in exact.stages}
+    for marks in exact.groups:
+        exact.note_repeated(marks, 60)
     while exact.outcome(exact.released()) is None:
         marks = random.choice(exact.groups)
         proof, room = proofs[marks.stage], min(marks.limit(), 60) - marks.real
@@ -120,6 +122,8 @@ def test_rows_that_only_a_restored_copy_gave_are_not_released():
     bench.lockstep(4)
     bench.lockstep(6, restored=[0])
     assert (exact.released(), exact.outcome(10)) == (4, None)
+    for marks in exact.groups:
+        exact.note_repeated(marks, 10)
     for step, outcome in (9, None), (10, "finished"):
         exact.confirm(first, step)
         for marks in exact.groups:

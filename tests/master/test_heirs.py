@@ -9,6 +9,8 @@ from support.stepping import Host, World
 
 from convoy.master.placement.host import DEAD_S
 
+pytestmark = pytest.mark.usefixtures("late_second_copies")
+
 SUPPLIERS = ["ash", "birch"]
 STEPS = 3000
 

@@ -15,6 +15,8 @@ from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
 from convoy.wire.hosting import Level, Load, Offer, Taker
 
+pytestmark = pytest.mark.usefixtures("late_second_copies")
+
 ENDLESS = 10**6
 
 

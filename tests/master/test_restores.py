@@ -14,6 +14,8 @@ from convoy.master.runlog import PlacesRecord, confirmed_step
 from convoy.wire.records import Kind
 from convoy.wire.status import RunStatus
 
+pytestmark = pytest.mark.usefixtures("late_second_copies")
+
 SUPPLIERS = ["ash", "birch"]
 STEPS = 700
 RING = toys.ring(SUPPLIERS, STEPS)
@@ -144,7 +146,7 @@ def test_an_audit_is_not_begun_again(monkeypatch, fault):
             host.hang_up()
         world.run(3)
     assert [move.from_step for move in story.finish().moves] == [0]
-    assert world.traffic["Start"] == starts
+    assert world.traffic["Start"] == starts + 2  # each group's second copy
 
 
 def test_that_build_gets_no_more_snapshots_on_any_host_or_broker(monkeypatch):

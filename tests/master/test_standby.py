@@ -6,6 +6,8 @@ from support.stepping import World
 
 from convoy.master.placement.host import DEAD_S
 
+pytestmark = pytest.mark.usefixtures("late_second_copies")
+
 SUPPLIERS = ["ash", "birch"]
 STEPS = 1200
 

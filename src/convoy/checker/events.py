@@ -85,6 +85,7 @@ class Run(Struct, omit_defaults=True):
     moves: list[Rebuild] = []
     loops: list[Loop] = []
     computed_step: int | None = None
+    repeated_step: int | None = None
     confirmed_step: int | None = None
     stopped_by: str | None = None
     submitted_by: str | None = None

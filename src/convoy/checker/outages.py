@@ -147,10 +147,14 @@ def _may_have_hit(fault: Fault, seen: list[tuple[Call, Run]]) -> bool:
 
 
 def _longest_standstill(seen: list[tuple[Call, Run]]) -> tuple[Call, Call]:
-    """The first and the last answer with one saved step. While a restore is audited, computed steps count."""
+    """The first and the last answer with one saved step.
+
+    While a restore is audited, computed steps count. Once the last row is saved, repeated steps do.
+    """
     calls = defaultdict(list)
     for call, run in seen:
-        calls[run.saved_step, run.computed_step if run.restored_units else None].append(call)
+        repeated = run.repeated_step if run.saved_step == run.steps else None
+        calls[run.saved_step, run.computed_step if run.restored_units else None, repeated].append(call)
     pairs = [(min(same, key=lambda call: call.answered_s), same[-1]) for same in calls.values()]
     return max(pairs, key=lambda pair: pair[1].asked_s - pair[0].answered_s)
 

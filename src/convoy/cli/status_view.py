@@ -52,6 +52,8 @@ def remark(run: RunStatus) -> str:
         return f"waiting for {', '.join(run.waiting_for)}"
     if run.held_up:
         return run.held_up
+    if run.is_repeating:
+        return f"computing again, at step {run.repeated_step or 0:,}"
     if run.state == "stalled" and run.notes:
         return run.notes[-1]
     return f"recovered {', '.join(dict.fromkeys(r.unit for r in run.recoveries))}" if run.recoveries else ""

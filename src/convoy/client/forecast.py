@@ -147,7 +147,7 @@ def _shared_limits(runs: Sequence["_Run"], conditions: Conditions, now_s: float)
     demand_s: dict[str, float] = defaultdict(float)
     for run in runs:
         for group, cost_s in zip(run.graph.plan.groups, run.graph.step_costs_s, strict=True):
-            demand_s[group.supplier] += cost_s * run.steps_left
+            demand_s[group.supplier] += cost_s * (run.steps_left + run.steps_to_repeat)
     limits = [
         (cpu_s / cores, f"{supplier} has {duration(cpu_s)} of stepping to do on {cores:g} cores")
         for supplier, cpu_s in demand_s.items()
@@ -170,7 +170,7 @@ def _measured_step_s(run: RunStatus, left_s: float | None) -> float | None:
     """The time of a step: in the rest of a running run, or else so far."""
     saved = max(run.saved_step or 0, 0)
     if left_s and saved < run.steps:
-        return left_s / (run.steps - saved)
+        return (left_s - run.repeating_s) / (run.steps - saved)
     if run.ended_at and run.started_at and saved:
         return (run.ended_at - run.started_at) / saved
     return 1 / run.steps_per_s if run.steps_per_s and not run.is_starting else None
@@ -196,12 +196,15 @@ class _Run:
             self.measured_s = None
         self.step_s = self.measured_s or self.limit.step_s
         self.basis: Basis = "measured" if self.measured_s else self.limit.basis
-        self.steps_left = self.steps
+        self.steps_left = self.steps_to_repeat = self.steps
         if status:
+            self.steps_to_repeat = 0 if status.state in ENDED else status.steps - (status.repeated_step or 0)
             self.steps_left = 0 if status.state in ENDED else status.steps - max(status.saved_step or 0, 0)
         self.remaining_s = None if status and status.state == "stalled" else self.steps_left * self.step_s
         if self.remaining_s and not self.measured_s:
             self.remaining_s += self.graph.start_s()
+        if status and self.remaining_s is not None:
+            self.remaining_s += status.repeating_s
 
     def _live(self, groups: list[int]) -> LoopStatus | None:
         units, loops = set(self.graph.units(groups)), self.status.loops if self.status else ()

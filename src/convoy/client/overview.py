@@ -83,7 +83,7 @@ def times_left_s(runs: Sequence[RunStatus]) -> list[float | None]:
     if not any(run.state == "queued" for run in runs):  # or they would take the room of those that end
         for index, end_s in zip(crowded, ends_s(list(crowded.values())), strict=True):
             times_s[index] = end_s
-    return times_s
+    return [s if s is None else s + run.repeating_s for run, s in zip(runs, times_s, strict=True)]
 
 
 def is_young(run: RunStatus) -> bool:

@@ -73,7 +73,9 @@ class Agent:
 
     @property
     def units(self) -> int:
-        return self.places.started.instances.total()
+        """A host is not drained while a second computation waits for it."""
+        awaited = [place for place, _ in self._reservations.values() if place.second and self.draining]
+        return self.places.started.instances.total() + sum(len(place.spec.units) for place in awaited)
 
     def _refusal(self, place: Reserve, running: Counter[str], of_customer: Counter[str]) -> str | None:
         return self.library.refusal(place.customer, place.spec, running, of_customer)
@@ -219,7 +221,7 @@ class Agent:
             self.shell.send(broker, Lost(place.copy))
         elif reason := self._refusal(place, Counter(), Counter()):
             self._refuse(broker, place, reason)
-        elif self.draining:
+        elif self.draining and not place.second:
             self.shell.send(broker, Lost(place.copy))
         else:
             self._reservations[place.copy] = place, broker
@@ -323,16 +325,17 @@ class Agent:
         elapsed_s, self._tick_s = max(now_s - self._tick_s, 1e-3), now_s
         self._ticks += 1
         self.meter.tick(elapsed_s)
-        crowd = Crowd((t.snapshotting.cost.replay_s for t in self.tenants.values()), self._heir_cores)
+        crowd = Crowd((tenant.snapshotting.cost.replay_s for tenant in self._firsts()), self._heir_cores)
         for tenant in list(self.tenants.values()):
             # Time that this host spent paused does not count against a model.
             tenant.tick(min(elapsed_s, 2 * TICK_S), crowd)
         self._shed(elapsed_s, crowd)
-        take_due([tenant.snapshotting for tenant in self.tenants.values()], crowd, self.config, now_s)
+        take_due([tenant.snapshotting for tenant in self._firsts()], crowd, self.config, now_s)
         if self.draining:
             for place, broker in list(self._reservations.values()):
-                self._cancel(place)
-                self.shell.send(broker, Lost(place.copy))
+                if not place.second:
+                    self._cancel(place)
+                    self.shell.send(broker, Lost(place.copy))
         self.review()
         strays = {}
         if self._ticks % _STRAY_TICKS == 0:
@@ -341,6 +344,9 @@ class Agent:
             self._report(broker)
             if strays:
                 self.shell.send(broker, Strays(strays))
+
+    def _firsts(self) -> list[Tenant]:
+        return [tenant for tenant in self.tenants.values() if not tenant.burden.second]
 
     def _shed(self, elapsed_s: float, crowd: Crowd) -> None:
         tenants = {tenant.burden: tenant for tenant in self.tenants.values()}

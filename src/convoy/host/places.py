@@ -76,7 +76,7 @@ class Places:
             if forbidden and self._refusal(place, Counter(), usage.by_customer[place.customer]):
                 at_quota.add(place.customer)
                 continue
-            roomy = usage.cores + place.cores <= self._cores and self.has_memory(place)
+            roomy = (place.second or usage.cores + place.cores <= self._cores) and self.has_memory(place)
             # An empty host takes the first run even if that asks for more CPU than there is.
             if not (roomy or place.run == first_run) or forbidden:
                 break

@@ -86,7 +86,7 @@ class Tenant:
         self._guessed_s = 0.0  # when the latest guess came
         self._initialising_s = self._step_cpu_s = self._scout_cpu_s = 0.0
         self._outlook_s = shell.now_s()  # when its master last heard its cost
-        self.burden = Burden(Gauge(start.cores, place.cores), first=start.beginning is None)
+        self.burden = Burden(Gauge(start.cores, place.cores), start.beginning is None, place.second)
         self._reference: str | None = None
         self._builds = {unit.sha256 for unit in place.spec.units}
         self._transcript = None if start.beginning else Transcript(start.care, self._tell)
@@ -146,7 +146,7 @@ class Tenant:
             self.snapshotting.note_saved(message.saved_step)
             if not message.count:
                 return
-            if message.first_step == 1:
+            if message.first_step == 1 and not self.burden.second:
                 self.snapshotting.keep_origin()
         elif type(message) is Guess and message.count:
             self._guessed_s = self._shell.now_s()
@@ -157,6 +157,8 @@ class Tenant:
         elif type(message) is Guess:
             self._worker.send(message)  # it has no answer
             return
+        elif type(message) is Attach:
+            self.burden.second = message.second
         if self._held is None:
             self._ask(message)
         else:

@@ -119,6 +119,6 @@ def _shared_lag_s(slots: Sequence[Slot]) -> float:
     """The worst lag among the hosts that also hold other runs. Waiting for its own scouts is no crowd."""
     own_units: dict[Host, int] = {}
     for slot in slots:
-        if copy := slot.working:
+        for copy in filter(None, (slot.working, slot.second)):
             own_units[copy.host] = own_units.get(copy.host, 0) + len(slot.marks.group.spec.units)
     return max([host.load.lag_s for host, units in own_units.items() if host.load.units > units], default=0.0)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from convoy.master.copies import differences, losses
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.crew import Crew, expected_recovery_s
+from convoy.master.copies.repeats import Repeats, reached_step
 from convoy.master.copies.table import Role
 from convoy.master.dataflow import Dataflow
 from convoy.master.exact.marks import UNLIMITED
@@ -64,10 +65,11 @@ class Report:
         self._record = record
         self._around = around
         self._crew: Crew | None = None
+        self._repeats: Repeats | None = None
         self._forecast: Forecast | None = None
 
-    def note_begun(self, crew: Crew, forecast: Forecast) -> None:
-        self._crew, self._forecast = crew, forecast
+    def note_begun(self, crew: Crew, repeats: Repeats, forecast: Forecast) -> None:
+        self._crew, self._repeats, self._forecast = crew, repeats, forecast
 
     def final_status(self, opening: Opening | None, state: State, error: str | None) -> RunStatus:
         result = self.status(opening, state)
@@ -91,6 +93,8 @@ class Report:
                 unit = result.units[name]
                 if copy:
                     unit.host, unit.expected_recovery_s = copy.host.name, expected_recovery_s(copy)
+                elif self._exact.is_complete:  # it has made room for the second copy
+                    unit.host = slot.last_host
                 unit.step_cost_s = slot.step_cost_s if slot.timed_steps else None
                 unit.recovers_by = "snapshot" if restorable else "replay"
         return result
@@ -112,6 +116,9 @@ class Report:
         if self._forecast and result.state == "running":
             result.expected_steps_per_s, result.uncrowded_steps_per_s = self._forecast.paces
             result.is_starting = self._forecast.is_starting
+        if self._repeats:
+            result.repeated_step = self._repeats.step
+            result.repeating_s = 0.0 if end else round(max(self._repeats.remaining_s(), 0.0), 1)
         if not end:
             result.notes += self._waits(opening, lacking)
             if result.state == "running" and result.notes and (opening or self._still_s() >= _STANDSTILL_S):
@@ -136,7 +143,9 @@ class Report:
     def _waits(self, opening: Opening | None, lacking: list[Slot]) -> Iterator[str]:
         for slot in lacking:
             supplier = slot.marks.group.supplier
-            if self._around.hosts.reachable(supplier):
+            if self._repeats and self._repeats.is_owed(slot) and (slot.repeating.trouble or slot.second):
+                yield slot.repeating.trouble or self._hold_up_of_repeat(slot)
+            elif self._around.hosts.reachable(supplier):
                 yield (
                     slot.history.trouble
                     or losses.reason(slot)
@@ -150,6 +159,8 @@ class Report:
                     yield f"{host.name} cannot take {_names(slot)}, as its disk is full or failing."
         if opening:
             yield from opening.waits(stalled=bool(lacking))
+        elif not lacking and self._exact.is_complete:
+            yield self._hold_up_of_repeat(min(self._slots, key=reached_step))
         elif not lacking and (still_s := self._still_s()) >= _STANDSTILL_S:
             yield f"It has saved nothing for {still_s:.0f} s: {self._hold_up()}."
         for slot in self._slots:
@@ -160,7 +171,20 @@ class Report:
                 )
 
     def _still_s(self) -> float:
-        return self._around.clock.now_s - self._saver.saved_s
+        moved_s = self._saver.saved_s
+        if self._repeats and self._exact.is_complete:
+            moved_s = max(moved_s, self._repeats.moved_s)
+        return self._around.clock.now_s - moved_s
+
+    def _hold_up_of_repeat(self, slot: Slot) -> str:
+        copy, who = slot.second, f"{_names(slot)} ({slot.marks.group.supplier})"
+        if copy is None or copy.is_queued:
+            state = "waits for a place"
+        elif not copy.stream.attached:
+            state = f"is starting on {copy.host.name}"
+        else:
+            state = f"is at step {copy.stream.done:,} on {copy.host.name}"
+        return f"All its rows are saved, and are being computed a second time: {who} {state}."
 
     def _hold_up(self) -> str:
         exact = self._exact

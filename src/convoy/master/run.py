@@ -11,6 +11,7 @@ from convoy.master.copies.crew import Crew
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.failure import unit_of_cell
 from convoy.master.copies.feeder import Feeder, RowsWanted
+from convoy.master.copies.repeats import Repeats
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Role
 from convoy.master.dataflow import Dataflow
@@ -28,7 +29,17 @@ from convoy.master.surroundings import Surroundings
 from convoy.master.tenure import Tenure
 from convoy.wire.records import Kind
 from convoy.wire.status import RunStatus, State
-from convoy.wire.stepping import Attached, Declined, Failed, FromCopy, Lost, Outlook, Outputs, Scouted
+from convoy.wire.stepping import (
+    Attached,
+    Declined,
+    Failed,
+    FromCopy,
+    Lost,
+    Outlook,
+    Outputs,
+    Reserved,
+    Scouted,
+)
 
 _DISAGREED = "a scout once disagreed with its real unit, so the loop was rebuilt and goes on without"
 
@@ -95,11 +106,13 @@ class Run:
                     self._scouts_off(stage),
                 )
         self.opening = None
-        self._crew = Crew(exact, self.roster, self._feeder, around, exchange, self._record, self._differences)
-        self._blame = Blame(exact, self.roster, self._crew, self._differences, partial(self.end, "failed"))
+        roster, feeder, differences = self.roster, self._feeder, self._differences
+        self._repeats = repeats = Repeats(exact, self._log, roster, feeder, around, exchange, differences)
+        self._crew = Crew(exact, roster, feeder, around, exchange, self._record, differences, repeats)
+        self._blame = Blame(exact, roster, self._crew, differences, repeats, partial(self.end, "failed"))
         started_at = self._record.started_at or around.clock.unix_s
         self._forecast = Forecast(exact, slots, self._dataflow.loops, around.clock, started_at)
-        self._report.note_begun(self._crew, self._forecast)
+        self._report.note_begun(self._crew, repeats, self._forecast)
 
     def _scouts_off(self, stage: Stage) -> str | None:
         if not self.job.scouts:
@@ -215,6 +228,8 @@ class Run:
                 self._dataflow.advance(marks.stage)
             case Failed() | Lost() | Declined():
                 self._blame.note_mishap(copy, mishaps.of_message(copy, message))
+            case Reserved(granted=True):
+                self._repeats.note_granted(copy)
             case Outlook():
                 self._crew.note_outlook(copy, message, self._saver.steps_per_s)
 
@@ -261,5 +276,7 @@ class Run:
             for slot in self.roster.slots:
                 if slot.working and slot.marks.group.exact_state:
                     self._feeder.tell_saved(slot.working)
+            if self.exact.is_complete and not self.opening and self._end_index is None:
+                self._repeats.tick()
         if self._end_index is not None and index >= self._end_index:
             self.roster.release_all(run_over=True)

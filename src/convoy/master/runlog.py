@@ -65,7 +65,7 @@ def read_exchange(log: RunLog, data: bytes) -> ExchangeRecord:
 
 
 class Place(Struct):
-    """The host on which a group's working copy or its audit lies."""
+    """The host on which a group's working copy, audit or second copy lies."""
 
     copy: str
     host: str
@@ -112,6 +112,8 @@ class PlacesRecord(Struct):
     unfaithful_stages: list[int] = []  # whose scouts did not agree with the real units
     audits: dict[int, Place] = {}  # by group
     differences: list[Difference] = []
+    seconds: dict[int, Place] = {}  # by group
+    repeated_groups: list[int] = []  # that have given all the run's rows twice
     # By group: the step after which its saved rows rest on a snapshot. Only releases up to 0.4.0 saved such.
     unconfirmed: dict[int, int] = {}
 

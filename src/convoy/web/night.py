@@ -40,6 +40,7 @@ class Row(Struct, omit_defaults=True):
     gain: float | None = None  # steps a round trip, in its slowest loop
     waiting_for: list[str] = []
     held_up: str | None = None
+    repeated_step: int | None = None  # once it waits only for its second computation
     error: str | None = None
     recoveries: int = 0
     moves: int = 0
@@ -142,6 +143,7 @@ def _row(run: RunStatus, gain: float | None, left_s: float | None, now: float) -
         gain=gain,
         waiting_for=run.waiting_for,
         held_up=run.held_up,
+        repeated_step=run.repeated_step if run.is_repeating else None,
         error=run.error,
         recoveries=len(run.recoveries),
         moves=len(run.moves),

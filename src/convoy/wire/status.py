@@ -96,6 +96,8 @@ class RunStatus(Struct):
     is_starting: bool = False  # its pace says little yet
     uncrowded_steps_per_s: float | None = None  # if it waits for CPU: what it might make otherwise
     computed_step: int | None = None  # the last that every unit has taken; it may go down
+    repeated_step: int | None = None  # the last that every unit has taken twice; it may go down
+    repeating_s: float = 0.0  # how long that is likely to go on after the last row is saved
     # Only of a run that a release up to 0.4.0 began: later rows rest on a snapshot, and are not served.
     confirmed_step: int | None = None
     submitted_by: str | None = None  # these three come from the directory, and are in no run's log
@@ -106,6 +108,11 @@ class RunStatus(Struct):
     def __post_init__(self) -> None:
         if self.computed_step is None:  # as in the end records of earlier releases
             self.computed_step = self.saved_step
+
+    @property
+    def is_repeating(self) -> bool:
+        """Whether all its rows are saved, and it waits only for their second computation."""
+        return self.state == "running" and self.saved_step == self.steps
 
     @property
     def served_step(self) -> int | None:

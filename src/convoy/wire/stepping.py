@@ -72,6 +72,7 @@ class Reserve(ForCopy):
     cores: Amount
     memory_bytes: int
     urgent: bool
+    second: bool = False  # it computes saved rows again, so a host that is draining or busy takes it too
 
 
 class Start(ForCopy):
@@ -112,6 +113,7 @@ class Attach(ForCopy):
     epoch: int
     turn: int
     held_step: int
+    second: bool = False  # it only computes saved rows again, so it takes no snapshots and is not moved
 
 
 class Inputs(ForCopy):

@@ -41,6 +41,11 @@ SMALL_LIMITS = {
     "convoy.host.stepper._RESEND_BYTES": 300,
     "convoy.host.tenant._OUTLOOK_S": 1.0,
 }
+REPEAT_LIMITS = {
+    "convoy.master.copies.repeats._EARLY_FROM_S": 0.0,
+    "convoy.master.copies.repeats._TRAIL_STEPS": 4,
+    "convoy.master.copies.repeats._WINDOW_BYTES": 1000,
+}
 SNAPSHOT_MODULES = ["master.copies.crew", "host.snapshotting"]
 # The moments at which a fault is most likely to fall between two halves of something.
 AMBUSHED = [
@@ -68,6 +73,8 @@ class Story(Faults):
         self.leaving = set()  # the brokers that the operator is replacing
         self.batches = 0
         self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
+        aside = Random(f"repeats {seed}")  # which leaves the seed's other draws as they are
+        self.limits |= {name: value for name, value in REPEAT_LIMITS.items() if aside.random() < 0.6}
         self.limits["convoy.host.tenant._SILENT_S"] = 10.0
         if random.random() < 0.7:
             self.limits |= {f"convoy.{module}.SNAPSHOT_MARGIN_STEPS": 4 for module in SNAPSHOT_MODULES}

@@ -8,6 +8,7 @@ from convoy.master.copies.copy import Copy, Slot, Suspicion
 from convoy.master.copies.crew import Crew
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.mishaps import Mishap
+from convoy.master.copies.repeats import Repeats
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import ACTIONS, Action, Event
 from convoy.master.exact.marks import Stage
@@ -26,13 +27,14 @@ class Blame:
     """Decides whose fault it is when a copy goes wrong: its host's, its snapshot's or its model's."""
 
     def __init__(
-        self, exact: ExactRun, roster: Roster, crew: Crew, differences: Differences,
+        self, exact: ExactRun, roster: Roster, crew: Crew, differences: Differences, repeats: Repeats,
         fail_now: Callable[[str], None],
     ) -> None:  # fmt: skip
         self._differences = differences
         self._exact = exact
         self._roster = roster
         self._crew = crew
+        self._repeats = repeats
         self._fail_now = fail_now
         self._rewinds: Counter[Stage] = Counter()
 
@@ -48,6 +50,8 @@ class Blame:
                 crew.take_over(copy, steps_per_s)
             case Action.FOLLOW:
                 crew.follow(copy)
+            case Action.REPEAT:
+                self._repeats.note_repeated(copy)
 
     def note_progress(self, copy: Copy) -> None:
         """A copy from step 0 that gets past a step where another went wrong shows whose fault that was."""
@@ -71,6 +75,8 @@ class Blame:
         match ACTIONS[copy.role, mishap.event]:
             case Action.DROP:
                 crew.drop(copy)
+            case Action.REPLACE:
+                self._repeats.note_mishap(copy, mishap)
             case Action.QUEUE if crew.is_deadlocked(slot):
                 raise Deadlocked
             case Action.SHUN | Action.QUEUE:
@@ -81,7 +87,7 @@ class Blame:
                     slot.history.suspicion.excused = True
                 crew.shun(copy)
             case Action.REPLAY:
-                slot.history.suspicion = Suspicion(mishap.step)
+                slot.history.suspicion = Suspicion(mishap.step, excused=slot.second is not None)
                 crew.drop(copy)
             case Action.RECHECK:
                 self._recheck(copy, mishap)
@@ -174,6 +180,7 @@ class Blame:
             self._differences.forget_blocks(slot)
             slot.history.crashes.clear()  # they may have come of wrong inputs
             slot.history.replays = True  # or the loop would go on from snapshots that are in doubt
-            for copy in filter(None, (slot.successor, slot.working)):
+            spoilt = slot.second if slot.second and slot.second.stream.sent > stage.released else None
+            for copy in filter(None, (spoilt, slot.successor, slot.working)):
                 self._crew.drop(copy)
             slot.history.restored_until_step = slot.history.crashed_by_step = 0

@@ -41,6 +41,8 @@ class Copy:
     outlook: Outlook | None = None  # its host's latest word on its cost
     may_restore: bool = False
     restored_step: int | None = None  # None until it has been created
+    repeats: bool = False  # what it gives counts as a second computation: other copies gave those rows first
+    is_queued: bool = False  # of a second copy: its host has not granted its place yet
 
     @property
     def from_snapshot(self) -> bool:
@@ -58,7 +60,8 @@ class Suspicion:
     """A restored copy failed at this step. Its snapshot is blamed if a copy from step 0 gets past."""
 
     step: int
-    excused: bool = False  # a copy from step 0 has met trouble since, which may have been the same
+    # A copy from step 0 has met trouble since, which may have been the same; or it passed earlier.
+    excused: bool = False
 
 
 @dataclass(slots=True)
@@ -84,14 +87,29 @@ class History:
     trouble: str | None = None  # why its last replay could not be done, until one has caught up
 
 
+@dataclass(slots=True)
+class Repeating:
+    """What has befallen a group's second copies under this master."""
+
+    retry_s: float = 0.0  # it gets no other before this
+    queued_s: float = 0.0  # since when they have waited for a place, or 0
+    losses: int = 0
+    lost_on: Counter[Host] = field(default_factory=Counter)
+    lost_at_step: int = 0  # the furthest that one of those came
+    trouble: str | None = None  # why they keep being lost, until one gets further
+
+
 @dataclass(slots=True, eq=False)
 class Slot:
-    """A group's working copy, and at most one successor that catches up with it."""
+    """A group's working copy, at most one successor that catches up with it, and at most one second copy."""
 
     marks: Marks
     working: Copy | None = None
     successor: Copy | None = None
+    second: Copy | None = None
+    last_host: str | None = None  # of its working copy
     history: History = field(default_factory=History)
+    repeating: Repeating = field(default_factory=Repeating)
     cpu_s: float = 0.0
     timed_steps: int = 0
     step_bytes: int = field(init=False)  # of an input row and an output row

@@ -3,12 +3,15 @@
 A group that takes long to rebuild gets a standby as soon as its host alone falls silent. The standby catches
 up while the host has its time to come back, and is dropped if it does. Only a standby or a rebuilt copy may
 restore a snapshot, and an audit from step 0 then follows it. An audit also judges a replay that differed.
+A second copy that trails the run (repeats.py) spares the group those replays: it becomes the audit, or the
+working copy.
 """
 
 from convoy.master.copies import losses
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.feeder import Feeder
+from convoy.master.copies.repeats import Repeats
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Role
 from convoy.master.exact.marks import UNLIMITED
@@ -67,7 +70,7 @@ class Crew:
 
     def __init__(
         self, exact: ExactRun, roster: Roster, feeder: Feeder, around: Surroundings,
-        exchange: ExchangeRecord, record: PlacesRecord, differences: Differences,
+        exchange: ExchangeRecord, record: PlacesRecord, differences: Differences, repeats: Repeats,
     ) -> None:  # fmt: skip
         self.exchange = exchange
         self._exact = exact
@@ -76,6 +79,7 @@ class Crew:
         self._hosts, self._clock = around.hosts, around.clock
         self._record = record
         self._differences = differences
+        self._repeats = repeats
         self._changed = True  # since the record was last taken
         restored = {each.unit for each in record.recoveries if each.from_step}
         for slot, place in zip(roster.slots, record.places, strict=False):
@@ -83,16 +87,25 @@ class Crew:
                 copy.may_restore, slot.history.lost_at = slot.marks.group.exact_state, place.lost_at
             if audit := record.audits.get(slot.marks.index):
                 roster.adopt_place(slot, audit, Role.AUDIT)
+            if second := record.seconds.get(slot.marks.index):
+                roster.adopt_place(slot, second, Role.SECOND)
+            if slot.marks.index in record.repeated_groups:
+                exact.note_repeated(slot.marks, exact.saved_step)
             if restored.intersection(slot.marks.units):  # what it fed to its loop may be unsaved still
                 slot.history.restored_until_step = feeder.ceiling
 
     def take_record(self) -> PlacesRecord | None:
         """The places, if they must be saved before any more rows are."""
         record, unconfirmed, slots = self._record, self._exact.unconfirmed(), self._roster.slots
-        if not (
-            self._changed or self._differences.changed or unconfirmed.keys() != record.unconfirmed.keys()
-        ):
+        started = (slot.second for slot in slots if slot.second and not slot.second.is_queued)
+        seconds = {copy.slot.marks.index: Place(copy.name, copy.host.name, None) for copy in started}
+        whole = slots if self._exact.is_complete else []
+        repeated = [slot.marks.index for slot in whole if not self._repeats.is_owed(slot)]
+        now = seconds, repeated, unconfirmed.keys()
+        same = now == (record.seconds, record.repeated_groups, record.unconfirmed.keys())
+        if same and not (self._changed or self._differences.changed):
             return None
+        record.seconds, record.repeated_groups = seconds, repeated
         self._changed = self._differences.changed = False
         record.unconfirmed = unconfirmed
         record.places = [_place(slot.working) if slot.working else None for slot in slots]
@@ -125,6 +138,8 @@ class Crew:
 
     def _lacks_host(self, slot: Slot) -> bool:
         copy = slot.working
+        if self._repeats.is_owed(slot) and not self._has_work(slot):
+            return self._repeats.lacks_host(slot)
         if slot.history.trouble and self._has_work(slot) and slot.history.lost_at is not None:
             return True
         if losses.reason(slot) and self._has_work(slot):
@@ -144,10 +159,11 @@ class Crew:
                 self._tend_successor(slot.successor)
             if self._has_work(slot):
                 self._tend(slot)
-            elif slot.working and slot.working.host.load.draining:
+            elif slot.working and slot.working.host.load.draining and not self._repeats.needs_host(slot):
                 self._roster.retire(slot.working)  # its rows are here, and the next master can rebuild it
                 self._record.drained_groups.append(slot.marks.index)
                 self._changed = True
+        self._repeats.tick()
 
     def _tend(self, slot: Slot) -> None:
         copy, now_s = slot.working, self._clock.now_s
@@ -164,6 +180,10 @@ class Crew:
                 self._roster.attach(copy)
         elif slot.successor or not copy.stream.attached:
             return
+        elif self._is_overtaken(copy):  # it found no snapshot
+            self._roster.release(copy)
+            slot.history.replays = True
+            self._rebuild(slot)
         elif self._needs_audit(copy):
             self._start_audit(copy)
         elif moves.is_due(copy.name, copy.host, copy.outlook):
@@ -171,8 +191,15 @@ class Crew:
                 slot, Role.MOVING, moves.destinations(copy.host, copy.outlook, self._candidates(slot), now_s)
             )
 
+    def _is_overtaken(self, copy: Copy) -> bool:
+        """Whether a copy that is being rebuilt is behind the second."""
+        second = copy.slot.history.lost_at is not None and self._repeats.stand_in(copy.slot)
+        return bool(second and not copy.from_snapshot and copy.stream.done < second.stream.done)
+
     def _start_standby(self, copy: Copy) -> None:
         slot, quiet_s = copy.slot, copy.host.quiet_s - _HEARD_S
+        if self._repeats.stand_in(slot) and not self.may_restore(slot):
+            return
         if self._clock.now_s >= slot.history.next_standby_s:
             heard = [host for host in self._candidates(slot) if host.quiet_s <= quiet_s and host.steady]
             if self._start(slot, Role.STANDBY, heard):
@@ -182,7 +209,9 @@ class Crew:
         slot, history, candidates = copy.slot, copy.slot.history, self._candidates(copy.slot)
         spent = slot.marks.real >= (self._feeder.ceiling if copy.from_snapshot else self._exact.end_step)
         crowded_out = not candidates or history.lost_on.total() >= _AUDIT_TRIES
-        if spent or (copy.from_snapshot and crowded_out):  # it is of no more use, and may hold the only seat
+        if second := self._repeats.stand_in(slot):
+            self._roster.enlist(second)
+        elif spent or (copy.from_snapshot and crowded_out):  # it is of no more use, and may hold the seat
             self._roster.release(copy)
             self._record.drained_groups.append(slot.marks.index)
             history.replays, history.trouble = True, None
@@ -228,7 +257,7 @@ class Crew:
         slot, marks = copy.slot, copy.slot.marks
         snapshots, awaited = self.may_restore(slot), copy.role in (Role.WORKING, Role.STANDBY)
         useful = awaited and marks.real < self._exact.end_step and not slot.history.replays
-        copy.may_restore = snapshots and useful
+        copy.may_restore, copy.repeats = snapshots and useful, True
         snapshot_step = max(self._exact.saved_step - SNAPSHOT_MARGIN_STEPS, 0) if copy.may_restore else 0
         beginning = self.exchange.beginnings[marks.index]
         start = Start(copy.name, copy.stream.turn, snapshots, beginning, snapshot_step, marks.real)
@@ -247,6 +276,9 @@ class Crew:
         beside = successor and successor.role is Role.AUDIT and self.may_restore(slot) and history.losses <= 1
         if beside and slot.marks.real < self._exact.end_step:
             successor = None if self._candidates(slot) else successor
+        restores = self.may_restore(slot) and slot.marks.real < self._exact.end_step and not history.replays
+        if not (slot.successor or restores) and (successor := self._repeats.stand_in(slot)):
+            self._roster.enlist(successor)
         if successor:
             self._roster.promote(successor)
             if successor.stream.attached:
@@ -312,6 +344,11 @@ class Crew:
         self.promote(copy)
 
     def promote(self, copy: Copy) -> None:
+        # A restored copy that is older than its audit owes it nothing, so it can go on to check it in turn.
+        old = copy.slot.working
+        audited = old and old.from_snapshot and copy.role is Role.AUDIT and old.placed_s < copy.placed_s
+        if old and audited and self._repeats.would_keep(copy.slot):
+            self._roster.demote(old)
         self._roster.promote(copy)
         if copy.slot.history.lost_at is None:
             self._list(self._record.moves, copy, self._clock.now_s - copy.placed_s)

@@ -72,6 +72,13 @@ def futility(marks: Marks, count: int, host: str, reference: str) -> str:
     return f"{sentence}{_lookup(marks, reference)} Convoy keeps trying its supplier's hosts."
 
 
+def not_repeated(marks: Marks, count: int, host: str, mishap: Mishap) -> str:
+    """For a group whose second copies keep being lost."""
+    known = mishap.unit >= 0 or mishap.kind == "disk_full"
+    reason = trouble(marks, host, mishap) if known else futility(marks, count, host, mishap.reference)
+    return f"Its rows cannot be computed a second time. {reason}"
+
+
 def unit_of_cell(plan: Plan, marks: Marks, cell: int) -> int:
     """The place in its group of the unit that fills this cell, as far as the plan shows."""
     cell += sum(group.spec.output_cells for group in plan.groups[: marks.index])

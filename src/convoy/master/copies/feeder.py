@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from convoy.master.copies.copy import Copy
+from convoy.master.copies.table import Role
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import history_steps
 from convoy.master.runlog import Unreadable
@@ -44,13 +45,21 @@ class Feeder:
         reach = min(exact.plan.steps, exact.saved_step + self._credit_steps)  # no master has fed it further
         if not 0 <= attached.kept_step <= min(marks.real, attached.step) or attached.step > reach:
             return False
+        second = copy.role is Role.SECOND
+        if second and attached.step > exact.saved_step:  # it was working under an earlier master
+            return False
         copy.restored_step = attached.restored_step
         stream.attached, stream.done, stream.sent = True, attached.kept_step, attached.step
-        stream.bulk = stream.sent == stream.done < marks.real - _BULK_STEPS
+        stream.bulk = second or stream.sent == stream.done < marks.real - _BULK_STEPS
         stream.bulk &= marks.index not in self._doubted
         if not copy.from_snapshot:
             exact.confirm(marks, stream.done)  # it forgets a row only after a master has compared it
+        self._note_repeated(copy)
         return True
+
+    def _note_repeated(self, copy: Copy) -> None:
+        if copy.repeats and (copy.role is Role.SECOND or not copy.from_snapshot):
+            self._exact.note_repeated(copy.slot.marks, copy.stream.done)
 
     def take(self, copy: Copy, outputs: Outputs) -> None:
         """Accept a block of real rows, new or repeated."""
@@ -65,9 +74,11 @@ class Feeder:
         rows = (
             outputs.rows if outputs.brief else unpack_rows(marks.group.spec.output_cells, count, outputs.rows)
         )
-        slot.cpu_s += outputs.cpu_s
-        slot.timed_steps += count if outputs.cpu_s else 0
+        if outputs.cpu_s and copy.role is not Role.SECOND:
+            slot.cpu_s += outputs.cpu_s
+            slot.timed_steps += count
         if first > marks.real:
+            copy.repeats = False
             exact.take(marks, count, rows, outputs.digest, copy.from_snapshot)
         else:
             if not outputs.brief:
@@ -78,13 +89,14 @@ class Feeder:
             if not copy.from_snapshot:
                 exact.confirm(marks, last)
         stream.done = last
+        self._note_repeated(copy)
 
     def feed(self, copy: Copy, limit: int) -> None:
         """Send the inputs up to `limit`, which is at most its group's."""
         stream, marks, step_bytes = copy.stream, copy.slot.marks, copy.slot.step_bytes
         if not stream.attached:
             return
-        if stream.bulk and marks.real - stream.sent <= _BULK_STEPS:
+        if stream.bulk and marks.real - stream.sent <= _BULK_STEPS and copy.role is not Role.SECOND:
             if stream.done < stream.sent:
                 return  # an ordinary block would overtake the bulk ones
             stream.bulk = False

@@ -19,6 +19,7 @@ from convoy.wire.stepping import Attach, Detach, Release, Reserve, Resume
 _TURNS = 1 << 63  # hosts hold a turn in 64 bits, and only ask whether it is the present one
 _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
 _NO_SESSION = -1
+_BEFORE_EVERY_RUN = -(1 << 62)  # a second copy gets the place that its own run gives up
 
 
 def run_of(copy: str) -> str:
@@ -64,11 +65,18 @@ class Roster:
             name, self._job.id, slot, host, role, self._around.clock.now_s, self._stream(_NO_SESSION, 0)
         )
         self._copies[name] = self._routes[name] = copy
+        copy.repeats = role is not Role.WORKING
+        self._cast(copy, role)
+        return copy
+
+    def _cast(self, copy: Copy, role: Role) -> None:
+        slot, copy.role = copy.slot, role
         if role is Role.WORKING:
-            slot.working = copy
+            slot.working, slot.last_host = copy, copy.host.name
+        elif role is Role.SECOND:
+            slot.second = copy
         else:
             slot.successor = copy
-        return copy
 
     def adopt_place(self, slot: Slot, place: Place, role: Role = Role.WORKING) -> Copy | None:
         supplier = slot.marks.group.supplier
@@ -86,13 +94,16 @@ class Roster:
         cores, memory_bytes = host.demand(marks.group)
         host.promised_cores += cores
         place = job.id, marks.index, self._epoch, job.customer, spec or marks.group.spec
-        self.send(copy, Reserve(copy.name, *place, self.rank, cores, memory_bytes, urgent))
+        second = role is Role.SECOND
+        rank = (_BEFORE_EVERY_RUN, *self.rank[1:]) if second else self.rank
+        self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, urgent, second))
         return copy
 
     def attach(self, copy: Copy) -> None:
         self._end_turn(copy)
         copy.stream = self._stream(copy.host.session, next(self._numbers))
-        self.send(copy, Attach(copy.name, self._epoch, copy.stream.turn, copy.slot.marks.real))
+        turn, second = copy.stream.turn, copy.role is Role.SECOND
+        self.send(copy, Attach(copy.name, self._epoch, turn, copy.slot.marks.real, second))
 
     def resume(self, copy: Copy, care: Care) -> None:
         copy.stream = self._stream(copy.host.session, next(self._numbers))
@@ -104,7 +115,21 @@ class Roster:
         slot = copy.slot
         if slot.working:
             self.retire(slot.working)
-        slot.working, slot.successor, copy.role = copy, None, Role.WORKING
+        slot.successor = None
+        self._cast(copy, Role.WORKING)
+
+    def enlist(self, second: Copy) -> None:
+        """Make a second copy the group's audit. Its new turn tells its host."""
+        self._vacate(second)
+        self._cast(second, Role.AUDIT)
+        second.placed_s = self._around.clock.now_s
+        self.attach(second)
+
+    def demote(self, working: Copy) -> None:
+        """Make it the second copy. It has no session until it is attached again."""
+        self._vacate(working)
+        self._cast(working, Role.SECOND)
+        working.stream.session, working.repeats = _NO_SESSION, True
 
     def retire(self, copy: Copy) -> None:
         """Release it once its successor's place is saved. Until then, another master would look for it."""
@@ -146,6 +171,8 @@ class Roster:
             copy.slot.working, history = None, copy.slot.history
             if copy.from_snapshot:
                 history.restored_until_step = max(history.restored_until_step, copy.slot.marks.proven)
+        elif copy.role is Role.SECOND:
+            copy.slot.second = None
         elif copy.role is not Role.RETIRED:
             copy.slot.successor = None
         copy.role = Role.RETIRED

@@ -13,6 +13,7 @@ class Role(Enum):
     AUDIT = auto()  # replays from step 0 to confirm the working copy's rows, and then takes over
     MOVING = auto()  # replays from step 0 on a better host, and then takes over
     STANDBY = auto()  # catches up while the working copy's host is silent, and takes over if that is dead
+    SECOND = auto()  # gives the saved rows again, without which the run does not finish
     RETIRED = auto()  # has been taken over from, and is kept until that is saved
 
 
@@ -38,6 +39,8 @@ class Action(Enum):
     LIST = auto()  # list the recovery, once it has caught up
     TAKE_OVER = auto()  # once it has nearly caught up
     FOLLOW = auto()  # keep it level with the working copy
+    REPEAT = auto()  # send it more of the saved steps
+    REPLACE = auto()  # release it, and start the second computation again
     DROP = auto()  # release it; the group gets another if it needs one
     SHUN = auto()  # drop it, and leave its host alone for a while
     QUEUE = auto()  # shun it; after long enough, the run gives up its places and queues for all of them
@@ -52,17 +55,17 @@ class Action(Enum):
 
 _A = Action
 _ROWS = {
-    #                    WORKING     AUDIT         MOVING        STANDBY     RETIRED
-    Event.REPEATED:     (_A.LIST,    _A.TAKE_OVER, _A.TAKE_OVER, _A.FOLLOW, _A.IGNORE),
-    Event.LOST:         (_A.DROP,    _A.DROP,      _A.DROP,      _A.DROP,   _A.IGNORE),
-    Event.DECLINED:     (_A.QUEUE,   _A.SHUN,      _A.SHUN,      _A.DROP,   _A.IGNORE),
-    Event.TROUBLE:      (_A.RETRY,   _A.RETRY,     _A.SHUN,      _A.DROP,   _A.IGNORE),
-    Event.SUSPECT:      (_A.REPLAY,  _A.DROP,      _A.DROP,      _A.DROP,   _A.IGNORE),
-    Event.STRAYED:      (_A.RECHECK, _A.RECHECK,   _A.RECHECK,   _A.RECHECK, _A.IGNORE),
-    Event.DIFFERED:     (_A.RECHECK, _A.RECHECK,   _A.RECHECK,   _A.RECHECK, _A.IGNORE),
-    Event.CONTRADICTED: (_A.REWIND,  _A.REWIND,    _A.REWIND,    _A.REWIND, _A.IGNORE),
-    Event.FAILED:       (_A.FAIL,    _A.DROP,      _A.DROP,      _A.DROP,   _A.IGNORE),
-    Event.CRASHED:      (_A.STRIKE,  _A.DROP,      _A.DROP,      _A.DROP,   _A.IGNORE),
+    #                    WORKING     AUDIT         MOVING        STANDBY     SECOND      RETIRED
+    Event.REPEATED:     (_A.LIST,    _A.TAKE_OVER, _A.TAKE_OVER, _A.FOLLOW,  _A.REPEAT,  _A.IGNORE),
+    Event.LOST:         (_A.DROP,    _A.DROP,      _A.DROP,      _A.DROP,    _A.REPLACE, _A.IGNORE),
+    Event.DECLINED:     (_A.QUEUE,   _A.SHUN,      _A.SHUN,      _A.DROP,    _A.REPLACE, _A.IGNORE),
+    Event.TROUBLE:      (_A.RETRY,   _A.RETRY,     _A.SHUN,      _A.DROP,    _A.REPLACE, _A.IGNORE),
+    Event.SUSPECT:      (_A.REPLAY,  _A.DROP,      _A.DROP,      _A.DROP,    _A.REPLACE, _A.IGNORE),
+    Event.STRAYED:      (_A.RECHECK, _A.RECHECK,   _A.RECHECK,   _A.RECHECK, _A.RECHECK, _A.IGNORE),
+    Event.DIFFERED:     (_A.RECHECK, _A.RECHECK,   _A.RECHECK,   _A.RECHECK, _A.RECHECK, _A.IGNORE),
+    Event.CONTRADICTED: (_A.REWIND,  _A.REWIND,    _A.REWIND,    _A.REWIND,  _A.REWIND,  _A.IGNORE),
+    Event.FAILED:       (_A.FAIL,    _A.DROP,      _A.DROP,      _A.DROP,    _A.REPLACE, _A.IGNORE),
+    Event.CRASHED:      (_A.STRIKE,  _A.DROP,      _A.DROP,      _A.DROP,    _A.REPLACE, _A.IGNORE),
 }  # fmt: skip
 
 ACTIONS = {(role, event): action for event in Event for role, action in zip(Role, _ROWS[event], strict=True)}

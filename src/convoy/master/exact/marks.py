@@ -37,6 +37,7 @@ class Marks:
     real: int  # the last row that its real units have sent
     proven: int  # the last row known to be exact, from real units or from scouts
     confirmed: int = UNLIMITED  # its rows after this come from a restored snapshot, which may be wrong
+    repeated: int = -1  # two copies have given its rows up to here
     unchecked: deque[tuple[int, int, int]] = field(default_factory=deque)  # first step, count, digest
     inner: list[tuple[Marks, int, int]] = field(default_factory=list)  # producer, delay, sample
     outer: list[tuple[Stage, int, int]] = field(default_factory=list)

@@ -4,7 +4,7 @@ A real row is *checked* once the digest of the inputs that gave it equals that o
 restored snapshot may go wrong at any step, so its rows are *confirmed* only once units that began at step 0
 have given them too. A row is *released* once all the groups of its stage have that step checked and
 confirmed, and only released rows reach a later stage or the log. So by induction over steps, saved rows are
-lockstep's, if each model repeats itself.
+lockstep's, if each model repeats itself. A run finishes only once a second copy of each group has shown that.
 
 Releases up to 0.4.0 saved unconfirmed rows. A run that they began saves no more until those are confirmed.
 """
@@ -114,6 +114,15 @@ class ExactRun:
         """Units that began at step 0 have given the same rows up to here."""
         marks.confirmed = UNLIMITED if step >= marks.real else max(marks.confirmed, step)
 
+    def note_repeated(self, marks: Marks, step: int) -> None:
+        marks.repeated = max(marks.repeated, step)
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether all the rows of a run that has not failed are saved."""
+        saved = self.saved_step >= self.end_step and self._failure() is None
+        return saved and all(marks.confirmed >= self.end_step for marks in self.groups)
+
     def check(self, marks: Marks) -> bool:
         """Check the digests whose producers' rows are exact by now. True if the stage has released more."""
         stage, limit = marks.stage, marks.limit()
@@ -188,7 +197,7 @@ class ExactRun:
         if written_step < self.end_step or any(marks.confirmed < self.end_step for marks in self.groups):
             return None
         if (failure := self._failure()) is None:
-            return "finished"
+            return "finished" if all(marks.repeated >= self.end_step for marks in self.groups) else None
         if any(min(marks.real, marks.confirmed) < failure.step for marks in self.groups[: failure.group]):
             return None
         if failure.digest is not None:
@@ -210,6 +219,7 @@ class ExactRun:
         for marks in stage.groups:
             self.sheet.rows[marks.index].keep(0, stage.released + 1)
             marks.checked = marks.real = marks.proven = stage.released
+            marks.repeated = min(marks.repeated, stage.released)
             marks.unchecked.clear()
             self.confirm(marks, marks.confirmed)
             if marks.index in self._failures and self._failures[marks.index].step > stage.released:

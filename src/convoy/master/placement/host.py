@@ -81,6 +81,12 @@ class Host:
     def offered(self, unit: UnitSpec) -> Offered | None:
         return self.models.get(_version(unit))
 
+    def rations(self, group: Group) -> bool:
+        """Whether its owner limits the instances of any of the group's models."""
+        return any(
+            (offered := self.offered(u)) is None or offered.seats is not None for u in group.spec.units
+        )
+
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
         offers = [self.models[_version(unit)] for unit in group.spec.units]

@@ -63,6 +63,7 @@ function remark(run) {
   if (run.error) return run.error;
   if (run.held_up) return run.held_up;
   if (run.waiting_for) return `waiting for ${run.waiting_for.join(", ")}`;
+  if (run.repeated_step != null) return `computing again, at step ${run.repeated_step.toLocaleString("en")}`;
   if (run.cancelled_by) return `by ${run.cancelled_by}, ${moment(run.cancelled_at)}`;
   if (run.stopped_by) return run.stopped_by;
   const rebuilt = [

@@ -1,0 +1,253 @@
+"""Has every group computed a second time, from the saved inputs, before its run may finish.
+
+No probe can show that a model repeats itself, and no master can know that nothing disturbed it. So a second
+copy, which has no scouts and takes no snapshots, must give each row again. It starts once the last row is
+saved. A group that would take long then gets its second copy early, where there is room. That one trails the
+saved step, and stands in if the working copy is lost. See journal/computing-twice.md.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from convoy.master.copies import failure
+from convoy.master.copies.copy import Copy, Slot
+from convoy.master.copies.differences import Differences
+from convoy.master.copies.feeder import Feeder
+from convoy.master.copies.mishaps import Mishap
+from convoy.master.copies.roster import Roster
+from convoy.master.copies.table import Event, Role
+from convoy.master.exact.run import ExactRun
+from convoy.master.exact.sheet import Past, Sheet
+from convoy.master.placement.host import DEAD_S, UNREACHABLE_S, Host
+from convoy.master.runlog import ExchangeRecord, RunLog
+from convoy.master.surroundings import Surroundings
+from convoy.scenario.interface import CELL_BYTES
+from convoy.wire.stepping import Start
+
+_EARLY_FROM_S = 10.0  # a group whose replay takes less waits for the last row
+_EARLY_MEMORY_SHARE = 0.5  # early copies leave the rest of a host to recoveries and queued runs
+_EARLY_TRIES = 3
+_TRAIL_STEPS = 64  # so that no pause finds both copies at the same step
+_WINDOW_BYTES = 8 << 20  # of saved rows, in memory for each replay or cohort
+_GATHER_S = 2.0  # a cohort waits so long for copies that are still starting
+_MAKE_ROOM_S = 1.0  # the working copy is ended if the second has no place after this...
+_ELSEWHERE_S = 5.0  # ...and after this another host is asked
+_LONGEST_RETRY_S = 5.0
+_TROUBLE_FROM_LOSSES = 3
+
+
+class _Cohort(Past):
+    """Saved rows for replays that keep together, so that the log is read once for all a run's groups."""
+
+    def __init__(self, exact: ExactRun, log: RunLog, members: list[Copy]) -> None:
+        super().__init__(exact.plan, log)
+        self._members = members
+
+    @property
+    def members(self) -> list[Copy]:
+        return [copy for copy in self._members if copy.role is Role.SECOND and copy.stream.past is self]
+
+    @property
+    def done_step(self) -> int:
+        return min(copy.stream.done for copy in self.members)
+
+    def sheet(self, done_step: int, last_step: int) -> Sheet:
+        return super().sheet(self.done_step, last_step)
+
+    def forget(self) -> None:
+        """Its other members still need the rows."""
+
+
+class Repeats:
+    """Starts, feeds and replaces the second copies of one run."""
+
+    def __init__(
+        self, exact: ExactRun, log: RunLog, roster: Roster, feeder: Feeder, around: Surroundings,
+        exchange: ExchangeRecord, differences: Differences,
+    ) -> None:  # fmt: skip
+        self._exact = exact
+        self._log = log
+        self._roster = roster
+        self._feeder = feeder
+        self._hosts, self._clock, self._seating = around.hosts, around.clock, around.seating
+        self._exchange = exchange
+        self._differences = differences
+        self._window_steps = _WINDOW_BYTES // max(exact.plan.row_cells * CELL_BYTES, 1) + 1
+        self._step, self.moved_s = self.step, self._clock.now_s  # when that last changed
+
+    @property
+    def step(self) -> int:
+        """The last step that every group has given twice."""
+        return max(min(self._exact.end_step, *map(reached_step, self._roster.slots)), 0)
+
+    def is_owed(self, slot: Slot) -> bool:
+        """Whether the run has all its rows, and waits for this group's to be given again."""
+        return self._exact.is_complete and slot.marks.repeated < self._exact.end_step
+
+    def remaining_s(self) -> float:
+        """For how long the run is likely to go on after its last row is saved."""
+        exact = self._exact
+        return max(
+            ((exact.saved_step if slot.second else exact.end_step) - reached_step(slot)) * slot.step_cost_s
+            for slot in self._roster.slots
+        )
+
+    def lacks_host(self, slot: Slot) -> bool:
+        """For a group that `is_owed`."""
+        copy = slot.second
+        if slot.repeating.trouble:
+            return True
+        if copy is None or copy.host.quiet_s >= UNREACHABLE_S:
+            return not self._candidates(slot)
+        return copy.is_queued and self._clock.now_s - slot.repeating.queued_s >= _ELSEWHERE_S
+
+    def needs_host(self, slot: Slot) -> bool:
+        """Whether a draining host must keep the working copy, lest it stop before it has run the second."""
+        waits = slot.marks.repeated < self._exact.end_step and slot.second is None
+        return waits and not self._hosts.would_take(slot.marks.group)
+
+    def stand_in(self, slot: Slot) -> Copy | None:
+        """The second copy, if it could do the working copy's job."""
+        copy = slot.second
+        fit = copy and copy.stream.attached and copy.is_connected and copy.host.reachable
+        return copy if copy and fit and not copy.from_snapshot and not copy.host.load.draining else None
+
+    def would_keep(self, slot: Slot) -> bool:
+        """Whether the group merits a second copy before its last row, and would take no seat for it."""
+        copy = slot.working
+        if slot.second or slot.repeating.losses >= _EARLY_TRIES or not copy:
+            return False
+        replay_s = max(slot.step_cost_s * self._exact.end_step, copy.outlook.move_s if copy.outlook else 0.0)
+        return replay_s >= _EARLY_FROM_S and not copy.host.rations(slot.marks.group)
+
+    def tick(self) -> None:
+        for slot in self._roster.slots:
+            if slot.second:
+                self._tend(slot.second)
+            elif self._clock.now_s < slot.repeating.retry_s or slot.successor or self._differences.open(slot):
+                continue
+            elif self.is_owed(slot):
+                self._reserve(slot, self._candidates(slot))
+            elif not self._exact.is_complete and self.would_keep(slot) and _is_level(slot):
+                self._reserve(slot, list(self._roomy(slot)))
+        if self._exact.is_complete:
+            self._form_cohort()
+        for slot in self._roster.slots:
+            if slot.second:
+                self.feed(slot.second)
+        if self._step != (step := self.step):
+            self._step, self.moved_s = step, self._clock.now_s
+
+    def _candidates(self, slot: Slot) -> list[Host]:
+        """A draining host finishes what it has begun, if no other can."""
+        group = slot.marks.group
+        willing, hosts = self._hosts.candidates(group), self._hosts.by_supplier[group.supplier]
+        if any(not slot.repeating.lost_on[host] for host in willing):
+            return willing
+        return [host for host in hosts if host.reachable and host.runs(group) and not host.load.disk_failed]
+
+    def _roomy(self, slot: Slot) -> Iterator[Host]:
+        for host in self._hosts.candidates(slot.marks.group):
+            wanted_bytes = host.load.reserved_bytes + host.demand(slot.marks.group)[1]
+            if host.steady and wanted_bytes <= _EARLY_MEMORY_SHARE * host.offer.memory_bytes:
+                yield host
+
+    def _reserve(self, slot: Slot, candidates: list[Host]) -> None:
+        if candidates:
+            # The working copy's host comes after the others, since it may be what is wrong.
+            shunned = slot.repeating.lost_on + Counter([slot.working.host] if slot.working else [])
+            host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, orphan=True)
+            self._roster.reserve(slot, host, Role.SECOND, urgent=False).is_queued = True
+            slot.repeating.queued_s = slot.repeating.queued_s or self._clock.now_s
+
+    def note_granted(self, copy: Copy) -> None:
+        if copy.is_queued:
+            slot = copy.slot
+            copy.is_queued, slot.repeating.queued_s = False, 0.0
+            # Its host takes none until the copy stands in.
+            snapshots, beginning = slot.marks.group.exact_state, self._exchange.beginnings[slot.marks.index]
+            self._roster.send(copy, Start(copy.name, copy.stream.turn, snapshots, beginning, moving=True))
+
+    def _tend(self, copy: Copy) -> None:
+        slot, host, exact = copy.slot, copy.host, self._exact
+        leaves = host.load.draining and not exact.is_complete and self._hosts.would_take(slot.marks.group)
+        if exact.is_complete and not self.is_owed(slot):
+            self._roster.retire(copy)
+        elif leaves or (host.quiet_s >= DEAD_S and any(each.steady for each in self._candidates(slot))):
+            self._roster.release(copy)
+        elif copy.is_queued:
+            self._tend_queued(copy)
+        elif not copy.is_connected and host.connected and copy.stream.sent <= exact.saved_step:
+            self._roster.attach(copy)
+
+    def _tend_queued(self, copy: Copy) -> None:
+        slot, waited_s = copy.slot, self._clock.now_s - copy.placed_s
+        unseated = self._seating.lacks_seats(copy.host.supplier, copy.name)
+        if not copy.is_connected or (waited_s >= _ELSEWHERE_S and not unseated):
+            self._replace(copy)
+        elif unseated or waited_s >= _MAKE_ROOM_S:
+            self._make_room(slot)
+
+    def _make_room(self, slot: Slot) -> None:
+        """The working copy may hold the only seat or licence, and is of no more use."""
+        if slot.working and self._exact.is_complete and not self._differences.open(slot):
+            self._roster.release(slot.working)
+
+    def _replace(self, copy: Copy) -> None:
+        state = copy.slot.repeating
+        self._roster.release(copy)
+        state.lost_on[copy.host] += 1
+        state.retry_s = self._clock.now_s + min(state.losses, _LONGEST_RETRY_S)
+        state.losses += 1
+
+    def note_mishap(self, copy: Copy, mishap: Mishap) -> None:
+        """Only other rows count against the model, since it has taken all these steps before."""
+        slot, state = copy.slot, copy.slot.repeating
+        state.lost_at_step = max(state.lost_at_step, copy.stream.done)
+        self._replace(copy)
+        self._make_room(slot)
+        if mishap.event is Event.TROUBLE and not self._exact.is_complete:
+            state.losses = max(state.losses, _EARLY_TRIES)  # the model may brook no second instance
+        elif state.losses >= _TROUBLE_FROM_LOSSES and self._exact.is_complete:
+            state.trouble = failure.not_repeated(slot.marks, state.losses, copy.host.name, mishap)
+
+    def _form_cohort(self) -> None:
+        seconds = [slot.second for slot in self._roster.slots if slot.second]
+        if not any(not c.stream.attached and self._clock.now_s - c.placed_s < _GATHER_S for c in seconds):
+            members = [copy for copy in seconds if copy.stream.attached and self._awaits_cohort(copy)]
+            cohort = _Cohort(self._exact, self._log, members)
+            for copy in members:
+                copy.stream.past = cohort
+
+    def _awaits_cohort(self, copy: Copy) -> bool:
+        stream = copy.stream
+        return self._exact.is_complete and stream.sent == 0 and not isinstance(stream.past, _Cohort)
+
+    def note_repeated(self, copy: Copy) -> None:
+        state, past = copy.slot.repeating, copy.stream.past
+        if copy.stream.done > state.lost_at_step:
+            state.trouble = None
+        if self._awaits_cohort(copy):
+            self._form_cohort()
+            past = copy.stream.past
+        for member in past.members if isinstance(past, _Cohort) else [copy]:
+            self.feed(member)
+
+    def feed(self, copy: Copy) -> None:
+        exact, stream = self._exact, copy.stream
+        if not self._awaits_cohort(copy):
+            saved = exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS
+            done = stream.past.done_step if isinstance(stream.past, _Cohort) else stream.done
+            # Whole halves of the window, or each answer would be followed by a few steps for every member.
+            half = self._window_steps // 2 + 1
+            self._feeder.feed(copy, min(saved, (done // half + 2) * half))
+
+
+def reached_step(slot: Slot) -> int:
+    """How far the group's second computation has come."""
+    return slot.second.stream.done if slot.second else slot.marks.repeated
+
+
+def _is_level(slot: Slot) -> bool:
+    """A group that is being rebuilt has better uses for its supplier's CPU."""
+    return slot.history.lost_at is None and bool(slot.working and not slot.working.from_snapshot)

@@ -1,0 +1,169 @@
+"""A run finishes only once every group has been computed twice."""
+
+import pytest
+from support import toys
+from support.stepping import World
+
+from convoy.host.config import Policy
+from convoy.wire.records import Kind
+
+SUPPLIERS = ["ash", "birch"]
+SHORT, LONG = toys.ring(SUPPLIERS, 100), toys.ring(SUPPLIERS, 1500)  # a toy's step seems to take 20 ms
+
+
+def world_of(**settings):
+    """`world.steps` has each step that a real unit takes."""
+    world = World()
+    for name in SUPPLIERS:
+        world.supplier(name, **settings)
+    world.steps = []
+    world.flaw = lambda what, step: bool(what == "step" and world.steps.append(step))
+    return world
+
+
+def seconds(world, supplier="birch"):
+    """The hosts that hold second copies."""
+    hosts = [host for host in world.hosts.values() if host.agent and host.name.startswith(supplier)]
+    return [host for host in hosts for tenant in host.agent.tenants.values() if tenant.burden.second]
+
+
+@pytest.mark.parametrize("scenario", [SHORT, LONG], ids=["at the end", "trailing"])
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_each_step_is_taken_twice_and_is_no_recovery_or_move(scenario, hosts):
+    world = world_of(hosts=hosts)
+    log = world.submit(scenario, scouts=False)
+    world.finish()
+    status = log.status()
+    assert (status.state, status.recoveries, status.moves, status.notes) == ("finished", [], [], [])
+    assert sorted(world.steps) == sorted(4 * [*range(1, status.steps + 1)])
+    assert (status.repeated_step, log.rows()) == (status.steps, toys.lockstep(scenario))
+
+
+@pytest.mark.parametrize("scenario", [SHORT, LONG], ids=["at the end", "trailing"])
+@pytest.mark.parametrize("step", [1, 57, -1])
+def test_a_first_computation_that_was_disturbed_fails_its_run_and_its_rows_stay(scenario, step):
+    step, spoilt = step % (round(scenario.stop_s) + 1), []
+    world = world_of()
+    world.flaw = lambda what, at: at == step and not spoilt and not spoilt.append(at)
+    log = world.submit(scenario, scouts=False)
+    world.finish()
+    assert "does not repeat itself" in log.status().error and f"at step {step}." in log.status().error
+    assert len(log.rows()) == log.status().saved_step + 1 > step
+
+
+def test_a_second_copy_that_its_host_spoils_is_outvoted():
+    world, spoilt = world_of(), []
+    log = world.submit(SHORT, scouts=False)
+    world.until(lambda: log.status().saved_step > 50)
+    world.flaw = lambda what, step: step == 9 and not spoilt and not spoilt.append(step)
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(SHORT))
+    assert "at step 9. A further replay gave the same rows" in log.status().notes[0]
+
+
+def test_a_trailing_copy_is_on_another_host_keeps_its_distance_and_takes_no_snapshots():
+    world = world_of()
+    log = world.submit(LONG, scouts=False)
+    world.until(lambda: log.status().saved_step > 700)
+    (host,) = seconds(world)
+    assert host.name != log.status().units["u1"].host
+    assert 64 <= log.status().saved_step - host.workers[-1].stepper.group.step < 100
+    assert world.vault and next(host.numbers) == 0  # it has made no file
+
+
+@pytest.mark.parametrize("exact_state", [False, True])
+def test_a_late_death_costs_the_run_no_wait_for_a_replay_from_step_0(exact_state):
+    world = world_of(exact_state=exact_state)
+    log = world.submit(LONG, scouts=False)
+    world.until(lambda: log.status().saved_step >= 1250)
+    world.hosts[log.status().units["u1"].host].kill()
+    world.steps.clear()
+    world.until(lambda: log.status().saved_step >= 1350)
+    if exact_state:  # the restored copy goes on as the second
+        world.finish()
+        assert min(world.steps) > 1000 and log.status().recoveries[0].from_step > 1000
+    else:  # the survivor needs a new second, but does not wait for it
+        assert world.steps[0] > 1000 and log.status().recoveries[0].seconds < 5
+        world.finish()
+        assert world.steps.count(1) == 1
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(LONG))
+
+
+def test_a_lost_second_copy_is_never_replaced_from_the_first_ones_snapshot():
+    """That would carry over whatever the first had drawn by chance."""
+    world = world_of(hosts=3)
+    log = world.submit(LONG, scouts=False)
+    world.until(lambda: log.status().saved_step >= 1250)
+    seconds(world)[0].kill()
+    world.steps.clear()
+    world.finish()
+    assert (log.status().state, log.status().recoveries, world.steps.count(1)) == ("finished", [], 1)
+
+
+@pytest.mark.parametrize("scenario", [SHORT, LONG], ids=["at the end", "trailing"])
+def test_a_takeover_does_not_begin_it_again(scenario, monkeypatch):
+    monkeypatch.setattr("convoy.master.copies.repeats._WINDOW_BYTES", 400)  # so that it takes many trips
+    world = world_of()
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: world.steps.count(1) == 4)
+    world.run(0.3)
+    assert not log.last(Kind.END)
+    world.fail_over()
+    world.finish()
+    assert (log.status().state, world.steps.count(1)) == ("finished", 4)
+
+
+def test_with_one_seat_each_run_hands_its_own_to_its_second_copy():
+    world = world_of(defaults=Policy(seats=1))
+    world.run(4)
+    logs = [world.submit(SHORT, scouts=False, priority=priority) for priority in (0, 0)]
+    world.until(lambda: logs[0].status().saved_step > 0)
+    logs.append(world.submit(SHORT, scouts=False, priority=9))
+    world.until(lambda: logs[0].last(Kind.END))
+    assert [log.status().saved_step for log in logs] == [100, -1, -1]
+    assert all(unit.host for unit in logs[0].status().units.values())
+    world.finish()
+    assert world.traffic["Declined"] == 0
+
+
+def test_a_suppliers_only_host_finishes_it_while_draining():
+    world = world_of(hosts=1)
+    log = world.submit(SHORT, scouts=False)
+    world.until(lambda: log.status().saved_step > 10)
+    agent = world.hosts["birch-1"].agent
+    agent.draining = True
+    while agent.units:  # its owner then stops it
+        world.run(0.01)
+    assert world.steps.count(100) == 4
+    assert world.finish() < 2
+
+
+def test_while_it_cannot_be_done_the_run_stalls_with_the_reason_and_may_be_cancelled():
+    world = world_of()
+    log = world.submit(SHORT, scouts=False)
+    world.until(lambda: log.status().saved_step > 10)
+    for host in world.hosts.values():
+        if host.name.startswith("birch"):
+            host.make_group = lambda spec: broken(toys.ToyGroup(spec, {}))
+    world.until(lambda: log.status().state == "stalled", limit_s=30)
+    status = log.status()
+    assert (status.saved_step, status.repeated_step, status.waiting_for) == (100, 0, ["birch"])
+    assert status.notes[0].startswith('Its rows cannot be computed a second time. Unit "u1"')
+    world.masters.cancel(log.job.id, world.now_s)
+    world.finish()
+    assert (log.status().state, log.rows()) == ("cancelled", toys.lockstep(SHORT))
+
+
+def broken(group):
+    group.toys[0].parameters = {**group.toys[0].parameters, "error_at": 1}
+    return group
+
+
+def test_the_log_is_read_once_for_all_the_groups(monkeypatch):
+    monkeypatch.setattr("convoy.master.copies.repeats._WINDOW_BYTES", 1000)
+    world = world_of()
+    log, marks = world.submit(SHORT, scouts=False), []
+    read = log.read
+    log.read = lambda kind, mark, limit: marks.append(mark) or read(kind, mark, limit)
+    world.finish()
+    assert len(marks) == len(set(marks)) > 1

@@ -1,0 +1,55 @@
+"""On a fleet: no run finishes with rows that its models would not give again."""
+
+import time
+
+import pytest
+from support.lab import U, Y, var
+
+
+def test_a_model_that_draws_a_seed_which_no_probe_sees_fails_its_run(lab):
+    lab.fmu(
+        "sensor",
+        [Y, var("noise", 3, "parameter", 0)],
+        top="#include <sys/random.h>",
+        new="getrandom(&N[0], 4, 0);",
+        step="R[2] = 20 + (m->s.k > 6) * R[3] * rand_r((unsigned *)&N[0]) / RAND_MAX;",
+    )
+    lab.up()
+    status = lab.wait(lab.submit(lab.scenario("run", {"a": ("sensor", "parameters = { noise = 0.5 }")})))
+    assert (status["state"], status["saved_step"]) == ("failed", status["steps"])
+    assert status["error"].startswith('Unit "a" (s/sensor) does not repeat itself')
+
+
+def test_a_model_that_reads_the_clock_fails_the_run_in_which_another_supplier_was_cut_off(lab):
+    watchdog = """struct timespec w; clock_gettime(CLOCK_MONOTONIC, &w);
+        if (m->s.k > 1 && w.tv_sec - m->hidden > 3) N[0] = 1;
+        m->hidden = w.tv_sec; R[2] += h * ((N[0] ? 0.5 : 1) - R[1]);"""
+    lab.fmu("ecu", [U, Y], supplier="a", top="#include <time.h>", step=watchdog)
+    lab.fmu("plant", [U, Y], supplier="b", step="R[2] += h * (R[1] - R[2]);")
+    lab.up(round_trip_ms=10)
+    wires = [("x.y", "y.u"), ("y.y", "x.u")]
+    run = lab.submit(lab.scenario("run", {"x": "a/ecu", "y": "b/plant"}, wires, step=0.01, stop=10))
+    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    lab.fleet("cut", "b")
+    assert lab.wait(run, lambda status: status["state"] == "stalled")["saved_step"] < 1000
+    time.sleep(3)  # the pause that trips the watchdog
+    lab.fleet("heal", "b")
+    assert lab.wait(run)["error"].startswith('Unit "x" (a/ecu) does not repeat itself')
+
+
+@pytest.mark.heavy
+def test_a_host_that_dies_late_costs_no_replay_from_step_0(lab):
+    starts = lab.folder / "starts"  # a byte for each instance that takes the run's first step
+    step = f"""struct timespec w, u; clock_gettime(CLOCK_THREAD_CPUTIME_ID, &w);
+        do clock_gettime(CLOCK_THREAD_CPUTIME_ID, &u);
+        while (R[3] == 2 && (u.tv_sec - w.tv_sec) * 1e9 + u.tv_nsec - w.tv_nsec < 1e6);
+        R[2] += h * (1 - R[2]);
+        if (R[3] == 2 && R[2] == h) {{ FILE *f = fopen("{starts}", "a"); fputc('.', f); fclose(f); }}"""
+    lab.fmu("plant", [Y, var("gain", 3, "parameter", 1)], top="#include <time.h>", step=step)
+    lab.up(hosts=2, more="exact_state = true")
+    run = lab.submit(lab.scenario("run", {"x": ("plant", "parameters = { gain = 2 }")}, step=0.01, stop=240))
+    before = lab.wait(run, lambda status: (status.get("repeated_step") or 0) >= 12_000)
+    assert starts.read_text() == ".."
+    lab.fleet("kill", before["units"]["x"]["host"])
+    status = lab.wait(run)
+    assert (status["state"], len(status["recoveries"]), starts.read_text()) == ("finished", 1, "..")
