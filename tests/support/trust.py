@@ -111,6 +111,7 @@ class Player(Recorder):
                 self.say(st.Reading(message.copy, self._zeros(message.copy, 1), False))
             case st.Inputs(copy=copy, first_step=first, count=count):
                 rows, digest = self._zeros(copy, count), st.digest(first, self.inputs_of(message))
+                rows = st.fingerprint(rows) if message.bulk else rows
                 self.say(st.Outputs(copy, message.turn, first, count, rows, digest, 1e-6, message.bulk))
                 self.say(st.Outlook(copy, 0.1, 0.1))
             case st.Guess() if message.count:

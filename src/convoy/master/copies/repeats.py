@@ -160,12 +160,12 @@ class Repeats:
             self._roster.reserve(slot, host, Role.SECOND, urgent=False).is_queued = True
             slot.repeating.queued_s = slot.repeating.queued_s or self._clock.now_s
 
-    def note_granted(self, copy: Copy) -> None:
+    def note_granted(self, copy: Copy, snapshots: bool) -> None:
+        """It takes no `snapshots` unless it comes to stand in."""
         if copy.is_queued:
             slot = copy.slot
             copy.is_queued, slot.repeating.queued_s = False, 0.0
-            # Its host takes none until the copy stands in.
-            snapshots, beginning = slot.marks.group.exact_state, self._exchange.beginnings[slot.marks.index]
+            beginning = self._exchange.beginnings[slot.marks.index]
             self._roster.send(copy, Start(copy.name, copy.stream.turn, snapshots, beginning, moving=True))
 
     def _tend(self, copy: Copy) -> None:
