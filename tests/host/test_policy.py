@@ -41,6 +41,21 @@ def check(rules=NO_POLICY, group=None, **changes):
     return True
 
 
+def test_a_run_has_no_more_room_for_a_text_signal_than_its_owner_now_allows():
+    talker = structs.replace(CELLS, outputs=(*CELLS.outputs, Variable("mode", "String", cells=33)))
+
+    def check_room(text_cells, outputs, output_cells):
+        unit = structs.replace(UNIT, outputs=outputs, text_cells=text_cells)
+        policy.check(GroupSpec(0.01, (unit,), 1, output_cells), [talker], {"cells": Rules((NO_POLICY,))})
+
+    check_room(9, ("mode",), 9)
+    check_room(129, ("voltage",), 1)
+    with pytest.raises(Refused, match="`text_bytes` is lower"):
+        check_room(129, ("mode",), 129)
+    with pytest.raises(Refused, match="malformed"):
+        check_room(1 << 30, ("voltage",), 1)
+
+
 def test_what_the_broker_resolves_is_accepted():
     values = {
         "soc0": 1,

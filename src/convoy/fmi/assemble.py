@@ -25,7 +25,10 @@ def assemble(
     """The group's loop, with every unit in initialisation mode, and each Python unit's modules."""
     if [unit.sha256 for unit in spec.units] != [model.sha256 for model in models]:
         raise ValueError("its units do not match the models given")
-    pairs = [(u, fitting.fitted(m, u.parameters, u.may_end)) for u, m in zip(spec.units, models, strict=True)]
+    pairs = [
+        (u, fitting.fitted(m, u.parameters, u.may_end, u.text_cells))
+        for u, m in zip(spec.units, models, strict=True)
+    ]
     kept, output_cells = _place_each(_named(m.outputs, u.outputs, "output") for u, m in pairs)
     if output_cells != spec.output_cells:
         raise ValueError(f"its outputs take {output_cells} cells, not {spec.output_cells}")

@@ -15,6 +15,7 @@ from msgspec import Meta, Struct, field, structs
 
 from convoy.errors import Refused
 from convoy.scenario import toml_file
+from convoy.scenario.fitting import MOST_TEXT_BYTES
 from convoy.scenario.patterns import fits
 from convoy.scenario.wording import quoted
 from convoy.wire.identity import Credentials, Identity, check_name
@@ -42,7 +43,7 @@ class Policy(Struct, frozen=True):
     instances: Count | None = None  # of them, for any one customer
     host_seats: Count | None = None  # instances at once on this host
     hang_timeout_s: Positive | None = None
-    text_bytes: Annotated[int, Meta(ge=1, le=65_536)] | None = None  # of a String or Binary signal
+    text_bytes: Annotated[int, Meta(ge=1, le=MOST_TEXT_BYTES)] | None = None  # of a String or Binary signal
     shared_paths: tuple[str, ...] | None = None  # folders outside their own that instances write, and share
 
     def __post_init__(self) -> None:

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
 from convoy.errors import Refused
+from convoy.fmi.layout import text_cells
 from convoy.host.config import Rules, least
 from convoy.scenario import elements, fitting, form, limits, parameters
 from convoy.scenario.interface import Interface, Value, Variable
@@ -57,8 +58,11 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
         raise Refused(f"a row may hold at most {limits.ROW_CELLS:,} values")
     if len({unit.name for unit in spec.units}) != len(spec.units):
         raise Refused("two units have the same name")
+    for unit, interface in zip(spec.units, interfaces, strict=True):
+        _require_room(unit, interface)
     interfaces = [
-        fitting.fitted(i, u.parameters, u.may_end) for u, i in zip(spec.units, interfaces, strict=True)
+        fitting.fitted(i, u.parameters, u.may_end, u.text_cells)
+        for u, i in zip(spec.units, interfaces, strict=True)
     ]
     outputs: list[tuple[int, Variable]] = []  # each after its first cell
     cells = 0
@@ -89,6 +93,18 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
                 _check_parameter(unit.parameters[variable.name], variable, policies[unit.model])
             except Refused as error:
                 raise Refused(f"{unit.name}: parameter {quoted(variable.name)}: {error}") from None
+
+
+def _require_room(unit: UnitSpec, interface: Interface) -> None:
+    """A run keeps the room for texts that it was planned with, unless its signals may no longer have it."""
+    if unit.text_cells and not 1 < unit.text_cells <= text_cells(fitting.MOST_TEXT_BYTES):
+        raise Refused(f"{unit.name}: its room for texts is malformed")
+    if unit.text_cells > fitting.text_cells(interface):
+        used = {*unit.outputs, *(feed.variable for feed in unit.feeds)}
+        if any(
+            v.name in used and fitting.holds_text(v) for v in (*interface.outputs, *fitting.inlets(interface))
+        ):
+            raise Refused(f"{unit.name}: its owner's `text_bytes` is lower than when the run was accepted")
 
 
 def _find(unit: UnitSpec, kind: str, names: Sequence[str], published: Sequence[Variable]) -> list[Variable]:

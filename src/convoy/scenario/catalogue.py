@@ -25,6 +25,7 @@ class Entry:
             "parameter": {variable.name: variable for variable in interface.parameters},
         }
         self.size_names = fitting.size_names(interface)
+        self.text_cells = fitting.text_cells(interface)
         self._is_sized = any(each.sized_by for each in (*fitting.settable(interface), *interface.outputs))
         self._fitted: dict[tuple[object, ...], Entry] = {}
 

@@ -12,6 +12,7 @@ from convoy.scenario.interface import Value, Variable
 from convoy.scenario.wording import quoted
 
 MOST_CELLS = 1 << 22  # of one variable
+MOST_TEXT_BYTES = 65_536  # of one String or Binary value of a signal
 
 ENDED = Variable("(ended)", "Boolean")
 """One more output of a unit that may end its run. So its wish is saved and checked like any value."""
@@ -48,10 +49,28 @@ def size_names(model: HasVariables) -> set[str]:
     return {name for each in (*settable(model), *model.outputs) for name in each.sized_by if name}
 
 
-def fitted(model: M, parameters: Mapping[str, Value], may_end: bool = False) -> M:
-    """`model` is an Interface, or a host's Model. The values need not have been checked."""
+def text_cells(model: HasVariables) -> int:
+    """The room that its owner gives each String or Binary value. 0 if it has none."""
+    texts = filter(holds_text, (*settable(model), *model.outputs))
+    return next((each.cells // math.prod(each.shape) for each in texts), 0)
+
+
+def holds_text(variable: Variable) -> bool:
+    return variable.type in ("String", "Binary") and variable.cells > 0
+
+
+def fitted(model: M, parameters: Mapping[str, Value], may_end: bool = False, text_cells: int = 0) -> M:
+    """`model` is an Interface, or a host's Model. The values need not have been checked.
+
+    With `text_cells`, texts have that room, as they had when a run was planned.
+    """
 
     def each(variables: tuple[Variable, ...]) -> tuple[Variable, ...]:
+        if text_cells:
+            variables = tuple(
+                replace(one, cells=text_cells * math.prod(one.shape)) if holds_text(one) else one
+                for one in variables
+            )
         return tuple(_sized(one, parameters) if one.sized_by else one for one in variables)
 
     assert isinstance(model, Struct)

@@ -21,6 +21,7 @@ class Member(NamedTuple):
     interface: Interface
     parameters: dict[str, Value]
     stated: Unit
+    text_cells: int
 
 
 class Layout:
@@ -78,7 +79,7 @@ class Layout:
         sources: list[Source] = []
         input_cells: dict[tuple[str, Source], int] = {}
         units = []
-        for name, interface, parameters, stated in members:
+        for name, interface, parameters, stated, text_cells in members:
             feeds = []
             inlets = (self._feeding.get((name, each.name), ()) for each in fitting.inlets(interface))
             for coupling in chain.from_iterable(inlets):
@@ -107,7 +108,7 @@ class Layout:
             pin = (interface.name, interface.sha256, interface.platform)
             unit = UnitSpec(
                 name, *pin, parameters, tuple(feeds), self._outputs[name], self._namesakes[name],
-                stated.start_s, stated.tolerance, stated.may_end,
+                stated.start_s, stated.tolerance, stated.may_end, text_cells,
             )  # fmt: skip
             units.append(unit)
         # With other parameters than the probe's, a model may yet have scouts. So its run still tries.

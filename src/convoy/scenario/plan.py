@@ -51,6 +51,7 @@ class UnitSpec(Struct, frozen=True, omit_defaults=True):
     start_s: float = 0.0
     tolerance: float | None = None
     may_end: bool = False  # its outputs then end with `fitting.ENDED`
+    text_cells: int = 0  # of each String or Binary value. 0: it has none, or an earlier release planned it
 
     @property
     def instance_name(self) -> str:

@@ -92,7 +92,9 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
             assigned[name] = assign(name, unit, entry)
         except Refused as error:
             raise placed(f"units.{name}", error) from None
-        members.append(Member(name, entry.interface, assigned[name].values, unit))
+        members.append(
+            Member(name, entry.interface, assigned[name].values, unit, catalogue.find(unit).text_cells)
+        )
     given = {
         name: [entries[name].variable(name, "parameter", key) for key in each.values]
         for name, each in assigned.items()
