@@ -134,7 +134,7 @@ def test_a_damaged_store_met_in_a_replay_closes_the_hosts_link_without_a_traceba
         links.received(link, None)
         await asyncio.sleep(0)
 
-    link = Mock(closed=False)
+    link = Mock(closed=False, parcel_bytes=1, parcel_messages=1)
     asyncio.run(receive())
     link.close.assert_called_once_with("the broker's store is damaged")
 

@@ -40,6 +40,13 @@ class Inbox(Generic[T]):
             self._call_soon(self._serve)
         self._waiting.append((self._clock(), item))
 
+    def take_oldest(self) -> bool:
+        """At once, to make room. False if nothing waits."""
+        if not self._waiting:
+            return False
+        self._take(self._waiting.popleft()[1], self._clock())
+        return True
+
     def _serve(self) -> None:
         waiting, until_s = self._waiting, self._clock() + SLICE_S
         while waiting:

@@ -15,6 +15,7 @@ from convoy.log.messages import Envelope
 from convoy.master.copies.roster import run_of
 from convoy.wire.channel import PIECE_BYTES
 from convoy.wire.hosting import Load, Message
+from convoy.wire.identity import Identity
 from convoy.wire.link import Link
 from convoy.wire.peers import Beat, PeerMessage, State
 from convoy.wire.receipts import Receipt
@@ -34,6 +35,16 @@ log = logging.getLogger(__name__)
 
 _REQUESTS_AT_ONCE = 8
 _UNREAD_BYTES = 8 << 20
+_UNREAD_FAILURES = 1000
+# For all the links of one person's credentials:
+PARTY_LINKS = 512
+PARTY_REQUEST_BYTES = 256 << 20  # of requests that are arriving, waiting or being worked on
+_PARTY_REQUESTS_AT_ONCE = 64
+_PARTY_UNREAD_BYTES = 128 << 20
+_OVER_BUDGET = f"the open requests of these credentials would take over {PARTY_REQUEST_BYTES >> 20} MiB"
+
+INBOX_BYTES = 256 << 20  # of all hosts' messages
+_DECODED_BYTES = 256  # what a message takes beyond its bytes
 
 
 class PeerLinks:
@@ -110,6 +121,7 @@ class HostLinks:
     def __init__(self) -> None:
         self._links: dict[str, Link] = {}
         self.inbox = Inbox(self._take)
+        self._waiting_bytes = 0  # in the inbox, or held before it
         self.right_of_way = RightOfWay(self.inbox.put)
 
     def send(self, host: str, message: Message) -> None:
@@ -141,19 +153,27 @@ class HostLinks:
 
     def received(self, link: Link, message: FromHost) -> None:
         if type(message) is Load:
-            self._take((link, message), time.monotonic())
-        elif self.right_of_way.holding and self._can_wait(message):
-            self.right_of_way.hold((link, message))
+            self._take((link, message, 0), time.monotonic())
+            return
+        size_bytes = _DECODED_BYTES + link.parcel_bytes // link.parcel_messages
+        self._waiting_bytes += size_bytes
+        if self.right_of_way.holding and self._can_wait(message):
+            self.right_of_way.hold((link, message, size_bytes))
         else:
-            self.inbox.put((link, message))
+            self.inbox.put((link, message, size_bytes))
+        # Nothing is read meanwhile, so hosts that send faster than this broker works wait for their sockets.
+        while self._waiting_bytes > INBOX_BYTES:
+            if not self.inbox.take_oldest():
+                self.right_of_way.release()
 
     def _can_wait(self, message: FromHost) -> bool:
         if not isinstance(message, ForCopy):
             return False
         return run_of(message.copy) not in self.broker.held.inherited_steps
 
-    def _take(self, arrival: tuple[Link, FromHost], now_s: float) -> None:
-        link, message = arrival
+    def _take(self, arrival: tuple[Link, FromHost, int], now_s: float) -> None:
+        link, message, size_bytes = arrival
+        self._waiting_bytes -= size_bytes
         if link.closed:
             return  # as if the connection had dropped a moment sooner
         try:
@@ -175,11 +195,32 @@ class HostLinks:
 class _Client:
     """The open requests of one link."""
 
-    def __init__(self) -> None:
-        self.waiting: deque[AnyRequest] = deque()
+    def __init__(self, party: "_Party") -> None:
+        self.party = party
+        self.waiting: deque[tuple[AnyRequest, int]] = deque()  # each with its size
         self.working = 0
+        self.put_off = 0  # requests in a row that were turned away while replies were unread
         self.keeps_receipts = False
         self.receipt: Receipt | None = None  # the last that it was given
+
+
+class _Party:
+    """All that one person's credentials have this broker hold, over any number of links."""
+
+    def __init__(self) -> None:
+        self.links: set[Link] = set()
+        self.turns: dict[Link, _Client] = {}  # those with requests that wait, longest unserved first
+        self.working = 0  # this and the next also count for links that have closed
+        self.request_bytes = 0
+
+    @property
+    def is_over_budget(self) -> bool:
+        return self.request_bytes + sum(link.arriving_bytes for link in self.links) > PARTY_REQUEST_BYTES
+
+    @property
+    def may_begin(self) -> bool:
+        unread_bytes = sum(link.backlog_bytes for link in self.links)
+        return self.working < _PARTY_REQUESTS_AT_ONCE and unread_bytes < _PARTY_UNREAD_BYTES
 
 
 class ClientLinks:
@@ -190,47 +231,87 @@ class ClientLinks:
 
     def __init__(self) -> None:
         self._clients: dict[Link, _Client] = {}
+        self._parties: dict[Identity, _Party] = {}
 
     def close_all(self, reason: str) -> None:
         for link in list(self._clients):
             link.close(reason)
 
     def connected(self, link: Link) -> None:
-        self._clients[link] = _Client()
+        party = self._parties.setdefault(link.peer, _Party())
+        self._clients[link] = _Client(party)
+        party.links.add(link)
+        link.on_arriving = partial(self._arriving, link, party)
+        if len(party.links) > PARTY_LINKS:
+            link.close(f"these credentials have {PARTY_LINKS} connections to this broker already")
+
+    def _arriving(self, link: Link, party: _Party) -> None:
+        """Half a message cannot be answered. Its sender tries again, as after any lost link."""
+        if link.arriving_bytes and party.is_over_budget:
+            link.close(_OVER_BUDGET)
 
     def received(self, link: Link, request: AnyRequest | Shown) -> None:
         client = self._clients[link]
+        party, size_bytes = client.party, link.parcel_bytes  # any one of its requests may be nearly all of it
         if isinstance(request, Shown):
             if not client.keeps_receipts:  # once, as each may cost a look at the disk
                 self.broker.receipts.check(request.receipts)
             client.keeps_receipts = True
         elif len(client.waiting) + client.working >= MAX_OPEN_REQUESTS:
-            link.send(
-                Failure(f"more than {MAX_OPEN_REQUESTS} requests are open", refused=False, id=request.id)
-            )
+            self._put_off(link, request, f"more than {MAX_OPEN_REQUESTS} requests are open")
+        elif party.request_bytes + size_bytes > PARTY_REQUEST_BYTES:
+            self._put_off(link, request, _OVER_BUDGET)
         else:
-            client.waiting.append(request)
-            self._serve(link, client)
+            party.request_bytes += size_bytes
+            client.waiting.append((request, size_bytes))
+            party.turns[link] = client
+            self._serve(party)
+
+    def _put_off(self, link: Link, request: AnyRequest, reason: str) -> None:
+        """Even these answers would pile up for one who goes on asking and never reads."""
+        client = self._clients[link]
+        client.put_off = client.put_off + 1 if link.backlog_bytes else 0
+        if client.put_off > _UNREAD_FAILURES:
+            link.close(reason)
+        else:
+            link.send(Failure(reason, refused=False, id=request.id))
 
     def disconnected(self, link: Link) -> None:
-        del self._clients[link]
+        client = self._clients.pop(link)
+        client.party.links.remove(link)
+        client.party.turns.pop(link, None)
+        client.party.request_bytes -= sum(size_bytes for _, size_bytes in client.waiting)
 
     def tick(self) -> None:
-        for link, client in self._clients.items():
-            self._serve(link, client)
+        for who, party in list(self._parties.items()):
+            self._serve(party)
+            if not (party.links or party.working):
+                del self._parties[who]
 
-    def _serve(self, link: Link, client: _Client) -> None:
+    def _serve(self, party: _Party) -> None:
+        def is_ready(link: Link) -> bool:
+            has_room = party.turns[link].working < _REQUESTS_AT_ONCE and link.backlog_bytes < _UNREAD_BYTES
+            return has_room and not link.closed
+
+        while (link := next(filter(is_ready, party.turns), None)) and party.may_begin:
+            client = party.turns.pop(link)
+            if len(client.waiting) > 1:
+                party.turns[link] = client
+            self._begin(link, client, *client.waiting.popleft())
+
+    def _begin(self, link: Link, client: _Client, request: AnyRequest, size_bytes: int) -> None:
         def replied(reply: Reply) -> None:
             client.working -= 1
+            party.working -= 1
+            party.request_bytes -= size_bytes
             receipt = self.broker.receipts.for_clients() if client.keeps_receipts else None
             if receipt and receipt is not client.receipt:
                 client.receipt = receipt
                 link.send(Given(receipt))
             (link.send_bulk if isinstance(reply, Rows | SharedTable) else link.send)(reply)
-            self._serve(link, client)
+            self._serve(party)
 
-        while client.waiting and client.working < _REQUESTS_AT_ONCE and link.backlog_bytes < _UNREAD_BYTES:
-            if link.closed:
-                return
-            client.working += 1
-            self.broker.ask(link.peer, client.waiting.popleft(), lambda: link.closed).then(replied)
+        party = client.party
+        client.working += 1
+        party.working += 1
+        self.broker.ask(link.peer, request, lambda: link.closed).then(replied)

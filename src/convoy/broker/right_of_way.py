@@ -35,6 +35,9 @@ class RightOfWay(Generic[T]):
         if lost and busy and age_s >= 2 * MOST_HOLD_S and not self.holding:
             self.holding, self._began_s = True, now_s
         elif self.holding and age_s >= (MOST_HOLD_S if inheriting else LEAST_HOLD_S):
-            self.holding, held, self._held = False, self._held, []
-            for item in held:
-                self._pass_on(item)
+            self.release()
+
+    def release(self) -> None:
+        self.holding, held, self._held = False, self._held, []
+        for item in held:
+            self._pass_on(item)

@@ -14,7 +14,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import cache
-from typing import Any, Protocol
+from typing import Annotated, Any, Protocol
 
 import msgspec
 from picows import WSCloseCode, WSFrame, WSListener, WSMsgType, WSTransport
@@ -63,7 +63,9 @@ class Handler(Protocol):
 
 @cache
 def parcel_decoder(message_type: Any) -> Callable[[Any], list[Any]]:
-    return msgspec.msgpack.Decoder(list[message_type]).decode
+    """A sender seals a parcel once it passes PIECE_BYTES, so none has more messages than that."""
+    most = msgspec.Meta(max_length=PIECE_BYTES)
+    return msgspec.msgpack.Decoder(Annotated[list[message_type], most]).decode
 
 
 class _Lane:
@@ -131,6 +133,7 @@ class Link(WSListener):
         self.silent_s = 0.0
         self.sent_bytes = 0
         self.received_bytes = 0
+        self.parcel_bytes = self.parcel_messages = 0  # of the parcel whose messages are being handled
         self.on_arriving: Callable[[], None] | None = None  # some bytes of a message have come
         self.on_room: Callable[[], None] | None = None  # called once, when half the budget is free
         self.on_certificate: Callable[[bytes], None] | None = None
@@ -188,6 +191,11 @@ class Link(WSListener):
         prompt, bulk = self._prompt, self._bulk
         filling_bytes = len(prompt.filling) + len(bulk.filling) - 2 * len(_HEADER)
         return prompt.sealed_bytes + bulk.sealed_bytes + filling_bytes
+
+    @property
+    def arriving_bytes(self) -> int:
+        """What it holds of messages that have not come whole."""
+        return len(self._arriving[_PROMPT]) + len(self._arriving[_BULK])
 
     @property
     def is_full(self) -> bool:
@@ -275,7 +283,7 @@ class Link(WSListener):
         except (ValueError, RecursionError, msgspec.MsgspecError, Refused) as error:
             self._reject(f"malformed frame: {str(error)[:200]!r}")
             return
-        received = self._handler.received
+        received, self.parcel_messages = self._handler.received, len(messages)
         try:
             for message in messages:
                 received(self, message)
@@ -368,9 +376,12 @@ class Link(WSListener):
         if kind < _KEEPALIVE:
             if self.on_arriving:
                 self.on_arriving()
+                if self.closed:
+                    return []
             lane = kind & _BULK
             parcel = self._arriving[lane]
-            if len(parcel) + size_bytes > self._limit_bytes:
+            self.parcel_bytes = len(parcel) + size_bytes
+            if self.parcel_bytes > self._limit_bytes:
                 raise ValueError(f"a message of more than {self._limit_bytes} bytes")
             if kind < _MORE and not parcel:
                 # A copy, because a decoded Raw or memoryview points into it and picows reuses its buffer.

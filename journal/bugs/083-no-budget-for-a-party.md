@@ -1,0 +1,16 @@
+# Nothing limited what one party with credentials had a broker hold
+
+**How it showed.** Found by reading, in the directed tests of 0.4.0.
+
+**Cause.** Limits were for each message and each link. One person could open any number of links, each with 64 requests of 80 MiB.
+Hosts' messages were limited only by how long they had waited.
+
+**Fix.** A person's links share one budget on each broker: 512 links, 256 MiB of requests from their first byte until their reply,
+64 requests at work, and 128 MiB of unread replies. A whole request beyond it is answered with "try again", and half of one closes
+its link. A person's links take turns. Once 256 MiB of hosts' messages wait, the broker takes them before it reads more. A parcel
+holds no more messages than a sender can put in one.
+
+**Cost.** The budget counts bytes as sent. One message of many tiny values takes several times its size once decoded, and a company
+has a budget for each of its members. Pausing the socket in place of turning requests away would hide the peer's keepalives too.
+
+**Test.** `tests/broker/test_party_budget.py`.
