@@ -30,9 +30,9 @@ def model(name, **changes):
     return Offered(structs.replace(toys.interface("ash"), name=name, **changes), 1e-6, 1)
 
 
-def test_a_bad_model_is_left_out_of_an_offer_which_counts_only_once_it_is_whole():
+def test_an_oversized_model_is_left_out_of_an_offer_which_counts_only_once_it_is_whole():
     large = [model(f"large{n}", description="x" * 700_000) for n in range(5)]
-    bad = [model("huge", description="x" * (5 << 20)), model("odd", outputs=(Variable("y", cells=2),))]
+    bad = [model("huge", description="x" * (5 << 20))]
     *parts, last = in_parts(Offer([*bad, *large], 1.0, 1))
     catalogue = Catalogue(Directory({}))
     for part in parts:

@@ -36,6 +36,16 @@ def test_a_model_whose_interface_is_too_large_is_named(lab):
     assert lab.run({"a": "good"})["a.y"][-1] == pytest.approx(1)
 
 
+def test_a_model_whose_policy_is_too_long_to_state_is_named_and_closed(lab):
+    lab.fmu("good", [U, Y], step="R[2] += h;")
+    lab.fmu("wordy", [U, Y])
+    names = ["y", *(f"{'x' * 1000}{number}" for number in range(4300))]
+    lab.up(more=f"policy.wordy.outputs = {json.dumps(names)}")
+    assert lab.run({"a": "good"})["a.y"][-1] == pytest.approx(1)
+    assert "wordy" not in lab.convoy("models").stdout
+    assert "use patterns" in " ".join(Fleet(lab.dir).model_problems())
+
+
 @pytest.mark.heavy
 def test_models_that_together_pass_the_limit_of_a_message_are_all_offered(lab):
     names = [f"motor{number}" for number in range(45)]  # 3.8 MB each: more than a broker's message too

@@ -17,7 +17,7 @@ from convoy.scenario import limits
 from convoy.scenario.interface import Interface
 from convoy.scenario.wording import quoted
 from convoy.wire.hosting import Offer, Offered
-from convoy.wire.offers import Basket, weigh
+from convoy.wire.offers import MAX_STATEMENT_BYTES, Basket, Malformed, weigh
 from convoy.wire.terms import Terms, narrowed
 
 logger = logging.getLogger(__name__)
@@ -29,7 +29,6 @@ _Entry = tuple[str, Version, bool]  # of an offer: model, version, current
 
 _REMEMBERED_VERSIONS = 8
 _SLICE_BYTES = 256 << 10
-_MAX_STATEMENT_BYTES = 4 << 20
 
 
 def _is_open(interface: Interface, customer: str | None) -> bool:
@@ -59,7 +58,7 @@ class Catalogue:
         return ChainMap(self._directory.models, self._pending)
 
     def gather(self, supplier: str, host: str, models: list[Offered]) -> None:
-        """Takes a part of an offer. A bad model is left out, but a host speaks only for its own supplier."""
+        """Takes a part of an offer, less models past a limit. Raises Refused for what no host sends."""
         (basket, entries), problems = self._baskets.setdefault(host, (Basket(), [])), []
         for offered in models:
             interface = offered.interface
@@ -68,6 +67,8 @@ class Catalogue:
             try:
                 basket.add(offered, weigh(interface))
                 entries.append(_entry(offered))
+            except Malformed:
+                raise
             except Refused as error:
                 problems.append(f"{quoted(interface.name)}: {error}")
         if problems:
@@ -75,7 +76,7 @@ class Catalogue:
 
     def hear(self, supplier: str, host: str, last: Offer) -> Offer:
         """Takes the end of an offer, and gives the whole."""
-        limits.require(len(msgspec.msgpack.encode(last.statement)), _MAX_STATEMENT_BYTES, "bytes of policy")
+        limits.require(len(msgspec.msgpack.encode(last.statement)), MAX_STATEMENT_BYTES, "bytes of policy")
         self.gather(supplier, host, last.models)
         basket, entries = self._baskets[host]
         if last.statement:

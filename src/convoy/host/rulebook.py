@@ -11,8 +11,9 @@ from convoy.errors import Refused
 from convoy.host import config as host_file
 from convoy.host.agent import Agent
 from convoy.host.config import HostConfig
-from convoy.scenario.wording import listed
+from convoy.scenario.wording import listed, printable
 from convoy.vault.access import in_thread
+from convoy.wire import offers
 from convoy.wire.hosting import Elsewhere
 from convoy.wire.terms import Shared, Statement, Terms
 
@@ -20,6 +21,10 @@ logger = logging.getLogger(__name__)
 
 LIVE_KEYS = ("defaults", "policy", "scouts", "scout_cores", "exact_state")
 _POLL_S = 0.5
+_TOO_LONG = (
+    f"it is closed, as the policies of all models take over {offers.MAX_STATEMENT_BYTES >> 20} MiB; "
+    "use patterns in place of lists of names"
+)
 
 
 def by_model(shared: Iterable[Shared]) -> dict[str, frozenset[Terms]]:
@@ -56,6 +61,7 @@ class Rulebook:
 
     def __init__(self, agent: Agent) -> None:
         self.problem: str | None = None  # why the file, or part of it, is not in force
+        self.unstated: dict[str, str] = {}  # by model: why its policy could not be told to the brokers
         self._agent = agent
         self._config = agent.config
         self._heard: dict[str, list[Shared]] = {}  # by broker
@@ -80,7 +86,12 @@ class Rulebook:
         held, before = self._agent.library.held(), self._agent.statement
         if held is None:
             return False
-        terms = {model: self._config.terms_of(model) for model in sorted(held | self._config.policy.keys())}
+        own = {model: self._config.terms_of(model) for model in sorted(held | self._config.policy.keys())}
+        terms = offers.stated(own)
+        unstated = {model: _TOO_LONG for model in own if terms[model] is not own[model]}
+        for model in sorted(unstated.keys() - self.unstated.keys()):
+            logger.error("%s: %s", printable(model), _TOO_LONG)
+        self.unstated = unstated
         if before is None or before.terms != terms:
             self._revision += 1
             self._agent.statement = Statement(self._revision, terms)

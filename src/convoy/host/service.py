@@ -295,7 +295,7 @@ class Service:
                 for name, dialer in self._dialers.items()
             },
             models=sorted(offered.interface.name for offered in self._library.offers() if offered.current),
-            problems=dict(self._library.problems),
+            problems=self._rulebook.unstated | self._library.problems,
             audit_problem=self._audit.problem,
             file_problem=self._rulebook.problem,
             shared=self._rulebook.shared,

@@ -50,8 +50,8 @@ def size_names(model: HasVariables) -> set[str]:
 
 
 def text_cells(model: HasVariables) -> int:
-    """The room that its owner gives each String or Binary value. 0 if it has none."""
-    texts = filter(holds_text, (*settable(model), *model.outputs))
+    """The room that its owner gives each value of a String or Binary signal. 0 if it has none."""
+    texts = filter(holds_text, (*inlets(model), *model.outputs))
     return next((each.cells // math.prod(each.shape) for each in texts), 0)
 
 

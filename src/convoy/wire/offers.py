@@ -4,21 +4,28 @@ The host judges each model, so that its owner is told what is left out. The brok
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import msgspec
 
 from convoy.errors import Refused
 from convoy.scenario import limits
 from convoy.scenario.interface import Interface, Variable
+from convoy.scenario.wording import quoted
 from convoy.wire.hosting import Offer, Offered, OfferPart
+from convoy.wire.terms import Statement, Terms
 
 MAX_MODELS = 5000  # that one host offers
 MAX_INTERFACE_BYTES = 4 << 20
 MAX_OFFER_BYTES = 256 << 20  # of all its interfaces
+MAX_STATEMENT_BYTES = 4 << 20  # of its terms for all its models
 _PART_BYTES = 1 << 20
 _MAX_DIMENSIONS = 64
 _ADVICE = "publish fewer `parameters` or `outputs`"
+
+
+class Malformed(Refused):
+    """No FMU has such variables."""
 
 
 def weigh(interface: Interface) -> int:
@@ -28,7 +35,7 @@ def weigh(interface: Interface) -> int:
     for others in (interface.outputs, interface.parameters):  # an output's start value is a parameter
         variables = (*interface.inputs, *others)
         if len({each.name for each in variables}) < len(variables) or not all(map(_is_sound, variables)):
-            raise Refused("its variables are malformed")
+            raise Malformed(f"the variables of {quoted(interface.name)} are malformed")
     return size_bytes
 
 
@@ -63,6 +70,19 @@ class Basket:
         limits.require(total_bytes, MAX_OFFER_BYTES, "bytes of interfaces on one host", _ADVICE)
         self.models.append(offered)
         self._size_bytes = total_bytes
+
+
+def stated(terms: Mapping[str, Terms]) -> dict[str, Terms]:
+    """By model, what a statement has room for. The longest give way first, to terms that admit nobody."""
+    fitting, closed = dict(terms), Terms()
+    excess_bytes = len(msgspec.msgpack.encode(Statement(1 << 52, fitting))) - MAX_STATEMENT_BYTES
+    if excess_bytes > 0:
+        sizes = {model: len(msgspec.msgpack.encode(each)) for model, each in terms.items()}
+        for model in sorted(sizes, key=sizes.__getitem__, reverse=True):
+            if excess_bytes > 0:
+                fitting[model] = closed
+                excess_bytes -= sizes[model] - len(msgspec.msgpack.encode(closed))
+    return fitting
 
 
 def in_parts(offer: Offer) -> Iterator[OfferPart | Offer]:
