@@ -16,6 +16,7 @@ class Loop:
         reading_cells: int,
         staged_cells: int,
         progress_fd: int,
+        first_index: int = 0,
         /,
     ) -> Loop: ...
     @property

@@ -20,7 +20,7 @@ from convoy.scenario.plan import GroupSpec, UnitSpec
 
 
 def assemble(
-    spec: GroupSpec, models: Sequence[Model], work_dir: Path, progress_fd: int, care: Care
+    spec: GroupSpec, models: Sequence[Model], work_dir: Path, progress_fd: int, care: Care, first_index: int
 ) -> tuple[Loop, list[Member], list[python_modules.Modules | None]]:
     """The group's loop, with every unit in initialisation mode, and each Python unit's modules."""
     if [unit.sha256 for unit in spec.units] != [model.sha256 for model in models]:
@@ -36,7 +36,7 @@ def assemble(
     inputs, staged_cells = _place_each(_connected(u, m) for u, m in pairs)
     members = [Member(*pair, *placed) for pair, *placed in zip(pairs, inputs, kept, others, strict=True)]
 
-    loop = Loop(spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd)
+    loop = Loop(spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd, first_index)
     for member in members:
         _add_feeds(loop, member.unit, member.model, member.fed())
     modules = []

@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.fmi import archive, binary, pristine, variables
+from convoy.fmi import archive, binary, pristine, sharing, variables
 from convoy.fmi.description import Declared, Description
 from convoy.fmi.model import Model
 from convoy.fmi.python_modules import is_python_model
@@ -34,7 +34,8 @@ def unpack(fmu: Path, folder: Path, text_bytes: int = 256) -> Model:
             sha256 = hashlib.file_digest(file, "sha256").hexdigest()
             archive.extract(file, folder)
         model = _describe(fmu.stem, sha256, folder, text_bytes)
-        return replace(model, stock=pristine.take_stock(folder, fmu))
+        model = replace(model, stock=pristine.take_stock(folder, fmu))
+        return replace(model, own_process=sharing.obstacle(model))
     except (ValueError, OSError) as error:
         shutil.rmtree(folder)
         problem = f"cannot unpack it: {error.strerror or error}" if isinstance(error, OSError) else error

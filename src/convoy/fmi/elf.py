@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 _MAGIC = b"\x7fELF\2\1"  # 64 bits, little-endian
 _DYNAMIC_SYMBOLS, _WEAK_BINDING, _UNIQUE_BINDING = 11, 2, 10
+_DYNAMIC, _LOADS = 6, (1, 0x7FFFFFFD, 0x7FFFFFFF)  # DT_NEEDED, DT_AUXILIARY and DT_FILTER
+_ENTRY = struct.Struct("<qQ")  # tag, value
 _SECTION = struct.Struct("<4xI16xQQI20x")  # type, offset, size, linked section
 _SYMBOL = struct.Struct("<IBxH16x")  # name, binding and type, section
 
@@ -26,17 +28,32 @@ def machine(header: bytes) -> int | None:
 def symbols(elf: bytes) -> Iterator[Symbol]:
     """Raises ValueError if the library is damaged."""
     try:
-        table, count = struct.unpack_from("<40xQ12xH", elf)
-        sections = [_SECTION.unpack_from(elf, table + index * _SECTION.size) for index in range(count)]
-        for kind, start, size, link in sections:
-            if kind == _DYNAMIC_SYMBOLS:
-                for offset in range(start, start + size, _SYMBOL.size):
-                    name, info, section = _SYMBOL.unpack_from(elf, offset)
-                    name += sections[link][1]
-                    text = elf[name : elf.index(0, name)]
-                    yield Symbol(text, offset, info >> 4 == _UNIQUE_BINDING, section != 0)
+        for offset, names in _entries(elf, _DYNAMIC_SYMBOLS, _SYMBOL.size):
+            name, info, section = _SYMBOL.unpack_from(elf, offset)
+            text = elf[names + name : elf.index(0, names + name)]
+            yield Symbol(text, offset, info >> 4 == _UNIQUE_BINDING, section != 0)
     except (struct.error, IndexError) as error:
         raise ValueError(error) from error
+
+
+def needed(elf: bytes) -> Iterator[str]:
+    """The libraries that are loaded with this one. Raises ValueError if it is damaged."""
+    try:
+        for offset, names in _entries(elf, _DYNAMIC, _ENTRY.size):
+            tag, name = _ENTRY.unpack_from(elf, offset)
+            if tag in _LOADS:
+                yield elf[names + name : elf.index(0, names + name)].decode(errors="replace")
+    except (struct.error, IndexError) as error:
+        raise ValueError(error) from error
+
+
+def _entries(elf: bytes, kind: int, size_bytes: int) -> Iterator[tuple[int, int]]:
+    """Where each entry of such sections lies, and where their names begin."""
+    table, count = struct.unpack_from("<40xQ12xH", elf)
+    sections = [_SECTION.unpack_from(elf, table + index * _SECTION.size) for index in range(count)]
+    for its_kind, start, size, link in sections:
+        if its_kind == kind:
+            yield from ((offset, sections[link][1]) for offset in range(start, start + size, size_bytes))
 
 
 def definitions(content: bytes) -> list[Symbol]:

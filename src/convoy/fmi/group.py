@@ -50,7 +50,9 @@ class Group:
         work_dir: Path,
         progress_fd: int | None = None,
         care: Care | None = None,
+        first_index: int = 0,
     ) -> None:
+        """Its progress shows its units under numbers from `first_index` on."""
         self.failure: ModelError | None = None
         self._spec = spec
         self._reading: bytes | None = None
@@ -59,7 +61,7 @@ class Group:
         try:
             with self._naming_failures():
                 self._loop, members, self._modules = assemble(
-                    spec, models, work_dir, -1 if progress_fd is None else progress_fd, care
+                    spec, models, work_dir, -1 if progress_fd is None else progress_fd, care, first_index
                 )
                 self._waking = Waking(self._loop, members, care.asleep)
         except (ValueError, OverflowError) as error:

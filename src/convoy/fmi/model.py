@@ -70,6 +70,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     varies_steps: bool = False  # it can take a step in parts
     can_serialize: bool = False  # as declared; see qualify
     needs_tool: bool = False
+    own_process: str | None = None  # why no other unit may be in the process of one of its units
     uses_events: bool = False
     discrete: tuple[str, ...] = ()  # set only when they change, and then in event mode if it uses that
     version: str = ""

@@ -42,9 +42,9 @@ def read(fd: int) -> Progress:
     return Progress(*_LAYOUT.unpack(os.pread(fd, _LAYOUT.size, 0)))
 
 
-def sign(fd: int) -> None:
-    """Notes the calling process as the worker."""
-    os.pwrite(fd, os.getpid().to_bytes(8), _LAYOUT.size)
+def sign(fd: int, pid: int = 0) -> None:
+    """Notes that process, or else the calling one, as the one that is at work."""
+    os.pwrite(fd, (pid or os.getpid()).to_bytes(8), _LAYOUT.size)
 
 
 @contextmanager

@@ -1,4 +1,4 @@
-"""The contract's plain loop in one process, for someone who holds all of a scenario's FMUs.
+"""The contract's plain loop on one machine, for someone who holds all of a scenario's FMUs.
 
 It shares the FMI calls with the cluster and nothing else: every unit is alone in its Group and takes one
 step at a time, and all delays, sampling and conversions are worked out here from the rows so far.
@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from convoy.fmi import progress
+from convoy.fmi.apart import Remote
 from convoy.fmi.group import Group, ModelError
 from convoy.fmi.model import Model
 from convoy.scenario import elements, fitting
@@ -31,6 +32,7 @@ from convoy.scenario.tables import table_rows
 BLOCK_BYTES = 1 << 20
 
 Cells = NDArray[np.uint64]
+Make = Callable[[GroupSpec, list[Model], Path, int, Care], Group | Remote]
 
 
 class _Wire(NamedTuple):
@@ -48,7 +50,7 @@ class _Wire(NamedTuple):
 class _Unit(NamedTuple):
     """One loaded unit, and where its inputs lie."""
 
-    group: Group
+    group: Group | Remote
     inputs: slice  # of the bytes of all wires
     name: str
 
@@ -70,6 +72,7 @@ def run(
     progress_folder: Path | None = None,
     scratch: Path | None = None,
     attempts: Attempts | None = None,
+    make: Make = Group,
 ) -> Iterator[bytes]:
     """Blocks of saved rows, from row 0 to the last or to a stop. `models` is keyed by SHA-256.
 
@@ -83,7 +86,7 @@ def run(
             attempts.on_each(search)
             system = _System(plan, search.treatments)
             try:
-                system.instantiate(models, Path(folder), progress_folder)
+                system.instantiate(models, Path(folder), progress_folder, make)
                 row = system.initialise()
                 if search.note_success(Random()) == "go":
                     break
@@ -105,7 +108,9 @@ class _System:
         self._treatments = treatments
         self._wires: list[_Wire] = []
 
-    def instantiate(self, models: Mapping[str, Model], folder: Path, progress_folder: Path | None) -> None:
+    def instantiate(
+        self, models: Mapping[str, Model], folder: Path, progress_folder: Path | None, make: Make
+    ) -> None:
         plan, wires, treatments = self._plan, self._wires, self._treatments
         widths = [group.spec.output_cells for group in plan.groups] + [len(t.columns) for t in plan.tables]
         starts = [sum(widths[:index]) for index in range(len(widths))]
@@ -145,7 +150,7 @@ class _System:
                 file = progress_folder and progress_folder / str(plan.units.index(unit.name))
                 fd = os.open(file, os.O_RDWR) if file and file.exists() else progress.create(file)
                 try:
-                    alone = Group(spec, [models[unit.sha256]], folder, fd, care)
+                    alone = make(spec, [models[unit.sha256]], folder, fd, care)
                 finally:
                     os.close(fd)
                 self.units.append(_Unit(alone, slice(first * CELL_BYTES, len(wires) * CELL_BYTES), unit.name))

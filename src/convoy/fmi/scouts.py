@@ -39,8 +39,8 @@ class Answer(NamedTuple):
     failed: bool = False  # a model failed, crashed or hung after those
 
 
-def thread_ids() -> set[str]:
-    return set(os.listdir("/proc/self/task"))
+def thread_ids(pid: int | str = "self") -> set[str]:
+    return set(os.listdir(f"/proc/{pid}/task"))
 
 
 class Scouts:

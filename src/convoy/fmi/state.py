@@ -16,6 +16,7 @@ from convoy.scenario.plan import GroupSpec
 
 _MAGIC = b"convoy-state-2\0\0"
 _MAGIC_WITHOUT_GENERATORS = b"convoy-state-1\0\0"  # up to release 0.4.0
+_MAGIC_OF_PARTS = b"convoy-parts-1\0\0"
 _PART = struct.Struct("<QI4x")  # size, CRC-32
 
 _Generators = list[tuple[bytes, RandomState | None]]  # each unit's drand48, and its Python `random`
@@ -42,9 +43,7 @@ def save(loop: Loop, spec: GroupSpec, modules: Sequence[Modules | None], path: P
 def restore(loop: Loop, spec: GroupSpec, modules: Sequence[Modules | None], path: Path) -> None:
     """Checks the whole file before any model sees a byte of it."""
     with path.open("rb") as file:
-        magic = file.read(len(_MAGIC))
-        if magic not in (_MAGIC, _MAGIC_WITHOUT_GENERATORS) or _read(file, path) != _identity(spec):
-            raise Refused(f"{path}: this is not a saved state of this group")
+        magic = _read_header(file, path, spec, _MAGIC, _MAGIC_WITHOUT_GENERATORS)
         own, *units = (_read(file, path) for _ in range(1 + len(spec.units)))
         generators = msgspec.msgpack.decode(_read(file, path), type=_Generators) if magic == _MAGIC else []
     if len(own) != len(loop.get_state()):
@@ -56,6 +55,27 @@ def restore(loop: Loop, spec: GroupSpec, modules: Sequence[Modules | None], path
         loop.set_random48(index, random48)
         if random and (python := modules[index]):
             python.set_random_state(random)
+
+
+def save_parts(spec: GroupSpec, parts: Sequence[bytes], path: Path) -> None:
+    """For a group whose units each save their own state."""
+    with path.open("wb") as file:
+        file.write(_MAGIC_OF_PARTS)
+        for part in _identity(spec), *parts:
+            _write(file, part)
+
+
+def load_parts(spec: GroupSpec, count: int, path: Path) -> list[bytes]:
+    with path.open("rb") as file:
+        _read_header(file, path, spec, _MAGIC_OF_PARTS)
+        return [_read(file, path) for _ in range(count)]
+
+
+def _read_header(file: BinaryIO, path: Path, spec: GroupSpec, *magics: bytes) -> bytes:
+    magic = file.read(len(_MAGIC))
+    if magic not in magics or _read(file, path) != _identity(spec):
+        raise Refused(f"{path}: this is not a saved state of this group")
+    return magic
 
 
 def _identity(spec: GroupSpec) -> bytes:

@@ -251,6 +251,8 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
         yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
     if chosen(config.scouts, name) and prepared.scouts_problem:
         yield Finding("note", name, f"it can have no scouts: {prepared.scouts_problem}")
+    if model.own_process:
+        yield Finding("ok", name, f"each of its units gets a process of its own, as {model.own_process}")
     rules = config.rules_of(name)
     settable = (*interface.inputs, *interface.parameters)
     if closed := [v.name for v in settable if v.type == "Binary" and not rules.opens_binary(v.name)]:

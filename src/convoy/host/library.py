@@ -466,6 +466,7 @@ class Library:
             scouts_problem=prepared.scouts_problem if chosen(config.scouts, name) else None,
             exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
             repeatable=prepared.repeatable,
+            own_process=bool(model.own_process),
         )
         interface = narrowed(interface, rules.terms)
         shared_seats = least(rules.seats, rules.instances)

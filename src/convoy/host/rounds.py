@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
+from convoy.fmi.ensemble import Ensemble
 from convoy.fmi.group import Group
 from convoy.fmi.scout_process import ScoutProcess, Window
 from convoy.host._native import Windows
@@ -24,7 +25,7 @@ class Routine(NamedTuple):
 class Rounds:
     """At most one guess is outstanding."""
 
-    def __init__(self, group: Group, spec: GroupSpec, send: Callable[[Scouted], None]) -> None:
+    def __init__(self, group: Group | Ensemble, spec: GroupSpec, send: Callable[[Scouted], None]) -> None:
         self.windows = Windows(spec.input_cells)
         self._group = group
         self._send = send

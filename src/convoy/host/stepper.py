@@ -7,6 +7,7 @@ from itertools import zip_longest
 from pathlib import Path
 
 from convoy.errors import Refused
+from convoy.fmi.ensemble import Ensemble
 from convoy.fmi.group import Group, ModelError
 from convoy.fmi.state import Unsaved
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Save, Saved, ToWorker
@@ -37,7 +38,7 @@ class Stepper:
     def __init__(
         self,
         create: Create,
-        make: Callable[[], Group],
+        make: Callable[[], Group | Ensemble],
         send: Callable[[FromWorker], None],
         cpu_s: Callable[[], float],
         caught_up: Callable[[], None] = lambda: None,

@@ -14,11 +14,14 @@ from pathlib import Path
 import msgspec
 
 from convoy.fmi import confinement, isolate, pristine, progress
+from convoy.fmi.apart import Household
+from convoy.fmi.ensemble import Ensemble
 from convoy.fmi.group import Group
 from convoy.fmi.scouts import thread_ids
 from convoy.host._native import relay
 from convoy.host.pipe import TRANSIT, Create, Reader, ToWorker, encode, frame
 from convoy.host.stepper import Stepper
+from convoy.scenario.initialisation import Care
 
 _DECODER = msgspec.msgpack.Decoder(ToWorker)
 _READ_BYTES = 64 << 10
@@ -27,9 +30,10 @@ _TROUBLE_PAUSE_S = 1.0  # so that its successors do not come as fast as they can
 _LIVE_NICENESS = 14  # so a copy that is catching up gets 7 times the CPU, and scouts a third
 
 
-def _give_way() -> None:
+def _give_way(household: Household) -> None:
     """A niceness can only be raised, so every worker starts as if it had to catch up."""
-    for thread in map(int, thread_ids()):  # on Linux, each has its own
+    threads = (each for pid in (os.getpid(), *household.pids) for each in thread_ids(pid))
+    for thread in map(int, threads):  # on Linux, each has its own
         with suppress(ProcessLookupError):
             if os.getpriority(os.PRIO_PROCESS, thread) < _LIVE_NICENESS:  # the agent may be nice already
                 os.setpriority(os.PRIO_PROCESS, thread, _LIVE_NICENESS)
@@ -70,21 +74,30 @@ def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
     return _read(agent, wait=idle)
 
 
+def _group(message: Create, folder: Path, progress_fd: int, household: Household) -> Group | Ensemble:
+    models, care = message.models, (message.start.beginning or message.start).care or Care()
+    transit = [folder.parent.with_name(TRANSIT)]
+    with progress.noting_full_disk(progress_fd):
+        if len(models) > 1 and any(model.own_process for model in models):
+            household.settle(folder, models, transit)
+            return Ensemble(message.spec, models, folder, progress_fd, care, household)
+        confinement.confine(folder, models, transit)
+    return Group(message.spec, models, folder, progress_fd, care)
+
+
 def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
     reader: Reader[ToWorker] = Reader(_DECODER)
     outbox = bytearray()
     stepper: Stepper | None = None
 
     def create(message: Create) -> Stepper:
-        with progress.noting_full_disk(progress_fd):
-            confinement.confine(folder, message.models, [folder.parent.with_name(TRANSIT)])
-        care = (message.start.beginning or message.start).care
+        household = Household()
         return Stepper(
             message,
-            lambda: Group(message.spec, message.models, folder, progress_fd, care),
+            lambda: _group(message, folder, progress_fd, household),
             lambda reply: outbox.extend(frame(reply)),
-            time.process_time,
-            _give_way,
+            household.cpu_s,
+            lambda: _give_way(household),
             lambda: sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]),
         )
 

@@ -8,13 +8,15 @@ from pathlib import Path
 import msgspec
 
 from convoy.errors import ConvoyError
-from convoy.fmi import confinement, isolate, offspring
+from convoy.fmi import isolate, offspring
+from convoy.fmi.apart import Household
 from convoy.fmi.model import Model
 from convoy.scenario.plan import Plan
 from convoy.scenario.search import Search
 
 ORDER_FILE, ERROR_FILE, PROGRESS_FOLDER = "order", "error", "progress"
 SEARCH_FILE, STOP_FILE = "search", "stop"
+AGAIN_FILE = "again"  # the next attempt at initialising needs new processes
 
 
 def _compute(scratch: Path) -> None:
@@ -23,16 +25,22 @@ def _compute(scratch: Path) -> None:
     plan, models, search = msgspec.msgpack.decode(
         (scratch / ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model], Search]
     )
-    confinement.confine(scratch, models.values())
+    isolate.dedicate_process()
+    household = Household()
+    household.settle(scratch, [models[unit.sha256] for _, unit in plan.unit_specs()])
     from convoy.fmi.reference import Attempts, run  # only now, as numpy starts threads
 
-    attempts = Attempts(
-        plan, search, lambda each: (scratch / SEARCH_FILE).write_bytes(msgspec.msgpack.encode(each))
-    )
-    isolate.dedicate_process()
+    def note_attempt(state: object) -> None:
+        is_first = not (scratch / SEARCH_FILE).exists()
+        (scratch / SEARCH_FILE).write_bytes(msgspec.msgpack.encode(state))
+        if household.pids and not is_first:
+            (scratch / AGAIN_FILE).touch()
+            sys.exit()
+
+    attempts = Attempts(plan, search, note_attempt)
     with pipe:
         try:
-            for rows in run(plan, models, scratch / PROGRESS_FOLDER, scratch, attempts):
+            for rows in run(plan, models, scratch / PROGRESS_FOLDER, scratch, attempts, household.alone):
                 if attempts.lookout.stop:  # now, as a model may block while it is closed
                     (scratch / STOP_FILE).write_bytes(msgspec.msgpack.encode(attempts.lookout.stop))
                 pipe.write(rows)

@@ -17,7 +17,14 @@ import msgspec
 from convoy.errors import ConvoyError
 from convoy.fmi import environment, offspring, progress
 from convoy.fmi.model import Model
-from convoy.reference.child import ERROR_FILE, ORDER_FILE, PROGRESS_FOLDER, SEARCH_FILE, STOP_FILE
+from convoy.reference.child import (
+    AGAIN_FILE,
+    ERROR_FILE,
+    ORDER_FILE,
+    PROGRESS_FOLDER,
+    STOP_FILE,
+    SEARCH_FILE,
+)
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.lookout import Stop
 from convoy.scenario.plan import Plan
@@ -36,7 +43,7 @@ class _Stopped(Exception):
 
 
 class _Again(Exception):
-    """A model crashed as it initialised, and may not if it is treated so."""
+    """A model failed as it initialised, and may not in new processes if it is treated so."""
 
     def __init__(self, search: Search) -> None:
         self.search = search
@@ -97,6 +104,8 @@ def _attempt(
                 watch.stop()
                 child.kill()
                 offspring.end(offspring.family_of(Path(scratch)))
+        if Path(scratch, AGAIN_FILE).exists():
+            raise _Again(_last_attempt(scratch))
         if (error := Path(scratch, ERROR_FILE)).exists():
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
         if (stop := Path(scratch, STOP_FILE)).exists():
@@ -105,7 +114,7 @@ def _attempt(
             how = signal.strsignal(-status) if status < 0 else f"exit status {status}"
             deed = f"hung for {hang_timeout_s:g} s" if watch.hung else f"ended its process ({how})"
             if call := watch.call():
-                search = msgspec.msgpack.decode(Path(scratch, SEARCH_FILE).read_bytes(), type=Search)
+                search = _last_attempt(scratch)
                 kind = "hung" if watch.hung else "crashed"
                 if not call.step and search.is_worth_repeating(
                     plan, Symptom(plan.units[call.unit_index], kind, "reading")
@@ -114,6 +123,10 @@ def _attempt(
                 raise ConvoyError(f"{plan.name}: {plan.units[call.unit_index]} {deed} at step {call.step}")
             raise ConvoyError(f"{plan.name}: a model {deed} at step {step} or later")
         yield 0, plan.steps + 1, b""  # no unit has an output
+
+
+def _last_attempt(scratch: str) -> Search:
+    return msgspec.msgpack.decode(Path(scratch, SEARCH_FILE).read_bytes(), type=Search)
 
 
 class _Watch:

@@ -1,6 +1,6 @@
 """Which units share a group. No result depends on it."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 
 from convoy.scenario import graph
 
@@ -11,15 +11,27 @@ _MOST_OWN_GROUPS = 8  # of one supplier in a loop
 
 
 def groups(
-    producers: Sequence[Sequence[int]], suppliers: Sequence[str], step_costs_s: Sequence[float]
+    producers: Sequence[Sequence[int]],
+    suppliers: Sequence[str],
+    step_costs_s: Sequence[float],
+    loners: Container[int] = (),
+    scouted: Container[int] = (),
 ) -> Iterator[tuple[int, list[int]]]:
-    """Each group's stage and units. All is by unit: `producers[n]` holds the units that n reads."""
+    """Each group's stage and units. All is by unit: `producers[n]` holds the units that n reads.
+
+    `loners` need a process each. A host can give them that within a group, which then has no scouts. So they
+    get a group each where scouts matter: in a loop of several suppliers, all of whose units are `scouted`.
+    """
     for stage, loop in enumerate(graph.stages(producers)):
         by_supplier: dict[str, list[int]] = {}
         for unit in loop:
             by_supplier.setdefault(suppliers[unit], []).append(unit)
+        has_scouts = len(by_supplier) > 1 and all(unit in scouted for unit in loop)
         for units in by_supplier.values():
-            yield from ((stage, group) for group in _divided(units, producers, step_costs_s))
+            found = [[unit] for unit in units if has_scouts and unit in loners]
+            if rest := [unit for unit in units if not (has_scouts and unit in loners)]:
+                found += _divided(rest, producers, step_costs_s)
+            yield from ((stage, group) for group in sorted(found))
 
 
 def _divided(

@@ -102,6 +102,7 @@ class Interface(Struct, frozen=True, omit_defaults=True):
     scouts: bool = False  # its owner allows scouts, and the probe found nothing against them
     exact_state: bool = False  # it recovers from snapshots, not by replay from step 0
     repeatable: bool = True
+    own_process: bool = False  # each of its units needs a process to itself
     customers: tuple[str, ...] | None = None  # who may see and run it; None is everyone
     timing: Timing = field(default_factory=Timing)
     scouts_problem: str | None = None  # its owner allows scouts, but the probe could have none

@@ -123,6 +123,7 @@ class Layout:
             exact_state=all(member.interface.exact_state for member in members),
             without_scouts=without_scouts,
             scouts_problems=tuple(problems.items()),
+            loners=tuple(member.name for member in members if member.interface.own_process),
         )
 
 
@@ -146,7 +147,9 @@ def _partition(
             producers[numbers[coupling.consumer]].append(numbers[coupling.producer])
     suppliers = [member.interface.supplier for member in members]
     costs_s = [step_costs_s.get(member.interface.model, 0.0) for member in members]
-    groups = grouping.groups(producers, suppliers, costs_s)
+    loners = {number for number, member in enumerate(members) if member.interface.own_process}
+    scouted = {number for number, member in enumerate(members) if member.interface.scouts}
+    groups = grouping.groups(producers, suppliers, costs_s, loners, scouted)
     return [(stage, [members[number] for number in group]) for stage, group in groups]
 
 

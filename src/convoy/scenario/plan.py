@@ -105,6 +105,7 @@ class Group(Struct, frozen=True):
     exact_state: bool  # every unit recovers from snapshots
     without_scouts: tuple[str, ...] = ()  # the units that make `scouts` false
     scouts_problems: tuple[tuple[str, str], ...] = ()  # units whose probe could have none, and why
+    loners: tuple[str, ...] = ()  # the units that need a process each
 
 
 class Table(Struct, frozen=True):

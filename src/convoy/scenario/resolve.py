@@ -1,5 +1,6 @@
 """From a scenario and the models on offer to a plan. Nothing about the scenario is trusted."""
 
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
@@ -67,6 +68,12 @@ def notes(plan: Plan) -> list[str]:
             said.append(
                 f"the loop of {members} runs without scouts, as they are not switched on for "
                 + ", ".join(blocking)
+            )
+        suppliers = Counter(group.supplier for group in loop for _ in group.spec.units)
+        if loners := [name for group in loop if suppliers[group.supplier] > 1 for name in group.loners]:
+            said.append(
+                f"in the loop of {members}, these units get a process each, which costs some speed, as their "
+                f"models could disturb another unit: {listed(loners)}"
             )
         for group in loop if len(loop) > 1 else ():
             said += [

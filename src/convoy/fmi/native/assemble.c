@@ -20,15 +20,16 @@ static bool share_progress(Loop *loop, int fd) {
 
 PyObject *assemble_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     Py_ssize_t input, output, reading, staged;
-    int progress_fd;
-    if (!PyArg_ParseTuple(args, "nnnni", &input, &output, &reading, &staged, &progress_fd)) return NULL;
+    int progress_fd, first_index = 0;
+    if (!PyArg_ParseTuple(args, "nnnni|i", &input, &output, &reading, &staged, &progress_fd, &first_index)) return NULL;
     if (!within(0, input, MOST_ROW_CELLS) || !within(0, reading, MOST_ROW_CELLS) ||
         !within(0, staged, MOST_ROW_CELLS) || !within(0, output, (size_t)reading))
         return invalid("a row's width is out of range");
     LoopObject *self = (LoopObject *)type->tp_alloc(type, 0);
     if (!self) return NULL;
     Loop *loop = &self->loop;
-    *loop = (Loop){.input_cells = input, .output_cells = output, .reading_cells = reading,
+    *loop = (Loop){.first_index = first_index,
+                   .input_cells = input, .output_cells = output, .reading_cells = reading,
                    .staged_cells = staged, .reading = calloc(reading + 1, sizeof(Cell)),
                    .staged = calloc(staged + 1, sizeof(Cell)), .progress = &loop->unshared_progress};
     if (!loop->reading || !loop->staged) PyErr_NoMemory();

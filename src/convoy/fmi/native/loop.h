@@ -86,6 +86,7 @@ typedef struct {
     Place *place;
     Surroundings own;
     uint64_t outer_float_modes;
+    int error_number; /* its errno */
     char *random_state; /* the one in `own`, unless the model has given another to initstate */
     char *outer_random_state;
 } Unit;
@@ -136,6 +137,7 @@ typedef struct {
     size_t nudge_count;
     volatile Progress *progress;
     Progress unshared_progress;
+    int first_index; /* under which its first unit shows there */
     Failure failure;
 } Loop;
 

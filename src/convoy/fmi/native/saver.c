@@ -57,7 +57,7 @@ static PyObject *through(int pipe_fds[2], Loop *loop, Unit *unit, Board *board) 
     pid_t pid = scout_clone(&copy, pipe_fds[0]);
     if (!pid) serialize_and_end(&copy, unit);
     if (pid < 0) return PyErr_SetFromErrno(PyExc_OSError), close(pipe_fds[1]), NULL;
-    loop->progress->calls++, loop->progress->unit_index = unit->index; /* so that the agent sees a hang */
+    loop->progress->calls++, loop->progress->unit_index = loop->first_index + unit->index; /* a hang shows */
     PyObject *state = receive(pipe_fds[0]);
     loop->progress->unit_index = -1;
     kill(pid, SIGKILL);

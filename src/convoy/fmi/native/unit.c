@@ -1,6 +1,7 @@
 /* One FMU instance: its library, its surroundings, and the FMI 2.0 and 3.0 calls on it. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <float.h>
 #include <math.h>
 #include <stdarg.h>
@@ -43,15 +44,17 @@ static void log2_(void *environment, const char *name, Status status, const char
 
 void unit_enter(Loop *loop, Unit *unit) {
     loop->progress->calls++;
-    loop->progress->unit_index = unit->index;
+    loop->progress->unit_index = loop->first_index + unit->index;
     place_enter(unit->place, loop->phase == STEPPING);
     if (any_has_logged) gravest.status = OK, gravest.text[0] = 0;
     unit->outer_random_state = setstate(unit->random_state);
     unit->outer_float_modes = float_modes();
     if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->own.float_modes);
+    errno = unit->error_number;
 }
 
 void unit_leave(Loop *loop, Unit *unit) {
+    unit->error_number = errno;
     unit->own.float_modes = float_modes();
     if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->outer_float_modes);
     unit->random_state = setstate(unit->outer_random_state);
