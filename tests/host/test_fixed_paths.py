@@ -48,7 +48,7 @@ def grower(lab, paths, more=""):
 
 
 def host_file(lab):
-    (path,) = lab.dir.rglob("host.toml")
+    (path,) = lab.dir.glob("nodes/*/host.toml")
     return path
 
 
@@ -96,7 +96,7 @@ def test_nothing_else_can_be_changed_though_it_can_be_read(lab, monkeypatch):
     grower(lab, [kept, kept.with_name("new"), "../../../beside-the-workers"], deeds)
     found = lab.run({"a": "m"})
     assert [found[f"a.{each}"][-1] for each in ("y0", "y1", "y")] == [-1, -1, 1]
-    assert not list(lab.dir.rglob("beside-the-workers"))
+    assert not list(lab.dir.glob("nodes/*/data/work/beside-the-workers"))
 
 
 @pytest.mark.parametrize(

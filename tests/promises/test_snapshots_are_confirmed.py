@@ -45,4 +45,4 @@ def test_the_run_finishes_with_the_right_rows_and_the_build_gets_no_more_snapsho
         fleet.start(host)
         again = client.submit([scenario]).batch
         night.until(again, lambda run: (run.saved_step or 0) >= 0 and run.units["c"].recovers_by == "replay")
-        night.until(again, lambda run: list((tmp_path / "fleet").rglob("unfaithful-builds")))
+        night.until(again, lambda run: list((tmp_path / "fleet").glob("nodes/*/data/unfaithful-builds")))

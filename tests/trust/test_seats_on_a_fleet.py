@@ -16,7 +16,11 @@ def test_five_hosts_never_use_more_than_four_seats(tmp_path):
         wait_for(lambda: any(run.state == "finished" for run in night.client.status(batch)))
         night.fleet.kill("broker-2")
         assert {run.state for run in night.client.wait(batch)} == {"finished"}
-    lines = [line for path in tmp_path.glob("fleet/**/*.jsonl") for line in path.read_text().splitlines()]
+    lines = [
+        line
+        for path in tmp_path.glob("fleet/nodes/*/data/audit/*.jsonl")
+        for line in path.read_text().splitlines()
+    ]
     changes = {"started": 1, "ended": -1}
     events = sorted((entry["time"], changes[entry["event"]]) for entry in map(json.loads, lines))
     assert max(accumulate(change for _, change in events)) == 4

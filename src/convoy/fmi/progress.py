@@ -89,4 +89,4 @@ def _stat(task: Path) -> list[bytes]:
 def read_file(file: Path) -> Progress:
     """A file that is still being created reads as outside any call."""
     data = file.read_bytes()
-    return Progress(*_LAYOUT.unpack(data)) if data else Progress(-1, 0, 0)
+    return Progress(*_LAYOUT.unpack_from(data)) if data else Progress(-1, 0, 0)

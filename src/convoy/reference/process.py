@@ -22,8 +22,8 @@ from convoy.reference.child import (
     ERROR_FILE,
     ORDER_FILE,
     PROGRESS_FOLDER,
-    STOP_FILE,
     SEARCH_FILE,
+    STOP_FILE,
 )
 from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.lookout import Stop
