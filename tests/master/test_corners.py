@@ -267,3 +267,23 @@ def test_a_worker_that_stops_after_its_model_failed_is_replaced_by_the_next_mast
     world.fail_over()
     world.until(lambda: log.last(Kind.END), limit_s=90)
     assert (log.status().state, log.status().saved_step) == ("failed", 29)
+
+
+def test_a_takeover_rebuilds_no_unit_whose_producer_has_yet_to_resend_past_a_failure():
+    world = world_of(exact_state=False)
+    world.supplier("cedar", round_trip_s=1.0)
+    world.supplier("dogwood", hosts=1)
+    units = {"u": Unit("cedar/toy"), "d": Unit("birch/toy"), "slow": Unit("dogwood/toy")}
+    scenario = scenario_of(units | {"bad": Unit("ash/toy", {"error_at": 1500})}, ["ud"], 3000)
+    world.hosts["dogwood-1"].slice_s = 3.0
+    bad = [host for host in world.hosts.values() if host.config.supplier == "ash"]
+    for host in bad:
+        host.slice_s = 0.5  # so that the others are fed to the end first
+    world.run(2)
+    log = world.submit(scenario)
+    world.until(lambda: any(w.stepper and w.stepper.group.failure for host in bad for w in host.workers))
+    assert host_of(world, log, "d").workers[0].stepper.group.step > 1500 > log.status().saved_step
+    world.fail_over()
+    world.finish()
+    assert (log.status().state, log.status().recoveries) == ("failed", [])
+    assert log.rows() == toys.lockstep(scenario)[:1500]

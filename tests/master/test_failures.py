@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import World
 
+from convoy.fmi.group import ModelError
 from convoy.scenario.rules import Check
 
 SUPPLIERS = ["ash", "birch"]
@@ -55,3 +56,22 @@ def test_a_crash_between_calls_counts_only_if_its_step_is_not_after_the_stop(mon
     else:
         assert log.status().error == f"One of u0 keeps crashing its worker, near step {last}."
         assert log.rows() == rows[:last]
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+@pytest.mark.parametrize("exact_state", [False, True])
+def test_an_error_that_a_second_copy_does_not_repeat_fails_no_run(monkeypatch, hosts, exact_state):
+    def advance(group, inputs, count, *rest, advance=toys.ToyGroup.advance):
+        if group.step >= 100 and not errors:
+            errors.append(ModelError(group.spec.units[0].name, group.step + 1, "error", "the disk is full"))
+            group.failure = errors[0]
+            return 0, b""
+        return advance(group, inputs, count, *rest)
+
+    world, scenario, errors = World(), toys.ring(SUPPLIERS, 200), []
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    for name in SUPPLIERS:
+        world.supplier(name, hosts, exact_state=exact_state, seats=1)
+    log = world.submit(scenario, scouts=False)
+    world.finish()
+    assert errors and (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))

@@ -38,3 +38,29 @@ def test_a_model_that_closes_its_workers_descriptors_ends_its_run(lab):
     lab.up()
     status = lab.wait(lab.submit(lab.scenario("run", {"a": "m"}, stop=0.4)))
     assert status["state"] == "failed" and "keeps crashing its worker" in status["error"]
+
+
+def test_a_text_that_the_owner_forbids_is_refused_at_submission(lab):
+    text = [
+        var(name, ref, "parameter", None, "String", attrs='start="mph"')
+        for name, ref in [("unit", 5), ("file", 6)]
+    ]
+    lab.fmu("m", [Y, *text])
+    lab.up(more='defaults.paths = ["file"]')
+    for command in "check", "submit":
+        done = lab.convoy(command, lab.scenario("car", {"a": ("m", 'parameters = { unit = "km/h" }')}))
+        assert done.returncode == 2 and "could name a file" in done.stderr
+    assert not lab.convoy(
+        "check", lab.scenario("car", {"a": ("m", 'parameters = { file = "a/b" }')})
+    ).returncode
+
+
+def test_a_pending_step_is_awaited_and_its_outcome_counts(lab):
+    status = """int fmi2GetStatus(Model *m, int kind, int *status) {
+        *status = kind ? 4 : ++N[9] % 3 ? 5 : R[3];
+        if (!*status) R[2] += 1;
+        return 0; }"""
+    lab.fmu("m", [Y, AT], xml={"flags": 'canRunAsynchronuously="true"'}, step="return 5;", top=status)
+    assert lab.run({"a": "m"})["a.y"] == list(range(11))
+    failed = lab.wait(lab.submit(lab.scenario("bad", {"a": ("m", "parameters = { at = 3 }")})))
+    assert "reported an error at step 1" in failed["error"]

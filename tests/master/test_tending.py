@@ -6,6 +6,8 @@ from support import toys
 from support.stepping import Log, World
 
 from convoy.master import masters, saver
+from convoy.master.placement.host import DEAD_S
+from convoy.master.placement.hosts import Hosts
 from convoy.master.run import Run
 from convoy.master.runlog import Unreadable
 from convoy.wire.records import Kind
@@ -66,3 +68,13 @@ def test_a_run_whose_log_is_being_repaired_does_not_say_how_it_recovers(monkeypa
         assert ways() == {None}
     world.run(2)
     assert ways() == {"snapshot"}
+
+
+def test_a_new_broker_waits_for_a_host_that_its_peers_hear_though_it_hears_as_many():
+    hosts = Hosts(0)
+    missed, extra = hosts.get("ash-1", "ash"), hosts.get("ash-2", "ash")
+    hosts.heard_elsewhere, extra.connected = frozenset({"ash-1"}), True
+    for _ in range(100):
+        extra.quiet_s = 0.0
+        hosts.age(0.1)
+    assert hosts.awaited == {"ash-1"} and missed.quiet_s < DEAD_S

@@ -135,8 +135,8 @@ def test_a_customer_can_use_only_what_the_owner_publishes(night):
         endless(night.client, ("ash/exclusive", {"y0": 1}))
     with pytest.raises(Refused, match="count"):
         night.client.submit(replace(scenario("s", 5, {"a": "ash/exclusive"}), keep=("a.count",)))
-    (run,) = night.client.wait(endless(night.client, ("ash/error", {"path": "../../host.toml"})))
-    assert run.state == "failed" and "could name a file" in run.error
+    with pytest.raises(Refused, match="could name a file"):
+        endless(night.client, ("ash/error", {"path": "../../host.toml"}))
 
 
 @pytest.mark.parametrize(

@@ -193,7 +193,7 @@ class Broker:
         self.work(now_s)
         self.cluster.catalogue.statements.tell(self._shell.to_host)
         others = (beat.heard_hosts for name, beat in self._peers.beats.items() if name != self.name)
-        self._masters.hosts.heard_elsewhere = max(others, default=0)
+        self._masters.hosts.heard_elsewhere = frozenset[str]().union(*others)
         self._masters.tick(now_s, now_s + self._clock.offset_s, wait_s)
 
     def work(self, now_s: float) -> bool:

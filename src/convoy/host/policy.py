@@ -29,10 +29,6 @@ def _require_open(unit: UnitSpec, variable: Variable, policy: Rules) -> None:
         )
 
 
-def names_a_path(text: str) -> bool:
-    return "/" in text or "\\" in text or text == ".."
-
-
 def over_quota(
     spec: GroupSpec, policies: Mapping[str, Rules], running: Counter[str], of_customer: Counter[str]
 ) -> str | None:
@@ -160,5 +156,5 @@ def _check_parameter(value: Value, variable: Variable, policy: Rules) -> None:
     if variable.shape and list(map(type, typed)) != list(map(type, value)):
         raise Refused(f"is not a list of the type {variable.type}")
     limits.require(parameters.size_bytes(typed), limits.PARAMETER_BYTES, "bytes")
-    if guarded(variable, policy) and any(map(names_a_path, typed if variable.shape else [typed])):
-        raise Refused("its owner does not allow a value that could name a file: no slash, and not two dots")
+    if guarded(variable, policy):
+        parameters.require_unguarded(typed, variable)

@@ -136,8 +136,9 @@ class Run:
         self._paused = any(not self._around.hosts.reachable(slot.marks.group.supplier) for slot in lacking)
         if not lacking:
             self._forecast.tick()
+        resending = any(slot.working and slot.working.is_resending for slot in self.roster.slots)
         for stage in self.exact.stages:
-            if self.exact.overshoots(stage):
+            if not resending and self.exact.overshoots(stage):
                 if loop := self._dataflow.loops.get(stage):
                     loop.recall()  # its guesses lie beyond the step that the stage goes back to
                 self._blame.rebuild(stage)
@@ -261,7 +262,8 @@ class Run:
             return
         outcome = self.exact.outcome(self._saver.written_step)
         if isinstance(outcome, Failure):
-            self.end("failed", outcome.sentence)
+            if not self._blame.doubts(outcome):
+                self.end("failed", outcome.sentence)
         elif outcome:
             self.end(outcome)
 

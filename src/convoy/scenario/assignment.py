@@ -81,6 +81,11 @@ def assign(name: str, unit: Unit, entry: Entry, only: Collection[str] | None = N
         value = list(value) if parts else value
         for each in parts:
             value[each.part.elements] = each.typed() if each.part.variable.shape else [each.typed()]
+        if whole.guarded:
+            try:
+                parameters.require_unguarded(value, whole)
+            except Refused as error:
+                raise placed(f"parameter {first.key}", error) from None
         found.values[whole.name] = value
         if parts or value != first.meant:
             found.written[whole.name] = {each.part.variable.name: each.meant for each in winners}

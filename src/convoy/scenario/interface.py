@@ -65,6 +65,7 @@ class Variable(Struct, frozen=True, omit_defaults=True):
     sized_by: tuple[str, ...] = ()  # for each dimension, the parameter that gives its length, or ""
     tunable: bool = False  # a parameter that a connection can feed
     local: bool = False  # a parameter that is the start value of an inner variable
+    guarded: bool = False  # its owner allows this String no value that could name a file, or this Binary none
     alias_group: int = 0  # shared by the names of one input or parameter. A name would show a hidden one.
 
     @property

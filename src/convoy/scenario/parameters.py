@@ -39,6 +39,14 @@ def _without_dash(value: Value, variable: Variable) -> Value:
     return int(quantity[1]) if quantity[1].lstrip("+-").isdigit() and len(value) < 30 else float(quantity[1])
 
 
+def require_unguarded(value: Value, variable: Variable) -> None:
+    """Refuses a typed value that a guarded variable may not be given."""
+    if variable.type == "Binary":
+        raise Refused("it is a Binary, and its owner has not listed it in `binaries`")
+    if any("/" in text or "\\" in text or text == ".." for text in (value if variable.shape else [value])):
+        raise Refused("its owner does not allow a value that could name a file: no slash, and not two dots")
+
+
 def size_bytes(value: Value) -> int:
     """Roughly what a typed value takes to send."""
     if isinstance(value, list):

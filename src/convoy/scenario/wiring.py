@@ -194,6 +194,8 @@ def _check_types(wire: Wire, source: Variable, target: Variable, pairs: dict[int
             f"{wire.source} is {_type_name(source)}, but {wire.target} is {_type_name(target)}; "
             "connected variables need the same type and shape"
         )
+    if target.guarded and target.type == "Binary":
+        raise Refused(f"{wire.target} is a Binary, and its owner has not listed it in `binaries`")
     if source.cells != target.cells:
         raise Refused(
             f"{wire.source} and {wire.target} hold texts of different maximum lengths; "

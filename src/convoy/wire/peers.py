@@ -31,7 +31,7 @@ class Beat(Part):
     counted_batches: int  # how many of the directory's batches that figure includes
     settled_version: int  # the newest list of brokers that all its logs' members agree with
     lag_s: float  # how long its runs' steps wait for it
-    heard_hosts: int  # those with a link that are not silent
+    heard_hosts: frozenset[str]  # those with a link that are not silent
     heard_suppliers: frozenset[str]  # those that it has heard just now
     unix_s: float  # by its own clock
     moves_wait_for: frozenset[str] = frozenset()  # the brokers without which some of its logs cannot move

@@ -78,11 +78,21 @@ def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
     def left(variables: Iterable[Variable]) -> tuple[Variable, ...]:
         return tuple(_with_fixed(v, hidden) if v.sized_by else v for v in variables if v.name not in hidden)
 
+    paths, binaries = [matcher(each.paths) for each in terms], [matcher(each.binaries) for each in terms]
+
+    def guard(variable: Variable) -> Variable:
+        opens = paths if variable.type == "String" else binaries if variable.type == "Binary" else ()
+        return (
+            variable
+            if all(each(variable.name) for each in opens)
+            else structs.replace(variable, guarded=True)
+        )
+
     return structs.replace(
         interface,
         customers=customers,
-        inputs=left(interface.inputs),
-        parameters=left(parameters),
+        inputs=left(map(guard, interface.inputs)),
+        parameters=left(map(guard, parameters)),
         outputs=left(interface.outputs),
         scouts=interface.scouts and all(each.scouts for each in terms),
         scouts_problem=interface.scouts_problem if all(each.scouts for each in terms) else None,

@@ -8,11 +8,13 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 
 #include "loader.h"
 #include "loop.h"
 #include "modes.h"
 
+enum { FMI2_PENDING = 5, FMI2_DO_STEP_STATUS = 0, LONGEST_POLL_NS = 1000000 };
 enum { FMI2_CO_SIMULATION = 1, FMI2_LAST_SUCCESSFUL_TIME = 2, FMI2_TERMINATED = 3, MOST_ROUNDS = 100000 };
 
 /* Exports disagree on what to pass as the logger's environment, so the thread keeps the message. */
@@ -211,9 +213,23 @@ static bool has_reached2(Unit *unit, double time) {
     return isnan(reached) || (reached == 0 && time > 0) || has_reached(unit, reached, time + unit->step);
 }
 
+/* An FMI 2.0 step may go on after its call. The wait counts as part of that call, and so has its hang timeout. */
+static Status await_step2(Loop *loop, Unit *unit) {
+    Status (*query)(void *, int, int *) = unit_function(loop, unit, "GetStatus");
+    for (long ns = 1000; query; ns = 2 * ns < LONGEST_POLL_NS ? 2 * ns : LONGEST_POLL_NS) {
+        int status = FMI2_PENDING;
+        Status asked = query(unit->instance, FMI2_DO_STEP_STATUS, &status);
+        if (asked > WARNING && (int)asked != FMI2_PENDING) return asked == DISCARD ? ERROR : asked;
+        if (status != FMI2_PENDING) return status;
+        nanosleep(&(struct timespec){.tv_nsec = ns}, NULL);
+    }
+    return FATAL;
+}
+
 static bool step2(Loop *loop, Unit *unit, double time) {
     typedef Status DoStep(void *, double, double, int);
     Status status = ((DoStep *)unit->do_step)(unit->instance, time, unit->step, NO_EARLIER_STATE);
+    if ((int)status == FMI2_PENDING) status = await_step2(loop, unit);
     if (status == DISCARD) {
         Status (*query)(void *, int, int *) = unit_function(loop, unit, "GetBooleanStatus");
         int ends = 0;

@@ -12,11 +12,12 @@ from convoy.master.copies.repeats import Repeats
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import ACTIONS, Action, Event
 from convoy.master.exact.marks import Stage
-from convoy.master.exact.run import ExactRun, Inconsistent
+from convoy.master.exact.run import ExactRun, Failure, Inconsistent
 from convoy.master.runlog import Rivals
 from convoy.wire.stepping import fingerprint
 
 _MOST_REWINDS = 3
+_PASSING = ("error", "discard")  # what a model may report for a trouble of its host's, such as a full disk
 
 
 class Deadlocked(Exception):
@@ -36,6 +37,7 @@ class Blame:
         self._crew = crew
         self._repeats = repeats
         self._fail_now = fail_now
+        self._reports: dict[Failure, Mishap] = {}  # the failures that a second copy has yet to confirm
         self._rewinds: Counter[Stage] = Counter()
 
     def note_repeated(self, copy: Copy, steps_per_s: float) -> None:
@@ -136,6 +138,18 @@ class Blame:
             self._fail_now(described.sentence)
         else:
             self._exact.fail(described)
+            suspicion = slot.history.suspicion  # then a restored copy has failed there already
+            if mishap.kind in _PASSING and not (suspicion and suspicion.step == mishap.step):
+                self._reports[described] = mishap
+
+    def doubts(self, outcome: Failure) -> bool:
+        """Has another copy try the step, unless one has. Only now, as a stop might have made it moot."""
+        mishap, slot = self._reports.pop(outcome, None), self._roster.slots[outcome.group]
+        if mishap is None or losses.strike(slot, mishap, mishap.step):
+            return False
+        self._exact.retract(outcome)
+        self._crew.replay(slot)
+        return True
 
     def _strike(self, copy: Copy, mishap: Mishap) -> None:
         """Once the run is to fail, the next copy is fed only the steps before that one."""

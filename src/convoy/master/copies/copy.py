@@ -23,6 +23,7 @@ class Stream:
     attached: bool = False  # the turn has begun, so the copy can be fed
     sent: int = 0  # the last step whose inputs have gone
     done: int = 0  # the last step whose outputs have come back
+    taken: int = 0  # the last step that it took in earlier turns. Those rows come unasked.
     resumed: bool = False  # the turn began before row 0, and with no new worker
     bulk: bool = False  # its blocks wait behind all other traffic
 
@@ -53,6 +54,14 @@ class Copy:
     def is_connected(self) -> bool:
         """Whether its host is still on the connection of its turn."""
         return self.stream.session == self.host.session
+
+    @property
+    def is_resending(self) -> bool:
+        """Whether rows of an earlier turn may still be on their way."""
+        stream = self.stream
+        return (
+            self.is_connected and self.host.reachable and (not stream.attached or stream.done < stream.taken)
+        )
 
 
 @dataclass(slots=True)

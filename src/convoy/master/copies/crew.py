@@ -298,6 +298,13 @@ class Crew:
             if self._has_work(slot):
                 self._tend(slot)
 
+    def replay(self, slot: Slot) -> None:
+        """Replace a working copy that has failed by one from step 0, on another host if there is one."""
+        slot.history.replays = True
+        self._record.drained_groups.append(slot.marks.index)  # no fault is known, so it is listed as a move
+        if slot.working:
+            self.drop(slot.working)
+
     def shun(self, copy: Copy) -> None:
         losses.shun(copy.slot, copy.host, self._clock.now_s)
         self.drop(copy)

@@ -48,7 +48,7 @@ class Feeder:
         second = copy.role is Role.SECOND
         if second and attached.step > exact.saved_step:  # it was working under an earlier master
             return False
-        copy.restored_step = attached.restored_step
+        copy.restored_step, stream.taken = attached.restored_step, attached.step
         stream.attached, stream.done, stream.sent = True, attached.kept_step, attached.step
         stream.bulk = second or stream.sent == stream.done < marks.real - _BULK_STEPS
         stream.bulk &= marks.index not in self._doubted

@@ -179,6 +179,11 @@ class ExactRun:
             self._failures[failure.group] = failure
             self.end_step = min(self.end_step, failure.step - 1)
 
+    def retract(self, failure: Failure) -> None:
+        """Its step is to be taken again."""
+        del self._failures[failure.group]
+        self.end_step = self._end()
+
     def _failure(self) -> Failure | None:
         """The one that ends the run, as far as is known: the earliest, and of those the first group's."""
         stopped = self.stop and self.stop.step == self.end_step
@@ -207,9 +212,10 @@ class ExactRun:
         return failure
 
     def overshoots(self, stage: Stage) -> bool:
-        """Whether an earlier master fed a block past a failure, on rows that this one may never get."""
+        """Whether saving waits for a block that was fed past a failure, on rows that are gone."""
         return bool(self._failures) and any(
-            first <= self.end_step < first + count - 1 and marks.limit() < first + count - 1
+            first <= min(self.saved_step + 1, self.end_step)
+            and max(self.end_step, marks.limit()) < first + count - 1
             for marks in stage.groups
             for first, count, _ in marks.unchecked
         )

@@ -33,8 +33,8 @@ class Hosts:
 
     def __init__(self, seed: int) -> None:
         self.random = Random(seed)
-        self.heard = 0  # how many are reachable
-        self.heard_elsewhere = 0  # the most that any other broker hears
+        self.heard = frozenset[str]()  # those that are reachable
+        self.heard_elsewhere = frozenset[str]()  # by any other broker
         self._age_s = self._deaf_s = 0.0  # the latter: its age when it last heard none
         self._by_name: dict[str, Host] = {}
         self.by_supplier: defaultdict[str, list[Host]] = defaultdict(list)
@@ -72,24 +72,24 @@ class Hosts:
             host.late_s += (min(sample_s - host.round_trip_s, 0.25) - host.late_s) / 10
 
     @property
-    def awaited(self) -> bool:
-        """Whether hosts that other brokers hear may still be dialling this one."""
-        return self._age_s < self._deaf_s + _DIALLING_S and self.heard < self.heard_elsewhere
+    def awaited(self) -> frozenset[str]:
+        """The hosts that other brokers hear, and that may still be dialling this one."""
+        return self.heard_elsewhere - self.heard if self._age_s < self._deaf_s + _DIALLING_S else frozenset()
 
     def age(self, elapsed_s: float) -> None:
         self._age_s += elapsed_s
         deaf = not self.heard
         if deaf:
             self._deaf_s = self._age_s
-        awaited, self.heard = self.awaited, 0
+        awaited = self.awaited
         for host in self:
             host.quiet_s += elapsed_s
             reachable = host.reachable
             host.met = reachable or (host.met and not deaf)
-            if awaited and not host.met:  # it may be one of those that the others hear
+            if host.name in awaited and not host.met:
                 host.quiet_s = min(host.quiet_s, UNREACHABLE_S)
             host.steady_s = host.steady_s + elapsed_s if reachable else 0.0
-            self.heard += reachable
+        self.heard = frozenset(host.name for host in self if host.reachable)
 
     def long_gone(self) -> list[Host]:
         return [host for host in self if host.quiet_s >= _FORGOTTEN_S]
