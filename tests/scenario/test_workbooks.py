@@ -268,6 +268,12 @@ GEARS = {1: "first", 2: "second", 3: "Error", 15: "SNA"}
         ([3600, 0, 3600], {0: "standstill"}, 0.01, "km/h", [36, 0, 36]),
         ([1, 15, 2], GEARS, None, "", [1, 2]),
         ([1, 3, 2], GEARS, None, "", [1, 3, 2]),
+        ([1, 3, 4], GEARS, None, "", [1, 3, 4]),
+        ([1, 2, 4], {1: "Eco", 2: "Default"}, None, "", [1, 2, 4]),
+        ([2, 2, 4], {1: "Ready", 2: "Fault"}, None, "", [2, 2, 4]),
+        ([0, 2, 3], {0: "Off", 2: "Run/Acc", 3: "Open/Ajar"}, None, "", [0, 2, 3]),
+        ([1, 7, 2], {1: "first", 7: "Signal not available"}, None, "", [1, 2]),
+        ([3600, 65534, 3600], {65534: "SensorFault"}, 0.01, "", [36, 36]),
         ([0, 4, 5], {0: "neutral"}, 1.0, "", [0, 4, 5]),
         ([1, 0, 1], {0: "invalid", 1: "valid"}, None, "", [1, 0, 1]),
     ],
@@ -281,6 +287,11 @@ def test_any_other_name_among_measured_values_is_refused(tmp_path):
     said = refusal(tmp_path, coded(tmp_path, [3600, 65000, 3600], {65000: "above range"}, 0.01))
     assert 'channel "v": its code 65000 stands for "above range"' in said
     assert "has no valid sample" in refusal(tmp_path, coded(tmp_path, [9, 9, 9], {9: "SNA"}, 0.01))
+
+
+@pytest.mark.parametrize("names", [{2: "Fault"}, {1: "Valid key", 2: "Invalid key"}, {1: "P", 2: "Gear_SNA"}])
+def test_a_code_that_may_be_a_state_or_a_gap_is_refused(tmp_path, names):
+    assert "its code 2 stands for" in refusal(tmp_path, coded(tmp_path, [1, 2, 1], names, unit=""))
 
 
 def test_mdf_3_scales_the_codes_that_it_does_not_name(tmp_path):

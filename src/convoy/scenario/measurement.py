@@ -16,10 +16,12 @@ from convoy.scenario.wording import printable, quoted, suggestion
 
 _TIME_SYNC = 1  # an MDF 4 master channel may also count an angle, a distance or an index
 _MISSING = re.compile(
-    r"(?i)not[ _]?avail|unavail|n/a|(?<![a-z])(sna|snv|na|nan)(?![a-z])|invalid|not[ _]?valid"
-    r"|no[ _]?(value|data|signal)|nicht[ _]?(verf|vorh)|ung(ü|ue)ltig"
+    r"(?i)(?<![a-z])(signal[ _]?)?((not[ _]?|un)avail[a-z]*|n/a|sna|snv|na|nan|invalid|not[ _]?valid"
+    r"|no[ _]?(value|data|signal)|nicht[ _]?(verf|vorh)[a-zü]*|ung(ü|ue)ltig)(?![a-z])"
 )
-_FAULTY = re.compile(r"(?i)error|fault|fail|(?<![a-z])init|unknown|undefined|reserved|fehler")
+_FAULTY = re.compile(r"(?i)(?<![a-z])(error|fault|fail|init|unknown|undefined|reserved)|fehler")
+_CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
+_STATE_CODES = 128  # a list of states names some code below this
 
 
 class _Channel(NamedTuple):
@@ -126,19 +128,40 @@ def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[
     default = (conversion.referenced_blocks or {}).get("default_addr")
     measured = unit not in (None, "-") or (numbers != codes).any() or _scales(default)
     zero_is_zero = all(each.convert(np.zeros(1))[0] == 0 for each in _conversions(default))
+    has_states = not measured and _names_states(conversion, codes)
     left_out = []
     for code, name in names.items():
-        text = name.decode(errors="replace").strip("\0 ")
-        is_flag = not measured and code in (0, 1)  # as in a channel that says whether another is valid
-        is_state = not measured and len(names) == len(codes)
-        if not is_flag and (_MISSING.search(text) or (_FAULTY.search(text) and not is_state)):
+        text = _text(name)
+        if measured:
+            is_gap, is_value = _may_be_gap(text), code == 0 and zero_is_zero
+        else:
+            is_flag = code in (0, 1)  # as in a channel that says whether another is valid
+            is_gap = not is_flag and bool(_MISSING.fullmatch(text))
+            is_value = is_flag or (has_states and not _MISSING.search(_CAMEL.sub(" ", text)))
+        if is_gap:
             left_out.append(code)
-        elif measured and not (code == 0 and zero_is_zero):
+        elif not is_value:
             raise Refused(
-                f"its code {code} stands for {quoted(text)}, which is neither a value nor known to mean that "
-                "there is none; save the channel with those samples marked invalid, or as numbers"
+                f"its code {code} stands for {quoted(text)}, which is neither surely a value nor known to "
+                "mean that there is none; save the channel with those samples marked invalid, or as numbers"
             )
     return numbers[places], ~np.isin(raw.samples, left_out)
+
+
+def _text(name: bytes) -> str:
+    return name.decode(errors="replace").strip("\0 ")
+
+
+def _may_be_gap(text: str) -> bool:
+    words = _CAMEL.sub(" ", text)
+    return bool(_MISSING.search(words) or _FAULTY.search(words))
+
+
+def _names_states(conversion: Any, codes: NDArray[Any]) -> bool:
+    """Whether the conversion names more than faults and gaps, whichever codes were recorded."""
+    tried = np.union1d(codes, np.arange(_STATE_CODES).astype(codes.dtype))
+    texts = [_text(each) for each in conversion.convert(tried, as_object=True) if isinstance(each, bytes)]
+    return any(text and not _may_be_gap(text) for text in texts)
 
 
 def _scales(conversion: Any) -> bool:
