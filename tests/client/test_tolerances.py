@@ -8,6 +8,7 @@ from support.client import result_of, status_of, variable
 from convoy.client.comparison import compare, ranked
 from convoy.client.tolerances import Tolerances, by_pattern
 from convoy.errors import Refused
+from convoy.scenario.measures import COMMON
 
 X, VOLTS, KELVIN = variable("x"), variable("volts", unit="V"), variable("kelvin", unit="K")
 GEAR = variable("gear", "Enumeration", items=(("low", 1), ("middle", 2), ("high", 3)))
@@ -108,6 +109,20 @@ def test_patterns_and_units_choose_the_signals():
 def test_of_repeated_tolerances_the_last_that_fits_counts(words, signals):
     found = compared([VOLTS, KELVIN], [[1, 1]] * 2, [[1.5, 1.05]] * 2, absolute=by_pattern(words))
     assert [each.signal for each in found.differences if each.rows_outside] == signals
+
+
+def test_a_tolerance_for_a_signal_holds_or_is_refused():
+    def cell(*words, **unit):
+        outputs = [variable("T_cell", **unit), variable("T_air", unit="K")]
+        return compared(outputs, [[20, 1]] * 2, [[20.9, 1]] * 2, absolute=by_pattern(words)).verdict
+
+    kelvin = COMMON["K"]
+    assert cell("1", "u.T_*=0.1 K", unit="degC", base_unit=kelvin) == "different"
+    for unit in {"unit": "Kelvins"}, {"unit": "degF", "base_unit": kelvin}:
+        with pytest.raises(Refused, match=r"cannot be applied to u\.T_cell"):
+            cell("1", "u.T_*=0.1 K", **unit)
+        assert cell("1", "u.T_*=0.1 K", "u.T_cell=0.2", **unit) == cell("u.T_*=5 K", **unit) == "different"
+    assert cell("1", "0.1 K", unit="wears") == cell("1", "u.T_*=0.1 K", unit="V") == "within tolerance"
 
 
 @pytest.mark.parametrize("output", [X, GEAR, variable("n", "UInt8")])

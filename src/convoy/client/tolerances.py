@@ -4,8 +4,10 @@ import math
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from convoy.errors import Refused
-from convoy.scenario import measures, patterns
+from convoy.scenario import measures, patterns, unit_words
 from convoy.scenario.definition import at
 from convoy.scenario.interface import Variable
 from convoy.scenario.plan import STEP_TOLERANCE
@@ -49,20 +51,35 @@ class _Entry:
                 self._unit = ""
 
     def _in(self, variable: Variable) -> float:
-        given = Variable("", unit=self._unit, relative=variable.relative)
-        factor, _ = measures.conversion(given, variable) or (1.0, 0.0)  # a distance has no offset
+        given = Variable("", unit=self._unit, relative=True)  # a distance has no offset
+        factor, _ = measures.conversion(given, replace(variable, relative=True)) or (1.0, 0.0)
         return self._number * abs(factor)
 
     def of(self, name: str, variable: Variable) -> float | None:
-        """None if it is not meant for this signal, which has another name or measures something else."""
+        """None if it is not meant for this signal, which has another name or measures something else.
+
+        Refused if it may be meant, but cannot be converted.
+        """
         if not patterns.fits(name, [self.pattern]) or (self._unit and not variable.unit):
             return None
         try:
             amount = self._in(variable)
-        except Refused:
+        except Refused as why:
+            if self._may_measure(variable):
+                raise Refused(
+                    f"the {self.text} cannot be applied to {name}: {why}; follow it with a plain number in "
+                    f"that signal's own unit, as in {quoted(f'{name}=0.1')}"
+                ) from None
             return None
         self.used = True
         return amount
+
+    def _may_measure(self, variable: Variable) -> bool:
+        """A unit that nobody defines may be of any quantity. That counts if a pattern picks the signal."""
+        unit, base, own = variable.unit or "", measures.likely(variable), unit_words.quantity(self._unit)
+        if quantity := base.exponents if base else unit_words.quantity(unit):
+            return quantity == own
+        return self.pattern != "*" or bool(measures.spelled_as(unit, Variable("", unit=self._unit)))
 
 
 class Tolerances:
@@ -77,9 +94,19 @@ class Tolerances:
 
     def of(self, name: str, variable: Variable, step_s: float) -> Tolerance | None:
         """None if the signal has none, so that its bits must be equal."""
-        fitting = [
-            (each, amount) for each in self._entries if (amount := each.of(name, variable)) is not None
-        ]
+        fitting: list[tuple[_Entry, float]] = []
+        doubt = None  # about an absolute one that would have replaced an earlier one
+        for each in self._entries:
+            try:
+                amount = each.of(name, variable)
+            except Refused as why:
+                doubt = why if fitting else None
+                continue
+            if amount is not None:
+                fitting.append((each, amount))
+                doubt = None if each.kind == "absolute" else doubt
+        if doubt:
+            raise doubt
         last = {entry.kind: (entry, amount) for entry, amount in fitting}
         for entry, amount in fitting:
             winner, allowed = last[entry.kind]
