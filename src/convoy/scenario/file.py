@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario import checks, form, limits, patterns, plain, sweep, table_file, toml_file
-from convoy.scenario.definition import CONSTANTS, Origin, Series, Unit, Wire, at
+from convoy.scenario.definition import CONSTANTS, Mention, Origin, Series, Unit, Wire, at
 from convoy.scenario.definition import Scenario as Scenario
 from convoy.scenario.rules import Check, Figure, Rules
 from convoy.scenario.sweep import Case, SweepEntry
@@ -182,6 +182,7 @@ class _Vehicle:
         file = self._file
         times_s = {"step": file.step, "stop": file.stop}
         units, entries, constants = dict(self._units), dict(file.tables), dict(self.constants)
+        mentions: dict[str, tuple[Mention, ...]] = {}
         with at(f"{case.origin}: resolutions"):
             resolutions = plain.flattened(file.resolutions)
         # Models come first, so that a case's own pin outlasts its change of model.
@@ -192,6 +193,10 @@ class _Vehicle:
                 times_s[kind] = value
             elif kind == "constant":
                 constants[parameter] = value
+                if (own := table_file.unit_of_constant(self.constants[parameter])) and not isinstance(
+                    value, str
+                ):
+                    mentions[parameter] = (Mention(own, 0, by_name=True),)
             elif kind == "resolution":
                 with at(case.origin):
                     self._require_effect(parameter)
@@ -215,7 +220,7 @@ class _Vehicle:
             tables = {name: self._table(name, entry) for name, entry in entries.items()}
             if constants:
                 with at(CONSTANTS):
-                    tables[CONSTANTS] = table_file.constants(constants)
+                    tables[CONSTANTS] = table_file.constants(constants, mentions)
             scenario = Scenario(
                 case.name,
                 case.origin,

@@ -58,11 +58,35 @@ def unit(heading: str, target: Variable, mentions: Sequence[Mention] = ()) -> st
     `mentions` are the units in the sheet's titles and comments. They are never used, but must not disagree.
     """
     name = _own_unit(heading, target)
-    taken = Variable("", unit=name) if name else target
+    require_agreement(mentions, name, target)
+    return name
+
+
+def require_agreement(mentions: Sequence[Mention], name: str | None, target: Variable) -> None:
+    """Refuses values that are taken in the named unit, or else the target's, if a mention may be another."""
+    taken = Variable("", unit=name, relative=target.relative) if name else target
     for mention in mentions:
         if (mention.by_name or not name) and is_other_unit(mention.unit, taken, mention.by_name):
-            raise Refused(f"{quoted(mention.unit)} in line {mention.line} may be the column's unit")
-    return name
+            raise Refused(
+                f"{quoted(mention.unit)} in line {mention.line} may be the column's unit"
+                if mention.line
+                else f"its vehicle gives it in {quoted(mention.unit)}, but the sweep as a plain number"
+            )
+
+
+def hints_at_unit(text: str, target: Variable) -> bool:
+    """Whether the text is, begins or ends with another unit of the target's quantity, as `PminkW` does."""
+    for word in {text, *_words(text)}:
+        if len(word) > 1 and _stem(word) not in _QUALIFIERS and is_other_unit(word, target):
+            return True
+        for cut in range(max(1, len(word) - 20), len(word) - 1):
+            head, tail = word[:cut], word[cut:]
+            is_apart = len(tail) > 2 or not tail.islower() or head.casefold() in _QUANTITIES
+            if is_apart and _stem(tail) not in _QUALIFIERS and is_other_unit(tail, target):
+                return True
+            if cut > 1 and tail.casefold() in _QUANTITIES and is_other_unit(head, target):
+                return True
+    return False
 
 
 def is_other_unit(text: str, target: Variable, if_unknown: bool = False) -> bool:

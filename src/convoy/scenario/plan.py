@@ -164,7 +164,7 @@ class Mention(Struct, frozen=True):
     """A unit that a sheet's title or comment names, and that may be a column's."""
 
     unit: str
-    line: int
+    line: int  # 0 for the unit that a vehicle gives to a constant which its sweep replaces
     by_name: bool = False  # the text names the column too
 
 
@@ -175,6 +175,7 @@ class Heading(Struct, frozen=True, omit_defaults=True):
     unit: str | None = None  # one that is set apart, as in "speed [km/h]"
     mentions: tuple[Mention, ...] = ()
     fed: tuple[Variable, ...] = ()  # the measures of the inputs that get it with no stated factor
+    scaled: tuple[tuple[Variable, float, float], ...] = ()  # those of the others, with factor and offset
 
 
 class Stated(Struct, frozen=True, omit_defaults=True):

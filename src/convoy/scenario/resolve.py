@@ -173,6 +173,9 @@ def _stated(
             column_units[coupling.signal] = coupling.output.unit
         if measure.unit and not coupling.wire.has_factor and measure not in heading.fed:
             headings[coupling.signal] = replace(heading, fed=(*heading.fed, measure))
+        elif measure.unit and coupling.wire.has_factor and coupling.conversion and not heading.unit:
+            scaled = dict.fromkeys([*heading.scaled, (measure, *coupling.conversion)])
+            headings[coupling.signal] = replace(heading, scaled=(*scaled,))
     fed = {(each.consumer, each.target.whole.identity) for each in couplings.values() if not each.target.at}
     stated = Stated(
         column_units=column_units,

@@ -5,6 +5,7 @@ and its heading can be read only beside the signal that it meets: `v_ms` is in m
 """
 
 import functools
+import math
 import re
 from collections.abc import Iterator
 from contextlib import suppress
@@ -22,7 +23,8 @@ from convoy.scenario.wording import quoted
 _QUANTITIES = {base.exponents: Variable("", unit=name) for name, base in measures.COMMON.items()}.values()
 _WORD = re.compile(r"[^\s_.,/()\[\]-]+")
 _PLAIN_WORD = re.compile(r"[a-z]|(?i:mins?|in|us|as)")  # besides being a unit
-_PLAIN_WORD_ALONE = re.compile(r"[A-Za-z]|(?i:mins?|in|us|as|bar|days?|weeks?|second)")
+_SYMBOL = re.compile(r".*([a-z][A-Z]|[°%]).*")  # no word or abbreviation is written like kW or degC
+_ROUNDING = 2e-3  # of a typed factor, such as 0.278 for 1/3.6
 
 # No unit, in the heading of a column that is compared with a signal.
 _LIMIT_WORDS = (
@@ -36,7 +38,9 @@ def table_columns(plan: Plan) -> Iterator[Column]:
     for table in plan.tables:
         for index, name in enumerate(table.columns):
             signal = f"{table.name}.{name}"
-            unit = plan.stated.column_units.get(signal) or _evident(heading_of(plan, signal).text or name)
+            unit = plan.stated.column_units.get(signal)
+            if plan.edition and not unit:
+                unit = _evident(heading_of(plan, signal).text or name)
             kind = table.types[index] if table.types else "Float64"
             yield Column(table.name, Variable(name, kind, unit=unit), cell + index)
         cell += len(table.columns)
@@ -69,15 +73,32 @@ def unit_beside(name: str, heading: Heading, other: Variable) -> str | None:
         return heading.unit if is_known else measures.spelled_as(heading.unit, other) or heading.unit
     if heading.text:
         return headings.unit(heading.text, other, heading.mentions)
-    # A constant or a channel is named freely, so only a unit that fits counts in its name.
-    if name.endswith(f".{other.name}") or name == other.name:
-        return None
+    unit = None if name.endswith(f".{other.name}") or name == other.name else _named(name, other)
+    headings.require_agreement(heading.mentions, unit, other)
+    return unit
+
+
+def _named(name: str, other: Variable) -> str | None:
+    """A constant is named freely, so only a unit of the other's quantity counts in its name."""
     try:
-        return headings.unit(name, other)
+        unit = headings.unit(name, other)
     except Refused:
-        if any(measures.spelled_as(w, other) for w in _WORD.findall(name) if not _PLAIN_WORD.fullmatch(w)):
+        words = [word for word in _WORD.findall(name) if not _PLAIN_WORD.fullmatch(word)]
+        if any(measures.spelled_as(word, other) or headings.hints_at_unit(word, other) for word in words):
             raise
         return None
+    _require_symbol(name, unit, other)
+    return unit
+
+
+def _require_symbol(name: str, unit: str | None, other: Variable) -> None:
+    """Refuses a unit that would change the values, if it may be just a word of the name, as in `p_atm`."""
+    if unit and not _has_symbol(name, unit, other) and headings.is_other_unit(unit, other):
+        raise Refused(f"its name may or may not say that it is in {quoted(unit)}")
+
+
+def _has_symbol(name: str, unit: str, other: Variable) -> bool:
+    return any(_SYMBOL.fullmatch(w) and measures.spelled_as(w, other) == unit for w in _WORD.findall(name))
 
 
 def compared(plan: Plan, signal: str, column: Variable, other: Variable) -> Variable:
@@ -85,23 +106,40 @@ def compared(plan: Plan, signal: str, column: Variable, other: Variable) -> Vari
     heading, column = heading_of(plan, signal), replace(column, relative=other.relative)
     if found := plan.stated.column_units.get(signal):
         return replace(column, unit=unit_beside(column.name, Heading(unit=found), other))
-    advice = 'state its unit, as in the heading "limit [degC]" or the constant "20 degC"'
+    example = other.unit or "degC"
+    advice = f'state its unit, as in the heading "limit [{example}]" or the constant "20 {example}"'
     try:
         unit = unit_beside(column.name, heading, replace(other, name=f"{other.name} {_LIMIT_WORDS}"))
+        _require_symbol(heading.text or column.name, unit, other)
     except Refused as doubt:
         raise Refused(f"{signal}: {doubt}; {advice}") from None
     if unit:
-        spelled = _spelled_by(_PLAIN_WORD, heading.text or column.name, other)
-        if unit in spelled and measures.conversion(Variable("", unit=unit), other):
-            raise Refused(f"{signal}: its name may say that it is in {quoted(unit)}; {advice}")
         return replace(column, unit=unit)
-    if column.unit or not heading.fed:
+    if column.unit:
+        return column
+    if not heading.fed:
+        for measure, factor, offset in heading.scaled:
+            if _contradicts(other, measure, factor, offset):
+                raise Refused(
+                    f"{signal}: the factor or offset with which it feeds an input in {quoted(measure.unit)} "
+                    f"suggests that it is not in {quoted(other.unit)}; {advice}"
+                )
         return column
     # It reaches inputs unchanged, so it is in their unit.
     first, *others = heading.fed
     if any(measures.conversion(each, first) for each in others):
         raise Refused(f"{signal}: feeds inputs in different units; {advice}")
     return replace(column, unit=first.unit, base_unit=first.base_unit)
+
+
+def _contradicts(taken: Variable, fed: Variable, factor: float, offset: float) -> bool:
+    """Whether values in the first one's unit would need other arithmetic to get to the second's."""
+    try:
+        needed = measures.conversion(replace(taken, relative=fed.relative), fed) or (1.0, 0.0)
+    except Refused:  # another quantity says nothing about the unit
+        return False
+    pairs = zip(needed, (abs(factor), offset), strict=True)
+    return bool(taken.unit) and not all(math.isclose(*pair, rel_tol=_ROUNDING) for pair in pairs)
 
 
 def require_alike(plan: Plan, signals: tuple[str, str]) -> None:
@@ -128,8 +166,4 @@ def _evident(heading: str) -> str | None:
     if len(readings := _readings(heading)) != 1:
         return None
     ((quantity, unit),) = readings.items()
-    return None if unit in _spelled_by(_PLAIN_WORD_ALONE, heading, quantity) else unit
-
-
-def _spelled_by(words: re.Pattern[str], heading: str, quantity: Variable) -> set[str | None]:
-    return {measures.spelled_as(word, quantity) for word in _WORD.findall(heading) if words.fullmatch(word)}
+    return unit if _has_symbol(heading, unit, quantity) else None

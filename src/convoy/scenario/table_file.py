@@ -4,7 +4,7 @@ import itertools
 import re
 import unicodedata
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -107,8 +107,11 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
     )
 
 
-def constants(values: dict[str, Value]) -> Series:
-    """A table of one row. Each value is a number, true, false, or a number and its unit, as in "20 degC"."""
+def constants(values: dict[str, Value], mentions: Mapping[str, tuple[Mention, ...]]) -> Series:
+    """A table of one row. Each value is a number, true, false, or a number and its unit, as in "20 degC".
+
+    `mentions` has the units that may be meant for the plain numbers which a sweep has set.
+    """
     numbers, units = array("d"), []
     for name, value in values.items():
         quantity = QUANTITY.fullmatch(value) if isinstance(value, str) else None
@@ -120,7 +123,13 @@ def constants(values: dict[str, Value]) -> Series:
 
         numbers.append(number)
         units.append(quantity[2] if quantity else None)
-    return Series(tuple(values), tuple(units), bytes(8), numbers.tobytes(), "hold")
+    said = tuple(mentions.get(name, ()) for name in values) if any(mentions.values()) else ()
+    return Series(tuple(values), tuple(units), bytes(8), numbers.tobytes(), "hold", mentions=said)
+
+
+def unit_of_constant(value: Value) -> str | None:
+    quantity = QUANTITY.fullmatch(value) if isinstance(value, str) else None
+    return quantity[2] if quantity else None
 
 
 def _folded(name: str) -> str:

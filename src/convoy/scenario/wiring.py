@@ -107,9 +107,11 @@ def _column_unit(wire: Wire, name: str, heading: Heading, target: Variable) -> s
     try:
         return table_columns.unit_beside(name, heading, target)
     except Refused as doubt:
+        advice = f'write the constant with its unit, as in "20 {target.unit}"'
         raise Refused(
-            f"{wire.source}: {doubt}, and {wire.target} is in {quoted(target.unit)}; end the heading with "
-            f"its unit in brackets, or add factor = 1 if the values are in {quoted(target.unit)}"
+            f"{wire.source}: {doubt}, and {wire.target} is in {quoted(target.unit)}; "
+            f"{'end the heading with its unit in brackets' if heading.text else advice}, "
+            f"or add factor = 1 if the values are in {quoted(target.unit)}"
         ) from None
 
 
