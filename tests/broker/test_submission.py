@@ -184,3 +184,17 @@ def test_hosts_that_disagree_do_not_rewrite_the_directory():
     cluster.run(1)
     assert cluster.demand(rq.GetModels()).models[0].sha256 == "1" * 64
     assert directory.version == version + 1
+
+
+@pytest.mark.parametrize(("free_batches", "accepted"), [(1.5, 1), (2.5, 2)])
+def test_two_batches_at_once_are_not_both_promised_the_same_room(free_batches, accepted):
+    cluster, scenario = Cluster(), ring(10_000_000)
+    size_bytes = cluster.demand(rq.Check(pack_scenarios([scenario]))).result_bytes
+    for machine in cluster.machines.values():
+        machine.free_bytes = int(free_batches * size_bytes)
+    cluster.run(1)
+    replies = [cluster.begin(cluster.submission([scenario]), name) for name in ("b1", "b2")]
+    cluster.until(lambda: all(reply.done for reply in replies))
+    refusals = [reply.value for reply in replies if isinstance(reply.value, rq.Failure)]
+    assert len(cluster.status()) == accepted == 2 - len(refusals)
+    assert all(each.refused and "do not fit" in each.text for each in refusals)

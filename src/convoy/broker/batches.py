@@ -19,6 +19,7 @@ class Slot(Struct, frozen=True, array_like=True):
     members: tuple[str, ...]  # its log's first members
     units: Raw  # an encoded dict of each unit's model
     has_rules: bool = False  # checks or figures
+    memory_bytes: int = 0  # that it takes on its master
 
 
 class Details(Struct, frozen=True):
@@ -26,6 +27,14 @@ class Details(Struct, frozen=True):
 
     slots: tuple[Slot, ...]  # of the runs, and then of the shared tables
     notes: list[str]
+
+
+class DiskUse(Struct, frozen=True, array_like=True):
+    """How a batch fitted on the disks, by what its broker knew."""
+
+    counted_batches: int  # the directory's first so many had their room set aside
+    most_bytes: int  # that it takes on any one machine
+    spare_bytes: int  # the least that it leaves on one that it uses
 
 
 class Batch(Struct, frozen=True, tag=True, gc=False):
@@ -42,6 +51,7 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
     submitted_by: str | None = None
     scouts: bool = True
     tables: int = 0  # that its runs share. Their logs are named like further runs.
+    disk_use: DiskUse | None = None
 
     @property
     def details(self) -> Details:

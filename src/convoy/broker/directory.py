@@ -6,6 +6,7 @@ every broker.
 
 from collections import deque
 from collections.abc import Mapping
+from itertools import islice
 from typing import Literal
 
 from msgspec import structs
@@ -198,10 +199,19 @@ class Directory:
             return
         if self.counted_out and any(self.counted_out.intersection(s.members) for s in batch.details.slots):
             self._abandoned.add(batch.id)  # it was stored before a removal, which has not counted it
+        elif self._has_lost_its_room(batch):
+            self._abandoned.add(batch.id)  # its client tries again, and the disks are then looked at afresh
         elif self._by_key.setdefault((batch.customer, batch.key), batch.id) == batch.id:
             self.batches[batch.id] = batch
         else:
             self._abandoned.add(batch.id)  # a retry through another broker got there first
+
+    def _has_lost_its_room(self, batch: Batch) -> bool:
+        """Whether batches that its broker had not counted may have taken it."""
+        if (use := batch.disk_use) is None:
+            return False
+        uncounted = islice(reversed(self.batches.values()), max(len(self.batches) - use.counted_batches, 0))
+        return sum(each.disk_use.most_bytes for each in uncounted if each.disk_use) > use.spare_bytes
 
     def _delete(self, entry: Deleted) -> None:
         batch = self.batches.get(entry.batch)

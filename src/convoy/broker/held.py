@@ -13,6 +13,7 @@ from convoy.broker.directory_log import confirmed
 from convoy.broker.entries import Abandoned
 from convoy.broker.reading import Reader
 from convoy.broker.receipts import ReceiptBook
+from convoy.broker.room import Claim, Room
 from convoy.broker.run_log import OneLog
 from convoy.broker.status import outline
 from convoy.broker.table_store import Missing, TableStore
@@ -30,6 +31,7 @@ ORPHAN_S = 120.0  # well beyond the time that a submission may take from its fir
 _MOST_FORGOTTEN = 100
 _RETRY_S = 0.5
 _LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
+_LEAD_BYTES_A_SLICE = 48 << 20  # the time to build a run grows with its memory
 _REPORTS_A_SLICE = 200
 _LOOKUPS_A_SLICE = 2000
 _FINDINGS_BYTES = 4 << 20
@@ -48,6 +50,7 @@ class Held:
         self.inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
         self.promised_bytes = 0  # what the runs held here have yet to write
         self.counted_batches = 0
+        self.room = Room()
         self.tables = TableStore(cluster)
         self.reader = Reader(cluster.logs, cluster.tasks, self.epochs)
         self._counted = counted
@@ -67,7 +70,7 @@ class Held:
         self._ending: set[str] = set()  # logs without a run to lead, given their end in this epoch
         self._awaiting: dict[tuple[str, int], list[str]] = {}  # by run and epoch: who has its shared tables
         self._new_batches: deque[str] = deque()
-        self._queued_leads = 0
+        self._queued_leads = self._slice_bytes = 0
         self._due: dict[str, None] = {}
         self._unwritten_bytes: dict[str, int] = {}  # of the unended runs held here
         self._undecided_since_s: dict[str, float] = {}  # by batch
@@ -86,11 +89,22 @@ class Held:
         self._appended.discard(run)
         self._ending.discard(run)
         self.inherited_steps.pop(run, None)
+        self.room.leave(run)
+        self._masters.depose(run, self._tasks.now_s)
+        self._let_go(run)
+
+    def _let_go(self, run: str) -> None:
         if self.led.pop(run, None) is not None:
             del self.suppliers[run]
             self.released += 1
-            self._masters.depose(run, self._tasks.now_s)
             self._progress.fire()
+
+    async def share_room(self) -> None:
+        ousted, granted = self.room.review(self._masters.is_idle, self._tasks.now_s)
+        for run in ousted:
+            self._masters.set_aside(run, self._tasks.now_s)
+            self._let_go(run)
+        self._look_at(granted)
 
     def saved(self, run: str, index: int) -> None:
         if run in self.inherited_steps and self._logs.last_mark(run, Kind.ROWS) > self.inherited_steps[run]:
@@ -118,6 +132,8 @@ class Held:
         """End those of the batch's runs that are led here, and that the directory has as cancelled."""
         if runs := [run for run in self.led if run.startswith(batch) and self._directory.cancellation(run)]:
             self._tasks.spawn(self._cancel(runs))
+        waiting = (run for run in self.room.waiting if run.startswith(batch))
+        self._look_at([run for run in waiting if self._directory.cancellation(run)])
 
     async def _take_in(self) -> None:
         """A few runs at a time, as a broker that starts goes through every batch that there is."""
@@ -183,24 +199,26 @@ class Held:
         self._due.update(dict.fromkeys(runs))
 
     async def _work(self) -> None:
-        some = list(itertools.islice(self._due, _LEADS_A_SLICE))
-        for run in some:
+        self._slice_bytes = 0
+        for run in list(itertools.islice(self._due, _LEADS_A_SLICE)):
+            if self._slice_bytes >= _LEAD_BYTES_A_SLICE:
+                break
             del self._due[run]
-        if self._due:
-            self._tasks.spawn(self._work())
-        for run in some:
             try:
                 self._advance(run)
             except Unavailable:
                 continue  # the job is being repaired, after which `saved` fires
             except Exception as error:
                 self._tasks.crashed(error)  # one run's trouble must not strand the others
+        if self._due:
+            self._tasks.spawn(self._work())
         self._progress.fire()
 
     def _advance(self, run: str) -> None:
         if run in self.led or not self._logs.holds(run):
             return
         fate, record = self._directory.fate(run), self._logs.last(run, Kind.JOB)
+        self._slice_bytes += len(record.data) if record else 0
         if fate == "gone":
             self.discard([run])
         elif record is not None:
@@ -240,11 +258,22 @@ class Held:
             return
         if self._directory.is_table(run):
             self._end(run, b"")
+        elif not self._has_room(run):
+            if self._directory.cancellation(run):
+                self._end_unled(run, "cancelled", None)
         elif (job := _decode_job(first_record)).shared:
             self._awaiting[term] = []
             self._tasks.spawn(self._await_tables(job, term))
         else:
             self._lead(job)
+
+    def _has_room(self, run: str) -> bool:
+        (batch, slot), is_new = self._directory.slot(run), self._logs.last_mark(run, Kind.ROWS) < 0
+        rank = is_new, -batch.priority, batch.submitted_at, batch.id, split(run)[1] or 0
+        if not self.room.ask(Claim(*rank, run, slot.memory_bytes), self._tasks.now_s):
+            return False
+        self._slice_bytes += slot.memory_bytes
+        return True
 
     def _lead(self, job: Job) -> None:
         run = job.id
@@ -356,7 +385,8 @@ class Held:
         await self._progress.until(lambda: not any(run in self._due for run in runs), 1.0)
         if question.cancel:
             await self._cancel([run for run in runs if run in self.led])
-        proven = await confirmed(self._logs, [run for run in runs if run in self.led])
+        ours = [run for run in runs if run in self.led or run in self.room.waiting]
+        proven = await confirmed(self._logs, ours)
         findings = Findings({}, {})
         if question.cancel:
             proven.clear()  # only an END will do
@@ -369,7 +399,7 @@ class Held:
                 findings.more = True
             elif self._logs.ended(run) and (end := self._logs.read(run, Kind.END, -1, 1)):
                 findings.statuses[run] = end[0].data
-            elif run in proven and (status := self._masters.status(run, question.brief)):
+            elif run in proven and (status := self._status(run, question.brief)):
                 if status.waiting_for:
                     self._own_up(status)
                 findings.statuses[run] = msgspec.msgpack.encode(status)
@@ -380,6 +410,20 @@ class Held:
 
         await self._tasks.sliced(runs, _REPORTS_A_SLICE, report)
         return findings
+
+    def _status(self, run: str, brief: bool) -> RunStatus | None:
+        if not (claim := self.room.waiting.get(run)):
+            return self._masters.status(run, brief)
+        status = outline(self._directory, run)
+        status.state, status.master = "queued" if claim.is_new else "stalled", self._name
+        status.saved_step = status.computed_step = self._logs.last_mark(run, Kind.ROWS)
+        if (served_step := self.reader.last_served_step(run)) is None:
+            return None  # its log is being repaired
+        status.confirmed_step = served_step if served_step < status.saved_step else None
+        status.notes.append(f"It waits for {claim.size_bytes / 1e6:,.0f} MB of memory on {self._name}.")
+        if brief:
+            status.units = {}
+        return status
 
     def _own_up(self, status: RunStatus) -> None:
         """A supplier that other brokers hear is not what the run waits for. Its master's link is."""

@@ -69,6 +69,12 @@ class Placer:
             self._take(name, size_bytes)
         return tuple(members)
 
+    def use_bytes(self) -> tuple[int, int]:
+        """The most that the batch takes on a machine, and the least that it leaves on one that it uses."""
+        first = self._first_room_bytes
+        left = {machine: room for machine, room in self._room_bytes.items() if room < first[machine]}
+        return max((first[each] - left[each] for each in left), default=0), min(left.values(), default=0)
+
     def _has_room(self, name: str, size_bytes: int) -> bool:
         return self._room_bytes.get(self._machines[name], size_bytes) >= size_bytes
 

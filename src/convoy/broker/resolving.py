@@ -14,6 +14,7 @@ from msgspec import Raw, Struct, structs
 from convoy.broker import batches
 from convoy.errors import Refused
 from convoy.log.model import MAX_RECORD_BYTES
+from convoy.master.footprint import footprint_bytes
 from convoy.scenario.definition import Scenario, at
 from convoy.scenario.interface import CELL_BYTES, Interface
 from convoy.scenario.plan import Group, GroupSpec, Plan, UnitSpec
@@ -52,6 +53,7 @@ class Resolved(Struct, gc=False):
     result_bytes: int = 0
     units: bytes = msgspec.msgpack.encode({})
     has_rules: bool = False
+    memory_bytes: int = 0
 
 
 class Digest(Struct, tag=True):
@@ -157,7 +159,10 @@ def _encode(order: Order, index: int, scenario: Scenario, plan: Plan, shared: di
     models = {unit.name: f"{supplier}/{unit.model}" for supplier, unit in plan.unit_specs()}
     result_bytes = (plan.steps + 1) * plan.row_cells * CELL_BYTES
     units = msgspec.msgpack.encode(models)
-    return Resolved(data, len(data), plan.name, plan.steps, result_bytes, units, bool(plan.rules))
+    memory_bytes = footprint_bytes(plan, len(data), shared)
+    return Resolved(
+        data, len(data), plan.name, plan.steps, result_bytes, units, bool(plan.rules), memory_bytes
+    )
 
 
 def sketch(plan: Plan) -> Plan:

@@ -19,7 +19,7 @@ import msgspec
 from msgspec import Raw
 
 from convoy.broker import batches
-from convoy.broker.batches import Batch, Details, Slot
+from convoy.broker.batches import Batch, Details, DiskUse, Slot
 from convoy.broker.cluster import Cluster
 from convoy.broker.entries import Abandoned
 from convoy.broker.held import ORPHAN_S, STORE_S
@@ -131,7 +131,7 @@ class Submissions:
     def accepted(self, customer: str, key: str) -> Submitted:
         """The reply, once the request has been granted."""
         batch = self._cluster.directory.batch_of_key(customer, key)
-        if batch is None:  # its logs were swept while this broker was held up
+        if batch is None:  # its logs were swept while this broker was held up, or another took its room
             raise Overtaken
         if not batch.packed:
             return Submitted(batch.id, [], [f"batch {batch.id} was accepted, and has been deleted since"])
@@ -150,7 +150,7 @@ class Submissions:
         runs, tables, said = await self._resolve(work, dealer, gone)
         await self._deal(dealer, runs)
         logs = [*runs, *tables]
-        slots = await self._place(batch_id, logs)
+        slots, disk_use = await self._place(batch_id, logs)
         new = [
             NewRun(batches.run_id(batch_id, index), slot.members, run.job)
             for index, (run, slot) in enumerate(zip(logs, slots, strict=True))
@@ -162,7 +162,7 @@ class Submissions:
         log.info("batch stored", extra={"batch": batch_id, "by": str(who), "runs": len(runs)})
         return Batch(
             batch_id, customer, request.key, digest, submitted_at, request.priority, len(runs), packed,
-            who.name, request.scouts, len(tables),
+            who.name, request.scouts, len(tables), disk_use,
         )  # fmt: skip
 
     # Resolving
@@ -262,13 +262,15 @@ class Submissions:
 
     # Placing and storing
 
-    async def _place(self, batch: str, runs: list[Resolved]) -> list[Slot]:
+    async def _place(self, batch: str, runs: list[Resolved]) -> tuple[list[Slot], DiskUse]:
         cluster = self._cluster
         machines = cluster.machines()
         if cluster.tasks.now_s < self._settled_s:  # or the first brokers to start would get every run
             await cluster.peers.changed.until(lambda: machines.keys() <= cluster.peers.beats.keys(), 1.0)
         await cluster.peers.changed.until(self._all_promises_known, _NEWS_S)
         beats = {name: beat for name, beat in cluster.peers.beats.items() if name in machines}
+        counts = (beat.counted_batches for beat in cluster.peers.ready().values())
+        counted = min([len(cluster.directory.batches), *counts])
         free_bytes: dict[str, int] = {}
         promised_bytes: Counter[str] = Counter()
         for name, beat in beats.items():
@@ -287,10 +289,13 @@ class Submissions:
         def place(run: Resolved) -> None:
             size_bytes = run.result_bytes + run.job_bytes
             members = placer.place(batches.run_id(batch, len(slots)), size_bytes)
-            slots.append(Slot(run.name, run.steps, size_bytes, members, Raw(run.units), run.has_rules))
+            units = Raw(run.units)
+            slots.append(
+                Slot(run.name, run.steps, size_bytes, members, units, run.has_rules, run.memory_bytes)
+            )
 
         await cluster.tasks.sliced(runs, 200, place)
-        return slots
+        return slots, DiskUse(counted, *placer.use_bytes())
 
     def _all_promises_known(self) -> bool:
         count = len(self._cluster.directory.batches)

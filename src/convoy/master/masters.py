@@ -1,10 +1,10 @@
 """All the runs that one broker is the master of."""
 
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 
-from convoy.master import saver
+from convoy.master import footprint, saver
 from convoy.master.copies.copy import Copy
 from convoy.master.placement import moves
 from convoy.master.placement.admission import Admission, Applicant
@@ -52,6 +52,7 @@ class Masters:
         self._admission = Admission()
         self._runs: dict[str, Run] = {}
         self._tenures: dict[str, Tenure] = {}  # of those, and of runs that wait to be built from their logs
+        self._numbers: dict[str, tuple[int, Iterator[int]]] = {}  # with their epoch, of runs set aside
         self._ticks = 0
         self._tick_s = self._pulse_s = float("-inf")
 
@@ -90,6 +91,8 @@ class Masters:
         runs: dict[Applicant, Run] = {run.opening: run for run in self._runs.values() if run.opening}
         openings = [(run.roster.rank, opening) for opening, run in runs.items()]
         running = len(self._runs) - len(runs)
+        queued = sum(opening.phase == "waiting" for opening in runs)
+        self._clock.credit_bytes = footprint.credit_bytes(len(self._runs) - queued)
         for opening in self._admission.tick(openings, running, wait_s):
             self._guard(runs[opening].job.id, opening.reserve)
         return running
@@ -166,8 +169,11 @@ class Masters:
                 self._around.send(host.name, Release(copy, _AFTER_EVERY_EPOCH, True))
 
     def lead(self, job: Job, epoch: int, log: RunLog, now_s: float) -> None:
+        earlier_epoch, numbers = self._numbers.get(job.id, (None, None))
         self.depose(job.id, now_s)
         self._tenures[job.id] = tenure = Tenure(job, epoch, log, self._around)
+        if numbers and earlier_epoch == epoch:
+            tenure.numbers = numbers
         self._guard(job.id, partial(self._build, tenure))
 
     def _build(self, tenure: Tenure) -> None:
@@ -182,8 +188,22 @@ class Masters:
     def depose(self, run_id: str, now_s: float) -> None:
         self._clock.now_s = now_s
         self._tenures.pop(run_id, None)
+        self._numbers.pop(run_id, None)
         if run := self._runs.pop(run_id, None):
             self._guard(run_id, run.roster.detach_all)
+
+    def is_idle(self, run_id: str) -> bool:
+        """Whether it has not begun, and only waits for places."""
+        run = self._runs.get(run_id)
+        if not (run and run.opening and run.opening.is_queued and run.exact.saved_step < 0):
+            return False
+        return self._tenures[run_id].is_saved and not self._tenures[run_id].has_end
+
+    def set_aside(self, run_id: str, now_s: float) -> None:
+        """Frees the memory of a run that `is_idle`. It may be led again in the same epoch."""
+        tenure = self._tenures[run_id]
+        self.depose(run_id, now_s)
+        self._numbers[run_id] = tenure.epoch, tenure.numbers
 
     def saved(self, run_id: str, index: int, now_s: float) -> None:
         self._clock.now_s = now_s

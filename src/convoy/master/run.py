@@ -66,7 +66,7 @@ class Run:
         self.exact = ExactRun(job.plan, log, rows[0] if rows else -1, self._record.unconfirmed)
         self._differences = Differences(job.id, self.exact, self._record)
         self.roster = Roster(job, tenure.epoch, log, self.exact, around, routes, tenure.numbers)
-        self._feeder = Feeder(self.exact, around.send)
+        self._feeder = Feeder(self.exact, around.send, around.clock)
         self._dataflow = Dataflow(self.exact, self.roster.slots, self._feeder)
         self.roster.on_turn_end = self._dataflow.note_turn_end
         self._saver = Saver(self.exact, log, around.clock, self._record)

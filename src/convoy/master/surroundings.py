@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from convoy.master.footprint import MOST_CREDIT_BYTES
 from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.seating import Seating
 from convoy.wire.hosting import Message
@@ -16,6 +17,7 @@ class Clock:
     unix_offset_s: float = 0.0
     lag_s: float = 0.0  # how long events wait for this broker, beyond what they do when it has CPU to spare
     save_gap_s: float = 0.0  # between a run's records that are not full
+    credit_bytes: int = MOST_CREDIT_BYTES  # of rows that each run may hold beyond its saved step
 
     @property
     def unix_s(self) -> float:

@@ -5,6 +5,7 @@ built from the log, as after a change of master. If that keeps happening the run
 """
 
 import traceback
+from collections.abc import Iterator
 from itertools import count
 
 import msgspec
@@ -25,7 +26,8 @@ class Tenure:
     def __init__(self, job: Job, epoch: int, log: RunLog, around: Surroundings) -> None:
         self.job = job
         self.epoch = epoch
-        self.numbers = count((epoch << 24) + 1)  # of copies and turns. No two masters of a run share one.
+        # Of copies and turns. No two masters of a run share one.
+        self.numbers: Iterator[int] = count((epoch << 24) + 1)
         self.scouts_off: str | None = None
         self.cancelled = False
         self.has_end = False  # which may not be saved yet

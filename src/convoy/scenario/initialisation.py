@@ -79,6 +79,12 @@ class Treatments(Struct):
         return True
 
 
+def most_rounds(plan: Plan) -> int:
+    """A value can pass one connection a round, and one more round shows that nothing changes."""
+    for_connections = min(len(plan.connections) + 1, _ROUNDS_FOR_CONNECTIONS) if plan.edition else 0
+    return max(len(plan.units), for_connections)
+
+
 class Rounds:
     """One attempt's exchange. Whenever its values have settled, the next late unit wakes."""
 
@@ -87,9 +93,7 @@ class Rounds:
         self.settled = False
         self._plan = plan
         self._count = 0
-        # A value can pass one connection a round, and one more round shows that nothing changes.
-        for_connections = min(len(plan.connections) + 1, _ROUNDS_FOR_CONNECTIONS) if plan.edition else 0
-        self._most = max(len(plan.units), for_connections)
+        self._most = most_rounds(plan)
 
     def go_on(self, changed: bool) -> bool:
         """After a reading: whether inputs are to be set and read again."""

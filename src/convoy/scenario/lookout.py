@@ -24,6 +24,12 @@ class Lookout:
         self.stop: Stop | None = None
         self._plan = plan
         self._inside_steps = [first_step - 1] * len(plan.endings)  # the last row within each one's limits
+        self._first_step = first_step
+
+    @property
+    def is_certain(self) -> bool:
+        """Whether it has seen a row within each ending's limits, so that none before its first matters."""
+        return min(self._inside_steps) >= self._first_step
 
     def take(self, rows: bytes) -> None:
         """Whole saved rows, from `next_step` on."""

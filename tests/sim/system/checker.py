@@ -224,7 +224,8 @@ def leftovers(machines, hosts, deleted_runs):
         tables[machine.name] = {
             "runs": masters._runs, "tenures": masters._tenures, "copies": masters._copies,
             "led runs": held.led, "arriving jobs": held._arriving, "awaited tables": held._awaiting,
-            "promised bytes": held.promised_bytes,
+            "promised bytes": held.promised_bytes, "memory": held.room.held_bytes,
+            "waiting for memory": held.room.waiting,
             "deleted runs": machine.runs() & deleted_runs,
         }  # fmt: skip
     for host in hosts:

@@ -6,14 +6,17 @@ from convoy.master.copies.copy import Copy
 from convoy.master.copies.table import Role
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import history_steps
+from convoy.master.footprint import LEAST_CREDIT_STEPS, MOST_CREDIT_BYTES, step_cells
 from convoy.master.runlog import Unreadable
+from convoy.master.surroundings import Clock
 from convoy.scenario.interface import CELL_BYTES
 from convoy.wire.changes import pack_rows, unpack_rows
 from convoy.wire.hosting import Message
 from convoy.wire.stepping import Attached, Inputs, Outputs, fingerprint
 
-_CREDIT_STEPS = 65_536  # how far a group may run ahead of the saved step...
-_CREDIT_BYTES = 32 << 20  # ...unless whole rows would take more memory than this
+_CREDIT_STEPS = 65_536  # how far a group may run ahead of the saved step, if its run has the memory
+_PAST_BYTES = 2 << 20  # of the saved rows that are read for one block, and of which one call reads...
+_PAST_BLOCKS = 4  # ...so many times as much
 _BLOCK_BYTES = 256 << 10
 _FLIGHT_BYTES = 8 << 20  # sent to one copy and not yet answered
 _BULK_FLIGHT_BYTES = 1 << 20  # of inputs alone, as only fingerprints come back
@@ -27,28 +30,37 @@ class RowsWanted(Exception):
 class Feeder:
     """The only way by which rows pass between the exact core and a copy's real units."""
 
-    def __init__(self, exact: ExactRun, send: Callable[[str, Message], None]) -> None:
+    def __init__(self, exact: ExactRun, send: Callable[[str, Message], None], clock: Clock) -> None:
         self._exact = exact
         self.send = send
         self._doubted: set[int] = set()  # groups that gave a wrong fingerprint, and so get no bulk blocks
-        affordable = _CREDIT_BYTES // max(exact.plan.row_cells * CELL_BYTES, 1)
-        self._credit_steps = 2 * history_steps(exact.plan) + max(min(_CREDIT_STEPS, affordable), 16)
+        self._clock = clock
+        self._step_bytes = max(step_cells(exact.plan), 1) * CELL_BYTES
+        self._most_steps = 2 * history_steps(exact.plan.groups) + max(_CREDIT_STEPS, LEAST_CREDIT_STEPS)
+        self._past_steps = _PAST_BYTES // max(exact.plan.row_cells * CELL_BYTES, 1) + 1
+        self._ceiling = 0
+
+    def _steps_in(self, credit_bytes: int) -> int:
+        return min(max(credit_bytes // self._step_bytes, LEAST_CREDIT_STEPS), self._most_steps)
 
     @property
     def ceiling(self) -> int:
-        """No group is fed past this step."""
-        return min(self._exact.end_step, self._exact.saved_step + self._credit_steps)
+        """No group is fed past this step. It never sinks, as a block can only be checked whole."""
+        self._ceiling = max(self._ceiling, self._exact.saved_step + self._steps_in(self._clock.credit_bytes))
+        return min(self._exact.end_step, self._ceiling)
 
     def begin_turn(self, copy: Copy, attached: Attached) -> bool:
         """False if the copy is ahead of the log, as it can be after an operator's override."""
         exact, marks, stream = self._exact, copy.slot.marks, copy.stream
-        reach = min(exact.plan.steps, exact.saved_step + self._credit_steps)  # no master has fed it further
+        # No master has fed it further.
+        reach = min(exact.plan.steps, exact.saved_step + self._steps_in(MOST_CREDIT_BYTES))
         if not 0 <= attached.kept_step <= min(marks.real, attached.step) or attached.step > reach:
             return False
         second = copy.role is Role.SECOND
         if second and attached.step > exact.saved_step:  # it was working under an earlier master
             return False
         copy.restored_step, stream.taken = attached.restored_step, attached.step
+        self._ceiling = max(self._ceiling, attached.step)
         stream.attached, stream.done, stream.sent = True, attached.kept_step, attached.step
         stream.bulk = second or stream.sent == stream.done < marks.real - _BULK_STEPS
         stream.bulk &= marks.index not in self._doubted
@@ -100,10 +112,12 @@ class Feeder:
             if stream.done < stream.sent:
                 return  # an ordinary block would overtake the bulk ones
             stream.bulk = False
-        flight_steps = _FLIGHT_BYTES // step_bytes + 1
+        flight_steps, past_steps = _FLIGHT_BYTES // step_bytes + 1, _PAST_BLOCKS * self._past_steps
+        if stream.done < self._exact.saved_step:  # its rows are held until it answers
+            flight_steps = min(flight_steps, self._steps_in(self._clock.credit_bytes))
         if stream.bulk:
             input_bytes = max(marks.group.spec.input_cells, 1) * CELL_BYTES
-            flight_steps = min(flight_steps, _BULK_FLIGHT_BYTES // input_bytes + 1, self._credit_steps)
+            flight_steps = min(flight_steps, _BULK_FLIGHT_BYTES // input_bytes + 1)
         if (crash_steps := copy.slot.history.crashed_by_step - marks.real) > 0:
             # A crash between calls loses its whole block, so the blocks are halved down to its step.
             limit = min(limit, marks.real + max(crash_steps // 2, 1))
@@ -116,7 +130,9 @@ class Feeder:
                 last = marks.real  # a block is either all replay or all new
             sheet = self._exact.sheet
             if first <= sheet.floor_step:
-                last = min(last, sheet.floor_step)
+                last = min(last, sheet.floor_step, stream.sent + self._past_steps)
+                if (past_steps := past_steps - (last - stream.sent)) < 0:
+                    return  # its answers bring the next
                 try:
                     sheet = stream.past.sheet(stream.done, last)
                 except Unreadable:

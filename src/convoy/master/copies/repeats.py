@@ -72,7 +72,7 @@ class Repeats:
         self._hosts, self._clock, self._seating = around.hosts, around.clock, around.seating
         self._exchange = exchange
         self._differences = differences
-        self._window_steps = _WINDOW_BYTES // max(exact.plan.row_cells * CELL_BYTES, 1) + 1
+        self._row_bytes = max(exact.plan.row_cells * CELL_BYTES, 1)
         self._step, self.moved_s = self.step, self._clock.now_s  # when that last changed
 
     @property
@@ -239,7 +239,7 @@ class Repeats:
             saved = exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS
             done = stream.past.done_step if isinstance(stream.past, _Cohort) else stream.done
             # Whole halves of the window, or each answer would be followed by a few steps for every member.
-            half = self._window_steps // 2 + 1
+            half = (min(_WINDOW_BYTES, self._clock.credit_bytes) // self._row_bytes + 1) // 2 + 1
             self._feeder.feed(copy, min(saved, (done // half + 2) * half))
 
 

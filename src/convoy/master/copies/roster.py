@@ -56,13 +56,13 @@ class Roster:
     def send(self, copy: Copy, message: Message) -> None:
         self._around.send(copy.host.name, message)
 
-    def _stream(self, session: int, turn: int) -> Stream:
-        return Stream(session, turn % _TURNS, Past(self._job.plan, self._log))
+    def _stream(self, slot: Slot, session: int, turn: int) -> Stream:
+        return Stream(session, turn % _TURNS, Past(self._job.plan, self._log, slot.marks.index))
 
     def adopt(self, name: str, slot: Slot, host: Host, role: Role = Role.WORKING) -> Copy:
         """Take on a copy that an earlier master made. It has no session yet, so it will be attached."""
         copy = Copy(
-            name, self._job.id, slot, host, role, self._around.clock.now_s, self._stream(_NO_SESSION, 0)
+            name, self._job.id, slot, host, role, self._around.clock.now_s, self._stream(slot, _NO_SESSION, 0)
         )
         self._copies[name] = self._routes[name] = copy
         copy.repeats = role is not Role.WORKING
@@ -101,12 +101,12 @@ class Roster:
 
     def attach(self, copy: Copy) -> None:
         self._end_turn(copy)
-        copy.stream = self._stream(copy.host.session, next(self._numbers))
+        copy.stream = self._stream(copy.slot, copy.host.session, next(self._numbers))
         turn, second = copy.stream.turn, copy.role is Role.SECOND
         self.send(copy, Attach(copy.name, self._epoch, turn, copy.slot.marks.real, second))
 
     def resume(self, copy: Copy, care: Care) -> None:
-        copy.stream = self._stream(copy.host.session, next(self._numbers))
+        copy.stream = self._stream(copy.slot, copy.host.session, next(self._numbers))
         copy.stream.resumed = True
         self.send(copy, Resume(copy.name, self._epoch, copy.stream.turn, care))
 

@@ -20,6 +20,8 @@ from convoy.scenario.lookout import Lookout, Stop
 from convoy.scenario.plan import Plan
 from convoy.wire.stepping import digest
 
+_LOOK_BYTES = 1 << 20
+
 
 class Failure(NamedTuple):
     """The first step of which a group can give no right row."""
@@ -61,11 +63,24 @@ class ExactRun:
         for index, step in unconfirmed.items():
             if step < saved_step:
                 self.groups[index].confirmed = step
-        # An earlier master may have saved the last row and no more, or a part of a stay outside a limit.
-        first = max(saved_step - max((each.allowed_steps for each in plan.endings), default=0), 0)
-        self._lookout = Lookout(plan, first)
+        self._lookout = Lookout(plan)
         if plan.endings and saved_step >= 0:
-            self._look(Past(plan, log).sheet(first, saved_step), saved_step)
+            self._look_back(log)
+
+    def _look_back(self, log: RunLog) -> None:
+        """An earlier master may have saved the last row and no more, or a part of a stay outside a limit."""
+        plan, saved_step = self.plan, self.saved_step
+        earliest = max(saved_step - max(each.allowed_steps for each in plan.endings), 0)
+        back_steps = piece_steps = _LOOK_BYTES // max(plan.row_cells * CELL_BYTES, 1) + 1
+        while True:
+            first, past = max(saved_step - back_steps, earliest), Past(plan, log)
+            self._lookout = Lookout(plan, first)
+            for step in range(first, saved_step + 1, piece_steps):
+                last = min(step + piece_steps - 1, saved_step)
+                self._look(past.sheet(step, last), last)
+            if first == earliest or self.stop or self._lookout.is_certain:
+                return
+            back_steps *= 4
 
     @property
     def stop(self) -> Stop | None:

@@ -1,19 +1,31 @@
 """A sliding range of a run's rows, from which any group's input rows can be gathered."""
 
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import lru_cache
+
+import numpy as np
+from msgspec import structs
+
 from convoy.master.runlog import RunLog, Unreadable
-from convoy.scenario.plan import Plan, Source
+from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.plan import Group, Plan, Source
 from convoy.scenario.tables import table_rows
 from convoy.wire import blocks
 from convoy.wire._native import Rows, Wiring
 from convoy.wire.records import Kind
 
-_TABLE_STEPS = 1024  # table rows are made this far ahead of their use
+_TABLE_STEPS, _TABLE_CELLS = 1024, 32_768  # table rows are made this far ahead of their use, at most
+_TABLE_PIECE_CELLS = 1 << 20
 _READ_BYTES = 256 * 1024
 
+# A lost host's groups replay the same records at about the same time. Each is about 1 MiB.
+_unpack = lru_cache(maxsize=32)(blocks.unpack)
 
-def history_steps(plan: Plan) -> int:
-    """How far back any step reads."""
-    reach = (source.delay_steps + source.sample_steps for group in plan.groups for source in group.sources)
+
+def history_steps(groups: Iterable[Group]) -> int:
+    """How far back any step of theirs reads."""
+    reach = (source.delay_steps + source.sample_steps for group in groups for source in group.sources)
     return max(reach, default=1)
 
 
@@ -26,25 +38,41 @@ class Sheet:
     """Holds, or can load, the rows from `floor_step` on and all that the steps after it read."""
 
     def __init__(self, plan: Plan, floor_step: int) -> None:
-        self._plan = plan
-        self._history_steps = history_steps(plan)
-        self.floor_step = floor_step
-        first = max(floor_step - self._history_steps, 0)
-        self.rows = [Rows(group.spec.output_cells, first) for group in plan.groups]
-        self._tables = [Rows(len(table.columns), first) for table in plan.tables]
-        self._tabled_step = first - 1
-        producers = self.rows + self._tables
+        widths = [group.spec.output_cells for group in plan.groups]
+        widths += [len(table.columns) for table in plan.tables]
+        producers = self._lay_out(plan, floor_step, history_steps(plan.groups), dict(enumerate(widths)))
         self.wirings = [
             Wiring([_tap(source, producers) for source in group.sources]) for group in plan.groups
         ]
         self._whole = Wiring([(rows, cell, 0, 1) for rows in self.rows for cell in range(rows.cells)])
 
+    def _lay_out(self, plan: Plan, floor_step: int, history: int, widths: dict[int, int]) -> list[Rows]:
+        """Gives every producer's rows. Only those in `widths`, which is in their order, hold any."""
+        self._plan, self._history_steps, self.floor_step = plan, history, floor_step
+        first, groups = max(floor_step - history, 0), len(plan.groups)
+        producers = [Rows(0, first)] * (groups + len(plan.tables))
+        for producer, cells in widths.items():
+            producers[producer] = Rows(cells, first)
+        self.rows = producers[:groups]
+        self._outputs = [producers[producer] for producer in widths if producer < groups]
+        self._tables = {producer - groups: producers[producer] for producer in widths if producer >= groups}
+        columns = sum(len(plan.tables[index].columns) for index in self._tables)
+        self._tabled_step, self._table_steps = first - 1, min(_TABLE_STEPS, _TABLE_CELLS // max(columns, 1))
+        return producers
+
+    def _pick(self, block: bytes, count: int, table: int | None = None) -> bytes:
+        """What it holds of some saved rows, or of a table's."""
+        return block
+
     def make_tables(self, last_step: int) -> None:
         if self._tables and last_step >= self._tabled_step:
-            self._tabled_step = min(last_step + 1 + _TABLE_STEPS, self._plan.steps + 1)
-            for table, rows in zip(self._plan.tables, self._tables, strict=True):
-                if (missing := self._tabled_step + 1 - rows.end) > 0:
-                    rows.put(rows.end, missing, table_rows(table, self._plan.step_s, rows.end, missing))
+            self._tabled_step = min(last_step + 1 + self._table_steps, self._plan.steps + 1)
+            for index, rows in self._tables.items():
+                table = self._plan.tables[index]
+                most_steps = _TABLE_PIECE_CELLS // max(len(table.columns), 1) + 1
+                while (count := min(self._tabled_step + 1 - rows.end, most_steps)) > 0:
+                    block = table_rows(table, self._plan.step_s, rows.end, count)
+                    rows.put(rows.end, count, self._pick(block, count, index))
 
     def inputs(self, group: int, first_step: int, count: int) -> bytes:
         self.make_tables(first_step + count - 1)
@@ -59,35 +87,70 @@ class Sheet:
         return blocks.pack(first_step, count, self._plan.row_cells, self.whole(first_step, count))
 
     def load(self, log: RunLog, last_step: int) -> None:
-        """Add saved rows, up to `last_step` at least."""
-        while self.rows[0].end <= last_step:
-            records = log.read(Kind.ROWS, self.rows[0].end, _READ_BYTES)
+        """Add saved rows, up to the end of the record that has `last_step`."""
+        outputs, limit_bytes = self._outputs, 1
+        cells = sum(rows.cells for rows in outputs)
+        while outputs[0].end <= last_step:
+            records = log.read(Kind.ROWS, outputs[0].end, limit_bytes)
             if not records:
                 raise Unreadable
-            for _, data in records:
-                first, count, cells, block = blocks.unpack(data)
-                offset = 0
-                for rows in self.rows:
+            for mark, data in records:
+                first, count, _, block = _unpack(data)
+                block, offset = self._pick(block, count), 0
+                for rows in outputs:
                     rows.put(first, count, block, rows.end - first, cells, offset)
                     offset += rows.cells
+                if mark >= last_step:  # a few kB of records can hold gigabytes of rows
+                    return
+                limit_bytes = min((last_step - mark) * len(data) // count + 1, _READ_BYTES)
 
     def raise_floor(self, step: int) -> None:
         self.floor_step = step
-        for rows in self.rows + self._tables:
+        for rows in (*self._outputs, *self._tables.values()):
             rows.keep(step - self._history_steps)
+
+
+class _Strip(Sheet):
+    """Only one group's rows, and the cells that it reads."""
+
+    def __init__(self, plan: Plan, floor_step: int, index: int) -> None:
+        group, wanted = plan.groups[index], defaultdict[int, set[int]](set)
+        wanted[index].update(range(group.spec.output_cells))
+        for source in group.sources:
+            wanted[source.producer].add(source.cell)
+        places = {p: {cell: at for at, cell in enumerate(sorted(wanted[p]))} for p in sorted(wanted)}
+        widths = {producer: len(cells) for producer, cells in places.items()}
+        producers = self._lay_out(plan, floor_step, history_steps([group]), widths)
+        sources = (structs.replace(each, cell=places[each.producer][each.cell]) for each in group.sources)
+        self.wirings = [Wiring([])] * len(plan.groups)
+        self.wirings[index] = Wiring([_tap(source, producers) for source in sources])
+        saved, start = list[int](), 0
+        for producer, each in enumerate(plan.groups):
+            saved += [start + cell for cell in places.get(producer, ())]
+            start += each.spec.output_cells
+        picks = {None: saved} | {table: list(places[len(plan.groups) + table]) for table in self._tables}
+        self._picks = {source: np.array(cells, np.intp) for source, cells in picks.items()}
+
+    def _pick(self, block: bytes, count: int, table: int | None = None) -> bytes:
+        rows = np.frombuffer(block, np.uint64).reshape(count, len(block) // CELL_BYTES // count)
+        return rows.take(self._picks[table], axis=1).tobytes()
 
 
 class Past:
     """Saved rows for one replay, read from the log as it comes to them."""
 
-    def __init__(self, plan: Plan, log: RunLog) -> None:
+    def __init__(self, plan: Plan, log: RunLog, group: int | None = None) -> None:
+        """With a `group`, its sheets serve that group alone, and take no more memory than that needs."""
         self._plan = plan
         self._log = log
+        self._group = group
         self._sheet: Sheet | None = None
 
     def sheet(self, done_step: int, last_step: int) -> Sheet:
         """With the rows that the steps after `done_step`, up to `last_step`, read and give."""
-        self._sheet = self._sheet or Sheet(self._plan, done_step)
+        if self._sheet is None:
+            plan, group = self._plan, self._group
+            self._sheet = Sheet(plan, done_step) if group is None else _Strip(plan, done_step, group)
         self._sheet.raise_floor(done_step)
         self._sheet.load(self._log, last_step)
         return self._sheet

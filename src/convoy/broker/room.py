@@ -1,0 +1,118 @@
+"""Which of the runs that a broker is the master of it has the memory for. The others stay in their logs.
+
+Runs get room by rank. One that only waits for hosts or seats gives up its room to a batch that has less,
+so no batch can keep the others out while it does nothing.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from heapq import heappop, heappush
+from typing import NamedTuple
+
+BUDGET_BYTES = 1536 << 20
+_LARGEST_SHARE = 0.75  # a larger run counts as this much, so that it can run, and small ones beside it
+_UNDER_WAY_SHARE = 1.5  # a dead broker's runs need not wait for this one's to end
+_PATIENCE_S = 5.0  # for so long a run keeps its room while it seeks places
+_MOST_VAIN_SEARCHES = 64  # in one review, for runs to oust
+
+
+class Claim(NamedTuple):
+    """What a run needs. Claims sort by rank."""
+
+    is_new: bool  # or else it has saved rows, and its hosts are waiting
+    negated_priority: int
+    submitted_at: float
+    batch: str
+    place: int  # in its batch
+    run: str
+    size_bytes: int
+
+
+class Room:
+    """One broker's budget for runs."""
+
+    def __init__(self) -> None:
+        self.waiting: dict[str, Claim] = {}
+        self._queues: dict[str, list[Claim]] = {}  # a heap for each batch, with some that have left
+        self._held: dict[str, tuple[Claim, float]] = {}  # and since when
+        self._batch_bytes: Counter[str] = Counter()
+        self.held_bytes = 0
+
+    def ask(self, claim: Claim, now_s: float) -> bool:
+        """Whether the run has room. If not, it waits for `review`."""
+        if claim.run not in self._held and claim.run not in self.waiting:
+            claim = claim._replace(size_bytes=min(claim.size_bytes, int(_LARGEST_SHARE * BUDGET_BYTES)))
+            if self._lacking_bytes(claim) <= 0 and not (self.waiting and claim.is_new):
+                self._hold(claim, now_s)
+            else:
+                self._queue(claim)
+        return claim.run in self._held
+
+    def leave(self, run: str) -> None:
+        self.waiting.pop(run, None)
+        if run in self._held:
+            claim, _ = self._held.pop(run)
+            self.held_bytes -= claim.size_bytes
+            self._batch_bytes[claim.batch] -= claim.size_bytes
+            if not self._batch_bytes[claim.batch]:
+                del self._batch_bytes[claim.batch]
+
+    def review(self, is_idle: Callable[[str], bool], now_s: float) -> tuple[list[str], list[str]]:
+        """The runs that must give up their room, and those that now have some."""
+        ousted, granted = list[Claim](), list[str]()
+        heads = sorted(filter(None, map(self._head, list(self._queues))))
+        idle = [claim for claim, since_s in self._held.values() if heads and now_s - since_s >= _PATIENCE_S]
+        idle = sorted((claim for claim in idle if is_idle(claim.run)), reverse=True)
+        vain_searches = 0
+        for head in heads:
+            while claim := self._head(head.batch):
+                victims = self._victims(claim, idle if vain_searches < _MOST_VAIN_SEARCHES else [])
+                if victims is None:
+                    vain_searches += 1
+                    break
+                for victim in victims:
+                    self.leave(victim.run)
+                    idle.remove(victim)
+                ousted += victims
+                del self.waiting[claim.run]
+                self._hold(claim, now_s)
+                granted.append(claim.run)
+        for claim in ousted:
+            self._queue(claim)
+        return [claim.run for claim in ousted], granted
+
+    def _victims(self, claim: Claim, idle: list[Claim]) -> list[Claim] | None:
+        """Those that would make room for it, or None if there are too few."""
+        lacking_bytes, victims = self._lacking_bytes(claim), list[Claim]()
+        own_bytes, taken_bytes = self._batch_bytes[claim.batch], Counter[str]()
+        for other in idle:
+            if lacking_bytes <= 0:
+                break
+            left_bytes = self._batch_bytes[other.batch] - taken_bytes[other.batch] - other.size_bytes
+            owed = not claim.is_new or not own_bytes or left_bytes >= own_bytes + claim.size_bytes
+            if owed:
+                victims.append(other)
+                lacking_bytes -= other.size_bytes
+                taken_bytes[other.batch] += other.size_bytes
+        return victims if lacking_bytes <= 0 else None
+
+    def _lacking_bytes(self, claim: Claim) -> int:
+        budget_bytes = BUDGET_BYTES if claim.is_new else int(_UNDER_WAY_SHARE * BUDGET_BYTES)
+        return self.held_bytes + claim.size_bytes - budget_bytes
+
+    def _head(self, batch: str) -> Claim | None:
+        queue = self._queues[batch]
+        while queue and self.waiting.get(queue[0].run) is not queue[0]:
+            heappop(queue)
+        if not queue:
+            del self._queues[batch]
+        return queue[0] if queue else None
+
+    def _queue(self, claim: Claim) -> None:
+        self.waiting[claim.run] = claim
+        heappush(self._queues.setdefault(claim.batch, []), claim)
+
+    def _hold(self, claim: Claim, now_s: float) -> None:
+        self._held[claim.run] = claim, now_s
+        self.held_bytes += claim.size_bytes
+        self._batch_bytes[claim.batch] += claim.size_bytes

@@ -1,0 +1,88 @@
+"""A broker's runs stay within its budget of memory, and those that wait for it still end."""
+
+from random import Random
+
+import pytest
+from msgspec import structs
+from support import toys
+from support.front import SUPPLIERS, Cluster, batch_of, ring
+
+from convoy.broker import resolving, room
+from convoy.broker.room import Claim, Room
+from convoy.scenario.definition import Unit
+from convoy.wire import requests as rq
+
+RUN_BYTES = 1 << 20
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    """Each broker has room for two runs."""
+    monkeypatch.setattr(room, "BUDGET_BYTES", 2 * RUN_BYTES)
+    monkeypatch.setattr(resolving, "footprint_bytes", lambda *_: RUN_BYTES)
+    return Cluster()
+
+
+def finish_within(cluster, runs, most):
+    def ended():
+        assert max(cluster.masters().values()) <= most
+        return all(any(cluster[name].logs.ended(run) for name in cluster.live()) for run in runs)
+
+    cluster.until(ended, 200)
+    assert {status.state for status in cluster.finish(runs)} == {"finished"}
+
+
+def test_runs_that_do_not_fit_are_queued_with_the_reason_and_finish(cluster):
+    runs = cluster.submit([ring(40)] * 15)
+    cluster.run(1)
+    waiting = [status for status in cluster.status(runs) if "MB of memory" in " ".join(status.notes)]
+    assert len(waiting) == 9 and {(s.state, s.saved_step) for s in waiting} == {("queued", -1)}
+    finish_within(cluster, runs, 2)
+    assert all(cluster.rows(run) == toys.lockstep(ring(40)) for run in runs)
+
+
+def test_a_dead_brokers_runs_go_before_new_ones(cluster):
+    runs = cluster.submit([ring(200)] * 12)
+    cluster.run(4)
+    inherited = list(cluster["b1"].broker.held.led)
+    cluster["b1"].kill()
+    cluster.run(5)
+    assert "running" in {status.state for status in cluster.status(inherited)}
+    finish_within(cluster, runs, 3)
+
+
+def test_runs_that_wait_for_memory_can_be_cancelled(cluster):
+    runs = cluster.submit([ring(10_000)] * 15)
+    cluster.demand(rq.Cancel(batch_of(runs)))
+    assert {status.state for status in cluster.finish(runs, 10)} == {"cancelled"}
+    cluster.run(1)
+    assert not any(each.broker.held.room.held_bytes for each in cluster.machines.values())
+
+
+def test_a_batch_that_waits_for_a_supplier_keeps_no_other_out(cluster):
+    cluster.hosts["birch-1"].cut = True
+    cluster.hosts["birch-1"].hang_up()
+    stuck = cluster.submit([ring()] * 9)
+    alone = structs.replace(ring(), units={"u0": Unit(f"{SUPPLIERS[0]}/toy")}, connections=())
+    finish_within(cluster, cluster.submit([alone] * 9), 2)
+    cluster.hosts["birch-1"].cut = False
+    finish_within(cluster, stuck, 2)
+    assert all(cluster.rows(run) == toys.lockstep(ring()) for run in stuck)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_any_runs_stay_within_the_budget_and_get_their_turn(seed):
+    random, budget, held = Random(seed), Room(), set()
+    sizes = [random.choice([1, 100, 700, 9000]) << 20 for _ in range(60)]
+    claims = [Claim(True, 0, 0.0, f"b{n % 4}", n, str(n), size) for n, size in enumerate(sizes)]
+    held.update(claim.run for claim in claims if budget.ask(claim, 0.0))
+    for now_s in range(2000):
+        idle = {run for run in sorted(held) if random.random() < 0.5}
+        ousted, granted = budget.review(idle.__contains__, now_s)
+        assert set(ousted) <= idle
+        held = (held - set(ousted)) | set(granted)
+        assert budget.held_bytes <= room.BUDGET_BYTES and not held & budget.waiting.keys()
+        for run in [run for run in sorted(held - idle) if random.random() < 0.2]:
+            budget.leave(run)
+            held.remove(run)
+    assert not budget.waiting and not budget.held_bytes
