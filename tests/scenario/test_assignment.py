@@ -167,3 +167,12 @@ def test_an_earlier_releases_run_is_repeated_as_it_ran_though_its_file_is_now_re
     again = resolved(pinned(plan), [strict])
     assert (again.groups, again.edition) == (plan.groups, 0)
     assert "as the earlier release read it" in again.stated.remarks[0]
+
+
+@pytest.mark.parametrize(
+    ("vehicle", "coded"), [('"gains[2]" = 5', {"gains": [7, 8, 9]}), ("mass = 1500", {"body.m": 1000})]
+)
+def test_code_wins_over_a_vehicle_that_has_no_sweep(scenarios, vehicle, coded):
+    (car,) = scenarios(vehicle)
+    own = replace(car.units["a"], parameters=car.units["a"].parameters | coded)
+    assert values(replace(car, units={"a": own})) == coded

@@ -68,7 +68,8 @@ def test_a_word_is_read_as_a_unit_of_the_inputs_quantity(heading, wanted, read):
     ("heading", "wanted", "read"),
     [("PowerkW", "W", "kW"), ("VoltagemV", "V", "mV"), ("packCurrentmA", "A", "mA"), ("PackV", "V", "V"),
      ("PressurehPa", "Pa", "hPa"), ("PowerkWAvg", "W", "kW"), ("PowerW", "W", "W"), ("StromA", "A", "A"),
-     ("TorqueNm", "N.m", "N.m"), ("TimemS", "s", "ms"), ("StackV", "V", "V")],
+     ("TorqueNm", "N.m", "N.m"), ("TimemS", "s", "ms"), ("StackV", "V", "V"),
+     ("ClutchNm", "N.m", "N.m")],
 )  # fmt: skip
 def test_a_prefix_stays_with_its_unit(heading, wanted, read):
     assert headings.unit(heading, Variable("u", unit=wanted)) == read

@@ -159,3 +159,105 @@ def test_a_folder_holds_scenarios_in_any_letter_case(tmp_path):
     for name in ("COLD.TOML", "Mild.Toml", "warm.toml", ".hidden.TOML"):
         (tmp_path / name).write_text(vehicle())
     assert [each.name for each in load_scenarios(tmp_path)] == ["COLD", "Mild", "warm"]
+
+
+def fed(folder, csv, column, rest="convert = true"):
+    return driven(folder, csv, rest).replace("c.speed", f"c.{column}")
+
+
+@pytest.mark.parametrize(
+    "title",
+    ["Duration [min],30", "Duration [h],1", "Duration [min],30\n", "Route 7,x,Top speed [km/h],131",
+     "Duration [min],30,Top speed [km/h],131"],
+)  # fmt: skip
+def test_a_key_and_its_value_give_no_unit_to_the_column_below(tmp_path, title):
+    csv = f"{title}\ntime_s,gear,speed_mph\n0,1,0\n10,1,36"
+    [plan] = plans(tmp_path, fed(tmp_path, csv, "speed_mph"))
+    assert floats(plan.tables[0].times_s) == [0, 10]
+    assert feed(plan, "inverter.speed").conversion == (0.44704, 0)
+
+
+@pytest.mark.parametrize(
+    ("top", "column", "message"),
+    [
+        ("time,speed_mph\ns,km/h", "speed_mph", 'in both "mph" and "km/h"'),
+        ("ms,m/s\ntime_s,v", "v", 'in both "s" and "ms"'),
+        ("Duration [min],unknown\ntime,v", "v", "add time_unit"),
+        ("Time in ms, 2024-03-14\ntime,v", "v", "add time_unit"),
+        ("Logged in ms,14.03.2024\ntime,v", "v", "add time_unit"),
+        ("Logged in ms, 2024\ntime,v", "v", "add time_unit"),
+        ("Time in ms,7\ntime,v", "v", "add time_unit"),
+        ("Speed in mph\ntime,v,engine_speed", "v", "may be the column's unit"),
+        ("Speeds in mph\ntime,v,speed", "v", "may be the column's unit"),
+        ("s,km/h,\ntime,w,v", "v", "may be the column's unit"),
+        ("time,w,v\ns,km/h,", "v", "may be the column's unit"),
+        ("v,1,mph\ntime,v", "v", "line 1"),
+    ],
+)
+def test_a_unit_that_may_be_a_columns_is_not_lost(tmp_path, top, column, message):
+    rows = (
+        "\n0,1,1\n9,1,1" if max(line.count(",") for line in top.split("\n") if "time" in line) > 1 else ROWS
+    )
+    assert message in refusal(tmp_path, fed(tmp_path, top + rows, column, ""))
+
+
+@pytest.mark.parametrize(
+    "top",
+    ["Sample time,100,ms\ntime,speed", "Duration,30,min\ntime,speed", "Max speed,131,km/h\ntime,speed",
+     "Engine,PS\ntime [s],speed [m/s]", "Author,Pascal\ntime,speed", "wind in mph\ntime,speed,wind_speed",
+     "Max speed,131,km/h\ntime,gear,speed", "Mass [kg],2024\ntime,speed", "Duration [s],1800\ntime,speed",
+     "s,m/s,,\ntime,speed,gear,note"],
+)  # fmt: skip
+def test_a_data_loggers_lines_change_nothing(tmp_path, top):
+    rest = ",1" * top.rpartition("\n")[2].count(",")
+    [plan] = plans(tmp_path, driven(tmp_path, f"{top}\n0{rest}\n2000{rest}"))
+    assert (floats(plan.tables[0].times_s), feed(plan, "inverter.speed").conversion) == ([0, 2000], None)
+
+
+def test_a_stated_unit_settles_a_word_that_only_may_be_one(tmp_path):
+    [plan] = plans(tmp_path, fed(tmp_path, "time,p_atm\ns,Pa" + ROWS, "p_atm", "factor = 1"))
+    assert plan.stated.column_units == {"c.p_atm": "Pa"}
+
+
+@pytest.mark.parametrize(
+    "title",
+    ["Results in kWh per 100 km", "Range test (km)", "SOC % study", "Step,3 of the plan",
+     "Step,3 of the plan\nBy us", "Temperatures in K", "Rev 3,Mass [kg],23"],
+)  # fmt: skip
+def test_a_title_about_another_quantity_leaves_the_cases_alone(tmp_path, title):
+    [plan] = plans(tmp_path, swept(tmp_path, f"{title}\nname,pack.T0,pack.soc0\na,300,1"))
+    assert unit(plan, "pack").parameters == {"T0": 300, "soc0": 1}
+
+
+@pytest.mark.parametrize(
+    "top",
+    ["Temperatures in °C,14.03.2024\nname,pack.soc0,pack.T0", "Temperatures in °C,7\nname,pack.soc0,pack.T0",
+     "Rev 3,x,Ambient [degC],23\nname,pack.soc0,pack.T0", ",Temperature [°C],\nname,constants.t,pack.T0",
+     ",°C,\nname,constants.t,pack.T0", "name,constants.t,pack.T0\n,°C,",
+     "Temperatures in °C\nname,constants.t [°C],pack.T0"],
+)  # fmt: skip
+def test_a_case_is_refused_if_its_number_may_be_in_a_titles_unit(tmp_path, top):
+    said = refusal(tmp_path, swept(tmp_path, top + "\na,1,20", "[constants]\nt = 0"))
+    assert 'may be the unit of "pack.T0"; put "[' in said
+
+
+def test_so_is_a_constant_or_a_resolution(tmp_path):
+    rest = "[constants]\nv = 0\n" + wire("constants.v", "inverter.speed")
+    assert '"mph" in line 1' in refusal(tmp_path, swept(tmp_path, "In mph\nname,constants.v\na,9", rest))
+    assert plans(tmp_path, swept(tmp_path, "In kWh\nname,constants.v\na,9", rest))
+    assert '"mV" may be' in refusal(tmp_path, swept(tmp_path, "In mV\nname,resolutions.*\na,9"))
+
+
+@pytest.mark.parametrize("header", ["name,pack.T0,,name", "name,pack.T0,note,Name", "name,pack.T0,,case"])
+def test_two_tables_of_cases_side_by_side_are_not_merged(tmp_path, header):
+    csv = f"{header},pack.soc0\ncold,250,,low,0.2\nhot,310,,high,0.8"
+    assert "columns 1 and 4 both name cases" in refusal(tmp_path, swept(tmp_path, csv))
+    assert len(plans(tmp_path, swept(tmp_path, csv.replace("low", "cold").replace("high", "hot")))) == 2
+
+
+def test_a_column_of_files_with_backslashes_is_no_label(tmp_path):
+    (tmp_path / "cycles").mkdir()
+    (tmp_path / "cycles/town.csv").touch()
+    assert 'did you mean "cycle.file"?' in refusal(
+        tmp_path, swept(tmp_path, "name,Route\na,cycles\\town.csv")
+    )

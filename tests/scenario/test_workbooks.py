@@ -136,6 +136,14 @@ def test_a_unit_merged_over_two_columns_is_that_of_both(tmp_path):
     assert feed(plans(tmp_path, driven())[0], "inverter.speed").conversion == (1 / 3.6, 0)
 
 
+def test_so_is_one_that_begins_in_the_first_column_but_a_title_is_not(tmp_path):
+    rows = [["constants.t", "pack.T0"], [20, 30]]
+    save(tmp_path, merged=["A1:B1"], Cases=[["°C"], *rows])
+    assert unit(plans(tmp_path, SWEPT + "\n[constants]\nt = 0")[0], "pack").parameters == {"T0": 303.15}
+    save(tmp_path, merged=["A1:B1"], Cases=[["Temperature [°C]", None, "Info"], *rows])
+    assert "may be the unit" in refusal(tmp_path, SWEPT + "\n[constants]\nt = 0")
+
+
 def with_saved_values(folder, calculation):
     """Gives each formula the value 7, and the workbook those attributes of calcPr."""
     with zipfile.ZipFile(folder / "c.xlsx") as old:

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario import elements, parameters
+from convoy.scenario import elements, headings, parameters
 from convoy.scenario.catalogue import Entry
 from convoy.scenario.definition import Origin, Unit, placed
 from convoy.scenario.elements import Index, Part
@@ -66,6 +66,8 @@ def assign(name: str, unit: Unit, entry: Entry, only: Collection[str] | None = N
         spelled = entry.as_spelled(key) if origin and origin.cell is not None else key
         if only is None or spelled in only:
             part = entry.part(name, "parameter", spelled)
+            if origin and origin.mentions and origin.gave(value):
+                headings.require_plain(f"{name}.{key}", origin.mentions, part.variable)
             by_variable[part.whole.identity].append(_Given(key, part, value, origin))
     found = Assigned({}, {})
     for rivals in by_variable.values():

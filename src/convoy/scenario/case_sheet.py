@@ -5,7 +5,8 @@ import re
 from collections.abc import Callable, Collection, Mapping
 
 from convoy.errors import Refused
-from convoy.scenario import headings, labels, measures, spreadsheet, titles, unit_words
+from convoy.scenario import headings, labels, spreadsheet, titles
+from convoy.scenario.definition import Mention
 from convoy.scenario.spreadsheet import Row, Sheet
 from convoy.scenario.wording import quoted
 from convoy.scenario.workbook import Stored
@@ -29,9 +30,10 @@ def refuse_other_headers(sheet: Sheet, places: Collection[int], is_key: Callable
     lines = []
     for row, following in itertools.zip_longest(sheet.above, sheet.above[1:]):
         strange = [not sets(cell) and cell.lower() not in known for cell in row.cells]
-        has_value = any(sets(cell) and after for cell, after in zip(row.cells, strange[1:], strict=False))
+        keys = [p for p, cell in enumerate(row.cells) if sets(cell) and not _is_prose(row, p, following)]
+        has_value = any(any(strange[place + 1 : place + 2]) for place in keys)
         names_cases = any(cell.lower() in NAME_HEADINGS for cell in row.cells) and not any(strange)
-        if has_value or (following and (names_cases or any(map(sets, row.cells)))):
+        if has_value or (following and (names_cases or keys)):
             lines.append(row.line)
     own = {split(sheet.header.cells[place])[0].casefold() for place in places} - {"stop", "step"}
     lines += [row.line for row in sheet.rows if any(split(row.cells[p])[0].casefold() in own for p in places)]
@@ -40,6 +42,30 @@ def refuse_other_headers(sheet: Sheet, places: Collection[int], is_key: Callable
             f"has headings in both line {lines[0]} and line {sheet.header.line}; put all cases under one "
             "header, with a column for each setting, and leave a cell empty to keep the vehicle's value"
         )
+
+
+def _is_prose(row: Row, place: int, following: Row | None) -> bool:
+    """Whether "step" or "stop" is just a word here, with a phrase beside it and no number under it."""
+    beside = "".join(row.cells[place + 1 : place + 2])
+    under = "".join(following.cells[place : place + 1]) if following else ""
+    return (
+        row.cells[place].lower() in ("step", "stop") and len(beside.split()) > 2 and not under[:1].isdigit()
+    )
+
+
+def refuse_second_table(sheet: Sheet, name_place: int, places: Collection[int]) -> None:
+    """Beside the first, its cases would lose their names, and their settings would join the first's."""
+    cells = [cell.lower() for cell in sheet.header.cells]
+    for place in range(name_place + 1, max(places, default=0)):
+        starts_anew = cells[place] == cells[name_place] or (
+            cells[place] in NAME_HEADINGS and not cells[place - 1]
+        )
+        if starts_anew and any(row.cells[place] != row.cells[name_place] for row in sheet.rows):
+            raise Refused(
+                f"line {sheet.header.line}: columns {name_place + 1} and {place + 1} both name cases; put "
+                "all cases under one header, with one column of names, and leave a cell empty to keep the "
+                "vehicle's value"
+            )
 
 
 def refuse_split_numbers(sheet: Sheet, places: Collection[int], labelled: Collection[int]) -> None:
@@ -55,27 +81,33 @@ def refuse_split_numbers(sheet: Sheet, places: Collection[int], labelled: Collec
             )
 
 
-def refuse_stray_units(
-    sheet: Sheet, prose: list[Row], units: Mapping[int, str | None], times: Collection[int]
-) -> None:
-    """Plain numbers may be in a unit that a title names. `units` has the numeric columns, `times` too."""
-    said = titles.mentions(prose, sheet.header, units)
-    shown = {*units.values(), *(_own_unit(row.cells[place]) for row in sheet.rows for place in units)}
-    for place, unit in units.items():
+def stray_units(
+    sheet: Sheet, prose: list[Row], unit_rows: list[Row], columns: Mapping[int, tuple[str, str | None]]
+) -> dict[int, tuple[Mention, ...]]:
+    """For each column with plain numbers, the titles' units that those may be in.
+
+    `columns` has the kind and unit of the numeric ones. For a parameter or a constant, only a model can tell
+    whether such a unit matters. The others are refused here.
+    """
+    wary = [place for place, (kind, _) in columns.items() if kind in ("parameter", "constant")]
+    said = titles.mentions(prose, sheet.header, columns, wary, [*sheet.above, *unit_rows])
+    shown = {"s", *(unit for _, unit in columns.values())}
+    found = {}
+    for place, (kind, unit) in columns.items():
         heading, cells = sheet.header.cells[place], (row.cells[place] for row in sheet.rows)
         if unit:
             titles.require_agreement(heading, unit, said[place])
         elif any(cell[-1:].isdigit() and not _own_unit(cell) for cell in cells):
-            for mention in said[place]:
-                if place in times and not headings.is_other_unit(mention.unit, headings.SECONDS):
-                    continue
-                is_shown = any(unit_words.same(mention.unit, each) for each in shown if each)
-                is_second = measures.usual(mention.unit) == measures.usual("s")
-                if mention.by_name or not (is_shown or is_second):
+            found[place] = said[place]
+            if kind in ("step", "stop"):
+                headings.require_plain(heading, said[place], headings.SECONDS)
+            for mention in said[place] if kind == "resolution" else ():
+                if mention.by_name or mention.unit not in shown:
                     raise Refused(
-                        f"line {mention.line}: {quoted(mention.unit)} may be the unit of {quoted(heading)}; "
-                        f"put {quoted(f'[{mention.unit}]')} after the heading of each column that is in it"
+                        f"line {mention.line}: {quoted(mention.unit)} may be the unit of {quoted(heading)}, "
+                        "but a resolution is in its input's own unit; take the unit out of that line"
                     )
+    return found
 
 
 def _own_unit(cell: str) -> str | None:

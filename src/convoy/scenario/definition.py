@@ -24,10 +24,13 @@ class Origin(Struct, frozen=True, array_like=True):
     checksum: int  # of the value
     swept: bool = False  # by a sweep, and not by its vehicle
     cell: str | None = None  # a sheet's cell as typed, since only the model knows if 007 is text
+    mentions: tuple[Mention, ...] = ()  # the units in that sheet's titles, if the cell is a plain number
 
     @classmethod
-    def of(cls, value: Value, swept: bool = False, cell: str | None = None) -> "Origin":
-        return cls(zlib.crc32(ascii(value).encode()), swept, cell)
+    def of(
+        cls, value: Value, swept: bool = False, cell: str | None = None, mentions: tuple[Mention, ...] = ()
+    ) -> "Origin":
+        return cls(zlib.crc32(ascii(value).encode()), swept, cell, mentions)
 
     def gave(self, value: Value) -> bool:
         return self.checksum == self.of(value).checksum
@@ -40,7 +43,7 @@ class Unit(Struct, frozen=True, omit_defaults=True):
     parameters: dict[str, Value] = {}
     version: str | None = None  # the model's version text, or the start of its SHA-256
     platform: str | None = None
-    origins: dict[str, Origin] = {}  # of its parameters, if a sweep has set any
+    origins: dict[str, Origin] = {}  # of the parameters that files have set
     start_s: float = 0.0  # what the model's own clock shows at row 0
     tolerance: float | None = None  # for its solver
     may_end: bool = False  # its request to end finishes the run

@@ -154,12 +154,9 @@ class _Vehicle:
                 parameters = plain.flattened(entry.parameters)
             self._units[name] = Unit(
                 entry.model, parameters, entry.version, entry.platform,
+                {key: Origin.of(value) for key, value in parameters.items()},
                 start_s=entry.start, tolerance=entry.tolerance, may_end=entry.may_end,
             )  # fmt: skip
-        self._origins = {
-            name: {key: Origin.of(value) for key, value in unit.parameters.items()}
-            for name, unit in (self._units.items() if file.sweep else ())
-        }
         self.file_labels: dict[Path, str] = {}  # of the tables that a sweep chooses
         self._effective_patterns: set[str] = set()
         wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
@@ -186,17 +183,17 @@ class _Vehicle:
         with at(f"{case.origin}: resolutions"):
             resolutions = plain.flattened(file.resolutions)
         # Models come first, so that a case's own pin outlasts its change of model.
-        for (kind, owner, parameter), value, spelled in sorted(
+        for (kind, owner, parameter), value, spelled, said in sorted(
             case.settings, key=lambda setting: setting.key.kind != "model"
         ):
             if kind in times_s:
                 times_s[kind] = value
             elif kind == "constant":
-                constants[parameter] = value
+                constants[parameter], mentions[parameter] = value, said
                 if (own := table_file.unit_of_constant(self.constants[parameter])) and not isinstance(
                     value, str
                 ):
-                    mentions[parameter] = (Mention(own, 0, by_name=True),)
+                    mentions[parameter] += (Mention(own, 0, by_name=True),)
             elif kind == "resolution":
                 with at(case.origin):
                     self._require_effect(parameter)
@@ -210,11 +207,11 @@ class _Vehicle:
                 if value != units[owner].model:  # the vehicle's pin belongs to the vehicle's model
                     units[owner] = replace(units[owner], model=value, version=None)
             else:
-                unit, origin = units[owner], Origin.of(value, swept=True, cell=spelled)
+                unit, origin = units[owner], Origin.of(value, swept=True, cell=spelled, mentions=said)
                 units[owner] = replace(
                     unit,
                     parameters={**unit.parameters, parameter: value},
-                    origins={**(unit.origins or self._origins[owner]), parameter: origin},
+                    origins={**unit.origins, parameter: origin},
                 )
         with at(case.origin):
             tables = {name: self._table(name, entry) for name, entry in entries.items()}
@@ -238,7 +235,7 @@ class _Vehicle:
                 labels=case.labels
                 | {
                     f"{key.owner}.file": self.file_labels[value]
-                    for key, value, _ in case.settings
+                    for key, value, *_ in case.settings
                     if key.kind == "file"
                 },
                 seeming_labels=case.seeming_labels,

@@ -21,7 +21,7 @@ _LONGEST_UNIT_WORDS = 4  # as in "metres per second squared"
 _WORD = re.compile(r"\d+[.,]\d+|[^\W_]+|[%°‰]")
 _CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")  # leaves kW and mAh whole
 _PREFIXED = "|".join(name.capitalize() for name in unit_words.PREFIXED)
-_JOINED_PREFIX = re.compile(rf"((?:[A-Z]|(?<![a-zA-Z]))[a-z]{{1,40}})([kmuμh])({_PREFIXED})(?![a-z])")
+_JOINED_PREFIX = re.compile(rf"((?:[A-Z]|(?<![a-zA-Z]))[a-z]{{1,40}})([kmuμ]|h(?=Pa))({_PREFIXED})(?![a-z])")
 _SETS_APART = re.compile(r"[\[({<,;:/|]|[ _]in[ _]")
 _PREFIX = re.compile(rf"[{unit_words.PREFIXES}]|\d\d+")
 _SCALE = re.compile(
@@ -74,15 +74,25 @@ def require_agreement(mentions: Sequence[Mention], name: str | None, target: Var
             )
 
 
+def require_plain(heading: str, said: Sequence[Mention], target: Variable) -> None:
+    """Refuses a case's plain number for the target, if a title names another unit of its quantity."""
+    for mention in said:
+        if target.unit and is_other_unit(mention.unit, target, mention.by_name):
+            raise Refused(
+                f"line {mention.line}: {quoted(mention.unit)} may be the unit of {quoted(heading)}; put "
+                f"{quoted(f'[{mention.unit}]')} or {quoted(f'[{target.unit}]')} after its heading"
+            )
+
+
 def hints_at_unit(text: str, target: Variable) -> bool:
     """Whether the text is, begins or ends with another unit of the target's quantity, as `PminkW` does."""
     for word in {text, *_words(text)}:
-        if len(word) > 1 and _stem(word) not in _QUALIFIERS and is_other_unit(word, target):
+        if len(word) > 1 and not is_qualifier(word) and is_other_unit(word, target):
             return True
         for cut in range(max(1, len(word) - 20), len(word) - 1):
             head, tail = word[:cut], word[cut:]
             is_apart = len(tail) > 2 or not tail.islower() or head.casefold() in _QUANTITIES
-            if is_apart and _stem(tail) not in _QUALIFIERS and is_other_unit(tail, target):
+            if is_apart and not is_qualifier(tail) and is_other_unit(tail, target):
                 return True
             if cut > 1 and tail.casefold() in _QUANTITIES and is_other_unit(head, target):
                 return True
@@ -162,6 +172,11 @@ def _find_unit(words: list[str], target: Variable) -> tuple[int, int, str] | Non
 def _is_plain(word: str, own: set[str]) -> bool:
     known = _stem(word) in _QUALIFIERS or _stem(word) in _QUANTITIES
     return known or word.isdigit() or word.casefold() in own
+
+
+def is_qualifier(word: str) -> bool:
+    """Whether a word says whose quantity a column holds, and not which."""
+    return _stem(word) in _QUALIFIERS
 
 
 def _is_scale(word: str) -> bool:

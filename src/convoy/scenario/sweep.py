@@ -25,7 +25,7 @@ from convoy.scenario import (
     toml_file,
 )
 from convoy.scenario.case_sheet import NAME_HEADINGS, QUANTITY
-from convoy.scenario.definition import CONSTANTS, at
+from convoy.scenario.definition import CONSTANTS, Mention, at
 from convoy.scenario.interface import Value, Variable
 from convoy.scenario.numerals import Mark
 from convoy.scenario.parameters import scalar
@@ -64,6 +64,7 @@ class Setting(NamedTuple):
     key: Key
     value: Value
     spelled: str | None = None  # the CSV cell
+    mentions: tuple[Mention, ...] = ()  # the units in the sheet's titles, if it is a plain number
 
 
 class Case(NamedTuple):
@@ -122,7 +123,7 @@ class Keys:
             return found
         files = {cell for cell in cells if cell.lower().endswith(_TABLE_SUFFIXES)} if self._tables else set()
         named = [table for table in self._tables if labels.folded(table) in labels.folded(heading)]
-        if files and (named or any(os.path.isfile(toml_file.beside(written_in, file)) for file in files)):
+        if files and (named or any(os.path.isfile(_file(file, written_in)) for file in files)):
             return f"{next(iter(named or self._tables))}.file"
         return None
 
@@ -161,15 +162,21 @@ def _spelled(key: Key) -> str:
     return f"{key.owner}.{key.parameter or key.kind}" if key.owner else key.kind
 
 
-def _setting(key: Key, value: Value, written_in: Path, spelled: str | None = None) -> Setting:
+def _setting(
+    key: Key, value: Value, written_in: Path, spelled: str | None = None, said: tuple[Mention, ...] = ()
+) -> Setting:
     with at(_spelled(key)):
         if key.kind in ("step", "stop"):
             value = scalar(value, Variable(key.kind, unit="s"))
         elif key.kind in _TEXT_KINDS:
             value = scalar(value, Variable(key.kind, "String"))
     if key.kind == "file":
-        value = toml_file.beside(written_in, value.replace("\\", "/"))
-    return Setting(key, value, spelled)
+        value = _file(value, written_in)
+    return Setting(key, value, spelled, () if isinstance(value, str | bool) else said)
+
+
+def _file(text: str, written_in: Path) -> Path:
+    return toml_file.beside(written_in, text.replace("\\", "/"))
 
 
 def _axes(grid: dict[str, Any], keys: Keys, path: Path) -> dict[Key, dict[str, Setting]]:
@@ -226,18 +233,21 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
             name_place, columns, label_places, seeming = _columns(sheet, keys, entry.labels, path)
         case_sheet.refuse_other_headers(sheet, columns, keys.find)
         case_sheet.refuse_split_numbers(sheet, columns, label_places)
+        if name_place is not None:
+            case_sheet.refuse_second_table(sheet, name_place, columns)
+        unit_rows = []
         beside, prose = titles.rows_of_units(sheet.above, sheet.above[-1:], sheet.header, columns)
         if name_place is not None and len(sheet.rows) > 1 and _is_units(sheet.rows[0], name_place, columns):
-            beside.append(dict(enumerate(map(measures.bare, sheet.rows.pop(0).cells))))
+            unit_rows.append(sheet.rows.pop(0))
+            beside.append(dict(enumerate(map(measures.bare, unit_rows[0].cells))))
         columns = {
             p: (key, spreadsheet.one_unit(sheet.header.cells[p], unit, *(row.get(p) for row in beside)))
             for p, (key, unit) in columns.items()
         }
-        numeric = [place for place, (key, _) in columns.items() if key.kind not in _TEXT_KINDS]
-        times = [place for place in numeric if columns[place][0].kind in ("step", "stop")]
-        case_sheet.refuse_stray_units(sheet, prose, {place: columns[place][1] for place in numeric}, times)
+        kinds = {p: (key.kind, unit) for p, (key, unit) in columns.items() if key.kind not in _TEXT_KINDS}
+        stray = case_sheet.stray_units(sheet, prose, unit_rows, kinds)
         unitless = [row._replace(cells=list(map(_without_usual_unit, row.cells))) for row in sheet.rows]
-        mark = entry.decimal or numerals.decimal_mark(sheet._replace(rows=unitless), numeric)
+        mark = entry.decimal or numerals.decimal_mark(sheet._replace(rows=unitless), list(kinds))
         found = []
         lines: dict[str, int] = {}
         written = [clear(row.cells[name_place]) for row in sheet.rows] if name_place is not None else []
@@ -254,7 +264,13 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
                 if lines.setdefault(label.casefold(), line) != line:
                     raise Refused(f"the name {quoted(label)} is taken by line {lines[label.casefold()]}")
                 settings = tuple(
-                    _setting(key, _cell(cells[place], key, unit, mark), path, str(cells[place]))
+                    _setting(
+                        key,
+                        _cell(cells[place], key, unit, mark),
+                        path,
+                        str(cells[place]),
+                        stray.get(place, ()),
+                    )
                     for place, (key, unit) in columns.items()
                     if cells[place]
                 )

@@ -87,7 +87,11 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
             for p, unit in dict(zip(places, units, strict=True)).items()
         }
         units = [unit or found[place] for place, unit in zip(places, units, strict=True)]
-        said = titles.mentions(prose, sheet.header, places, wary=places[1:])
+        for place, unit in zip(places, units, strict=True):
+            if unit and spreadsheet.split_unit(heading := sheet.header.cells[place])[1] != unit:
+                titles.require_as_named(heading, unit, is_time=place == places[0])
+        around = [*sheet.above, *remarks, *filter(None, [unit_row])]
+        said = titles.mentions(prose, sheet.header, places, places[1:], around)
         for place, unit in zip(places[1:], units[1:], strict=True):
             if unit:
                 titles.require_agreement(sheet.header.cells[place], unit, said[place])

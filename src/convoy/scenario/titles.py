@@ -4,14 +4,16 @@ A row of units, one over each column, is used. A unit in running text may be abo
 `Mention`: it is never used, and the sheet is refused where it may disagree with how a column is read.
 """
 
+import itertools
 import re
 import unicodedata
 from collections.abc import Collection, Iterable, Iterator
 
 from convoy.errors import Refused
-from convoy.scenario import measures, unit_words
+from convoy.scenario import headings, measures, unit_words
 from convoy.scenario.definition import Mention
-from convoy.scenario.spreadsheet import Row, split_unit
+from convoy.scenario.interface import Variable
+from convoy.scenario.spreadsheet import Row, one_unit, split_unit
 from convoy.scenario.wording import quoted
 
 _LABEL = re.compile(r"(?i)^[# ]*(?:(?:units?|einheit(?:en)?) ?[:=] ?)?")
@@ -25,9 +27,13 @@ _BETWEEN = _BEFORE_A_UNIT | {"is", "are", "given", "measured", "values", "column
 _JOINERS = ("and", ",", "&", "+", "/")
 _ALSO_WORDS = re.compile(
     r"(?i).|as|us|in|ps|mins?|secs?|(second|minute|hour|day|week|mile|degree|amp|knot|ton)s?|bar|feet|inch"
-    r"|watt|volt|newton|pascal|ampere|kelvin"
+    r"|atm|watt|volt|newton|pascal|ampere|kelvin"
 )
 _SCALE = re.compile(r"0\.0*1|(1/)?10+")
+_FIGURE = re.compile(r"[-+\d.,:/]*\d[.,\d]*")
+_DATE = re.compile(  # a year alone could also be a figure, so then the unit before it counts to be safe
+    r"(?<![\w.])(\d{1,4}([-./])\d{1,2}\2\d{1,4}|(\d\d?[-./])?20[0-4]\d(\d{4}|-\d\d)?(?= ?([,;)]|$)))"
+)
 _PER_COLUMN = 20  # different units; a real title has a few
 
 
@@ -53,17 +59,40 @@ def _units_beside(row: Row, header: Row, places: Collection[int]) -> dict[int, s
     if len(list(filter(None, row.cells))) == 1 and not measures.usual(texts[0] or "s"):
         return {}
     cells = {p: texts[p] for p in places if p < len(texts)}
-    if any(re.fullmatch(r"[-+\d.,]*\d[.,\d]*", cell) and cell != "1" for cell in cells.values()):
+    if any(_FIGURE.fullmatch(cell) and cell != "1" for cell in cells.values()):
         return {}  # such as "min,0"
-    labelled, names = {}, [split_unit(cell)[0].casefold() for cell in header.cells]
-    for place, (name, unit) in zip(cells, map(split_unit, cells.values()), strict=True):
-        is_of_another = name.casefold() in names and name.casefold() != names[place]
-        if unit and measures.usual(unit) and not is_of_another:
+    # A row of longer headings gives units. A key and its value, as in "Duration [min],30", do not.
+    has_figure = any(map(_FIGURE.fullmatch, texts))
+    are_headings = not has_figure and (not texts[0] or sum(map(bool, map(_label_unit, texts))) > 1)
+    labelled, names = {}, _names(header)
+    for place, cell in cells.items():
+        name = split_unit(cell)[0].casefold()
+        if (unit := _label_unit(cell)) and (name == names[place] or (are_headings and name not in names)):
             labelled[place] = unit
-    if any(map(_can_only_be_a_unit, cells.values())):
+    # Beside other words, one such as the PS of "Engine,PS" is only a mention.
+    sure = [cell for cell in cells.values() if measures.usual(cell) or cell != measures.bare(cell)]
+    if _has_only_units(row, header) or (any(map(_can_only_be_a_unit, sure)) and not _is_record(row)):
         alone = {p: measures.bare(cell) for p, cell in cells.items() if not re.match(r"(?i)units?\b|$", cell)}
         return alone | labelled
     return labelled
+
+
+def _names(header: Row) -> list[str]:
+    return [split_unit(cell)[0].casefold() for cell in header.cells]
+
+
+def _label_unit(cell: str) -> str | None:
+    unit = split_unit(cell)[1]
+    return unit if unit and measures.usual(unit) else None
+
+
+def _is_record(row: Row) -> bool:
+    """Whether a row is a key, a number and its unit, as data loggers write them."""
+    cells = list(filter(None, row.cells))
+    is_key = (
+        len(cells) == 3 and unit_words.quantity(cells[0]) is None and not _LABEL.fullmatch(f"{cells[0]}:")
+    )
+    return is_key and bool(_FIGURE.fullmatch(cells[1]))
 
 
 def _can_only_be_a_unit(cell: str) -> bool:
@@ -85,33 +114,78 @@ def _has_only_units(row: Row, header: Row) -> bool:
 
 
 def mentions(
-    rows: Iterable[Row], header: Row, places: Collection[int], wary: Collection[int] = ()
+    rows: Iterable[Row],
+    header: Row,
+    places: Collection[int],
+    wary: Collection[int] = (),
+    whole_rows: Iterable[Row] = (),
 ) -> dict[int, tuple[Mention, ...]]:
     """For each of those columns, the units in the rows' text that are not said to be another column's.
 
-    The unit of a figure, as in "Top speed [mph]: 60", counts only for the `wary` ones.
+    The unit of a figure, as in "Top speed [mph]: 60", counts only for the `wary` ones and one of that name.
+    In `whole_rows`, which include those of units, a unit is mentioned for the empty cells to its right.
     """
     by_word: dict[str, set[int]] = {}
     for place, heading in enumerate(header.cells):
         for word in re.findall(r"[^\W_]+", split_unit(heading)[0].casefold()):
             by_word.setdefault(word, set()).add(place)
     found: dict[int, dict[tuple[str, bool], Mention]] = {place: {} for place in places}
-    seen = set()
+    seen, names = set(), _names(header)
+
+    def add(place: int, mention: Mention) -> None:
+        found[place].setdefault((mention.unit, mention.by_name), mention)
+        if len(found[place]) > _PER_COLUMN:
+            raise Refused(f"line {mention.line}: titles and comments name over {_PER_COLUMN} units")
+
+    for row in whole_rows:
+        for place, unit in _spread(row, names):
+            if place in found:
+                add(place, Mention(unit, row.line))
     for row in rows:
-        for said in _units_in(" , ".join(filter(None, row.cells))):
+        cells = list(filter(None, row.cells))
+        is_quantity = _is_record(row) and cells[0].casefold() not in names
+        for said in _units_in((" " if is_quantity else " , ").join(cells)):
             if said in seen:
                 continue
             seen.add(said)
             unit, subject, has_figure = said
             owners = by_word.get(subject) or by_word.get(subject.removesuffix("s")) or set()
-            if not owners and unit_words.quantity(unit.rpartition(" ")[2]) is None:
-                continue
-            by_name = len(owners) == 1 and not has_figure
-            for place in (owners or found.keys()) & set(wary if has_figure else found):
-                found[place].setdefault((unit, by_name), Mention(unit, row.line, by_name))
-                if len(found[place]) > _PER_COLUMN:
-                    raise Refused(f"line {row.line}: titles and comments name over {_PER_COLUMN} units")
+            # "Speed in mph" may be about `v` as well as `engine_speed`, but "wind in mph" is not.
+            is_theirs = owners and (subject in names or headings.is_qualifier(subject))
+            is_known = unit_words.quantity(unit.rpartition(" ")[2]) is not None
+            for place in found.keys() & owners if is_theirs or not is_known else found:
+                if not has_figure or place in wary or place in owners:
+                    add(place, Mention(unit, row.line, owners == {place} and not has_figure))
     return {place: tuple(each.values()) for place, each in found.items()}
+
+
+def _spread(row: Row, names: list[str]) -> Iterator[tuple[int, str]]:
+    """The empty cells that follow a unit, which is all that a CSV file keeps of a merged cell."""
+    is_title = not any(row.cells[1:]) and _label_unit(row.cells[0])
+    if is_title or any(_FIGURE.fullmatch(cell) and cell != "1" for cell in row.cells):
+        return
+    unit = None
+    for place, cell in zip(range(len(names)), itertools.chain(row.cells, itertools.repeat("")), strict=False):
+        if not cell:
+            if unit:
+                yield place, unit
+        elif _can_only_be_a_unit(text := _LABEL.sub("", cell)) or (place and measures.usual(text)):
+            unit = measures.bare(text) if text not in ("-", "1", "[-]", "[1]") else None
+        else:
+            unit = _label_unit(text) if split_unit(text)[0].casefold() not in names else None
+
+
+def require_as_named(heading: str, unit: str, is_time: bool) -> None:
+    """Refuses a unit from a row of units or from the cells, if the column's name holds another."""
+    stated = Variable("", unit=unit)
+    try:
+        named = headings.unit(heading, stated)
+    except Refused:  # a word that may be a unit gives way to a stated one
+        return
+    spelled = [word for word in re.findall(r"[^\W_]+", heading) if measures.spelled_as(word, stated) == named]
+    is_word = not is_time and spelled and all(map(_ALSO_WORDS.fullmatch, spelled))  # as in p_atm
+    if named and not is_word:
+        one_unit(heading, named, unit)
 
 
 def require_agreement(heading: str, unit: str, said: Iterable[Mention]) -> None:
@@ -125,7 +199,7 @@ def require_agreement(heading: str, unit: str, said: Iterable[Mention]) -> None:
 
 def _units_in(text: str) -> Iterator[tuple[str, str, bool]]:
     """Each unit that follows no number, the one word that it is said of, and whether a figure follows."""
-    tokens = ["", "", "", *_tokens(text), "", "", "", ""]
+    tokens = ["", "", "", *_tokens(_DATE.sub("date", text)), "", "", "", ""]
     place, last_end = 3, 0
     while tokens[place]:
         start, (unit, place) = place, _unit_at(tokens, place)

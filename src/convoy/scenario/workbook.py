@@ -12,7 +12,7 @@ from typing import IO, Any, NamedTuple
 from lxml import etree
 
 from convoy.errors import Refused
-from convoy.scenario import limits, number_formats, toml_file
+from convoy.scenario import limits, measures, number_formats, toml_file
 from convoy.scenario.definition import at
 from convoy.scenario.wording import printable, quoted
 
@@ -142,7 +142,7 @@ class _Merges:
             self._open.append((block, cells[block.left - 1] if has_value else ""))
         self._open = [(block, value) for block, value in self._open if block.bottom >= line]
         for block, value in self._open:
-            places = self._places(block, line)
+            places = self._places(block, line, value)
             self._count += len(places) + 1
             limits.require(self._count, limits.CSV_CELLS, "merged cells")
             for place in places:
@@ -151,10 +151,11 @@ class _Merges:
         if line == self._header_line:
             self._header = cells
 
-    def _places(self, block: Block, line: int) -> Sequence[int]:
+    def _places(self, block: Block, line: int, value: str) -> Sequence[int]:
         across = range(block.left - 1, min(block.right, len(self._header)))
         if line < self._header_line:  # a title is not repeated, but a unit over some of the columns is
-            return across if line == block.top and block.left - 1 > self._first else ()
+            is_title = block.left - 1 <= self._first and not measures.usual(value)
+            return across if line == block.top and not is_title else ()
         if line == self._header_line:
             return [block.left - 1]
         if block.top <= self._header_line:  # a tall heading, beside a row of units
