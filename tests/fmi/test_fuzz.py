@@ -106,7 +106,6 @@ def test_the_native_loop_checks_a_batch_itself(bench, batch):
     loop.add_unit(
         b"",
         library,
-        False,
         "",
         3,
         "a",

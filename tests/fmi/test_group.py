@@ -195,7 +195,7 @@ def test_a_structural_parameter_is_set_in_configuration_mode(bench):
     assert len(take(group, [1.0, 3.0])) == 1
 
 
-@pytest.mark.parametrize("quirk", ["global_gain", "singleton", "bundled", "random", "rounds_up"])
+@pytest.mark.parametrize("quirk", ["global_gain", "singleton", "random", "rounds_up"])
 def test_each_unit_behaves_as_if_it_had_a_process_to_itself(bench, quirk):
     model, plain = bench.model(quirk), bench.model("plain")
     alone = []

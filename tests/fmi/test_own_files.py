@@ -42,7 +42,7 @@ def built(folder, **parts):
 
 
 def ring(folder, model, units=3, steps=5):
-    """Each row of a loop of these units, which share a process. Unit n has the gain n + 1."""
+    """Each row of a loop of these units, by the reference. Unit n has the gain n + 1."""
     links = [Link(f"u{n}.y", f"u{(n + 1) % units}.u") for n in range(units)]
     plan = plan_of(folder, {f"u{n}": ("ash", model, {"gain": n + 1}) for n in range(units)}, links, steps)
     values, coming = [], blocks(plan, {model.sha256: model}, 60, 0)
@@ -193,6 +193,13 @@ def test_so_do_units_that_put_its_name_together(tmp_path):
         link=["-Wl,-rpath,$ORIGIN"],
     )
     assert ring(tmp_path, model)[5] == [5, 10, 15]
+
+
+def test_units_share_a_process_though_their_fmu_holds_libraries_that_it_never_loads(tmp_path):
+    """As exporters do, this one leaves it to its process to have libm."""
+    other = {"binaries/linux32/model32.so": ""}
+    model = built(tmp_path, top="double trunc(double);", step="y = trunc(gain + t);", files=other)
+    assert not model.own_process and ring(tmp_path, model)[1] == [1, 2, 3]
 
 
 def test_25_units_each_draw_what_a_new_process_draws_from_drand48(tmp_path):

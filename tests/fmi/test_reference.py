@@ -11,6 +11,7 @@ from support.plain_fmpy import Link
 
 from convoy.fmi import reference
 from convoy.fmi.group import ModelError
+from convoy.reference import process
 from convoy.scenario import file, resolve
 
 
@@ -115,3 +116,21 @@ def test_a_map_replaces_the_values_that_it_lists_here_and_in_a_group(bench, tmp_
     ]
     group = started(bench.group(unit(model, feeds=[feed], outputs=["Int32_out"])))
     assert group.advance(struct.pack("<3q", 0, -5, 1), 3, 1) == (3, struct.pack("<3q", -5, 7, 1))
+
+
+def test_units_that_bring_a_library_give_together_what_each_gives_alone(bench, tmp_path):
+    """That library keeps the gain, and changes the rounding mode as it is loaded."""
+
+    def columns(units):
+        plan, models = plan_of(tmp_path, units, [], 40), {m.sha256: m for _, m, _ in units.values()}
+        coming = process.blocks(plan, models, 60, 0)
+        rows = values_of(plan, [next(coming)[2]])
+        coming.close()
+        return {name: [row[name] for row in rows] for name in rows[0]}
+
+    kinds = {"a": ("bundled", 2.0), "b": ("bundled", 3.0), "c": ("plain", 1.0)}
+    units = {
+        name: ("acme", bench.model(kind), {"y0": gain, "gain": gain}) for name, (kind, gain) in kinds.items()
+    }
+    alone = {key: column for name in units for key, column in columns({name: units[name]}).items()}
+    assert columns(units) == alone and len(alone["a.y"]) == 41

@@ -27,7 +27,6 @@ class Loop:
         self,
         folder: bytes,
         library: bytes,
-        own_namespace: bool,
         prefix: str,
         version: int,
         name: str,

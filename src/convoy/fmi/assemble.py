@@ -151,7 +151,7 @@ def _instantiate(
         resources = f"{folder}/" if folder.is_dir() else None
     modules = python_modules.prepare(folder)
     loop.add_unit(
-        os.fsencode(own.folder), os.fsencode(own.library), own.own_namespace,
+        os.fsencode(own.folder), os.fsencode(own.library),
         model.binary.prefix, model.major_version, unit.instance_name,
         model.guid, resources, model.uses_events, pace,
     )  # fmt: skip

@@ -11,10 +11,6 @@ from convoy.fmi.model import File, Model
 _FICLONE = 0x40049409
 
 
-def is_library(path: str) -> bool:
-    return path.endswith(".so") or ".so." in os.path.basename(path)
-
-
 def lay_out(model: Model, folder: Path) -> None:
     """Fills a new folder with verified copies. Raises pristine.Damaged."""
     folder.mkdir()

@@ -77,11 +77,11 @@ static bool remember_inputs(Loop *loop) {
 PyObject *add_unit(LoopObject *self, PyObject *args) {
     Loop *loop = &self->loop;
     const char *folder, *library, *prefix, *name, *token, *resources;
-    int version, own_namespace, uses_events, varies_steps;
+    int version, uses_events, varies_steps;
     double step, internal_step, start, stop, tolerance;
     long long last_step;
     Py_ssize_t ended_cell;
-    if (!PyArg_ParseTuple(args, "yypsisszp(ddpdddLn)", &folder, &library, &own_namespace, &prefix,
+    if (!PyArg_ParseTuple(args, "yysisszp(ddpdddLn)", &folder, &library, &prefix,
                           &version, &name, &token, &resources,
                           &uses_events, &step, &internal_step, &varies_steps,
                           &start, &stop, &tolerance, &last_step, &ended_cell) ||
@@ -105,7 +105,7 @@ PyObject *add_unit(LoopObject *self, PyObject *args) {
                    .resources = resources ? strdup(resources) : NULL};
     units[loop->unit_count++] = unit;
     if (!place_new(folder, &unit->place)) return PyErr_SetFromErrno(PyExc_OSError);
-    return outcome(self, unit_instantiate(loop, unit, library, own_namespace));
+    return outcome(self, unit_instantiate(loop, unit, library));
 }
 
 /* From layout.Batch: its type, its value references and its values' cells (UInt32), and the cells of a value. */

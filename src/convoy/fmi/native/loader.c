@@ -87,7 +87,7 @@ static void rebind_object(const struct link_map *map, const struct dl_phdr_info 
     rebind(&object, ADDRESS(DT_JMPREL), entries[DT_PLTRELSZ]);
 }
 
-/* Objects come in the order of their link maps, and none from another namespace. */
+/* Objects come in the order of their link maps. */
 static int rebind_if_next(struct dl_phdr_info *info, size_t size, void *argument) {
     struct link_map **next = argument;
     if (info->dlpi_name != (*next)->l_name) return 0;
@@ -101,15 +101,14 @@ static void rebind_from(void *library) {
     if (!dlinfo(library, RTLD_DI_LINKMAP, &next)) dl_iterate_phdr(rebind_if_next, &next);
 }
 
-/* From its own folder, as FMPy loads it: some libraries name those that they bring by a relative path.
- * In a namespace of its own a library comes first anyway. */
-void *loader_load(const char *library, bool own_namespace) {
+/* From its own folder, as FMPy loads it: some libraries name those that they bring by a relative path. */
+void *loader_load(const char *library) {
     char folder[PATH_MAX];
     snprintf(folder, sizeof folder, "%s", library);
     int before = open(".", O_PATH | O_DIRECTORY | O_CLOEXEC);
     bool moved = before >= 0 && !chdir(dirname(folder));
     fill_libcs_environ();
-    void *loaded = own_namespace ? dlmopen(LM_ID_NEWLM, library, RTLD_NOW) : dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
+    void *loaded = dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
     if (moved && fchdir(before)) abort();
     if (before >= 0) close(before);
     if (loaded) rebind_from(loaded);

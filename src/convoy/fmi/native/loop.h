@@ -148,7 +148,7 @@ bool unit_fail(Loop *, Unit *, const char *kind, const char *format, ...)
     __attribute__((format(printf, 4, 5)));
 bool unit_check(Loop *, Unit *, Status, const char *call);
 void *unit_function(Loop *, Unit *, const char *name);
-bool unit_instantiate(Loop *, Unit *, const char *library, bool own_namespace);
+bool unit_instantiate(Loop *, Unit *, const char *library);
 bool unit_call(Loop *, Unit *, const char *name); /* one that takes only the instance */
 bool unit_set_up(Loop *, Unit *); /* FMI 2.0 only */
 bool unit_initialise(Loop *, Unit *);

@@ -109,8 +109,8 @@ void *unit_function(Loop *loop, Unit *unit, const char *name) {
 
 bool unit_call(Loop *loop, Unit *unit, const char *name) { return CALL(name, (void *)); }
 
-static bool load(Loop *loop, Unit *unit, const char *path, bool own_namespace) {
-    unit->library = loader_load(path, own_namespace);
+static bool load(Loop *loop, Unit *unit, const char *path) {
+    unit->library = loader_load(path);
     if (!unit->library) return unit_fail(loop, unit, "load", "%s", dlerror());
     return (unit->do_step = unit_function(loop, unit, "DoStep"));
 }
@@ -133,12 +133,12 @@ static bool instantiate(Loop *loop, Unit *unit) {
     return unit->instance || unit_fail(loop, unit, "load", "Instantiate returned no instance");
 }
 
-bool unit_instantiate(Loop *loop, Unit *unit, const char *library, bool own_namespace) {
+bool unit_instantiate(Loop *loop, Unit *unit, const char *library) {
     unit->own.float_modes = DEFAULT_FLOAT_MODES;
     /* Seed 1 and 128 bytes are what a new process has. */
     unit->random_state = setstate(initstate(1, (char *)unit->own.random_state, sizeof unit->own.random_state));
     unit_enter(loop, unit);
-    bool ok = load(loop, unit, library, own_namespace) && instantiate(loop, unit);
+    bool ok = load(loop, unit, library) && instantiate(loop, unit);
     unit_leave(loop, unit);
     return ok;
 }
