@@ -20,21 +20,13 @@ Later stages read only released rows, so they are safe. A loop's groups read eac
 | Option | Verdict |
 | --- | --- |
 | Every loop goes on | A supplier that agreed to nothing gets wrong inputs because another vouched wrongly. `--no-scouts` would not keep guesses from models. |
-| Every loop waits | Keeps promise 3 outright. But a snapshot would then shorten no run at all: outside a loop the audit is as slow as the restored copy. |
+| **Every loop waits** | Keeps promise 3 outright. But a snapshot would then shorten no run at all: outside a loop the audit is as slow as the restored copy. |
 | The others go on as scouts | A scout starts from its real unit's state in each round, so its window would have to span the whole audit. |
-| **A loop goes on only if all its suppliers and the customer allow scouts** | Chosen. They have accepted that real units step on rows which are compared afterwards. |
+| A loop goes on only if all its suppliers and the customer allow scouts | Chosen at first: they have accepted that real units step on rows which are compared afterwards. |
 
-So with default settings no other group is ever fed an unconfirmed row. What remains:
-
-- In a loop with scouts, a snapshot that its owner vouched for, that passed the probe and 64 replayed steps, and that goes wrong
-  later, misleads the loop's other units until the audit gets there, by at most the limit on unsaved steps.
-- The units of the restored group feed each other inside their worker. They are all the doubtful copy.
-
-On a fleet, with a snapshot that went wrong at step 14,500 of 17,000, a reader in a later stage took no step on a wrong input. In a
-loop that allowed scouts it took 2,451, and the run finished with the right bits.
-
-Those steps are found, undone and never saved. Only a copy from step 0 can tell that a row is right, so closing the first means
-waiting for one. A second copy that trails the first from the start would make that wait short.
+That first choice broke promise 3. On a fleet, with a snapshot that went wrong at step 14,500 of 17,000, a reader in a loop with scouts took
+2,451 steps on wrong inputs, and a tester later got 4,999 ([bug 157](bugs/157-flawed-snapshot-misled-a-scouted-loop.md)). Once a costly group had
+[a second copy that trails it](computing-twice.md), the audit was nearly level, waiting cost little, and the exception was removed.
 
 Where a snapshot gains nothing it is still restored. That costs CPU, and keeps one path for all recoveries.
 

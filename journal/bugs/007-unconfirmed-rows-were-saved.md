@@ -5,14 +5,14 @@ that went wrong late saved 3,001 wrong steps and failed a healthy run. Another s
 
 **Cause.** `ExactRun.check` released a row once its inputs were checked. Whether it was confirmed only limited what was served.
 
-**Fix.** A row is released only once it is confirmed too, and a loop without scouts is not fed it before then. An audit that differs
+**Fix.** A row is released only once it is confirmed too, and no other group is fed it before then. An audit that differs
 rewinds the stage, and a third copy says who was wrong. The audit's place is saved, so a takeover or a broken link does not begin it
 again, and it gets the CPU of a replay that a run waits for. Status has `computed_step`. [The decision](../confirmed-rows.md) has the
-options, the wrong turns, and what remains in loops with scouts.
+options and the wrong turns.
 
 Logs of 0.4.0 and earlier are read as before. A run of theirs that is under way saves no more until its saved rows are confirmed.
 
-**Cost.** After a restore `saved_step` stands still for the whole replay from step 0, and only a loop with scouts gains by a
-snapshot. A flawed one costs a second replay, of its whole loop.
+**Cost.** After a restore `saved_step` stands still until a copy from step 0 has caught up, which is soon only where a second
+copy trails the run. A flawed one costs a second replay, of its whole loop.
 
 **Tests.** `tests/master/test_restores.py`, `test_audits.py`, and on a fleet `tests/promises/test_snapshots_are_confirmed.py`.

@@ -1,6 +1,7 @@
 """Brokers that may have been restored or written off serve no customer until an outsider has vouched."""
 
 import pytest
+from msgspec.structs import replace
 from support.front import OPERATOR, Cluster, ring
 
 from convoy.wire import requests as rq
@@ -169,3 +170,51 @@ def test_a_loss_shows_even_if_another_entry_has_taken_its_epoch_and_index(monkey
     assert not cluster["b1"].logs.losses
     cluster["b1"].broker.receipts.check(Receipts([lost]))
     assert "of the directory was saved" in cluster["b1"].logs.losses[0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_restarting_restored_brokers_does_not_end_their_doubt(seed):
+    cluster, _ = with_known_hosts(seed)
+    backups = back_up(cluster)
+    (later,) = cluster.finish(cluster.submit([ring(2)]))
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(backups), backups)
+    for machine in cluster.machines.values():
+        cluster.run(10)
+        machine.kill()
+        machine.boot()
+    cluster.run(10)
+    assert_waits(cluster, rq.GetStatus([later.id]))
+
+
+def test_a_broker_that_was_alone_but_for_a_host_vouches_for_one_that_was_away():
+    cluster, run = with_known_hosts()
+    cut(cluster, list(cluster.hosts)[1:])
+    for name in "b2", "b3":
+        cluster[name].kill()
+    cluster.run(10)
+    cluster["b2"].boot()
+    cluster.run(10)
+    assert {cluster.status([run], name)[0].state for name in ("b1", "b2")} == {"finished"}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_restore_shows_though_the_suppliers_that_were_at_work_are_away(seed):
+    cluster, _ = with_known_hosts(seed, hosts=3)
+    scenario = ring(400)
+    busy = next(iter(scenario.units.values())).model
+    alone = replace(scenario, units={name: replace(u, model=busy) for name, u in scenario.units.items()})
+    away = [name for name, host in cluster.hosts.items() if busy.startswith(host.config.supplier)]
+    for name in away[1:]:  # so that the other supplier has most of the known hosts
+        cluster.demand(rq.Revoke(busy.partition("/")[0], name), who=OPERATOR)
+    cut(cluster, away)
+    (run,) = cluster.submit([alone])
+    cluster.run(3)
+    backups = back_up(cluster)
+    cut(cluster, away[:1], False)
+    cluster.finish([run])
+    cluster.run(3)
+    cut(cluster, away)
+    reboot(cluster, list(backups), backups)
+    cluster.run(30)
+    assert all(machine.logs.losses for machine in cluster.machines.values())

@@ -96,12 +96,11 @@ def test_a_snapshot_that_goes_wrong_late_costs_only_time(monkeypatch, shape, sea
         story.world.fail_over()
     status = story.finish()
     assert not any("disagreed" in (loop.scouts_off or "") for loop in status.loops)
-    assert not story.misled or shape == "loop with scouts"
+    assert not story.misled
     if not failovers:
         assert status.notes == ["u1: a snapshot proved unfaithful, so it recovers by replay."]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 7: a loop with scouts steps on rows that await their audit")
 def test_a_flawed_snapshot_misleads_no_unit_of_a_loop_with_scouts(monkeypatch):
     story = Story(monkeypatch, "loop with scouts")
     story.lose_host(flawed=True)
@@ -109,12 +108,12 @@ def test_a_flawed_snapshot_misleads_no_unit_of_a_loop_with_scouts(monkeypatch):
     assert not story.misled
 
 
-def test_a_loop_with_scouts_computes_on_while_its_saved_step_waits(monkeypatch):
+def test_a_loop_waits_for_the_audit_and_says_so(monkeypatch):
     story = Story(monkeypatch, "loop with scouts")
     story.lose_host()
     story.world.run(10)
     status = story.log.status()
-    assert status.saved_step < story.new_step < story.new_step + 5 < status.computed_step
+    assert status.saved_step < story.new_step
     assert status.state == "running" and "waits for u1 (birch) to replay" in status.held_up
     assert f"rows after step {story.new_step - 1} wait for a replay" in status.notes[1]
     assert story.finish().notes == []

@@ -55,6 +55,10 @@ _REDEEMING_S = 3.0  # a handshake has only a little longer
 _WHILE_HALTED = (rq.GetStatus, rq.GetBrokers, rq.GetTicket, rq.Override)
 
 
+def _asks_why(request: rq.AnyRequest) -> bool:
+    return isinstance(request, rq.GetStatus) and freshness.bears_doubt(request)
+
+
 class Shell(Notary, Protocol):
     """What a broker needs of the world. A message to a party that has no link is dropped."""
 
@@ -426,15 +430,19 @@ class Broker:
 
         return self._tasks.spawn(attempt())
 
-    async def _require_standing(self, who: Identity, request: rq.AnyRequest) -> None:
-        """Raises Unavailable while the brokers may have lost data, but for what ends that state."""
+    async def _require_standing(self, who: Identity, request: rq.AnyRequest) -> str | None:
+        """Raises Unavailable while the brokers may have lost data, but for what shows or ends that state.
+
+        Gives the doubt that such a request meets.
+        """
         operating = who.role == "operator" and isinstance(request, rq.OperatorRequest | rq.GetTicket)
-        if operating or isinstance(request, rq.GetBrokers):
+        if operating or isinstance(request, rq.GetBrokers) or _asks_why(request):
             await self._probation.settle()
         else:
             await self._probation.require_no_doubt()
         if self._logs.losses and not isinstance(request, _WHILE_HALTED):
             raise Unavailable(halt.explanation(self._logs))
+        return self._probation.doubt()
 
     async def _serve(self, who: Identity, request: rq.AnyRequest, gone: Gone) -> rq.Reply:
         if who.role not in PEOPLE:
@@ -443,13 +451,14 @@ class Broker:
             raise Refused(f"a viewer can change nothing, and these are the credentials of {who}")
         if self._stopping and isinstance(request, rq.Submit):
             raise Unavailable("it is stopping")
-        await self._require_standing(who, request)
+        probation = await self._require_standing(who, request)
         if isinstance(request, rq.Submit | rq.Check | rq.GetModels | rq.GetHosts):
             await self.cluster.catalogue.apply_terms(self._tasks)
         doubt = await freshness.establish(self._directory_log, request, gone)
         if doubt is None and not isinstance(request, rq.Override):
             await self._probation.find_shown_entries()
-        await self._require_standing(who, request)  # the majority may have come back meanwhile
+        # The majority may have come back meanwhile.
+        probation = await self._require_standing(who, request) or probation
         customer, customers, tickets = customer_of(who), self._customers, self._tickets
         match request:
             case rq.GetTicket():
@@ -460,7 +469,7 @@ class Broker:
             case rq.Check():
                 return await self._submissions.check(who.company, request, gone)
             case rq.GetStatus():
-                return await customers.status(who, request, doubt)
+                return await customers.status(who, request, doubt, probation)
             case rq.GetRows():
                 return await customers.rows(customer, request)
             case rq.GetJob():

@@ -95,8 +95,14 @@ class CustomerRequests:
         await self._cluster.tasks.sliced(statuses, 2000, add_names)
         return rq.Statuses(statuses, rest=rest)
 
-    async def status(self, who: Identity, request: rq.GetStatus, doubt: Unavailable | None) -> rq.Statuses:
-        """With a `doubt` about the directory, the only thing worth saying is that runs lack their brokers."""
+    async def status(
+        self, who: Identity, request: rq.GetStatus, doubt: Unavailable | None, probation: str | None
+    ) -> rq.Statuses:
+        """With a `doubt` about the directory, the only thing worth saying is that runs lack their brokers.
+
+        On `probation` too, which the text explains.
+        """
+        doubt = Unavailable(probation) if probation else doubt
         try:
             runs, older_runs = self._select(who, request)
         except Refused as refusal:

@@ -21,7 +21,7 @@ async def establish(
     try:
         await directory_log.catch_up()
     except Unavailable as error:
-        if not _bears_doubt(request):
+        if not bears_doubt(request):
             raise
         doubt = error
     if gone():  # a revocation that has just been applied closes the caller's link
@@ -29,7 +29,7 @@ async def establish(
     return doubt
 
 
-def _bears_doubt(request: rq.AnyRequest) -> bool:
+def bears_doubt(request: rq.AnyRequest) -> bool:
     match request:
         case rq.GetStatus():
             return not request.current and request.targets != ["last"]

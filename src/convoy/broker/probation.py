@@ -1,8 +1,8 @@
 """Keeps a broker from serving until it has reason to think that its cluster is the current one.
 
 Brokers that were restored together agree with each other, and so do brokers that were written off together.
-Only outsiders know better. So a broker that starts, or was paused or cut off for long enough to be written
-off, is in doubt until one of these has happened:
+Only outsiders know better. So a broker that starts, or was paused or cut off from everyone for long enough
+to be written off, is in doubt until one of these has happened:
 
 - A broker that is not in doubt has answered.
 - Every broker has answered, so none has written this one off, and too few disks can be old to matter.
@@ -39,7 +39,7 @@ class Probation:
         self._logs = logs = cluster.logs
         self._tasks = cluster.tasks
         self._had_data = logs.saved_index(DIRECTORY) > 0
-        self._footing: Footing = "absent" if logs.proven else "unproven"
+        self._footing: Footing = "unproven" if logs.is_unvouched else "absent"
         self._ticked_s = self._in_touch_s = self._since_s = self._tasks.now_s
         self._unix_s = unix_s
         self._heard: set[str] = set()  # the hosts, since the doubt began
@@ -59,6 +59,8 @@ class Probation:
         self._ticked_s, self._unix_s = now_s, unix_s
         if not self._is_alone():
             self._in_touch_s = now_s
+        elif quiet_s := [host.quiet_s for host in self._cluster.masters.hosts if host.connected]:
+            self._in_touch_s = max(self._in_touch_s, now_s - min(quiet_s))  # it would bring any notice
         if self._footing != "unproven" and (paused or now_s - self._in_touch_s > _ABSENCE_S):
             self._footing, self._since_s, self._quorum_s = "absent", now_s, math.inf
             self._heard.clear()
@@ -78,6 +80,7 @@ class Probation:
         if self._reported:
             log.info("the brokers are known to be current again")
         self._footing, self._reported = "sure", False
+        self._logs.note_vouched()
 
     async def review(self) -> None:
         if self._logs.losses or not self._is_in_doubt():

@@ -16,6 +16,7 @@ from convoy.wire.receipts import Receipt, Receipts, Saved
 
 _PURPOSE = b"convoy receipt\n"
 _RUNS = 32  # on a receipt. A disk that is old lacks the newest records, so those are evidence enough.
+_OTHER_RUNS = 4  # whichever suppliers they have, since theirs may be away when the brokers are restored
 
 
 class Notary(Protocol):
@@ -30,7 +31,7 @@ class Notary(Protocol):
 
 
 class ReceiptBook:
-    """The newest saved positions. A supplier hears of the directory's, and of its own runs' only."""
+    """The newest saved positions. A supplier's receipts name the directory and its own runs only."""
 
     def __init__(self, logs: Logs, notary: Notary, hosts: Mapping[str, str], series: int) -> None:
         """`hosts` stays up to date with those that have a link, and their suppliers."""
@@ -43,6 +44,8 @@ class ReceiptBook:
         self._digest = b""  # of that record
         self._digests: dict[Position, bytes] = {}  # of the directory's records that were just shown
         self._runs: defaultdict[str, dict[str, Position]] = defaultdict(dict)  # by supplier, the newest last
+        self._newest: dict[str, Position] = {}  # of all runs, by `_mask`
+        self._unmasked: dict[str, str] = {}  # the logs here, while receipts are being shown
         self._signed: dict[str | None, Receipt] = {}  # by supplier, while it is up to date. None: for clients
         self._sent: dict[str, Receipt] = {}  # by host
         self._believed: set[bytes] = set()  # just now; a supplier's hosts all show the same
@@ -51,12 +54,9 @@ class ReceiptBook:
         self._drop_overridden()
         position = self._logs.saved_position(run)
         for supplier in suppliers:
-            runs = self._runs[supplier]
-            runs.pop(run, None)
-            runs[run] = position
-            if len(runs) > _RUNS:
-                del runs[next(iter(runs))]
-            self._signed.pop(supplier, None)
+            _keep_newest(self._runs[supplier], run, position, _RUNS)
+        _keep_newest(self._newest, _mask(run), position, _OTHER_RUNS)
+        self._signed = {None: self._signed[None]} if None in self._signed else {}
 
     def note_directory(self) -> None:
         self._drop_overridden()
@@ -73,13 +73,14 @@ class ReceiptBook:
         if self._overrides != self._logs.overrides:
             self._overrides, self._directory = self._logs.overrides, {}
             self._runs.clear()
+            self._newest.clear()
 
     def for_clients(self) -> Receipt | None:
         return self._receipt(None)
 
     def _receipt(self, supplier: str | None) -> Receipt | None:
         if supplier not in self._signed:
-            positions = self._directory | (self._runs[supplier] if supplier else {})
+            positions = self._directory | (self._runs[supplier] | self._newest if supplier else {})
             if positions:
                 saved = msgspec.msgpack.encode(Saved(self._overrides, positions, self._digest))
                 self._signed[supplier] = self._notary.sign(self._series, saved)
@@ -90,6 +91,7 @@ class ReceiptBook:
         sent, self._sent = self._sent, {}
         self._believed.clear()
         self._digests.clear()
+        self._unmasked.clear()
         for host, supplier in self._hosts.items():
             if receipt := self._receipt(supplier):
                 self._sent[host] = receipt
@@ -102,7 +104,8 @@ class ReceiptBook:
         for receipt in (each for each in shown.kept if each.saved not in self._believed):
             with suppress(msgspec.DecodeError):
                 saved = msgspec.msgpack.decode(receipt.saved, type=Saved)
-                news = {log: at for log, at in saved.positions.items() if self._logs.lacks(log, at)}
+                shown_logs = [(self._unmask(name), at) for name, at in saved.positions.items()]
+                news = {log: at for log, at in shown_logs if self._logs.lacks(log, at)}
                 replaced = self._is_replaced(saved)
                 void = saved.overrides < self._logs.overrides
                 if (news or replaced) and not void and self._notary.is_genuine(receipt):
@@ -112,6 +115,11 @@ class ReceiptBook:
                     if replaced:
                         self._logs.was_replaced(DIRECTORY, saved.positions[DIRECTORY], saved.overrides)
 
+    def _unmask(self, name: str) -> str:
+        if name.startswith("#") and not self._unmasked:
+            self._unmasked = {_mask(log): log for log in self._logs.names()}
+        return self._unmasked.get(name, name)
+
     def _is_replaced(self, saved: Saved) -> bool:
         """Whether the directory has saved another record under the same epoch and index."""
         if not (saved.digest and (position := saved.positions.get(DIRECTORY))):
@@ -119,6 +127,18 @@ class ReceiptBook:
         if position not in self._digests:
             self._digests[position] = self._digest_of(position)
         return self._digests[position] not in (b"", saved.digest)
+
+
+def _mask(run: str) -> str:
+    """Stands for a run's id, and says nothing to one who does not know that."""
+    return f"#{xxhash.xxh3_64_hexdigest(run.encode())}"
+
+
+def _keep_newest(positions: dict[str, Position], log: str, position: Position, most: int) -> None:
+    positions.pop(log, None)
+    positions[log] = position
+    if len(positions) > most:
+        del positions[next(iter(positions))]
 
 
 def sign(credentials: Credentials, series: int, saved: bytes) -> Receipt:

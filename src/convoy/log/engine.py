@@ -58,8 +58,8 @@ class Engine:
         self._halted = False
         self._ticked_at_s: float | None = None
         self._writing_since_s = 0.0
-        self.proven = stored.current and name in ledger.lives  # it started with the disk that it last wrote
-        if not self.proven:
+        if not (stored.current and name in ledger.lives):  # it may not be the disk that it last wrote
+            ledger.unvouched = True
             ledger.forgetful |= stored.outdated or name not in ledger.lives
             if stored.outdated:
                 self._merge.note_veteran(name, 0)

@@ -262,6 +262,16 @@ class Logs(Engine):
         """What shows that saved records are gone. While there is any, no log has a master."""
         return self._state.ledger.losses
 
+    @property
+    def is_unvouched(self) -> bool:
+        """Whether this broker has started without a witness since `note_vouched`."""
+        return self._state.ledger.unvouched
+
+    def note_vouched(self) -> None:
+        if self._state.ledger.unvouched:
+            self._state.ledger.unvouched = False
+            self._state.outbox.store_ledger(self._state.ledger)
+
     def note_loss(self, evidence: str) -> None:
         self._state.note_loss(evidence)
 

@@ -92,6 +92,7 @@ class Ledger(Struct):
     veterans: dict[str, int] = {}  # the last life in which each broker is known to have kept what it was sent
     losses: tuple[str, ...] = ()  # what shows that saved records are gone, in words for an operator
     accepted: int = 0  # how often an operator has accepted such losses
+    unvouched: bool = False  # it started without a witness, and nobody has vouched for its cluster since
     hears_all: bool = False  # it was halted, and takes part in no log until it has merged from every broker
 
 

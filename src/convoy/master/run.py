@@ -93,8 +93,6 @@ class Run:
         for stage in exact.stages:
             # A loop that only an empty array closes has no cycle of values, and needs no scouts.
             if len(stage.groups) > 1 and all(marks.inner and marks.readers for marks in stage.groups):
-                # Whoever allows scouts has accepted steps on rows that are compared only afterwards.
-                stage.takes_unconfirmed = self._scouts_off(stage) is None
                 self._dataflow.loops[stage] = Scouting(
                     stage,
                     exact,
@@ -241,7 +239,6 @@ class Run:
             loop.recall()  # its guesses lie beyond the step that the stage goes back to
         if not self._blame.rewind(stage) and loop and self._scouts_off(stage) is None:
             loop.forbid(_DISAGREED)
-            stage.takes_unconfirmed = False
             self._record.unfaithful_stages.append(stage.index)
             if error.scouted:
                 self._around.hosts.distrust_scouts(error.scouted.group)

@@ -34,7 +34,6 @@ class Oracle:
         self.last_step = min([step for step, _ in failures], default=len(self.rows)) - 1
         self.culprits = [name for step, name in failures if step == self.last_step + 1]
         self.misled = set()  # units in a loop with a scout that has lied, or with scouts and a bad snapshot
-        self.scouted = set()  # units whose owner and customer allow scouts
 
 
 class Run:
@@ -73,11 +72,6 @@ class Checker(checker.Checker):
         oracle = self.oracles[unit]
         if unit not in oracle.misled:
             oracle.misled |= loop_of(oracle.scenario, unit)
-
-    def snapshot_went_wrong(self, unit):
-        oracle = self.oracles[unit]
-        if (loop := loop_of(oracle.scenario, unit)) <= oracle.scouted:
-            oracle.misled |= loop
 
     def unit_steps(self, unit, step, inputs):
         """Returns whether the inputs are lockstep's, as they must be unless the unit was misled."""
@@ -123,8 +117,6 @@ class Checker(checker.Checker):
         if record.kind == Kind.JOB:
             job = msgpack.decode(record.data, type=Job)
             run.oracle, run.columns = self.oracles[job.plan.name], job.plan.columns
-            willing = [group for group in job.plan.groups if group.scouts and job.scouts]
-            run.oracle.scouted = {unit.name for group in willing for unit in group.spec.units}
         elif record.kind == Kind.ROWS:
             first, last = self._compare(log, record.data)
             require(first == run.saved_step + 1, f"{log} saved step {first} after {run.saved_step}")

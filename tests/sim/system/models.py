@@ -96,7 +96,6 @@ class WatchedGroup(toys.ToyGroup):
             self._cluster.checker.scout_lied(self.spec.units[0].name)
             return True
         if step == self._wrong_step:
-            self._cluster.checker.snapshot_went_wrong(self.spec.units[0].name)
             return True
         return what == "restore" and self._chance("restore wrongly")
 

@@ -245,7 +245,14 @@ class Story(Faults):
         if name in self.listed and len(self.brokers) < 8:
             self.leaving.add(name)
             self.lose_for_good(name)
-            self.add_broker(name, lambda: self.clients.operate(rq.RemoveBroker(name)))
+            self.add_broker(name, lambda: self.remove_when_replaced(name))
+
+    def remove_when_replaced(self, name):
+        """Brokers refuse a removal that would leave too few, so the other newcomers must be added first."""
+        if len(self.listed - self.leaving) >= self.replicas or not self.clients.unanswered:
+            self.clients.operate(rq.RemoveBroker(name))
+        else:
+            self.cluster.after(1.0, self.remove_when_replaced, name)
 
     def skew_clock(self, _):
         """Always the same broker's, by more than any retention."""

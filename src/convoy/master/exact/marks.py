@@ -17,7 +17,6 @@ class Stage:
 
     index: int
     released: int  # rows up to here are checked and confirmed in all its groups, and may leave it
-    takes_unconfirmed: bool = False  # its groups may step on each other's unconfirmed rows
     groups: list[Marks] = field(default_factory=list)
     readers: list[Marks] = field(default_factory=list)  # in later stages
 
@@ -49,12 +48,12 @@ class Marks:
     def units(self) -> list[str]:
         return [unit.name for unit in self.group.spec.units]
 
-    def limit(self) -> int:
-        """The last step whose inputs are all exact, or may be taken for that until they are confirmed."""
+    def limit(self, unconfirmed_too: bool = False) -> int:
+        """The last step whose inputs are all exact."""
         limit = self.outer_limit
         for producer, delay_steps, sample_steps in self.inner:
             row = producer.proven
-            if producer.confirmed < row and not self.stage.takes_unconfirmed:
+            if producer.confirmed < row and not unconfirmed_too:
                 row = max(producer.confirmed, self.stage.released)
             fed = last_fed_step(row, delay_steps, sample_steps)
             if fed < limit:

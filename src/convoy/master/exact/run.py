@@ -257,8 +257,9 @@ class ExactRun:
         for marks in self.groups:
             assert marks.checked <= marks.real <= marks.proven <= self.plan.steps
             assert marks.confirmed == UNLIMITED or 0 <= marks.confirmed < marks.real
-            assert marks.checked <= max(marks.limit(), self.saved_step)
-            assert marks.proven == marks.real or marks.proven <= marks.limit()
+            limit = marks.limit(unconfirmed_too=True)  # scouts may have proven them before the restore
+            assert marks.checked <= max(limit, self.saved_step)
+            assert marks.proven == marks.real or marks.proven <= limit
             assert marks.proven == 0 or marks.proven < self.sheet.rows[marks.index].end
             step = marks.checked
             for first, count, _ in marks.unchecked:

@@ -8,7 +8,7 @@ its model stands in for it meanwhile. Nothing here can change a result: only the
 from convoy.master._native import Solver
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.feeder import Feeder
-from convoy.master.exact.marks import Marks, Stage
+from convoy.master.exact.marks import UNLIMITED, Marks, Stage
 from convoy.master.exact.proof import Proof
 from convoy.master.exact.run import ExactRun
 from convoy.master.placement.host import SHORT_LAG_S
@@ -96,6 +96,13 @@ class Scouting:
     def _copies(self) -> list[Copy]:
         return [member.slot.working for member in self._all if member.slot.working]
 
+    def _rests_on_snapshot(self) -> bool:
+        """A proof from rows that no audit has confirmed would be none."""
+        return any(
+            member.marks.confirmed != UNLIMITED or (member.slot.working and member.slot.working.from_snapshot)
+            for member in self._all
+        )
+
     def _longest_trip_s(self) -> float:
         return max([member.round_trip_s for member in self._all])
 
@@ -160,6 +167,9 @@ class Scouting:
 
     def advance(self) -> None:
         """Begin a round if one is due, and feed the real units that must not wait."""
+        if self._rests_on_snapshot():
+            self.recall()
+            return
         now_s, waits, late, crowded = self._clock.now_s, False, self.window.is_wary, False
         for member in self._all:
             if member.asked:
@@ -308,7 +318,8 @@ class Scouting:
         urgency = progress.urgency(remaining_steps, self.window.at_own_pace and not self._starved)
         self.window.give_way(elapsed_s, urgency, self._is_crowded(copies))
         # After a change of master, scouts would only hold up the first save of each run it took over.
-        if self.window.steps and not self._solver and not 0 < progress.first_step == self._stage.released:
+        waits = 0 < progress.first_step == self._stage.released or self._rests_on_snapshot()
+        if self.window.steps and not self._solver and not waits:
             self._solver = layout.new_solver(self._stage, self._exact.sheet)
             self._exact.kept_steps = _KEPT_STEPS
             self._rounds, self._end_step, self._news = 0, front, True

@@ -1,0 +1,51 @@
+# Every run is computed twice
+
+## The problem
+
+A model can pass its probe and still not repeat itself: it reads the clock, or draws a seed that matters only with the scenario's parameters.
+Convoy disturbs models too, by forks, pauses and restarts. Such runs finished with other bits ([bug 20](bugs/020-unrepeated-rows-finished.md)).
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A longer probe | It has neither the run's parameters nor its inputs, nor its pauses. |
+| Replay only runs that met a fault | A master cannot know: a short cut leaves no trace, and a random seed needs no fault. |
+| Replay every group after the last row | Simple, and needs no further seat. But a model of 1 ms a step adds 180 s to a run, and a late death still costs a whole replay ([bug 113](bugs/113-late-death-cost-a-whole-replay.md)). |
+| A second copy of every group from the start | Doubles every host's instances and memory, and every licence. Cheap groups gain nothing by it. |
+| **Early for costly groups where that takes no seat, and at the end for the rest** | Chosen. "Costly" is a replay of 10 s or more. |
+
+## What makes two computations independent
+
+| Case | Counts? |
+| --- | --- |
+| A copy from step 0 that has given no row first: a second copy, an audit, or a rebuild after the last step | Yes. |
+| A moved or rebuilt copy that goes on to work | No. Its later rows have been given once. |
+| A copy that sends its own rows again to a new master | No. That is why the mark is the copy's, and not the comparison's. |
+| A restored copy, after its audit has taken over | Yes: it descends from the dead copy, and the audit does not. It must be older than the audit, or its snapshot might be the audit's own. |
+| A replacement for a lost second copy, from the working copy's snapshot | No. A seed that was drawn at the start and matters only later would be in both. So the death of the second copy's host does cost a replay from step 0, though the run saves on meanwhile. |
+
+We first meant to promote the second copy at once, and restore its replacement. Restoring first, with the second copy as the audit, came to the same
+thing with no new path: the roles are swapped when the audit takes over.
+
+## Reading the log
+
+A record has all groups' cells. Fourteen replays at a run's end would each read and unpack the whole log, and hold up to 32 MiB of it. They
+share one window of 8 MiB instead, and go at the pace of the slowest, for which the run waits anyway. Trailing copies read alone, so that none holds up another.
+
+## Places
+
+A second copy's reservation ranks before every run, and is made before the working copy is released. So the seat passes within the run, and no
+reservation is declined. It may overcommit CPU, like a recovery. A supplier's only host keeps a finished working copy while it drains, or it
+could report itself empty and be stopped before the second copy arrives.
+
+## Wrong guesses
+
+- That a second copy could simply be allowed snapshots, since it takes none. One that stood in for a group whose snapshots were in doubt took them, its model's
+  crash was put down to saving, and the run never ended. The simulator found that in 12 of 230 seeds, once it drew early copies.
+- That any willing host would do at the end. Where the only one could not load the model, a run stalled beside its own, draining, host.
+- That a copy from step 0 which is past a step shows that a restored copy's failure there was the snapshot's. It may have passed before the licence server went down.
+
+## What it costs
+
+See [the cost of the fixes](../docs/performance.md#what-the-fixes-cost). Early copies are not moved to even out load, as they would begin afresh.
