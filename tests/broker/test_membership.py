@@ -285,7 +285,9 @@ def test_one_override_ends_a_halt(emptied):
     for name in emptied:
         cluster[name].boot()
     cluster.until(lambda: halted(cluster), 20)
-    cluster.demand(rq.Override([], True), who=OPERATOR)
+    # An emptied newcomer does not know that it was added, and sends a client on to the next broker.
+    added = [name for name in cluster.live() if name in directory(cluster, name).brokers]
+    cluster.demand(rq.Override([], True), cluster.random.choice(added), OPERATOR)
     cluster.until(lambda: all(cluster[name].broker.state == "up" for name in cluster.live()), 20)
     cluster.run(10)
     assert not halted(cluster) and states(cluster, runs) == {"finished"}

@@ -20,9 +20,9 @@ from convoy.examples.build import build
 from convoy.host import check, config, report
 from convoy.host.audit import Audit
 from convoy.host.joining import Answers, join
-from convoy.wire.identity import Identity
 from convoy.wire.joining import Invitation
 from convoy.wire.link import listen
+from convoy.wire.revocation import Holder
 from convoy.wire.terms import Terms
 
 HOST_TOML = """
@@ -103,7 +103,7 @@ def test_one_command_joins_and_may_be_repeated(tmp_path, fmus):
         if spent:
             raise Refused("the invitation is used up")
         spent.append(applicant)
-        return Identity("host", "voltcell", applicant.name)
+        return Holder("host", "voltcell", applicant.name, applicant.key_sha256, 0.0, applicant.token_sha256)
 
     async def main():
         credentials = keys.issue("broker", "broker-1")
