@@ -57,3 +57,41 @@ def test_a_paused_worker_excuses_one_run_of_its_host(tmp_path):
 
 def test_a_paused_nursery_excuses_the_runs_of_its_host(tmp_path):
     assert halted(tmp_path, ["ash-2", "ash-1", "ash-1"], [paused_worker(shared=True)]) == ["run0"]
+
+
+def slow_start(tmp_path, model, until_s, lost=None, saved_step=-1):
+    """Whether a run that stands on ash-1 until then keeps the rule, if `model` takes 30 s to start."""
+    (tmp_path / "scenarios").mkdir()
+    (tmp_path / "scenarios/s.toml").write_text(SCENARIO)
+    hosts = {"ash-1": "ash", "ash-2": "ash", "birch-1": "birch"}
+    setup = Setup(
+        tag="t", brokers=["b"], hosts=hosts, replicas=1, all_faults_recorded=True, start_s={model: 30}
+    )
+    events = [Submit(asked_s=0, answered_s=0, key="k", scenarios={"run": "s.toml"})]
+    if lost:
+        times = {"began_s": 30, "held_s": 30, "lifted_s": 31, "ended_s": 31}
+        events.append(Fault(effect="outage", what="kill", nodes=[lost], **times))
+    for at_s in range(1, until_s):
+        run = Run("run", "run", "b", "running", saved_step, 100, units={"u": UnitOnHost("ash/toy", "ash-1")})
+        events.append(Status(asked_s=at_s, answered_s=at_s + 0.1, targets=[], runs=[run]))
+    return not list(outages.others_go_on(Record(tmp_path, [setup, *events]), Counter()))
+
+
+@pytest.mark.parametrize(
+    ("model", "until_s", "lost", "saved_step", "kept"),
+    [
+        ("ash/toy", 45, None, -1, True),
+        ("ash/toy", 45, None, 100, True),
+        ("ash/toy", 50, None, -1, False),
+        ("ash/toy", 25, None, 5, False),
+        ("ash/other", 25, None, -1, False),
+        ("ash/toy", 75, "ash-1", -1, True),
+        ("ash/toy", 110, "ash-1", -1, False),
+        ("ash/toy", 75, "ash-2", -1, False),
+        ("ash/toy", 75, "birch-1", -1, False),
+    ],
+)
+def test_a_models_start_is_excused_for_its_own_run_and_once_for_each_copy(
+    tmp_path, model, until_s, lost, saved_step, kept
+):
+    assert slow_start(tmp_path, model, until_s, lost, saved_step) == kept

@@ -35,6 +35,7 @@ class Setup(Event, kw_only=True):
     notes_priorities: bool = False
     began_empty: bool = False  # no host held a unit, so nobody else seems to use the cluster
     seats: int | None = None  # of each model
+    start_s: dict[str, float] = {}  # how long the models that are built to start slowly take
 
 
 class End(Event, kw_only=True):

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from convoy.checker.events import ENDED, Call, End, Exit, Fault, Run, Status, told
 from convoy.checker.record import Record
+from convoy.checker.slow_starts import Allowances
 
 SETTLE_S = 10.0  # twice the target for noticing a fault and for going on after it
 _PROGRESS_S = 5.0
@@ -111,7 +112,7 @@ def others_go_on(record: Record, tally: Counter[str]) -> Iterator[str]:
     suppliers = _suppliers(record)
     lacking = {spell.from_s for spell in spells(record) if _may_lack_majority(record, spell)}
     absent = {spell.from_s: spell.out | record.leavers(spell.to_s) for spell in spells(record)}
-    sightings, victims = record.sightings(), dict[float, str]()
+    sightings, victims, allowances = record.sightings(), dict[float, str](), Allowances(record)
     for spell, seen in _open_runs(record, SETTLE_S):
         id = seen[0][1].id
         if any(fault.effect == "partial" for fault in spell.faults):
@@ -121,20 +122,20 @@ def others_go_on(record: Record, tally: Counter[str]) -> Iterator[str]:
             continue
         seen = [(call, run) for call, run in seen if call.broker not in absent[spell.from_s]]
         tally["statuses that had to go on"] += len(seen)
-        if halt := _halt(seen):
+        if halt := _halt(seen, allowances):
             # A paused worker looks like a slow step, and is given a minute. But it serves only one run.
             near = (f for f in spell.faults if f.effect == "worker" and _may_have_hit(f, sightings[id]))
             if not any(f.shared or victims.setdefault(f.began_s, id) == id for f in near):
                 yield f"{id}: {halt}, with only {sorted(unusable)} out since {spell.from_s:.2f}"
 
 
-def _halt(seen: list[tuple[Call, Run]]) -> str | None:
+def _halt(seen: list[tuple[Call, Run]], allowances: Allowances) -> str | None:
     if stalled := [(call, run) for call, run in seen if run.state == "stalled"]:
         call, run = stalled[0]
         return f"stalled for {run.waiting_for}, from {told(call)}"
-    if running := [(call, run) for call, run in seen if run.state == "running"]:
-        first, last = _longest_standstill(running)
-        if last.asked_s - first.answered_s > _PROGRESS_S:
+    for run, first, last in _standstills([(call, run) for call, run in seen if run.state == "running"]):
+        excess_s = last.asked_s - first.answered_s - _PROGRESS_S
+        if excess_s > 0 and not allowances.excuses(run, first, excess_s):
             return f"no step saved from {told(first)} to {told(last)}"
     return None
 
@@ -146,17 +147,17 @@ def _may_have_hit(fault: Fault, seen: list[tuple[Call, Run]]) -> bool:
     return not hosts.isdisjoint(fault.nodes) or any(run.restored_units for run in during)
 
 
-def _longest_standstill(seen: list[tuple[Call, Run]]) -> tuple[Call, Call]:
-    """The first and the last answer with one saved step.
+def _standstills(seen: list[tuple[Call, Run]]) -> Iterator[tuple[Run, Call, Call]]:
+    """For each saved step: its last status, and the first and the last answer that showed it.
 
     While a restore is audited, computed steps count. Once the last row is saved, repeated steps do.
     """
     calls = defaultdict(list)
     for call, run in seen:
         repeated = run.repeated_step if run.saved_step == run.steps else None
-        calls[run.saved_step, run.computed_step if run.restored_units else None, repeated].append(call)
-    pairs = [(min(same, key=lambda call: call.answered_s), same[-1]) for same in calls.values()]
-    return max(pairs, key=lambda pair: pair[1].asked_s - pair[0].answered_s)
+        calls[run.saved_step, run.computed_step if run.restored_units else None, repeated].append((call, run))
+    for same in calls.values():
+        yield same[-1][1], min((call for call, _ in same), key=lambda call: call.answered_s), same[-1][0]
 
 
 def sound_brokers_answer(record: Record) -> Iterator[str]:

@@ -72,7 +72,7 @@ def record(
     from convoy.fleet.chaos_clients import Customers, Workload
 
     customers = Customers(folder, profile, files, models, Workload(seed, open_runs, scoutless))
-    customers.describe(replicas, all_faults_recorded=False, seats=seats)
+    customers.describe(replicas, all_faults_recorded=False, seats=seats, start_s={})
     with customers.at_work():
         say(f"Recording. Heal every fault within {seconds:g} s.", err=True)
         time.sleep(seconds)

@@ -49,4 +49,5 @@ RECIPES: dict[str, Recipe] = {
     "bms_logging": Recipe("bms", 2, macros=("LOGGING",), saves_state=False),
     "dc_link_licensed": Recipe("dc_link", 2, macros=("SLOW_START",)),
 }
+START_S = {"dc_link_licensed": 30.0}  # of those that are slow to start, as their sources have it
 PYTHON_MODEL = "supervisor"

@@ -14,6 +14,7 @@ import tomli_w
 
 from convoy.checker import machines
 from convoy.checker.outages import SETTLE_S
+from convoy.examples.catalogue import START_S
 from convoy.examples.write import make, save
 from convoy.fleet.chaos_clients import Customers, Workload, require_empty
 from convoy.fleet.chaos_faults import KINDS, Faults
@@ -78,7 +79,9 @@ def stage(folder: Path, options: Options) -> Iterator[Faults]:
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet:
         workload = Workload(options.seed, options.open_runs, options.scoutless)
         customers = Customers(folder / RECORD_FOLDER, fleet.profile, files, folder / "models", workload)
-        customers.describe(options.replicas, all_faults_recorded=True, seats=options.seats)
+        slow = [path for path in folder.glob("models/*/*.fmu") if path.stem in START_S]
+        start_s = {f"{path.parent.name}/{path.stem}": START_S[path.stem] for path in slow}
+        customers.describe(options.replicas, all_faults_recorded=True, seats=options.seats, start_s=start_s)
         faults, over = Faults(fleet, customers, options.replicas), threading.Event()
 
         def hosts_pids() -> list[int]:

@@ -97,7 +97,9 @@ class Customers:
         self.leavers: set[str] = set()  # brokers that need not be waited for in the end
         self._loading, self._watching = threading.Event(), threading.Event()  # set to end them
 
-    def describe(self, replicas: int, all_faults_recorded: bool, seats: int | None) -> None:
+    def describe(
+        self, replicas: int, all_faults_recorded: bool, seats: int | None, start_s: dict[str, float]
+    ) -> None:
         brokers = [name for name in self._profiles if name]
         self.writer.add(
             Setup(
@@ -109,6 +111,7 @@ class Customers:
                 marks_its_end=True,
                 notes_priorities=True,
                 seats=seats,
+                start_s=start_s,
                 began_empty=not any(host.units for host in self._hosts),
             )
         )
