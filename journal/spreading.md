@@ -54,8 +54,8 @@ Hosts dial brokers, so a broker that has just come back hears them one by one. A
 | **Wait up to 20 s, but only while a peer's heartbeat counts more hosts** (`75f3c60`) | Chosen. A host that nobody hears is given up as soon as before. |
 
 The first draft counted the 20 s from the broker's start. But a broker that returns from a partition is in the same position, so
-they count from the last moment at which it heard no host at all. Peers compare counts, not names, which keeps the heartbeat small.
-A broker that misses one host while hearing another that all its peers miss is therefore not protected.
+they count from the last moment at which it heard no host at all. Peers first compared counts, which left a broker unprotected
+if it missed one host while hearing another that all its peers missed. Heartbeats now carry names ([bug 112](bugs/112-takeover-rebuilt-a-sound-unit.md)).
 
 ## What failed
 

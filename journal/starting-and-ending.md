@@ -23,10 +23,22 @@ Three things were not in the first sketch:
 - **The order of failures must not matter.** In the first round they are independent. In a later one, one unit's cure may spare
   another, so the master waits for the whole round and takes the first group's.
 - **A passing trouble looks like a need.** If a licence server refuses once, the next attempt passes with a stop time, and might
-  give other bits than an undisturbed run. So a search that changed anything is repeated from the start, until two agree.
+  give other bits than an undisturbed run. A start that passes is proof. One that fails is never more than evidence.
 
-The price is that a model which needs a stop time is instantiated four times, and a broken one up to three times before its run
-fails. Scenarios that pass the plain way pay nothing. The checker's lockstep knows only the plain way.
+| When to believe a failure | What gets through |
+| --- | --- |
+| Two searches agree (up to 0.4.0) | Refuse, grant, refuse ([bug 21](bugs/021-passing-trouble-changed-the-start.md)). A licence that lingers after each use does just that. |
+| An instance like the probe's starts beside it | Any server that alternates. `convoy reference` has no probe. |
+| Probe the need, and pin it | A trouble during the probe. It also loses needs that depend on parameters or on a neighbour's values. |
+| More searches, in a fixed order | A trouble with the same period. |
+| **Eight trials of each failure and eight of the cure, shuffled, and one more of the cure** | A fixed series of answers: one order of 12,870. Independent refusals, at their worst rate: under one run in 65,536. |
+
+If no treatment helps, four trials of each failure are shuffled with four *controls*: the group's models with their default values, started as
+the host's probe once did. A control that fails shows a trouble, and the run stalls. Groups that had no part in a failure keep their workers
+through all trials, since their hosts answer the same questions from memory.
+
+The price is that a model which needs a stop time is instantiated 19 times, and a broken one with inputs about 20 times before its run
+fails. Scenarios that pass the plain way pay one more log record.
 
 ## Ending early
 

@@ -22,9 +22,10 @@ DIVIDES = {
 
 
 @pytest.mark.parametrize("version", [2, 3])
-@pytest.mark.parametrize("hook", ["setup", "start", "get"])
+@pytest.mark.parametrize("hook", ["setup", "start", "get", "step"])
 def test_a_model_that_needs_a_stop_time_is_told_one_that_it_can_reach(lab, version, hook):
-    lab.model("m", [Y], version, step="V[2] = m->stop", **{hook: "if (!m->has_stop) return ERROR"})
+    hooks = {"step": ""} | {hook: "if (!m->has_stop) return ERROR"}
+    lab.model("m", [Y], version, **hooks | {"step": hooks["step"] + "; V[2] = m->stop"})
     lab.model("other", [Y], version, step="V[2] = m->has_stop")
     columns = lab.run({"a": "other", "b": "m"}, stop=0.6)
     assert (columns["a.y"][-1], columns["b.y"][-1]) == (0, pytest.approx(0.6, rel=1e-15))

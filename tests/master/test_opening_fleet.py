@@ -1,5 +1,6 @@
 """Real models that start with difficulty, on a fleet."""
 
+import pytest
 from support.lab import U, Y, var
 
 AT = var("at", 3, "parameter", 0)
@@ -64,3 +65,46 @@ def test_a_pending_step_is_awaited_and_its_outcome_counts(lab):
     assert lab.run({"a": "m"})["a.y"] == list(range(11))
     failed = lab.wait(lab.submit(lab.scenario("bad", {"a": ("m", "parameters = { at = 3 }")})))
     assert "reported an error at step 1" in failed["error"]
+
+
+def test_a_model_that_misses_its_stop_time_in_step_1_is_told_it_and_no_other_failure_is_hidden(lab):
+    fails = "if (R[3] == 2) abort(); if (!N[0] || R[3] == 1) return 3; R[2] += 1 + R[1];"
+    lab.fmu("m", [U, Y, AT], setup="N[0] = has_stop;", leave="R[2] = N[0];", step=fails)
+    lab.fmu("other", [U, Y], setup="N[0] = has_stop;", step="R[2] = N[0];")
+    wires = [("a.y", "b.u"), ("b.y", "a.u")]
+    assert lab.run({"a": "m", "b": "other"}, wires)["a.y"] == list(range(1, 12))
+    stop = '[stops.at_once]\nsignal = "a.y"\nmax = -1'
+    assert lab.run({"a": "m"}, more=stop)["a.y"] == [0]
+    status = lab.wait(lab.submit(lab.scenario("bad", {"a": ("m", "parameters = { at = 1 }")})))
+    assert (status["saved_step"], status["notes"]) == (0, []) and "an error at step 1" in status["error"]
+    status = lab.wait(lab.submit(lab.scenario("bad", {"a": ("m", "parameters = { at = 2 }")})))
+    assert status["saved_step"] == 0 and "when rebuilt, at step 1" in status["error"]
+
+
+def test_a_busy_licence_stalls_the_run_of_a_model_that_does_not_start_on_its_defaults(lab):
+    busy = lab.folder / "busy"
+    lab.fmu("m", [U, Y, AT], enter=f'if (!R[3] || !access("{busy}", F_OK)) return 3;', step="R[2] += 1;")
+    lab.up(hosts=2)
+    scenario = lab.scenario("good", {"a": ("m", "parameters = { at = 1 }")})
+    assert lab.columns(lab.submit(scenario))["a.y"][-1] == 10
+    busy.touch()
+    assert lab.wait(run := lab.submit(scenario), lambda status: status["notes"])["state"] == "stalled"
+    busy.unlink()
+    assert lab.columns(run)["a.y"][-1] == 10
+
+
+@pytest.mark.xfail(strict=True, reason="bug 158: nothing tells a busy licence from a model that never starts")
+def test_a_busy_licence_stalls_the_very_first_run_of_such_a_model(lab):
+    busy = lab.write("busy", "")
+    lab.fmu("m", [U, Y, AT], enter=f'if (!R[3] || !access("{busy}", F_OK)) return 3;')
+    lab.up()
+    run = lab.submit(lab.scenario("good", {"a": ("m", "parameters = { at = 1 }")}))
+    assert (
+        lab.wait(run, lambda status: status["state"] == "stalled" and status["notes"])["state"] == "stalled"
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="bug 114: the opening takes step 1 only if the probe failed in it")
+def test_a_model_that_misses_its_stop_time_in_step_1_only_with_a_parameter_runs(lab):
+    lab.fmu("m", [Y, AT], setup="N[0] = has_stop;", step="if (R[3] && !N[0]) return 3;")
+    lab.run({"a": ("m", "parameters = { at = 1 }")})

@@ -15,7 +15,7 @@ import numpy as np
 
 from convoy.checker import tables
 from convoy.checker.starting import started
-from convoy.checker.system import fits
+from convoy.checker.system import System, fits
 
 Columns = dict[str, np.typing.NDArray[Any]]
 
@@ -69,15 +69,20 @@ def run(path: Path, models: Path, count: int) -> Columns:
     scenario = read(path)
     scenario["table_columns"] = tables.columns(scenario, path.parent)
     step_s, models = float(scenario["step"]), models.absolute()
+
+    def ends(system: System, rows: list[list[Any]]) -> bool:
+        columns, stops = list(system.outputs), scenario.get("stops", {}).values()
+        return (
+            len(rows) >= min(count, round(scenario["stop"] / step_s) + 1)
+            or any(unit.has_ended for unit in system.units.values())
+            or any(_is_met(stop, columns.index(stop["signal"]), rows, step_s) for stop in stops)
+        )
+
     with tempfile.TemporaryDirectory() as scratch, chdir(scratch):  # a model may write a log where it is
-        system, row = started(scenario, models, Path(scratch))
-        units, outputs, rows = system.units, system.outputs, [row]
-        stops = [(stop, list(outputs).index(stop["signal"])) for stop in scenario.get("stops", {}).values()]
-        for k in range(1, min(count, round(scenario["stop"] / step_s) + 1)):
-            if any(unit.has_ended for unit in units.values()) or any(
-                _is_met(*each, rows, step_s) for each in stops
-            ):
-                break
+        system, rows = started(scenario, models, Path(scratch), lambda system, row: ends(system, [row]))
+        units, outputs = system.units, system.outputs
+        while not ends(system, rows):
+            k = len(rows)
             system.set_inputs(rows, k)
             for unit in units.values():
                 unit.step(k)

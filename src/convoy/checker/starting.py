@@ -4,6 +4,7 @@ A model that crashes its process is beyond it.
 """
 
 import math
+from collections.abc import Callable
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -49,6 +50,13 @@ class _Search:
                 raise FloatingPointError(f"{name} gave a NaN in row 0")
         return row
 
+    def step(self, system: System, row: Row) -> None:
+        self._moment = "stepping"
+        system.set_inputs([row], 1)
+        for name, unit in system.units.items():
+            system.busy = name
+            unit.step(1)
+
     def _read(self, system: System, asleep: list[str]) -> Row:
         reading = system.read_row(asleep)
         pairs = zip(system.outputs.values(), reading, strict=True)
@@ -69,6 +77,9 @@ class _Search:
 
     def change(self, unit: str) -> bool:
         """After this unit has failed. False if no change is left."""
+        if self._moment == "stepping":
+            self._told_stop, before = self._told_stop | {unit}, self._told_stop
+            return unit not in before
         if any(map(self._delay, [*dict.fromkeys(self._unsound), *[unit] * (self._moment == "reading")])):
             return True
         if unit not in self._told_stop:
@@ -88,12 +99,18 @@ class _Search:
         return True
 
 
-def started(scenario: dict[str, Any], models: Path, scratch: Path) -> tuple[System, Row]:
+def started(
+    scenario: dict[str, Any], models: Path, scratch: Path, ends: Callable[[System, Row], bool]
+) -> tuple[System, list[Row]]:
+    """Gives row 0, and row 1 unless the run `ends` before that."""
     search, attempts = _Search(scenario), count()
     while True:
         system = System(scenario, models, scratch / str(next(attempts)))
         try:
-            return system, search.attempt(system)
+            if ends(system, row := search.attempt(system)):
+                return system, [row]
+            search.step(system, row)
+            return system, [row, system.read_row()]
         except (FMICallException, FloatingPointError):
             if not search.change(system.busy):
                 raise

@@ -36,6 +36,7 @@ class Probe(Struct, frozen=True):
     restore_problem: str | None = None
     scouts_problem: str | None = None  # why it can have none
     start: ProbedStart = ""
+    first_step_fails: bool = False
 
 
 class Restore(Struct, frozen=True):
@@ -84,7 +85,8 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         if second.scouts_off not in (None, SCOUT_DIFFERS):  # a busy machine can make a model seem so once
             second.scouts_off = trials.run(plain)[0].scouts_off
         start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"
-        return replace(_verdict(first, second, problem or cut_short), start=start)
+        verdict = _verdict(first, second, problem or cut_short)
+        return replace(verdict, start=start, first_step_fails=bool(first.problem) and len(first.rows) == 1)
 
 
 def evidence(

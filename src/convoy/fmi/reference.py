@@ -8,7 +8,7 @@ import math
 import os
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
-from itertools import accumulate
+from itertools import accumulate, chain, islice, pairwise
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -88,13 +88,17 @@ def run(
             try:
                 system.instantiate(models, Path(folder), progress_folder, make)
                 row = system.initialise()
+                attempts.lookout = Lookout(plan)
+                blocks = _loop(plan, system.units, system.wiring, row, attempts.lookout)
+                system.moment = "stepping"
+                first = list(islice(blocks, 2 * search.takes_step))  # rows 0 and 1
                 if search.note_success(Random()) == "go":
                     break
             except ModelError as error:
                 if not search.is_worth_repeating(plan, Symptom(error.unit, error.kind, system.moment)):
                     raise
             system.close()
-        yield from _loop(plan, system.units, system.wiring, row, attempts.lookout)
+        yield from chain(first, blocks)
         system.close()
 
 
@@ -244,10 +248,9 @@ def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring, row: bytes, lookout: 
     yield row
     if stopped:
         return
-    for first in range(1, plan.steps + 1, wiring.block_steps):
+    for first, end in pairwise(chain([1], range(2, plan.steps + 1, wiring.block_steps), [plan.steps + 1])):
         rows: list[bytes] = []
-        count = min(wiring.block_steps, plan.steps + 1 - first)
-        for step, (places, tables) in enumerate(wiring.prepare(first, count), first):
+        for step, (places, tables) in enumerate(wiring.prepare(first, end - first), first):
             inputs = wiring.inputs(places)
             outputs = []
             for group, own, _ in units:

@@ -67,6 +67,7 @@ class Agent:
         self._unseated: dict[str, tuple[Start, float]] = {}  # until when each may wait for a seat to free
         self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
         self._heir_cores = config.cores  # with no other host, it is its own heir
+        self._started: set[str] = set()  # builds that have left initialisation mode in some run
         self._review_due = False
         self._tick_s = shell.now_s()
         self._ticks = 0
@@ -97,7 +98,7 @@ class Agent:
                 self.unlike_scouts.add(interface.sha256)
             elif interface.sha256 in self.unlike_scouts and (interface.scouts or interface.scouts_problem):
                 interface = replace(interface, scouts=False, scouts_problem=SCOUT_DIFFERS)
-            models[index] = replace(model, interface=interface)
+            models[index] = replace(model, interface=interface, has_started=interface.sha256 in self._started)
         distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts)
         self.shell.send(broker, Offer(models, config.cores, config.memory_bytes, self.statement, *distrusted))
 
@@ -199,6 +200,12 @@ class Agent:
             tenant.snapshotting.allowed &= self.trusts_snapshots(tenant.place.spec)
         self.shell.record("unfaithful", builds=builds)
         self.on_unfaithful()
+
+    def note_started(self, builds: set[str]) -> None:
+        if fresh := builds - self._started:
+            self._started |= fresh
+            if any(each.interface.sha256 in fresh and not each.start for each in self.library.offers()):
+                self.offer()
 
     def trusts_snapshots(self, spec: GroupSpec) -> bool:
         vouched = all(chosen(self.config.exact_state, unit.model) for unit in spec.units)

@@ -472,7 +472,9 @@ class Library:
         shared_seats = least(rules.seats, rules.instances)
         seats = least(shared_seats, rules.host_seats)
         costs = prepared.step_cost_s, prepared.memory_bytes
-        return Offered(interface, *costs, current, seats, shared_seats, prepared.start)
+        return Offered(
+            interface, *costs, current, seats, shared_seats, prepared.start, prepared.first_step_fails
+        )
 
     def _stock(self) -> list[Stock]:
         return [

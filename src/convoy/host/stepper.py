@@ -141,6 +141,10 @@ class Stepper:
         try:
             if exchange.inputs is None:
                 self._send(Reading(self._copy, self._start(), False))
+            elif exchange.steps:
+                self._advance(Inputs(self._copy, self._turn, 1, 1, pack_rows(1, exchange.inputs), -1, False))
+                if not self._broke:
+                    self._send(Reading(self._copy, b"", False))
             else:
                 self.group.set(exchange.inputs, exchange.gaps)
                 self._send(Reading(self._copy, *self.group.read(), *self.group.doubts()))
@@ -239,5 +243,5 @@ class Stepper:
             )
         if self.group.failure:
             self._fail(self.group.failure, bytes(inputs[count * row_bytes : (count + 1) * row_bytes]))
-        elif taken + count == block.count:
+        elif taken + count == block.count and self._queue:
             self._queue.popleft()

@@ -58,6 +58,8 @@ class Landlord(Protocol):
 
     def trusts_snapshots(self, spec: GroupSpec) -> bool: ...
 
+    def note_started(self, builds: set[str]) -> None: ...
+
     def evict(self, tenant: "Tenant") -> None: ...
 
 
@@ -211,6 +213,7 @@ class Tenant:
                 continue
             elif type(message) is Initialised:
                 self._initialising_s = message.cpu_s
+                self._agent.note_started(self._builds)
                 continue
             elif type(message) is Attached and self._restoring:
                 self._restoring = False
@@ -219,7 +222,7 @@ class Tenant:
                 step, detail = message.failed.step, message.detail
                 self._reference = self._reference or self._record_failure(step, detail)
                 failed = replace(message.failed, reference=self._reference)
-                if self._transcript and not step:
+                if self._transcript and self._transcript.owes_answer:
                     self._transcript.note_answer(failed)
                 else:
                     self._tell(failed)

@@ -28,6 +28,10 @@ class Transcript:
         """The question that came next in an earlier turn."""
         return self._questions[self._asked] if self._asked < len(self._questions) else None
 
+    @property
+    def owes_answer(self) -> bool:
+        return len(self._answers) <= len(self._questions)
+
     def note_question(self, question: Exchange) -> None:
         if not self.expected:
             self._questions.append(question)

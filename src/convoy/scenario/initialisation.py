@@ -17,7 +17,9 @@ CURABLE = ("error", "discard", "nan", "crashed")
 
 _ROUNDS_FOR_CONNECTIONS = 100  # at most, so that a loop which never settles costs few round trips
 
-Moment = Literal["setup", "reading", "leaving"]
+Moment = Literal["setup", "reading", "leaving", "stepping"]
+MISSED_STOP = ("error", "discard")
+"""How a model may fail its first step for want of a stop time."""
 
 
 class Care(Struct, frozen=True, omit_defaults=True):
@@ -50,6 +52,10 @@ class Treatments(Struct):
         unsound, self.unsound = self.unsound, []
         if kind not in CURABLE:
             return False
+        if moment == "stepping":
+            cures = kind in MISSED_STOP and unit not in self.told_stop
+            self.told_stop.add(unit)
+            return cures
         if kind == "crashed":  # nothing is known of how far it had come
             unsound, moment = [], "reading"
         if any(self._delay(plan, suspect) for suspect in dict.fromkeys(unsound)):

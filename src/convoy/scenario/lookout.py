@@ -46,6 +46,14 @@ class Lookout:
                 self.stop = Stop(int(found[0]), ending.reason)
 
 
+def ends_at_once(plan: Plan, row_0: bytes) -> bool:
+    """Whether a run that begins so takes no step."""
+    lookout = Lookout(plan)
+    if plan.endings:
+        lookout.take(row_0)
+    return lookout.stop is not None or plan.steps == 0
+
+
 def _outside(ending: Ending, rows: NDArray[np.uint64]) -> NDArray[np.bool_]:
     values: NDArray[Any] = rows[:, ending.cell : ending.cell + ending.cells]
     low = -math.inf if ending.low is None else ending.low

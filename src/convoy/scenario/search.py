@@ -37,6 +37,7 @@ class Search(Struct):
     treatments: Treatments = field(default_factory=Treatments)
     tried: list[tuple[Treatments, Symptom | None]] = []  # each once, in order. Only the last may have passed.
     trials: list[int] = []  # yet to be made, as places in `tried`
+    takes_step: bool = True  # an attempt includes step 1, where a model may first miss its stop time
     has_passed: bool = False  # some attempt or control has, since the search last began
 
     @property
@@ -59,12 +60,19 @@ class Search(Struct):
         self.tried.append((deepcopy(self.treatments), symptom))
         if self.treatments.note_failure(plan, symptom.unit, symptom.kind, symptom.moment):
             return "again"
+        if symptom.moment == "stepping":
+            self.skip_step()
+            return "again"
         if symptom.kind == "hung":  # each trial would take a whole timeout
             self._begin_trials([*range(len(self.tried) - 1)], random)
         else:
             self._begin_trials([_CONTROL, *range(len(self.tried))] * _TRIALS_TO_FAIL, random)
         self.trials.insert(0, _CONTROL)  # the quickest way to tell a trouble
         return "again"
+
+    def skip_step(self) -> None:
+        """No treatment helps step 1. The run starts as it would have, and meets that failure after row 0."""
+        self.treatments, self.tried, self.trials, self.takes_step = Treatments(), [], [], False
 
     def is_worth_repeating(self, plan: Plan, symptom: Symptom) -> bool:
         """Notes a failure for a caller that has no control to make, and cannot wait for a trouble to pass."""

@@ -33,6 +33,8 @@ class Offered(Struct):
     seats: Count | None = None  # the most instances that this host will run for one customer
     shared_seats: Count | None = None  # likewise, on all the supplier's hosts together
     start: ProbedStart = ""
+    first_step_fails: bool = False  # in its probe, perhaps for want of a stop time
+    has_started: bool = False  # in some run. It is kept up to date only if there is no `start`.
 
 
 class OfferPart(Message):

@@ -3,6 +3,7 @@
 All of it is kept, so that a copy which replaces a lost one catches up alone, while the others wait.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from convoy.master.copies.mishaps import Mishap
@@ -10,11 +11,12 @@ from convoy.master.exact.run import ExactRun
 from convoy.master.placement.host import Host
 from convoy.master.runlog import ExchangeRecord
 from convoy.scenario.initialisation import Care, Gaps, Moment, Rounds, Treatments
+from convoy.scenario.lookout import ends_at_once
 from convoy.scenario.plan import Group, GroupSpec, UnitSpec
 from convoy.wire.stepping import Beginning, Reading, fingerprint
 
-Question = tuple[bytes | None, Gaps]  # as in Exchange
-_LEAVE: Question = None, Gaps()
+Question = tuple[bytes | None, Gaps, bool]  # as in Exchange
+_LEAVE: Question = None, Gaps(), False
 
 
 @dataclass(slots=True)
@@ -44,6 +46,11 @@ class Dialogue:
         """Whether the answer that its copy owes is row 0."""
         return self.questions[-1:] == [_LEAVE] and self.heard == len(self.questions)
 
+    @property
+    def is_stepping(self) -> bool:
+        """Whether its copy has been asked to take step 1."""
+        return self.asked > 0 and self.questions[self.asked - 1][2]
+
     def take(self, reading: Reading) -> bool:
         """False if an earlier copy answered otherwise."""
         if not self.is_repeating:
@@ -54,7 +61,8 @@ class Dialogue:
 
     def fail(self, mishap: Mishap, in_setup: bool) -> None:
         leaving = self.is_leaving and mishap.kind != "crashed"
-        self.failure = mishap, "setup" if in_setup else "leaving" if leaving else "reading"
+        moment: Moment = "setup" if in_setup else "leaving" if leaving else "reading"
+        self.failure = mishap, "stepping" if self.is_stepping else moment
 
     def next_question(self) -> Question | None:
         if self.failure or not self.asked < min(self.heard, len(self.questions)):
@@ -67,6 +75,7 @@ class Attempt:
     """The exchange of initial values under one set of treatments."""
 
     def __init__(self, exact: ExactRun, treatments: Treatments) -> None:
+        self.has_stepped = False
         plan = exact.plan
         self.dialogues = {at: Dialogue(g.spec, treatments.care(plan, at)) for at, g in enumerate(plan.groups)}
         self._exact = exact
@@ -74,26 +83,42 @@ class Attempt:
         self._rounds = Rounds(plan, treatments)
         treatments.unsound = []
 
-    def go_on(self) -> bool:
-        """Once all have given a reading, adds the next round's questions. False if they have given row 0."""
+    def go_on(self, stepping: Callable[[], list[int]]) -> bool:
+        """Once all have given a reading, adds the next round's questions. False if none are left.
+
+        `stepping` gives the groups that are to take step 1 as well.
+        """
+        if self.has_stepped:
+            return False
         exact, readings = self._exact, [each.latest for each in self.dialogues.values() if each.latest]
         for marks, reading in zip(exact.groups, readings, strict=True):
             exact.take_first_row(marks, reading.row)
             self._treatments.unsound += [u for at, u in enumerate(marks.units) if at in reading.unsound]
         if self.dialogues[0].questions[-1:] == [_LEAVE]:
-            return False
+            return self._add_step(stepping())
         more = self._rounds.go_on(any(reading.changed for reading in readings))
         unread = [set(reading.unread) for reading in readings]
         for at, dialogue in self.dialogues.items():
-            question = (exact.sheet.inputs(at, 0, 1), self._rounds.gaps(at, unread)) if more else _LEAVE
+            question = (
+                (exact.sheet.inputs(at, 0, 1), self._rounds.gaps(at, unread), False) if more else _LEAVE
+            )
             dialogue.questions.append(question)
         return True
+
+    def _add_step(self, groups: list[int]) -> bool:
+        plan, sheet = self._exact.plan, self._exact.sheet
+        if groups and not ends_at_once(plan, sheet.whole(0, 1)):
+            self.has_stepped = True
+            for at in groups:
+                self.dialogues[at].questions.append((sheet.inputs(at, 1, 1), Gaps(), True))
+        return self.has_stepped
 
     def record(self) -> ExchangeRecord:
         beginnings = []
         for dialogue, rows in zip(self.dialogues.values(), self._exact.sheet.rows, strict=True):
-            inputs = [inputs for inputs, _ in dialogue.questions if inputs is not None]
-            gaps = [gaps for _, gaps in dialogue.questions[:-1]] if self._treatments.late else []
+            rounds = dialogue.questions[: dialogue.questions.index(_LEAVE)]
+            inputs = [inputs for inputs, _, _ in rounds if inputs is not None]
+            gaps = [gaps for _, gaps, _ in rounds] if self._treatments.late else []
             beginnings.append(Beginning(inputs, rows.get(0, 1), dialogue.care, gaps))
         return ExchangeRecord(beginnings, self._rounds.settled)
 

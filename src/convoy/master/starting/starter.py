@@ -13,10 +13,14 @@ from convoy.master.placement.host import DEAD_S, Host
 from convoy.master.runlog import ExchangeRecord
 from convoy.master.starting.attempt import Attempt, Dialogue, control
 from convoy.master.surroundings import Surroundings
+from convoy.scenario.plan import UnitSpec
 from convoy.scenario.search import Search, Symptom, Verdict
+from convoy.wire.hosting import Offered
 from convoy.wire.stepping import Declined, Exchange, Failed, FromCopy, Lost, Reading, Resumed, Start
 
 _SLOW_START_S = 8.0
+_PATIENCE_S = 600.0
+_SCENARIOS_FAULT = ("range", "path")
 _SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.25, 8.0
 
 
@@ -37,6 +41,7 @@ class Starter:
         self._failed: tuple[Slot, Mishap] | None = None  # in the latest attempt that did, apart from controls
         self._stuck_at: dict[Slot, int] = {}  # a group's trouble is over once it has given this answer
         self._pause_s = 0.0  # between two trials, for a licence that comes free some time after its instance
+        self._patient_until_s = float("inf")
         self._granted: set[Copy] = set()  # sent a Start in the place that they queued for, and yet to answer
         self._resuming: set[Copy] = set()  # until they have confirmed their new turn
 
@@ -50,6 +55,20 @@ class Starter:
             slot.history.refused_since_s = None
             if slot.working and not adopted:
                 self._start(slot.working)
+
+    def _offers(self, slot: Slot, unit: UnitSpec) -> Iterator[Offered]:
+        hosts = self._hosts.by_supplier[slot.marks.group.supplier]
+        return filter(None, (host.offered(unit) for host in hosts))
+
+    def _may_miss_stop(self, slot: Slot) -> bool:
+        """Step 1 costs the opening two round trips, so it is taken only where a probe has seen it fail."""
+        units = slot.marks.group.spec.units
+        return any(each.first_step_fails for unit in units for each in self._offers(slot, unit))
+
+    def _stepping_groups(self) -> list[int]:
+        return [
+            slot.marks.index for slot in self._slots if self._search.takes_step and self._may_miss_stop(slot)
+        ]
 
     def waits(self) -> Iterator[str]:
         if self._clock.now_s - self._started_s >= _SLOW_START_S:
@@ -119,7 +138,7 @@ class Starter:
                 self._note_mishap(copy, message, dialogue)
             case _ if not dialogue or copy in self._resuming or dialogue.heard > dialogue.asked:
                 pass  # no answer is due
-            case Failed(step=0):
+            case Failed() if message.step == dialogue.is_stepping:
                 self._note_mishap(copy, message, dialogue)
             case Reading():
                 self._take(copy, message, dialogue)
@@ -141,6 +160,14 @@ class Starter:
         slot, now_s = copy.slot, self._clock.now_s
         mishap = mishaps.before_row_0(message, repeating=not dialogue or dialogue.is_repeating)
         slot.history.last_reference = mishap.reference
+        crashed = (
+            isinstance(message, Lost) and message.cause in ("crashed", "hung", "killed") and message.step > 0
+        )
+        if crashed and dialogue and dialogue.is_stepping:
+            self._search.skip_step()  # no stop time helps that, and the crew will judge it
+            self._release(copy)
+            self._try_again()
+            return
         match BEFORE_ROW_0[mishap.event]:
             case Action.QUEUE if copy in self._granted or losses.is_deadlocked(slot, now_s):
                 losses.note(copy, now_s)
@@ -174,7 +201,7 @@ class Starter:
             failures = ((self._slots[at], each) for at, each in dialogues.items() if each.failure)
             if failed := next(failures, None):
                 self._note_failure(*failed)
-            elif self._search.wants_control or not self._attempt.go_on():
+            elif self._search.wants_control or not self._attempt.go_on(self._stepping_groups):
                 self._follow(self._search.note_success(self._hosts.random))
         for at, dialogue in self._dialogues.items():
             if (copy := self._slots[at].working) and (question := dialogue.next_question()):
@@ -192,6 +219,8 @@ class Starter:
         else:
             symptom = Symptom(unit, mishap.kind if unit else "lost", moment if unit else "setup")
             verdict = search.note_failure(self._exact.plan, symptom, self._hosts.random)
+        if search.wants_control and self._deserves_patience(slot, host, mishap):
+            verdict = "trouble"
         if verdict == "trouble":
             if search.has_passed:
                 self._pause_s = min(max(2 * self._pause_s, _SHORTEST_PAUSE_S), _LONGEST_PAUSE_S)
@@ -200,6 +229,16 @@ class Starter:
             mishap = mishap._replace(unit=units.index(unit) if unit else -1)
             self._note_trouble(slot, host, mishap, self._stuck_at.get(slot, 0))
         self._follow("fail" if verdict == "fail" else "again")
+
+    def _deserves_patience(self, slot: Slot, host: Host, mishap: Mishap) -> bool:
+        """For a model that has started before, but not in a probe. Only time can tell its troubles."""
+        spec = slot.marks.group.spec.units[failure.culprit(slot.marks, mishap)]
+        offered, now_s = host.offered(spec), self._clock.now_s
+        if (offered and offered.start) or mishap.kind in _SCENARIOS_FAULT:
+            return False
+        self._patient_until_s = min(self._patient_until_s, now_s + _PATIENCE_S)
+        known = any(each.has_started or each.start for each in self._offers(slot, spec))
+        return known and now_s < self._patient_until_s
 
     def _follow(self, verdict: Verdict) -> None:
         if verdict == "go":
@@ -215,7 +254,7 @@ class Starter:
         search, plan = self._search, self._exact.plan
         troubled = {symptom.unit for _, symptom in search.tried if symptom}
         for slot in self._slots:
-            if slot in self._suspects or troubled.intersection(slot.marks.units):
+            if slot in self._suspects or troubled.intersection(slot.marks.units) or self._may_miss_stop(slot):
                 slot.history.retry_s = self._clock.now_s + self._pause_s
                 if slot.working:
                     self._release(slot.working)
@@ -243,7 +282,7 @@ class Starter:
             copy, slot.history = slot.working, History()
             assert copy
             copy.restored_step = 0
-            if copy.stream.resumed:  # its worker knows an earlier turn, and may even have stepped in it
+            if copy.stream.resumed or self._attempt.has_stepped:  # its worker may have rows to send
                 self._roster.attach(copy)
             else:
                 copy.stream.attached = True
