@@ -3,6 +3,7 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 from support import toys
 from support.stepping import Worker, World
 
@@ -164,3 +165,22 @@ def test_a_search_for_one_units_treatment_starts_no_other_again():
     world.finish()
     assert log.status().notes == ["u1 was told the stop time, as it did not start without."]
     assert (log.status().state, world.starts["ash"]) == ("finished", 1)
+
+
+def test_a_new_master_does_not_take_a_control_for_the_group():
+    def on_message(worker, message):
+        is_control = not worker.create.spec.units[0].parameters
+        if is_control and isinstance(message, Create):
+            controls.append(worker)
+            return 5
+        if leaves(message) and not controls:
+            refuse(worker)
+        return 0
+
+    controls, world = [], world_with(on_message)
+    scenario = replace(toys.ring(SUPPLIERS[:1], 20), connections=())
+    log = world.submit(scenario)
+    world.until(lambda: controls)
+    world.run(1)
+    world.fail_over()
+    finishes(world, log, scenario)

@@ -168,7 +168,8 @@ class Tenant:
 
     def _initialise(self, message: Exchange | Resume) -> None:
         transcript = self._transcript
-        if transcript and isinstance(message, Resume) and message.care == transcript.care:
+        made = transcript and (self.place.spec, transcript.care)
+        if transcript and isinstance(message, Resume) and (message.spec, message.care) == made:
             self._tell(Resumed(message.copy, message.turn))
             transcript.resume()
         elif transcript and isinstance(message, Exchange) and transcript.expected in (None, message):

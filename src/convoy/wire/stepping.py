@@ -100,11 +100,12 @@ class Exchange(ForCopy):
 class Resume(ForCopy):
     """Begin a turn before row 0. Answered with Resumed, and then as if it were Start.
 
-    A copy that was made with another `care`, or is now given other inputs than before, answers with Lost.
+    A copy that was made otherwise, or is now given other inputs than before, answers with Lost.
     """
 
     epoch: int
     turn: int
+    spec: GroupSpec
     care: Care
 
 

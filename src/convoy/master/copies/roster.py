@@ -105,10 +105,10 @@ class Roster:
         turn, second = copy.stream.turn, copy.role is Role.SECOND
         self.send(copy, Attach(copy.name, self._epoch, turn, copy.slot.marks.real, second))
 
-    def resume(self, copy: Copy, care: Care) -> None:
+    def resume(self, copy: Copy, spec: GroupSpec, care: Care) -> None:
         copy.stream = self._stream(copy.slot, copy.host.session, next(self._numbers))
         copy.stream.resumed = True
-        self.send(copy, Resume(copy.name, self._epoch, copy.stream.turn, care))
+        self.send(copy, Resume(copy.name, self._epoch, copy.stream.turn, spec, care))
 
     def promote(self, copy: Copy) -> None:
         """Make a successor the working copy."""

@@ -102,7 +102,7 @@ class Starter:
         dialogue = self._dialogues[copy.slot.marks.index]
         dialogue.asked = dialogue.heard = 0
         self._resuming.add(copy)
-        self._roster.resume(copy, dialogue.care)
+        self._roster.resume(copy, dialogue.spec, dialogue.care)
 
     def _replace(self, slot: Slot) -> None:
         dialogue, history, now_s = self._dialogues.get(slot.marks.index), slot.history, self._clock.now_s
@@ -261,7 +261,7 @@ class Starter:
         if search.wants_control:
             assert self._failed
             slot = self._failed[0]
-            host = self._suspects.get(slot)
+            host = self._suspects.get(slot) or next(iter(self._candidates(slot)), None)
             if not (host and (dialogue := control(slot.marks.group, host, plan.steps))):
                 self._follow(search.note_success(self._hosts.random))  # nothing speaks for a trouble
                 return
