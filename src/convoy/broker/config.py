@@ -22,9 +22,14 @@ class BrokerConfig(Struct, frozen=True):
     credentials: Path
     brokers: dict[str, Site]  # the founders: the same on every broker, for ever
     authority: Path | None = None
+    # Lets a restarted broker vote at once, even beside a dead peer; the time that it saves was not measured
+    # apart. Off here, as no folder is on tmpfs on every machine, but `convoy deploy` and fleets set it. Set
+    # it wherever there is one. See journal/log-own-or-borrowed.md.
     witness: Path | None = None
     proxy: str | None = None
     replicas: int = 3
+    # Lets browsers and inspecting proxies trust the broker, a gain that was not measured. Off, as it needs a
+    # certificate from a public authority. Set it where those must connect. See journal/dashboard.md.
     tls: PublicTls | None = None  # served in place of the cluster's certificate
 
 

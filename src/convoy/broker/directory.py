@@ -77,6 +77,8 @@ class Directory:
         self.statements: dict[str, dict[str, Statement]] = {}  # by supplier and host
         self.statements_version = 0
         self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
+        # Frees the disks of old batches, a gain that was not measured. Off, as a deletion cannot be undone.
+        # Set it once results are kept elsewhere. See journal/bugs/004-wrong-clock-deletes-results.md.
         self.retention_days: float | None = None
         self.register = Register()
         self.metrics_token_sha256: str | None = None

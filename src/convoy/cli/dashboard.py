@@ -28,6 +28,8 @@ HOST = "convoy.localhost"
 
 
 def dashboard(
+    # Needs no command to keep running, a gain that was not measured. Off, as browsers do not trust the
+    # cluster's own authority. Use it where the brokers have a public certificate. See journal/dashboard.md.
     direct: Annotated[
         bool, typer.Option("--direct", help="Link to the broker's own address, and exit.")
     ] = False,

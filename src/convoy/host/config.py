@@ -37,6 +37,9 @@ class Policy(Struct, frozen=True):
     customers: Names | None = None  # None: nobody; "*" stands for every customer
     parameters: Names | None = None  # None: those with no dot in their names, binaries apart
     outputs: Names | None = None  # None: all
+    # `paths` and `binaries` let customers hand a model a file's name or raw bytes, a gain that was not
+    # measured. Off, as either can make it read the host's files. Name the variables that need them, for
+    # models and customers that you trust so far. See journal/model-library.md and journal/boundaries.md.
     paths: Names | None = None  # String parameters and inputs whose values may name any file
     binaries: Names | None = None  # Binary parameters and inputs that may be set at all
     seats: Count | None = None  # instances at once on all the supplier's hosts
@@ -44,6 +47,9 @@ class Policy(Struct, frozen=True):
     host_seats: Count | None = None  # instances at once on this host
     hang_timeout_s: Positive | None = None
     text_bytes: Annotated[int, Meta(ge=1, le=MOST_TEXT_BYTES)] | None = None  # of a String or Binary signal
+    # Lets a model run that must write outside its own folders; no gain in speed was measured. Off, as what
+    # one instance leaves there can change another's rows. Set it for a licence manager's folder. See
+    # journal/own-files.md.
     shared_paths: tuple[str, ...] | None = None  # folders outside their own that instances write, and share
 
     def __post_init__(self) -> None:
@@ -84,6 +90,9 @@ class S3(Struct, frozen=True):
     region: str = "us-east-1"
     access_key_id: str | None = None
     secret_access_key: str | None = None
+    # Spares the owner a stored key, a gain that was not measured. Off, so that a host never asks a metadata
+    # service or uses a role that nobody chose. Turn it on where the machine's role is meant for the vault.
+    # journal/policy-across-hosts.md has the like case of AWS variables.
     instance_credentials: bool = False
 
     def keys(self) -> tuple[str, ...] | None:
@@ -124,10 +133,20 @@ class HostConfig(Struct, kw_only=True, dict=True):
     memory_bytes: Annotated[int, Meta(gt=0)] = field(
         default_factory=lambda: psutil.virtual_memory().total * 4 // 5
     )
+    # Lets unlike CPUs count as one platform, and so take over each other's runs; its cost in speed was not
+    # measured. Off, as masking FMA and AVX2 changed the bits of 7 of 31 real FMUs. Set it on the newer
+    # machines of a mixed pool. See journal/restoring-real-fmus.md.
     mask_cpu_features: Names = ()
+    # Gains 32 to 165 steps a round trip in a loop across suppliers, and 2 to 9 with adaptive solvers, where
+    # lockstep takes one. Off, as scouts cost their owner many times the model's CPU, and show it guessed
+    # inputs. Turn it on for models in such loops, if there is CPU to spare. See journal/whole-loop-newton.md.
     scouts: Choice = False
     scout_cores: Annotated[float, Meta(ge=0, le=1e12)] | None = None  # None: whatever real steps leave idle
 
+    # Spares a costly model a replay from step 0 when its host dies, which takes 0.5 to 8 s at step 150,000
+    # for typical models, and minutes for those of a millisecond a step. Off, as 7 of 18 real FMUs that
+    # declare serialisation restored wrongly, 3 of them silently. Turn it on for costly models that pass
+    # `convoy qualify`. See journal/restoring-real-fmus.md and journal/computing-twice.md.
     exact_state: Choice = False
     recovery_target_s: Positive = 5.0
     vault: str = ""  # a folder or s3://BUCKET/PREFIX; by default a folder in `data`
@@ -139,6 +158,8 @@ class HostConfig(Struct, kw_only=True, dict=True):
     keep_replaced_s: Annotated[float, Meta(ge=0)] = 48 * 3600.0
     models_in_vault: bool = True
     audit: Path | None = None  # by default a folder in `data`
+    # Helps to debug a model's crash, a gain that was not measured. Off, as a dump holds models and states,
+    # and a crash reporter may upload it. Turn it on only while you debug. See journal/boundaries.md.
     core_dumps: bool = False
     defaults: Policy = Policy()
     policy: dict[str, Policy] = {}
