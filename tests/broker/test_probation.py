@@ -218,3 +218,31 @@ def test_a_restore_shows_though_the_suppliers_that_were_at_work_are_away(seed):
     reboot(cluster, list(backups), backups)
     cluster.run(30)
     assert all(machine.logs.losses for machine in cluster.machines.values())
+
+
+@pytest.mark.xfail(
+    strict=True, reason="bug 117: after a reboot they cannot prove that their disks are current"
+)
+def test_two_whole_brokers_go_on_after_a_power_cut():
+    cluster, run = with_known_hosts()
+    cluster["b3"].kill()
+    reboot(cluster, ["b1", "b2"])
+    cluster.run(60)
+    assert cluster.status([run], "b1")[0].state == "finished"
+
+
+def test_two_rebooted_brokers_do_not_deny_a_batch_that_only_the_third_has():
+    cluster, _ = with_known_hosts()
+    backups = back_up(cluster)
+    cluster["b2"].kill()
+    cut(cluster, cluster.hosts)
+    cluster.run(5)
+    (later,) = cluster.submit([ring(2)], "b1")
+    cluster["b3"].kill()
+    reboot(cluster, ["b1", "b2"], backups)
+    cut(cluster, cluster.hosts, False)
+    cluster.run(60)
+    assert_waits(cluster, rq.GetStatus([later]), "")
+    cluster["b3"].boot()
+    cluster.run(10)
+    cluster.finish([later])

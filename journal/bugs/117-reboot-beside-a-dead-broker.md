@@ -1,0 +1,22 @@
+# 117: after a power cut, two whole brokers of three wait for the third
+
+**How it showed.** All three brokers lost power, and two came back with their own disks. Runs stayed `stalled` until the third did. Found by the directed tests of 0.4.0.
+
+**Cause.** A reboot wipes the witness, so neither can prove that its disk is current.
+
+**Why it stays.** The two cannot tell these cases apart:
+
+1. Both are current, and the third is dead.
+2. A batch was saved on the first and the third while the second lagged. Then the first machine was restored from before that, and the third is only switched off.
+
+In the second case one broker lacks data, which is within the promises, and the batch is safe on the third. Going on would deny it, and later overwrite it.
+
+| Tried on paper | Why it fails |
+| --- | --- |
+| The count of commits beside the credentials | A restored machine has the old count too. |
+| Hosts' receipts | They are sent after the client was answered, so in the second case no host need have one. Waiting for a host before each answer would stop submissions whenever the suppliers are out, and put 80 ms on every save. |
+| A timer | That was [bug 8](008-restores-go-unnoticed.md). |
+
+An operator who knows that no disk was restored ends the wait with `convoy broker override`, and five replicas do not help, as after a power cut every member must answer.
+
+**Test.** `test_two_whole_brokers_go_on_after_a_power_cut` in `tests/broker/test_probation.py` is expected to fail. The test beside it shows the second case.
