@@ -11,6 +11,9 @@ when bytes last came (`tcpi_last_data_recv`). That holds for the silence limit o
 still do not count for a host. Heartbeats have the prompt lane to themselves, but that alone is not enough: they cannot overtake
 what the kernel and the network already hold.
 
+A host's grant of a place also waits behind its rows. A second computation took that for 5 s without room, so its run showed as
+stalled and asked another host. That wait is now counted up to the last heartbeat that overtook nothing (`Host.answered_s`).
+
 **Cost.** One `getsockopt` for each link in each quarter of a second without a frame. The batch now takes 40 s, of which the link needs 37.
 
 **Test.** `test_a_host_whose_block_of_rows_takes_many_seconds_does_not_pass_for_dead` in `tests/host/test_full_links_fleet.py`, and

@@ -40,6 +40,18 @@ def test_a_host_whose_block_of_rows_takes_many_seconds_does_not_pass_for_dead(la
     assert not [run for run in seen if run["state"] in ("stalled", "failed") or run["recoveries"]]
 
 
+def test_a_grant_that_waits_behind_rows_stalls_no_run(lab):
+    """The short run's second computation asks for its place while the long ones fill the link."""
+    noisy(lab, 200)
+    lab.up(more="link_mbit_s = 2\ncores = 8")
+    for name, steps in ("a", 200), ("b", 1000), ("c", 1000):
+        lab.scenario(f"runs/{name}", {"a": "noisy"}, step=1, stop=steps)
+    assert not lab.convoy("submit", "runs").returncode
+    seen = set()
+    wait_for(lambda: seen.update(now := {run["state"] for run in batch(lab)}) or now <= set(ENDED))
+    assert seen <= {"queued", "running", "finished"}
+
+
 def test_workers_wait_for_a_full_link_and_go_on_when_it_has_room(lab):
     noisy(lab, 200)
     lab.up(more="link_mbit_s = 100\ncores = 8")

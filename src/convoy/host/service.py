@@ -89,6 +89,8 @@ class Service:
         if not (link := self._links.get(broker)):
             return
         if type(message) is Load:
+            link.flush()
+            message.overtakes = link.backlog_bytes > 0
             link.send(message)
             return
         if type(message) is Offer:

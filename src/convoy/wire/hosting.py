@@ -78,6 +78,7 @@ class Load(Message):
     steady_cores: Amount = 0.0  # what its groups want at their runs' pace, without replays
     disk_failed: bool = False  # it is draining because its audit log cannot be written
     steps_per_s: Amount = 0.0  # the median of its groups that step
+    overtakes: bool = False  # earlier messages were waiting for the link
 
 
 class Taker(Struct, array_like=True, frozen=True):

@@ -99,7 +99,7 @@ class Repeats:
             return True
         if copy is None or copy.host.quiet_s >= UNREACHABLE_S:
             return not self._candidates(slot)
-        return copy.is_queued and self._clock.now_s - slot.repeating.queued_s >= _ELSEWHERE_S
+        return copy.is_queued and copy.host.answered_s - slot.repeating.queued_s >= _ELSEWHERE_S
 
     def needs_host(self, slot: Slot) -> bool:
         """Whether a draining host must keep the working copy, lest it stop before it has run the second."""
@@ -183,7 +183,7 @@ class Repeats:
     def _tend_queued(self, copy: Copy) -> None:
         slot, waited_s = copy.slot, self._clock.now_s - copy.placed_s
         unseated = self._seating.lacks_seats(copy.host.supplier, copy.name)
-        if not copy.is_connected or (waited_s >= _ELSEWHERE_S and not unseated):
+        if not copy.is_connected or (copy.host.answered_s - copy.placed_s >= _ELSEWHERE_S and not unseated):
             self._replace(copy)
         elif unseated or waited_s >= _MAKE_ROOM_S:
             self._make_room(slot)

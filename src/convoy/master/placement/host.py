@@ -32,6 +32,7 @@ class Host:
     backlogged: bool = False  # its link has more to carry to it than its budget
     met: bool = False  # has been reachable since this broker last heard no host at all
     quiet_s: float = 0.0
+    answered_s: float = 0.0  # what it said until this time has come, which on a full link is long ago
     steady_s: float = 0.0  # how long it has been reachable
     offer: Offer = field(default_factory=lambda: Offer([], 1.0, 0))
     models: dict[tuple[str, str, str], Offered] = field(default_factory=dict)

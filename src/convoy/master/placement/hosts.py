@@ -65,6 +65,8 @@ class Hosts:
     def note_load(self, host: Host, load: Load, now_s: float) -> None:
         host.load, host.quiet_s = load, 0.0
         host.promised_cores /= 2
+        if not load.overtakes:
+            host.answered_s = min(load.echo_s, now_s) or now_s
         if load.echo_s and (sample_s := now_s - load.echo_s) > 0:
             # Queues only ever add to a round trip, so it is the least of late. A new route shows in seconds.
             host.trips_s.append(sample_s)
