@@ -584,6 +584,25 @@ def test_different_fmus_of_one_name_need_a_mapping_but_copies_do_not(tmp_path, p
     assert models("250", mapping=dict.fromkeys(["front", "rear"], "voltcell/cells")) == ["cells", "cells"]
 
 
+@pytest.mark.parametrize(
+    ("first", "source"), [("cells", "front/cells.fmu"), ("cells", "big.fmu"), ("front", "front/cells.fmu")]
+)
+def test_one_mapping_does_not_take_over_a_different_fmu(tmp_path, first, source):
+    text = ssd(system(pack(name=first).replace("0001_cells.fmu", source) + pack(name="rear")))
+
+    def models(contents, **more):
+        files = {"SystemStructure.ssd": text, "resources/0001_cells.fmu": "100"}
+        (tmp_path / "car.ssp").write_bytes(package(files | {f"resources/{source}": contents}))
+        mapping = {"cells": "voltcell/cells_lfp", **more}
+        [plan] = plans(tmp_path, import_ssp(tmp_path / "car.ssp", MODELS, step_s=1, mapping=mapping).toml)
+        return [unit(plan, name).model for name in plan.units]
+
+    with pytest.raises(Refused, match=r"may be different FMUs.*--map COMPONENT=SUPPLIER/MODEL for .*rear"):
+        models("250")
+    assert models("250", rear="voltcell/cells") == ["cells_lfp", "cells"]
+    assert models("100") == ["cells_lfp", "cells_lfp"]
+
+
 def test_offline_a_unit_on_the_way_leaves_the_conversion_to_the_models(tmp_path):
     inner = system(pack(), connection("pack.T", "out"), port("out", "output", "celsius"), "a")
     text = system(inner + INVERTER, connection("a.out", "drive.coolant"))

@@ -48,7 +48,7 @@ def match(
         fmus = _fmu_names(component)
         offered = next((offers[fmu] for fmu in fmus if fmu in offers), [])
         choices = (
-            [mapping[name] for name in (component.name, *fmus) if name in mapping][:1]
+            ([] if (key := _key(component, mapping)) is None else [mapping[key]])
             or [model for model in offered if supplier in (None, model.partition("/")[0])]
             or ([f"{supplier}/{fmus[0]}"] if supplier else [])
         )
@@ -73,20 +73,37 @@ def _refuse_namesakes(
 ) -> None:
     """Different files do not become one model just because their names are alike."""
     alike: dict[tuple[str, str], list[Element]] = {}
+    by_key: dict[str | None, list[Element]] = {}
     for component, each in matches.items():
         if component.node.get("source"):
             alike.setdefault((each.model, _fmu_names(component)[1]), []).append(component)
+            by_key.setdefault(_key(component, mapping), []).append(component)
     for (model, _), components in alike.items():
-        by_name = [each for each in components if mapping.keys().isdisjoint((each.name, *_fmu_names(each)))]
-        files = {_file(each, documents): each for each in components}
-        if by_name and len(files) > 1:
-            contents = {documents.fingerprint(each.node) or file for file, each in files.items()}
-            if len(contents) > 1:
-                sources = listed(f"{each.name} ({each.node.get('source')})" for each in files.values())
-                raise Refused(
-                    f"{sources} may be different FMUs, but are all named like {model}; "
-                    f"give --map COMPONENT=SUPPLIER/MODEL for {listed(each.name for each in by_name)}"
-                )
+        if by_name := [each for each in components if _key(each, mapping) is None]:
+            _require_one_fmu(components, by_name, f"named like {model}", documents)
+    for key, components in by_key.items():
+        by_fmu = [each for each in components if each.name != key]
+        # A name that only FMUs have is meant for them all, unless they are known to differ.
+        if key is not None and len({_file(each, documents) for each in components}) > 1:
+            known = (each for each in components if by_fmu != components or documents.fingerprint(each.node))
+            _require_one_fmu(list(known), by_fmu, f"mapped by {quoted(key)}", documents)
+
+
+def _require_one_fmu(
+    components: list[Element], unsure: list[Element], why: str, documents: Documents
+) -> None:
+    files = {_file(each, documents): each for each in components}
+    if len(files) > 1 and len({documents.fingerprint(each.node) or file for file, each in files.items()}) > 1:
+        sources = listed(f"{each.name} ({each.node.get('source')})" for each in files.values())
+        raise Refused(
+            f"{sources} may be different FMUs, but are all {why}; "
+            f"give --map COMPONENT=SUPPLIER/MODEL for {listed(each.name for each in unsure)}"
+        )
+
+
+def _key(component: Element, mapping: Mapping[str, str]) -> str | None:
+    """The name by which the mapping decides the component's model."""
+    return next((name for name in (component.name, *_fmu_names(component)) if name in mapping), None)
 
 
 def _file(component: Element, documents: Documents) -> str:
