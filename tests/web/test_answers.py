@@ -39,6 +39,19 @@ def fleet(tmp_path_factory):
         step="if (t >= R[2]) return 3; if (t >= R[3]) usleep(100000);",
         get="R[4] = R[1]; R[5] = m->s.t; R[6] = m->s.k == 10 ? -INFINITY : 0;",
     )
+    for name, unit, power, gears in (
+        ("big", "kW", 5, ("drive", "back")),
+        ("small", "W", 5000, ("back", "drive")),
+    ):
+        items = "".join(f'<Item name="{gear}" value="{value}"/>' for value, gear in enumerate(gears, 1))
+        kind = f'<SimpleType name="G"><Enumeration>{items}</Enumeration></SimpleType>'
+        gear = var("gear", 2, "output", kind="Enumeration", attrs='declaredType="G"')
+        lab.fmu(
+            name,
+            [var("P", 1, "output", attrs=f'unit="{unit}"'), gear],
+            xml={"definitions": f"<TypeDefinitions>{kind}</TypeDefinitions>"},
+            get=f"R[1] = {power}; N[2] = {gears.index('drive') + 1};",
+        )
     fmus.build("echo", lab.folder / "models/s", 3)
     try:
         lab.up(brokers=3, more="cores = 8")
@@ -199,6 +212,14 @@ def test_the_comparison_is_completed_when_the_baseline_finishes(page, fleet):
     fleet.client.wait(slow)
     expect(page.locator(".comparison")).to_contain_text(": identical")
     expect(page.locator(".legend")).to_contain_text("(baseline 4)")
+
+
+def test_a_baseline_is_shown_in_its_own_unit_and_items(page, fleet):
+    old, new = (ended(fleet, fleet.scenario("geared", {"a": model})) for model in ("big", "small"))
+    page.go(f"run/{new}-1?s=a.P&s=a.gear&base={old}-1")
+    expect(page.locator(".legend")).to_contain_text(
+        ["(baseline 5 kW, not drawn)", "(baseline drive, not drawn)"]
+    )
 
 
 def test_labels_that_are_numbers_get_a_numeric_axis(page, fleet):

@@ -53,9 +53,10 @@ class Sheet(Struct):
 class _Judged(NamedTuple):
     """A run's cached judgement."""
 
-    step: int | None
+    step: int | None  # the last that was judged
     good_until_s: float  # though more rows are saved
     data: bytes
+    is_error: bool  # which may pass, as when the broker that was asked had not yet heard of the run
 
 
 class Verdicts:
@@ -74,7 +75,8 @@ class Verdicts:
         now_s = time.monotonic()
         until_s = now_s + min(max(_REST * (now_s - began_s), _LEAST_REST_S), _MOST_REST_S)
         for id, judgement in fresh.items():
-            known[id] = _Judged(due[id].saved_step, until_s, msgspec.msgpack.encode(judgement))
+            data = msgspec.msgpack.encode(judgement)
+            known[id] = _Judged(due[id].served_step, until_s, data, bool(judgement.error))
             self._judgements.put(id, known[id], len(known[id].data))
         return assemble(
             runs, {id: msgspec.msgpack.decode(e.data, type=Judgement) for id, e in known.items()}.get
@@ -137,8 +139,10 @@ class Verdicts:
 
 
 def _is_due(run: RunStatus, judged: _Judged | None, now_s: float) -> bool:
+    if judged and judged.is_error and judged.good_until_s < now_s:
+        return True
     if run.state in ENDED:
-        return judged is None or judged.step != run.saved_step
+        return judged is None or judged.step != run.served_step
     if run.saved_step is None or run.saved_step < 0:
         return False
-    return judged is None or (judged.step != run.saved_step and judged.good_until_s < now_s)
+    return judged is None or (judged.step != run.served_step and judged.good_until_s < now_s)

@@ -29,6 +29,13 @@ function reading(trace, step, { items = [], type }) {
   return low === high ? low : `${low} … ${high}`;
 }
 
+/** Whether equal numbers mean the same in two runs' signals. Items may have been added. */
+function shareAxis(one, other) {
+  const within = ({ items = [] }, { items: more = [] }) =>
+    items.every(([name, value]) => more.some((item) => item[0] === name && item[1] === value));
+  return one.unit === other.unit && (within(one, other) || within(other, one));
+}
+
 /** Infinities and large whole numbers come as text, which the legend shows. A plot needs numbers, or null. */
 function drawable(exact) {
   const numbers = (values) => values?.map((each) => (Number.isFinite(+each) ? +each : null));
@@ -140,9 +147,14 @@ export function signalsTab(signal, id, outline, settings) {
   }
 
   const baselineTraces = (stop) =>
-    baseline.traces((run, { signals, step_s }) => {
-      const names = chosen().filter((name) => signals.some((each) => each.name === name && each.cell !== null));
-      return tracesOf(run, names, step_s / view.step_s, stop);
+    baseline.traces(async (run, { signals, step_s }) => {
+      const theirs = new Map(signals.filter((each) => each.cell !== null).map((each) => [each.name, each]));
+      const names = chosen().filter((name) => theirs.has(name));
+      const found = await tracesOf(run, names, step_s / view.step_s, stop);
+      return found.map((trace) => {
+        const about = theirs.get(trace.name);
+        return { ...trace, about, apart: !shareAxis(about, known.get(trace.name)) };
+      });
     });
 
   async function fetchRows() {
@@ -266,7 +278,8 @@ export function signalsTab(signal, id, outline, settings) {
       traces.find((trace) => trace.name === each.name && trace.baseline === flag),
     );
     const step = view.cursor ?? Math.min(view.last, own?.last_step ?? 0);
-    const was = reading(other, step, each);
+    const was = reading(other, step, other?.about ?? each);
+    const remark = other?.apart ? `${other.about.unit ? ` ${other.about.unit}` : ""}, not drawn` : "";
     const remove = h("button.quiet", { "data-remove": each.name, "aria-label": `Remove ${each.name}` }, "×");
     return h(
       "span",
@@ -275,7 +288,7 @@ export function signalsTab(signal, id, outline, settings) {
       each.name,
       h("b", reading(own, step, each)),
       dim(each.unit),
-      was && dim(`(baseline ${was})`),
+      was && dim(`(baseline ${was}${remark})`),
       remove,
     );
   }
@@ -284,7 +297,7 @@ export function signalsTab(signal, id, outline, settings) {
     for (const { signals, legend } of lanes) show(legend, signals.map(legendOf));
     for (const { signals, canvas } of lanes) {
       const styled = traces.flatMap((trace) =>
-        signals.filter((each) => each.name === trace.name).map((each) => ({ ...each, ...trace })),
+        signals.filter((each) => each.name === trace.name && !trace.apart).map((each) => ({ ...each, ...trace })),
       );
       drawLane(canvas, styled, view);
     }

@@ -1,0 +1,34 @@
+"""The dashboard asks again for a judgement that may change."""
+
+from types import SimpleNamespace
+
+from support.client import status_of
+
+from convoy.web import verdicts
+from convoy.wire.verdicts import CheckResult, Judgement
+
+
+def judged(passed):
+    first_step = None if passed else 900
+    return Judgement(0.1, checks=[CheckResult("top", passed, 1.0, first_step, 900, "a.y", None, None, 0.5)])
+
+
+def shown(monkeypatch, *turns):
+    """The verdict at each turn, a minute apart. A turn is a status, and what a broker would answer then."""
+    cache, found = verdicts.Verdicts(), []
+    for minute, (status, answer) in enumerate(turns):
+        monkeypatch.setattr(verdicts, "time", SimpleNamespace(monotonic=lambda at=minute: 60.0 * at))
+        client = SimpleNamespace(judge=lambda runs, brief, answer=answer: {run.id: answer for run in runs})
+        found.append(cache.report(client, [status]).runs[0].verdict)
+    return found
+
+
+def test_an_error_does_not_stick_to_an_ended_run_but_a_verdict_does(monkeypatch):
+    run, gone = status_of(), Judgement(error="b1-0 was deleted", refused=True)
+    turns = (run, gone), (run, judged(True)), (run, gone)
+    assert shown(monkeypatch, *turns) == ["not judged", "passed", "passed"]
+
+
+def test_rows_that_are_confirmed_later_are_judged(monkeypatch):
+    turns = (status_of(state="running", confirmed_step=500), judged(True)), (status_of(), judged(False))
+    assert shown(monkeypatch, *turns) == ["did not finish", "broke a limit"]
