@@ -41,7 +41,9 @@ def test_the_rows_outside_are_those_of_a_plain_tube(pairs, absolute, relative, s
 
     def inside(step):
         window = slice(max(step - steps, 0), step + steps + 1)
-        near, back = old[window], (*new, old[-1])[window]
+        last = new[-steps - 1 :]
+        gets_there = kind != "String" and abs(old[-1] - new[-1]) <= 2 * (max(last) - min(last))
+        near, back = old[window], (*new, old[-1] if gets_there else new[-1])[window]
         if kind == "String":
             return new[step] in near and old[step] in back
         allowed = absolute + relative * abs(old[step])
@@ -131,6 +133,17 @@ def test_a_pulse_that_has_gone_counts_like_a_new_one(output, at):
     flat, pulse = [1] * 9, [3 if step == at else 1 for step in range(9)]
     assert verdict(output, pulse, flat, time=0.2) == verdict(output, flat, pulse, time=0.2) == "different"
     assert verdict(output, pulse, [1, *pulse[:-1]], time=0.2) == "within tolerance"
+
+
+@pytest.mark.parametrize("output", [X, GEAR, variable("n", "UInt8")])
+def test_a_step_that_has_gone_from_the_last_rows_counts_like_a_new_one(output):
+    flat, step = [1] * 9, [1] * 7 + [3] * 2
+    assert verdict(output, step, flat, time=0.2) == verdict(output, flat, step, time=0.2) == "different"
+    assert verdict(output, step, [1, *step[:-1]], time=0.2) == "within tolerance"
+
+
+def test_a_drift_does_not_hide_such_a_step():
+    assert verdict(X, [0, 1, 2, 3, 900], [0, 1, 2, 3, 4], time=0.2) == "different"
 
 
 def test_a_late_ramp_need_not_get_to_its_end():

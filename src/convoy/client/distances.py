@@ -19,6 +19,7 @@ Values = NDArray[Any]
 """One line a row, and one column an element."""
 
 _PIECES_A_BATCH = 2
+_SPEEDING_UP = 2  # how much faster than at its end a late signal is taken to go on
 
 
 class Element(Struct):
@@ -114,8 +115,8 @@ class _Signal:
         if not self._is_text:
             found.largest = max(found.largest or 0.0, float(apart.max()))
         if (tolerance := self._tolerance) is not None:
-            if is_end and tolerance.steps:  # what is late has no rows left in which to get there
-                new_values = np.concatenate([new_values, old_values[-1:]])
+            if is_end and tolerance.steps and not (self._is_text or self._variable.items):
+                new_values = _continued(new_values, old_values[-1], tolerance.steps)
             apart, outside = self._outside(tolerance, own, old_values, new_values, apart)
         self._distance = max(
             self._distance, np.inf if self._is_text and outside.any() else float(apart.max())
@@ -164,6 +165,16 @@ def _values(old: pa.Array, new: pa.Array) -> tuple[Values, Values]:
         codes = columns.numbers(pa.concat_arrays([a, b]).dictionary_encode().indices)
         return codes[: len(a)].reshape(len(old), -1), codes[len(a) :].reshape(len(new), -1)
     return columns.numbers(a).reshape(len(old), -1), columns.numbers(b).reshape(len(new), -1)
+
+
+def _continued(values: Values, goal: Values, steps: int) -> Values:
+    """With one more row, as what is late has none left in which to reach the earlier run's last value.
+
+    It holds that value only where the last `steps` show a pace that leads there. A jump may never come.
+    """
+    last = values[-steps - 1 :]
+    reach = _SPEEDING_UP * _distance(last.max(axis=0), last.min(axis=0))
+    return np.vstack([values, np.where(_distance(goal, last[-1]) <= reach, goal, last[-1])])
 
 
 def _greatest_size(values: Values) -> float:
