@@ -4,6 +4,7 @@ import struct
 from array import array
 
 import pytest
+from msgspec.structs import replace
 from support.scenario import interface
 
 from convoy.judge.hearing import judge
@@ -11,6 +12,7 @@ from convoy.judge.notes import Notes
 from convoy.scenario.definition import Scenario, Series, Unit
 from convoy.scenario.interface import Variable
 from convoy.scenario.lookout import Lookout
+from convoy.scenario.render import pinned
 from convoy.scenario.resolve import resolve
 from convoy.scenario.rules import Check, Figure, Rules
 from convoy.wire.verdicts import Case
@@ -48,3 +50,10 @@ def test_the_nearest_float32_is_inside_and_the_next_is_outside(limit):
 
 def test_a_limit_beyond_the_type_is_not_rounded_to_infinity():
     assert outcome(float("inf"), 1e100) == {True}
+
+
+def test_a_rerun_of_an_earlier_releases_run_stops_where_that_did():
+    stops = {"full": Check(signal="a.duty", max=0.8)}
+    plan = resolve(Scenario("n", "n", 1.0, 1.0, {"a": Unit("s/m")}, stops=stops), [MODEL])
+    earlier = replace(plan, edition=0, endings=(replace(plan.endings[0], high=0.8),))
+    assert resolve(pinned(earlier), [MODEL]).endings == earlier.endings != plan.endings

@@ -154,3 +154,10 @@ def test_a_factor_that_shows_another_unit_is_not_overlooked(tmp_path):
         assert beside(tmp_path, "m/s", "c.limit", limit + wire("c.limit", "a.u", how)) == [None]
     to_celsius = wire("c.limit", "inverter.coolant", "offset = -273.15")
     assert conversion(plans(tmp_path, checked(tmp_path, "limit", to_celsius))[0]) is None
+
+
+def test_a_rerun_of_an_earlier_releases_run_keeps_its_columns_as_they_were(tmp_path):
+    top = 'step = 0.1\nstop = 1\nkeep = ["c.limit_degC"]'
+    [plan] = plans(tmp_path, vehicle(table(tmp_path, "limit_degC"), top=top))
+    [column] = resolve(pinned(replace(plan, edition=0, stated=Stated())), MODELS).columns
+    assert column.variable.unit is None

@@ -79,8 +79,10 @@ def resolve(plan: Plan, rules: Rules) -> tuple[dict[str, Watch], dict[str, Watch
 
 
 def watch_of(plan: Plan, name: str, check: Check) -> Watch:
+    """Of a stop. Edition 0 did not round its limits, and a rerun must end in the same row."""
     _check_name(name)
-    return _check(check, plan, {column.name: column for column in (*plan.columns, *table_columns(plan))})
+    columns = {column.name: column for column in (*plan.columns, *table_columns(plan))}
+    return _check(check, plan, columns, rounds=bool(plan.edition))
 
 
 def require_few(rules: Rules) -> None:
@@ -123,8 +125,10 @@ def _check_name(name: str) -> None:
         )
 
 
-def _check(check: Check, plan: Plan, columns: dict[str, Column]) -> Watch:
+def _check(check: Check, plan: Plan, columns: dict[str, Column], rounds: bool = True) -> Watch:
     probe, variable = _probe(check, plan, columns)
+    if variable.type == "Float32" and not rounds:
+        variable = replace(variable, type="Float64")
     low, high = _level("min", check.min, variable), _level("max", check.max, variable)
     if low is None and high is None:
         raise Refused("has no limit; give min, max or both")
