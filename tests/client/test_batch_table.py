@@ -53,9 +53,24 @@ def test_a_setting_never_hides_a_signal():
     assert (table["u.gain (setting)"].to_pylist(), table["u.Gain"].to_pylist()) == ([7, 7], [1, 2])
 
 
-def test_signals_in_different_units_make_no_one_column(runs):
-    with pytest.raises(Refused, match="another type or unit"):
-        BatchTable([*runs, result_of([variable("y", unit="mV")], [[1.0], [2.0]])])
+def gear(*items):
+    return variable("y", "Enumeration", items=tuple((name, n) for n, name in enumerate(items)))
+
+
+@pytest.mark.parametrize(
+    "outputs",
+    [(Y, variable("y", unit="mV")), (gear("reverse", "drive"), gear("drive", "reverse")),
+     (gear("park"), gear("park", "drive"), gear("park", "reverse")), (gear("park"), variable("y", "Int64")),
+     (variable("y", shape=(2, 3)), variable("y", shape=(3, 2)))],
+)  # fmt: skip
+def test_signals_that_mean_different_things_make_no_one_column(outputs):
+    with pytest.raises(Refused, match="another type, shape, unit or items"):
+        BatchTable([result_of([each], [[[0] * 6 if each.shape else 0]] * 2) for each in outputs])
+
+
+def test_a_column_has_the_items_of_all_its_runs():
+    table = BatchTable([result_of([each], [[0]] * 2) for each in (gear("park"), gear("park", "drive"))])
+    assert json.loads(table.schema.field("u.y").metadata[b"items"]) == {"park": 0, "drive": 1}
 
 
 def test_a_wide_file_has_tall_row_groups_and_the_same_values(tmp_path, monkeypatch):

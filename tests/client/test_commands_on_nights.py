@@ -1,7 +1,9 @@
 """`results` and `compare` over several nights, on a real fleet."""
 
 import json
+from functools import partial
 
+import pandas
 import pytest
 from support.fleets import Fleet, convoy
 from support.lab import Lab, var
@@ -110,6 +112,27 @@ def test_no_run_is_compared_with_itself(nights):
 
 
 @pytest.mark.heavy
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_a_table_is_written_past_a_run_that_is_lost_on_the_way(nights, tmp_path, monkeypatch, suffix):
+    batch = night(nights, "lost", more="[sweep.grid]\na.p = [1, 2, 3]")
+    lost = {f"{batch}-2"}
+    with Client(nights.dir / "profile.toml") as client:
+        blocks_of = client.blocks_of
+
+        def cut_off(run, step):
+            yield from () if run in lost else blocks_of(run)(step)
+            raise Unavailable("no broker answers")
+
+        monkeypatch.setattr(client, "blocks_of", lambda run: partial(cut_off, run))
+        with pytest.raises(Unavailable, match=f"{batch}-2"):
+            client.batch_table(batch).table()
+        written = client.export(batch, path := tmp_path / f"all.{suffix}")
+        assert [each.rows for each in written] == [11, 0, 11] and f"{batch}-2" in written[1].error
+        assert getattr(pandas, f"read_{suffix}")(path)["a.y"].tolist() == [1] * 11 + [3] * 11
+        lost.update(each.run for each in written)
+        assert all(each.error for each in client.export(batch, path)) and not path.exists()
+
+
 def test_a_batch_is_exported_past_the_runs_whose_brokers_are_out(lab):
     pack(lab)
     lab.up(brokers=8)

@@ -56,3 +56,16 @@ def test_files_of_one_name_are_told_apart(tmp_path):
     assert columns(found) == {"c.file": ["eu/day.csv", "us/day.csv", "night.csv"]}
     of_two_sweeps = [replace(p, stated=replace(p.stated, labels={"c.file": "day.csv"})) for p in found[:2]]
     assert len(set(columns(of_two_sweeps)["c.file"])) == 2
+
+
+def test_enumerations_that_are_numbered_differently_show_their_items(tmp_path):
+    def modes(items, value):
+        other = interface("voltcell/other", parameters=(Variable("mode", "Enumeration", items=items),))
+        grid = f'[sweep.grid]\npack.model = ["voltcell/cells", "voltcell/other"]\npack.mode = {value}'
+        (tmp_path / "night.toml").write_text(vehicle(grid))
+        found = resolve_all(load(tmp_path / "night.toml"), [*MODELS, other])
+        return [run["pack.mode"] for run in aligned([(settings(plan), basis(plan)) for plan in found])]
+
+    assert modes((("sport", 10), ("eco", 20)), ["eco"]) == ["eco", "eco"]
+    assert modes((("sport", 10), ("eco", 20)), [10]) == ["eco", "sport"]
+    assert modes((("eco", 10), ("race", 30)), ["eco"]) == [10, 10]

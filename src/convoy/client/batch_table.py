@@ -1,23 +1,29 @@
 """The results of several runs as one table, with each run's name and settings as columns."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 import pyarrow as pa
 
 from convoy.client import export
+from convoy.client.columns import schema
+from convoy.client.comparison import mean_the_same
 from convoy.client.files import Written, atomic, format_of
 from convoy.client.result import BATCH_BYTES, LEAST_BATCH_ROWS, Result
-from convoy.errors import Refused
+from convoy.errors import ConvoyError, Refused
 from convoy.scenario.interface import Variable
+from convoy.scenario.plan import Column
 from convoy.scenario.settings import Setting, aligned, basis, settings, varied
 from convoy.scenario.wording import quoted
 
 if TYPE_CHECKING:
     import pandas
+
+T = TypeVar("T")
 
 MANIFESTS_KEY = "convoy.manifests"
 _TEXT = pa.dictionary(pa.int32(), pa.string())
@@ -28,6 +34,7 @@ class BatchTable:
 
     def __init__(self, results: Sequence[Result]) -> None:
         self.results = results
+        self.unread: Result | None = None  # the one at which a read has failed
         self._signals = _signal_fields(results)
         self._leading = _leading_columns(results, {name.casefold() for name in self._signals})
         leading = [
@@ -42,7 +49,7 @@ class BatchTable:
     def batches(self) -> Iterator[pa.RecordBatch]:
         """The rows of one run after another."""
         for index, result in enumerate(self.results):
-            for batch in result.batches(self._batch_rows(result)):
+            for batch in self._read(result, result.batches(self._batch_rows(result))):
                 own = dict(zip(batch.schema.names, batch.columns, strict=True))
                 arrays = [_repeated(values, index, len(batch)) for values in self._leading.values()]
                 arrays += [
@@ -77,6 +84,15 @@ class BatchTable:
             raise Refused(f"{path}: several runs fit in one .parquet or .csv file, or else in a folder")
         return [result.written(path) for result in self.results]
 
+    def _read(self, result: Result, pieces: Iterator[T]) -> Iterator[T]:
+        try:
+            yield from pieces
+        except ConvoyError as error:
+            self.unread = result
+            reason = str(error).removeprefix(f"{result.plan.name}: ")
+            error.args = (f"{result.plan.name} ({result.run}): {reason}",)
+            raise
+
     def _manifests(self) -> bytes:
         return msgspec.json.encode([result.manifest() for result in self.results])
 
@@ -86,7 +102,7 @@ class BatchTable:
     def _scalar_batches(self) -> Iterator[export.Scalars]:
         every = {name: variable for result in self.results for name, variable, _ in export.no_scalars(result)}
         for index, result in enumerate(self.results):
-            for scalars in export.scalar_batches(result, self._batch_rows(result)):
+            for scalars in self._read(result, export.scalar_batches(result, self._batch_rows(result))):
                 own, count = {name: values for name, _, values in scalars}, len(scalars[0][2])
                 yield [
                     (name, _csv_variable(values), pa.repeat(values[index], count))
@@ -102,18 +118,21 @@ def _unit(field: pa.Field) -> str:
 
 
 def _signal_fields(results: Sequence[Result]) -> dict[str, pa.Field]:
-    fields: dict[str, pa.Field] = {}
-    counts: dict[str, int] = {}
+    fullest: dict[str, Column] = {}  # of each name, the one with the most items
+    counts: Counter[str] = Counter()
     for result in results:
-        for field in result.schema:
-            first = fields.setdefault(field.name, field)
-            counts[field.name] = counts.get(field.name, 0) + 1
-            if (first.type, _unit(first)) != (field.type, _unit(field)):
+        for column in result.columns:
+            old, new = fullest.setdefault(column.name, column).variable, column.variable
+            if old is not new and (old.unit != new.unit or not mean_the_same(old, new)):
                 raise Refused(
-                    f"{result.plan.name}: {quoted(field.name)} has another type or unit "
+                    f"{result.plan.name}: {quoted(column.name)} has another type, shape, unit or items "
                     "than in earlier runs; leave it out with --signal, or write a file for each run"
                 )
-    return {name: field.with_nullable(counts[name] < len(results)) for name, field in fields.items()}
+            if len(new.items) > len(old.items):
+                fullest[column.name] = column
+            counts[column.name] += 1
+    fields = schema(list(fullest.values())) if results else ()
+    return {f.name: f.with_nullable(0 < counts[f.name] < len(results)) for f in fields}
 
 
 def _leading_columns(results: Sequence[Result], taken: set[str]) -> dict[str, pa.Array]:

@@ -118,7 +118,7 @@ def compare(
     if apart := set(names).difference(shared):
         own = (listed(name for name in of_run if name in apart) or None for of_run in (was, now))
         found.changes.append(Change("signals", *own))
-    common = [name for name in shared if _mean_the_same(was[name], now[name])]
+    common = [name for name in shared if mean_the_same(was[name], now[name])]
     found.redefined = sorted(set(shared).difference(common))
     found.changes += [Change(f"signal {n}", _meaning(was[n]), _meaning(now[n])) for n in found.redefined]
     tolerances = tolerances or Tolerances()
@@ -137,7 +137,7 @@ def compare(
     return found
 
 
-def _mean_the_same(old: Variable, new: Variable) -> bool:
+def mean_the_same(old: Variable, new: Variable) -> bool:
     """Whether equal bits are equal values. A unit may be spelt otherwise, and items may have been added."""
     items = set(old.items), set(new.items)
     if (old.type, old.shape, bool(old.unit)) != (new.type, new.shape, bool(new.unit)):

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Collection
 
-from convoy.scenario.interface import Variable
+from convoy.scenario.interface import Value, Variable
 from convoy.scenario.wording import quoted
 
 
@@ -19,6 +19,12 @@ def disagreement(source: Variable, target: Variable, mapped: Collection[int] = (
         if differs and value not in mapped and (not mapped or _folded(name) in known):
             return f"{value} is {quoted(name)} in one and {quoted(names[value])} in the other"
     return None
+
+
+def named(value: Value, variable: Variable) -> Value:
+    """An enumeration's value as its item, or an array's as a list of them."""
+    names = {number: name for name, number in variable.items}
+    return [names[each] for each in value] if variable.shape else names[value]
 
 
 def _folded(name: str) -> str:

@@ -190,6 +190,7 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     labels: dict[str, str] = {}  # what describes the case and sets nothing, by heading
     parameters: dict[str, dict[str, dict[str, Value]]] = {}  # by unit; see `assignment.Assigned.written`
     parameter_units: dict[str, Variable] = {}  # the measure of each UNIT.PARAMETER that has one
+    parameter_items: dict[str, Value] = {}  # the item, or items, of each that is an enumeration
     headings: dict[str, Heading] = {}  # by TABLE.COLUMN
     maps: dict[str, tuple[tuple[Value, Value], ...]] = {}  # those that name items, by UNIT.INPUT
     keep: tuple[str, ...] | None = None

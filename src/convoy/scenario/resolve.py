@@ -9,6 +9,7 @@ from convoy.errors import Refused
 from convoy.scenario import (
     checks,
     endings,
+    enumerations,
     fitting,
     form,
     labels,
@@ -197,6 +198,12 @@ def _stated(
         converted=tuple(target for target, each in couplings.items() if each.wire.convert),
         parameters={name: each.written for name, each in assigned.items() if each.written},
         parameter_units={f"{name}.{v.name}": v.measure for name in given for v in given[name] if v.unit},
+        parameter_items={
+            f"{name}.{variable.name}": enumerations.named(assigned[name].values[variable.name], variable)
+            for name in given
+            for variable in given[name]
+            if variable.items
+        },
         headings={signal: heading for signal, heading in headings.items() if heading != Heading()},
         maps={target: each.wire.map for target, each in couplings.items() if each.wire.map != each.map},
         keep=scenario.keep,

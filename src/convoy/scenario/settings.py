@@ -28,6 +28,7 @@ class Basis(Struct, omit_defaults=True):
     units: dict[str, Variable] = {}  # the measures of parameters and constants
     unsure: tuple[str, ...] = ()  # the constants that may or may not be differences
     tables: dict[str, str] = {}  # the hash behind each file's name
+    items: dict[str, Setting] = {}  # what the numbers of enumerations stand for
 
 
 def settings(plan: Plan) -> dict[str, Setting]:
@@ -61,6 +62,9 @@ def basis(plan: Plan) -> Basis:
             for table in plan.tables
             if f"{table.name}.file" in plan.stated.labels
         },
+        items={
+            _parameter(*key.split(".", 1)): _cell(each) for key, each in plan.stated.parameter_items.items()
+        },
     )
     for column in (each for each in table_columns(plan) if each.unit == CONSTANTS):
         fed = heading_of(plan, column.name).fed
@@ -76,6 +80,7 @@ def aligned(runs: Sequence[tuple[dict[str, Setting], Basis]]) -> list[dict[str, 
     """The runs' settings, such that each name has one unit, and each file's name one content.
 
     A setting in several units gets its unit in its name. Where that is safe, all get the first run's.
+    An enumeration that the runs' models number differently is given as its items.
     """
     changes: list[dict[str, tuple[str, Setting]]] = [{} for _ in runs]
     for name in dict.fromkeys(name for _, known in runs for name in known.units):
@@ -91,6 +96,14 @@ def aligned(runs: Sequence[tuple[dict[str, Setting], Basis]]) -> list[dict[str, 
         contents = Counter(file for file, _ in set(files.values()))
         for number, (file, digest) in files.items():
             changes[number][name] = name, file if contents[file] == 1 else f"{file} {digest}"
+    for name in dict.fromkeys(name for _, known in runs for name in known.items):
+        meant = {
+            n: (run[name], known.items[name]) for n, (run, known) in enumerate(runs) if name in known.items
+        }
+        pairs = set(meant.values())
+        if any(len(set(side)) < len(pairs) for side in zip(*pairs, strict=True)):
+            for number, (_, item) in meant.items():
+                changes[number][name] = name, item
     return [
         dict(changed.get(name, (name, value)) for name, value in run.items()) if changed else run
         for (run, _), changed in zip(runs, changes, strict=True)

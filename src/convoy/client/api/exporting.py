@@ -84,12 +84,15 @@ class _Attempts:
         try:
             return use(self._result_of(run))
         except ConvoyError as error:
-            if stopping.is_set():
-                raise
-            self.errors[run.id] = error
-            if isinstance(error, Unavailable) and len(self.runs) > 1:
-                self._look_again()
+            self.fail(run.id, error)
         return None
+
+    def fail(self, run_id: str, error: ConvoyError) -> None:
+        if stopping.is_set():
+            raise error
+        self.errors[run_id] = error
+        if isinstance(error, Unavailable) and len(self.runs) > 1:
+            self._look_again()
 
     def _look_again(self) -> None:
         """Brokers have gone since the start. Without this, each of their runs would wait for them in turn."""
@@ -119,13 +122,22 @@ def _unreadable(runs: Sequence[RunStatus]) -> dict[str, str]:
 def _as_table(attempts: _Attempts, output: Path) -> list[Written]:
     from convoy.client.batch_table import BatchTable
 
-    runs = attempts.runs
-    found = in_parallel(lambda run: attempts.attempt(run, lambda result: result), runs, at_once=JOBS_AT_ONCE)
+    runs, done = attempts.runs, {}
+    while left := [run for run in runs if run.id not in attempts.errors]:
+        found = in_parallel(lambda run: attempts.attempt(run, lambda made: made), left, at_once=JOBS_AT_ONCE)
+        if not (results := [each for each in found if each]):
+            break
+        table = BatchTable(results)
+        try:
+            done = {each.run: each for each in table.write(output)}
+            break
+        except ConvoyError as error:  # its first rows are in the file, so that is begun again without it
+            if table.unread is None or table.unread.run is None:
+                raise
+            attempts.fail(table.unread.run, error)
     attempts.raise_if_refused()
-    results = [each for each in found if each]
-    done = iter(BatchTable(results).write(output) if results else ())
-    written = [next(done) if each else attempts.failure(run) for run, each in zip(runs, found, strict=True)]
-    if not results:
+    written = [done.get(run.id) or attempts.failure(run) for run in runs]
+    if not done:
         set_aside(output, [run.id for run in runs], written[-1])
     return written
 
