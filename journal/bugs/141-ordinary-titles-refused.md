@@ -16,3 +16,7 @@ model's unit.
 
 **Test.** `test_a_data_loggers_lines_change_nothing` and `test_a_title_about_another_quantity_leaves_the_cases_alone` in
 `tests/scenario/test_nothing_dropped.py`.
+
+**Checked.** A table and a sheet of cases, as CSV and as workbooks, were saved again in 201 ways. Each variant had the same
+outcome before and after the fixes of 131 to 147. Of 35 lines as data loggers write them, two that 0.4.0 read above a table
+stay refused, since their unit may be a column's: `Max speed (km/h),131` and `Logger,GL840,ms`.

@@ -120,6 +120,7 @@ def test_any_title_can_be_searched(seed):
         ("name,pack.soc0,comment\nlow,0.2,\nhigh,,0.8,", "line 3: has more values"),
         ("Temperatures in °C\nname,pack.T0\nwarm,20", '"°C" may be the unit of "pack.T0"'),
         ("T0 in deg F\nname,pack.T0\nwarm,20", 'may be the unit of "pack.T0"'),
+        ("Interval,1,min\nname,pack.soc0,stop\nwarm,1,20", '"min" may be the unit of "stop"'),
         ("stop in min\nname,stop\nwarm,20", '"min" may be the unit of "stop"'),
         ("T0 in °F\nname,pack.T0 [°C]\nwarm,20", 'in both "°C" and, in line 1, "°F"'),
         (",name,stop\n-20,cold,1\n2.5,warm,1", "column 1 has values but no heading"),
@@ -206,7 +207,7 @@ def test_a_unit_that_may_be_a_columns_is_not_lost(tmp_path, top, column, message
     ["Sample time,100,ms\ntime,speed", "Duration,30,min\ntime,speed", "Max speed,131,km/h\ntime,speed",
      "Engine,PS\ntime [s],speed [m/s]", "Author,Pascal\ntime,speed", "wind in mph\ntime,speed,wind_speed",
      "Max speed,131,km/h\ntime,gear,speed", "Mass [kg],2024\ntime,speed", "Duration [s],1800\ntime,speed",
-     "s,m/s,,\ntime,speed,gear,note"],
+     "s,m/s,,\ntime,speed,gear,note", "Period (ms),2000\ntime,speed", "Duration,30,min,about\ntime,speed"],
 )  # fmt: skip
 def test_a_data_loggers_lines_change_nothing(tmp_path, top):
     rest = ",1" * top.rpartition("\n")[2].count(",")

@@ -31,8 +31,9 @@ _ALSO_WORDS = re.compile(
 )
 _SCALE = re.compile(r"0\.0*1|(1/)?10+")
 _FIGURE = re.compile(r"[-+\d.,:/]*\d[.,\d]*")
-_DATE = re.compile(  # a year alone could also be a figure, so then the unit before it counts to be safe
-    r"(?<![\w.])(\d{1,4}([-./])\d{1,2}\2\d{1,4}|(\d\d?[-./])?20[0-4]\d(\d{4}|-\d\d)?(?= ?([,;)]|$)))"
+_DATE = re.compile(  # a year alone is one too, except as the value of a key such as "Mass [kg]"
+    r"(?<![\w.])(\d{1,4}([-./])\d{1,2}\2\d{1,4}"
+    r"|(?<![)\]] , )(\d\d?[-./])?20[0-4]\d(\d{4}|-\d\d)?(?= ?([,;)]|$)))"
 )
 _PER_COLUMN = 20  # different units; a real title has a few
 
@@ -90,9 +91,13 @@ def _is_record(row: Row) -> bool:
     """Whether a row is a key, a number and its unit, as data loggers write them."""
     cells = list(filter(None, row.cells))
     is_key = (
-        len(cells) == 3 and unit_words.quantity(cells[0]) is None and not _LABEL.fullmatch(f"{cells[0]}:")
+        len(cells) >= 3 and unit_words.quantity(cells[0]) is None and not _LABEL.fullmatch(f"{cells[0]}:")
     )
-    return is_key and bool(_FIGURE.fullmatch(cells[1]))
+    return (
+        is_key
+        and bool(_FIGURE.fullmatch(cells[1]))
+        and unit_words.quantity(measures.bare(cells[2])) is not None
+    )
 
 
 def _can_only_be_a_unit(cell: str) -> bool:
@@ -143,8 +148,10 @@ def mentions(
                 add(place, Mention(unit, row.line))
     for row in rows:
         cells = list(filter(None, row.cells))
-        is_quantity = _is_record(row) and cells[0].casefold() not in names
-        for said in _units_in((" " if is_quantity else " , ").join(cells)):
+        if _is_record(row) and cells[0].casefold() not in names:
+            may_be_units = cells[1] == "1" and row.cells.index(cells[2]) in found  # as 1 is a unit too
+            cells[:3] = cells[:3] if may_be_units else [" ".join(cells[:3])]
+        for said in _units_in(" , ".join(cells)):
             if said in seen:
                 continue
             seen.add(said)
