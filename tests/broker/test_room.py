@@ -7,7 +7,7 @@ from msgspec import structs
 from support import toys
 from support.front import SUPPLIERS, Cluster, batch_of, ring
 
-from convoy.broker import resolving, room
+from convoy.broker import garbage, resolving, room
 from convoy.broker.room import Claim, Room
 from convoy.scenario.definition import Unit
 from convoy.wire import requests as rq
@@ -86,3 +86,15 @@ def test_any_runs_stay_within_the_budget_and_get_their_turn(seed):
             budget.leave(run)
             held.remove(run)
     assert not budget.waiting and not budget.held_bytes
+
+
+def test_ended_runs_are_collected_once_they_take_much_memory_however_long_the_last_pause(monkeypatch):
+    collections = []
+    for name in ("freeze", "set_threshold"):
+        monkeypatch.setattr(garbage.gc, name, lambda *_: None)
+    monkeypatch.setattr(garbage.gc, "collect", lambda: collections.append(True))
+    monkeypatch.setattr(garbage, "_PAUSE_SHARE", 1e-18)
+    collector = garbage.Collector()
+    for released, released_mb, expected in [(10, 10, 1), (20, 20, 1), (30, 600, 2), (40, 610, 2)]:
+        collector.consider(8, released, released_mb << 20)
+        assert len(collections) == expected

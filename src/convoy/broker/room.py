@@ -37,6 +37,7 @@ class Room:
         self._held: dict[str, tuple[Claim, float]] = {}  # and since when
         self._batch_bytes: Counter[str] = Counter()
         self.held_bytes = 0
+        self.released_bytes = 0  # ever
 
     def ask(self, claim: Claim, now_s: float) -> bool:
         """Whether the run has room. If not, it waits for `review`."""
@@ -53,6 +54,7 @@ class Room:
         if run in self._held:
             claim, _ = self._held.pop(run)
             self.held_bytes -= claim.size_bytes
+            self.released_bytes += claim.size_bytes
             self._batch_bytes[claim.batch] -= claim.size_bytes
             if not self._batch_bytes[claim.batch]:
                 del self._batch_bytes[claim.batch]

@@ -300,7 +300,7 @@ async def _collect(broker: Broker) -> None:
     collector = Collector()
     while True:
         await asyncio.sleep(1.0)
-        collector.consider(len(broker.held.led), broker.held.released)
+        collector.consider(len(broker.held.led), broker.held.released, broker.held.room.released_bytes)
 
 
 def serve(config: BrokerConfig, dashboard: Dashboard) -> None:

@@ -42,14 +42,17 @@ class _Cohort(Past):
     def __init__(self, exact: ExactRun, log: RunLog, members: list[Copy]) -> None:
         super().__init__(exact.plan, log)
         self._members = members
+        self.done_step = 0  # of its slowest member, at the last `review`
 
     @property
     def members(self) -> list[Copy]:
         return [copy for copy in self._members if copy.role is Role.SECOND and copy.stream.past is self]
 
-    @property
-    def done_step(self) -> int:
-        return min(copy.stream.done for copy in self.members)
+    def review(self) -> bool:
+        """Whether its slowest member has moved on."""
+        before = self.done_step
+        self.done_step = min((copy.stream.done for copy in self.members), default=before)
+        return self.done_step > before
 
     def sheet(self, done_step: int, last_step: int) -> Sheet:
         return super().sheet(self.done_step, last_step)
@@ -132,6 +135,9 @@ class Repeats:
                 self._reserve(slot, list(self._roomy(slot)))
         if self._exact.is_complete:
             self._form_cohort()
+            for past in {slot.second.stream.past for slot in self._roster.slots if slot.second}:
+                if isinstance(past, _Cohort):
+                    past.review()  # its slowest member may have left
         for slot in self._roster.slots:
             if slot.second:
                 self.feed(slot.second)
@@ -230,7 +236,7 @@ class Repeats:
         if self._awaits_cohort(copy):
             self._form_cohort()
             past = copy.stream.past
-        for member in past.members if isinstance(past, _Cohort) else [copy]:
+        for member in past.members if isinstance(past, _Cohort) and past.review() else [copy]:
             self.feed(member)
 
     def feed(self, copy: Copy) -> None:

@@ -59,6 +59,7 @@ class ExactRun:
         self.sheet = Sheet(plan, max(saved_step, 0))
         self.sheet.load(log, saved_step)
         self.groups, self.stages = marking.build(plan, max(saved_step, 0))
+        self._all_confirmed = False
         self._failures: dict[int, Failure] = {}
         for index, step in unconfirmed.items():
             if step < saved_step:
@@ -136,7 +137,10 @@ class ExactRun:
     def is_complete(self) -> bool:
         """Whether all the rows of a run that has not failed are saved."""
         saved = self.saved_step >= self.end_step and self._failure() is None
-        return saved and all(marks.confirmed >= self.end_step for marks in self.groups)
+        # It is asked for each group on each message, and saved rows that are confirmed stay so.
+        if saved and not self._all_confirmed:
+            self._all_confirmed = all(marks.confirmed >= self.end_step for marks in self.groups)
+        return saved and self._all_confirmed
 
     def check(self, marks: Marks) -> bool:
         """Check the digests whose producers' rows are exact by now. True if the stage has released more."""

@@ -151,7 +151,8 @@ class Past:
         if self._sheet is None:
             plan, group = self._plan, self._group
             self._sheet = Sheet(plan, done_step) if group is None else _Strip(plan, done_step, group)
-        self._sheet.raise_floor(done_step)
+        if done_step != self._sheet.floor_step:
+            self._sheet.raise_floor(done_step)
         self._sheet.load(self._log, last_step)
         return self._sheet
 
