@@ -98,3 +98,13 @@ def test_ended_runs_are_collected_once_they_take_much_memory_however_long_the_la
     for released, released_mb, expected in [(10, 10, 1), (20, 20, 1), (30, 600, 2), (40, 610, 2)]:
         collector.consider(8, released, released_mb << 20)
         assert len(collections) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="bug 106: a broker keeps the id of every deleted log in memory")
+def test_a_broker_holds_nothing_for_each_run_of_a_batch_deleted_long_ago():
+    cluster = Cluster()
+    runs = cluster.submit([ring(2)] * 5)
+    cluster.finish(runs)
+    cluster.demand(rq.Delete(batch_of(runs)))
+    cluster.run(120)
+    assert not cluster["b1"].logs._state.deleted.keys() & set(runs)

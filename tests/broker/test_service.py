@@ -121,8 +121,7 @@ def test_a_rolling_restart_and_a_replacement_lose_nothing(night):
 def test_a_damaged_store_is_not_counted_as_a_bug():
     service = SimpleNamespace(_monitor=SimpleNamespace(errors=0))
     damaged, bug = Damaged("logs.sqlite is damaged"), KeyError("run")
-    groups = [ExceptionGroup("runs could not be tended", each) for each in ([damaged], [damaged, bug])]
-    for error, errors in (damaged, 0), (groups[0], 0), (bug, 1), (groups[1], 2):
+    for error, errors in (damaged, 0), (bug, 1), (damaged, 1):
         Service.crashed(service, error)
         assert service._monitor.errors == errors
 

@@ -113,8 +113,8 @@ def test_a_master_with_less_credit_than_the_last_goes_on(monkeypatch, seed):
     world.run(1)
     scenario = replace(scenario, connections=scenario.connections[: 1 + seed % 2])
     log = world.submit(scenario)
-    while max(marks.real for marks in world.masters._runs[log.job.id].exact.groups) < 200:
-        world.run(0.005)
+    while world.masters._runs[log.job.id].exact.groups[-1].real < 200:
+        world.run(0.001)
     monkeypatch.setattr(footprint, "credit_bytes", lambda runs: 0)
     world.hosts[log.status().units["u0"].host].kill()
     world.fail_over()

@@ -159,9 +159,9 @@ def test_bad_questions_get_a_reason(morning, visitor, query, words):
 
 
 def analysts_of(broker):
-    """Its judge may be running too, and it has no other child."""
+    """Its judge and a resolver may be running too, and it has no other child."""
     modules = {child: child.cmdline()[child.cmdline().index("-m") + 1] for child in broker.children()}
-    assert set(modules.values()) <= {"convoy.web.analyst", "convoy.judge"}
+    assert set(modules.values()) <= {"convoy.web.analyst", "convoy.judge", "convoy.broker.resolver"}
     return [child for child, module in modules.items() if module == "convoy.web.analyst"]
 
 

@@ -233,10 +233,10 @@ class Repeats:
         state, past = copy.slot.repeating, copy.stream.past
         if copy.stream.done > state.lost_at_step:
             state.trouble = None
-        if self._awaits_cohort(copy):
+        if waited := self._awaits_cohort(copy):
             self._form_cohort()
             past = copy.stream.past
-        for member in past.members if isinstance(past, _Cohort) and past.review() else [copy]:
+        for member in past.members if isinstance(past, _Cohort) and (past.review() or waited) else [copy]:
             self.feed(member)
 
     def feed(self, copy: Copy) -> None:
