@@ -10,7 +10,9 @@ from support import toys
 from support.stepping import Log, World
 
 from convoy.master import footprint
+from convoy.master.copies.copy import Copy, Slot, Stream
 from convoy.master.copies.feeder import Feeder
+from convoy.master.copies.table import Role
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Past, Sheet
 from convoy.master.surroundings import Clock
@@ -19,6 +21,7 @@ from convoy.scenario.interface import Variable
 from convoy.scenario.resolve import resolve
 from convoy.wire import blocks
 from convoy.wire.records import Kind
+from convoy.wire.stepping import Attached
 
 SUPPLIERS = ["ash", "birch"]
 
@@ -113,10 +116,22 @@ def test_a_master_with_less_credit_than_the_last_goes_on(monkeypatch, seed):
     world.run(1)
     scenario = replace(scenario, connections=scenario.connections[: 1 + seed % 2])
     log = world.submit(scenario)
-    while world.masters._runs[log.job.id].exact.groups[-1].real < 200:
+    reader = world.masters._runs[log.job.id].roster.slots[-1]
+    while not reader.working or reader.working.stream.sent < 200:
         world.run(0.001)
+    world.run(0.04)  # the reader has taken that block, and its rows have yet to arrive
     monkeypatch.setattr(footprint, "credit_bytes", lambda runs: 0)
     world.hosts[log.status().units["u0"].host].kill()
     world.fail_over()
     world.finish()
     assert log.rows() == toys.lockstep(scenario)
+
+
+def test_all_groups_may_reach_the_end_of_a_block_that_an_earlier_master_fed_to_one():
+    """That block is checked whole, against rows that its producers may have to compute again."""
+    exact = ExactRun(wide_plan(2, 1, 1, [Wire("u0.ys", "u1.us")]), None, -1, {})
+    feeder = Feeder(exact, None, Clock(credit_bytes=0))
+    copy = Copy("c", "r", Slot(exact.groups[1]), None, Role.WORKING, 0.0, Stream(1, 1, None))
+    assert feeder.ceiling < 5000
+    assert feeder.begin_turn(copy, Attached("c", 1, 0, 5000, 0, 0))
+    assert feeder.ceiling == 5000
