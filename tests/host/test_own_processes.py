@@ -6,6 +6,8 @@ import random
 import pytest
 from support.lab import GAIN, U, Y, var
 
+from convoy.fmi import namespaces
+
 RING = [("a.y", "b.u"), ("b.y", "a.u")]
 LAG = "R[2] += h * (R[3] * sin(t) - R[1] - R[2]);"
 LONER = "void *loner = fopen;"  # an import that changes nothing else
@@ -62,6 +64,8 @@ def habits(lab):
 
 def test_no_habit_of_one_unit_reaches_another(lab):
     models = habits(lab)
+    if namespaces.refusal():
+        del models["tmp"]
     for name, parts in models.items():
         lab.fmu(name, [U, Y, GAIN], **parts)
     units = {f"{unit}_{name}": model for name in models for unit, model in pair(name).items()}
