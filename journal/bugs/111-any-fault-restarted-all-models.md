@@ -11,10 +11,10 @@ keeps its copy's answers (`host/transcript.py`) until the exchange is saved, so 
 The chaos rule "others go on" now excuses a model's own starting time, for its own run: once before row 0, once for the second computation, and
 once for each fault that may have cost it a copy (`checker/slow_starts.py`).
 
-**What failed.** At first a host compared only the treatments. Reading showed that a new master could then take a control, which has default
-parameters, for the group itself. The host now compares the whole group.
+**What failed.** At first a host compared only the treatments. A new master could then take a control, which has default
+parameters, for the group itself, as reading and the simulator's seeds 10, 66 and 10017 showed. The host now compares the whole group.
 
 **Cost.** One more record in each run's log. A run that is starting keeps its other places while one supplier is out.
 
 **Test.** `tests/master/test_opening.py` and `tests/promises/test_checker_progress.py`.
-A chaos of `production` (seed 170607, 10 scenarios, 40 faults in 100 s) then kept every rule that it checked.
+Two chaos records of `production` (seeds 170607 and 7106, 10 scenarios, 75 faults, 0.7 million rows) then broke no rule.
