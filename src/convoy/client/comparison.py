@@ -15,6 +15,7 @@ from convoy.errors import Refused
 from convoy.scenario import measures, patterns
 from convoy.scenario.definition import at
 from convoy.scenario.interface import Variable
+from convoy.scenario.platforms import agree
 from convoy.scenario.wording import listed
 from convoy.wire.status import RunStatus
 
@@ -102,9 +103,10 @@ def compare(
     old, new = result_of(before), result_of(after)
     scenarios = describe(old.plan), describe(new.plan)
     found = Comparison(after.name, before.id, after.id, "not comparable")
-    platforms = {unit.platform for scenario in scenarios for unit in scenario.units.values()}
+    first, last = (scenario.units for scenario in scenarios)
+    moved = {n for n in first.keys() & last.keys() if not agree(first[n].platform, last[n].platform)}
     versioned = bool(old.plan.stated.versions and new.plan.stated.versions)  # 0.1.0 stored none
-    found.models = _changes(*(_builds(scenario, len(platforms) > 1, versioned) for scenario in scenarios))
+    found.models = _changes(*(_builds(scenario, moved, versioned) for scenario in scenarios))
     found.changes = _changes(*map(_settings, scenarios))
     if before.state != after.state:
         found.changes.append(Change("state", before.state, after.state))
@@ -165,11 +167,11 @@ def _changes(before: Mapping[str, str], after: Mapping[str, str]) -> list[Change
     ]
 
 
-def _builds(scenario: ScenarioManifest, with_platforms: bool, with_versions: bool) -> dict[str, str]:
+def _builds(scenario: ScenarioManifest, with_platforms: set[str], with_versions: bool) -> dict[str, str]:
     return {
         name: f"{unit.model} {unit.sha256[:12]}"
         + (f" (version {unit.version})" if with_versions and unit.version else "")
-        + (f" on {unit.platform}" if with_platforms else "")
+        + (f" on {unit.platform}" if name in with_platforms else "")
         for name, unit in scenario.units.items()
     }
 

@@ -14,6 +14,7 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import replace
 
+from convoy.fmi.footing import Conduct
 from convoy.fmi.model import Model
 from convoy.fmi.trial import Outcome, Pass, Task, has_range
 from convoy.fmi.trial_processes import Processes
@@ -37,6 +38,7 @@ class Probe(Struct, frozen=True):
     scouts_problem: str | None = None  # why it can have none
     start: ProbedStart = ""
     first_step_fails: bool = False
+    conduct: Conduct | None = None  # only what any probe on a like host would find
 
 
 class Restore(Struct, frozen=True):
@@ -86,6 +88,10 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
             second.scouts_off = trials.run(plain)[0].scouts_off
         start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"
         verdict = _verdict(first, second, problem or cut_short)
+        # A passing trouble may have been what changed its inputs or its start.
+        usual = start == "plain" and trials.varies == bool(model.inputs)
+        if usual and first.conduct and second.conduct and first.conduct.is_like(second.conduct):
+            verdict = replace(verdict, conduct=first.conduct)
         return replace(verdict, start=start, first_step_fails=bool(first.problem) and len(first.rows) == 1)
 
 

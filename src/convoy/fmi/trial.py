@@ -17,7 +17,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi import confinement, isolate, layout, offspring, progress
+from convoy.fmi import confinement, footing, isolate, layout, offspring, progress
 from convoy.fmi.group import Group
 from convoy.fmi.model import Model
 from convoy.scenario.initialisation import Care
@@ -68,6 +68,7 @@ class Outcome(Struct):
     memory_bytes: int = 0
     scouts_off: str | None = None
     values: list[list[float]] = []  # the Float64 outputs of each step from 1 on
+    conduct: footing.Conduct | None = None
 
 
 def main() -> None:
@@ -125,7 +126,7 @@ class _Life:
             model.name, model.name, model.sha256, "", {}, feeds, tuple(v.name for v in model.outputs)
         )
         spec = GroupSpec(task.step_s, (unit,), input_cells, sum(v.cells for v in model.outputs))
-        self._resident_before = _resident_bytes()
+        self._resident_before, self._mapped_before = _resident_bytes(), footing.mapped()
         care = Care(task.stop_step, (0,) * bool(task.stop_step), (0,) * task.late)
         self._group = group = Group(spec, [model], folder, progress_fd, care)
         group.read()
@@ -146,7 +147,7 @@ class _Life:
         save_at = {min(steps * percent // 100, steps - 1) for percent in one.save_at}
         costs_s: list[float] = []
         windows = SCOUTED_WINDOWS if one.scouts else 0
-        while group.step < steps and (group.step < 4 or time.monotonic() < deadline_s):
+        while group.step < steps and (group.step < footing.COMPARED_STEPS or time.monotonic() < deadline_s):
             if group.step in save_at:
                 group.save(path := self._states / f"state-{group.step}")
                 outcome.saved[group.step] = path.stat().st_size
@@ -154,6 +155,10 @@ class _Life:
                 windows -= 1
                 self._scout(min(SCOUTED_STEPS, steps - group.step), max(costs_s))
             costs_s.append(self._step())
+            if group.step == footing.COMPARED_STEPS:
+                own = self._states.parent, self._model.folder
+                loaded = footing.checksums(footing.mapped() - self._mapped_before, own)
+                outcome.conduct = footing.Conduct(tuple(outcome.rows.values()), loaded)
         later_s = sorted(costs_s[len(costs_s) // 4 :])
         usual_s = later_s[: len(later_s) - len(later_s) // 20]  # without the machine's interruptions
         outcome.step_cost_s = sum(usual_s) / max(len(usual_s), 1)

@@ -26,7 +26,7 @@ from convoy.host.selection import Selection
 from convoy.host.shelf import Order, Prepared, Shelf
 from convoy.host.version import Stamp, Version, lasting
 from convoy.host.workshop import Workshop
-from convoy.scenario import limits
+from convoy.scenario import limits, platforms
 from convoy.scenario.fitting import inlets
 from convoy.scenario.interface import Interface
 from convoy.scenario.plan import GroupSpec
@@ -48,6 +48,7 @@ _SCRUB_BYTES_S = 1e6  # on average, so a large shelf is read less often
 # From a version's withdrawal to its deletion, as a run may have been accepted just then. A count of
 # refreshes, unlike a clock, stands still while the host is paused or a broker is silent.
 _PARTING_REFRESHES = 300
+_DAMAGED = "its files on this host are damaged"
 _UNREADABLE: Stamp = (-1, -1, -1, -1)
 
 Files = dict[str, tuple[Path, Stamp]]  # by model
@@ -184,7 +185,7 @@ class Library:
                 return (
                     f"this host does not offer you version {quoted(unit.sha256[:12])} of {quoted(unit.model)}"
                 )
-            if unit.platform != offer.interface.platform:
+            if not platforms.agree(unit.platform, offer.interface.platform):
                 return f"this host's platform is {offer.interface.platform}, not {quoted(unit.platform)}"
             interfaces.append(offer.interface)
         builds: dict[str, set[str]] = {}
@@ -325,16 +326,22 @@ class Library:
             self._scrub_due_s = time.monotonic() + _SCRUB_EVERY_S + reading_s
 
     async def _withdraw_spoilt(self) -> None:
-        """What cannot be mended is prepared again: from the owner's file, the shelf's or the vault's."""
-        models = {key: prepared.model for key, prepared in self._prepared.items()}
-        spoilt = await in_thread(lambda: {key for key in models if pristine.is_beyond_mending(models[key])})
-        spoilt, self._spoilt = spoilt | (self._spoilt & models.keys()), set()
-        for name, sha256 in spoilt:
-            logger.error("%s: its files on this host are damaged, so it is prepared again", printable(name))
+        """Such a version is prepared again: from the owner's file, the shelf's or the vault's."""
+        prepared = dict(self._prepared)
+        flaws = await in_thread(lambda: {key: self._flaw(each) for key, each in prepared.items()})
+        flaws, self._spoilt = flaws | dict.fromkeys(self._spoilt & prepared.keys(), _DAMAGED), set()
+        for name, sha256 in filter(flaws.get, flaws):
+            logger.error("%s: %s, so it is prepared again", printable(name), flaws[name, sha256])
             del self._prepared[name, sha256]
             self._offers.pop((name, sha256), None)
             self._wanted.pop((name, sha256), None)
             self._offers_stale = True
+
+    def _flaw(self, prepared: Prepared) -> str | None:
+        if pristine.is_beyond_mending(prepared.model):
+            return _DAMAGED
+        holds = prepared.footing.holds(self._shelf.setting)
+        return None if holds else "its libraries or its environment have changed"
 
     async def _reopen(self) -> None:
         """Takes up what an earlier life of this host left on the shelf. A read error is no empty index."""
@@ -367,7 +374,7 @@ class Library:
         rules = self._config.rules_of(name)
         bounds = self.hang_timeout_s(name), least(rules.seats, rules.host_seats)
         order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds, version.sha256)
-        order.shared_paths = self._shared_paths(name)
+        order.shared_paths, order.setting = self._shared_paths(name), where.setting
         try:
             answer = await self._workshop.prepare(order)
             load = partial(where.load, answer.sha256, text_bytes)
@@ -454,7 +461,7 @@ class Library:
             supplier=config.supplier,
             name=name,
             sha256=sha256,
-            platform=prepared.platform,
+            platform=prepared.footing.platform,
             fmi_version=model.fmi_version,
             inputs=tuple(model.inputs),
             outputs=tuple(model.outputs),

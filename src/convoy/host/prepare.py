@@ -16,10 +16,11 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from convoy.errors import ConvoyError
+from convoy.fmi import footing
 from convoy.fmi.describe import unpack
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
-from convoy.fmi.qualify import Probe, probe
+from convoy.fmi.qualify import probe
 from convoy.host.shelf import Answer, Order, Prepared, Shelf
 
 _NICENESS = 10
@@ -42,26 +43,28 @@ def prepare(order: Order) -> Answer:
         lock = stack.enter_context((shelf.folder / sha256 / "lock").open("w"))
         fcntl.flock(lock, fcntl.LOCK_EX)  # the same file under another name, or a killed agent's helper
         if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.mend(prepared):
-            if prepared.model.shared_paths != order.shared_paths:  # its files stay, as runs may be using them
-                model, found = _probed(prepared.model, order)
-                shelf.save(order.text_bytes, replace(prepared, model=model, **asdict(found)))
+            if prepared.model.shared_paths != order.shared_paths or not prepared.footing.holds(order.setting):
+                # Its files stay, as runs may be using them.
+                shelf.save(order.text_bytes, _probed(prepared.model, order, shelf))
             return Answer(sha256)
         folder = shelf.unpacked(sha256, order.text_bytes)
         shelf.record(sha256, order.text_bytes).unlink(missing_ok=True)
         shutil.rmtree(folder, ignore_errors=True)
         try:
-            model, found = _probed(unpack(copy, folder, order.text_bytes), order)
+            prepared = _probed(unpack(copy, folder, order.text_bytes), order, shelf)
         except ConvoyError as error:
             return Answer(problem=str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: "))
         copy.replace(shelf.fmu(sha256))
-        model = replace(model, stock=replace(model.stock, archive=str(shelf.fmu(sha256))))
-        shelf.save(order.text_bytes, Prepared(model, shelf.platform, shelf.installed_ns, **asdict(found)))
+        stock = replace(prepared.model.stock, archive=str(shelf.fmu(sha256)))
+        shelf.save(order.text_bytes, replace(prepared, model=replace(prepared.model, stock=stock)))
     return Answer(sha256)
 
 
-def _probed(model: Model, order: Order) -> tuple[Model, Probe]:
+def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
     model = replace(model, shared_paths=order.shared_paths)
-    return model, probe(model, order.hang_timeout_s, order.seats)
+    found = probe(model, order.hang_timeout_s, order.seats)
+    stands_on = footing.find(model, shelf.platform, order.setting, found.conduct)
+    return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **asdict(found))
 
 
 def main() -> None:

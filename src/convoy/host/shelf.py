@@ -16,6 +16,7 @@ from msgspec import Struct
 
 from convoy import fmi
 from convoy.fmi import pristine
+from convoy.fmi.footing import Conduct, Footing, present_setting
 from convoy.fmi.model import Model
 from convoy.scenario.interface import ProbedStart
 
@@ -28,8 +29,9 @@ class Prepared(Struct):
     """A model version, unpacked and probed on one platform."""
 
     model: Model
-    platform: str
+    platform: str  # the machine's
     installed_ns: int
+    footing: Footing
     repeatable: bool
     restores: bool
     step_cost_s: float
@@ -39,6 +41,7 @@ class Prepared(Struct):
     scouts_problem: str | None
     start: ProbedStart
     first_step_fails: bool = False
+    conduct: Conduct | None = None
     fmu_checksum: int = 0
 
 
@@ -53,6 +56,7 @@ class Order(Struct):
     seats: int | None = None
     sha256: str = ""  # if it is known, a file with another is not loaded
     shared_paths: tuple[str, ...] = ()
+    setting: str = ""  # the agent's, which its workers inherit
 
 
 class Answer(Struct):
@@ -97,6 +101,7 @@ class Shelf:
     def __init__(self, folder: Path, platform: str) -> None:
         self.folder = folder
         self.platform = platform
+        self.setting = present_setting()
         # Another installation of Convoy may describe or judge a model differently.
         self.installed_ns = max(file.stat().st_mtime_ns for file in Path(fmi.__file__).parent.glob("*.py"))
 

@@ -8,6 +8,7 @@ from convoy.errors import Refused
 from convoy.scenario import elements, fitting
 from convoy.scenario.definition import Unit
 from convoy.scenario.interface import Interface, Value, Variable
+from convoy.scenario.platforms import agree
 from convoy.scenario.wording import listed, quoted, suggestion
 
 _SHORTEST_HASH = 6
@@ -105,7 +106,11 @@ class Catalogue:
             offered = _pinned(offered, unit.version)
         if unit.platform is not None:
             platforms = dict.fromkeys(each.platform for each in offered)
-            offered = [each for each in offered if each.platform == unit.platform]
+            offered = [
+                replace(each, platform=max(each.platform, unit.platform, key=len))
+                for each in offered
+                if agree(each.platform, unit.platform)
+            ]
             if not offered:
                 raise Refused(
                     f"{unit.model} is not offered on the platform {quoted(unit.platform)}, "

@@ -1,8 +1,10 @@
 """What one broker knows of one host."""
 
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from convoy.scenario import platforms
 from convoy.scenario.plan import Group, UnitSpec
 from convoy.wire.hosting import PLACE_STEPS_PER_S, Load, Offer, Offered
 
@@ -14,10 +16,6 @@ _STEADY_S = 2.5
 
 PLACE_CORES = 0.002  # apart from its models
 _WORKER_BYTES = 4 << 20
-
-
-def _version(unit: UnitSpec) -> tuple[str, str, str]:
-    return unit.model, unit.sha256, unit.platform
 
 
 @dataclass(slots=True, eq=False)
@@ -35,7 +33,7 @@ class Host:
     answered_s: float = 0.0  # what it said until this time has come, which on a full link is long ago
     steady_s: float = 0.0  # how long it has been reachable
     offer: Offer = field(default_factory=lambda: Offer([], 1.0, 0))
-    models: dict[tuple[str, str, str], Offered] = field(default_factory=dict)
+    models: dict[tuple[str, str], Offered] = field(default_factory=dict)  # by name and hash
     load: Load = field(default_factory=lambda: Load(0.0))
     round_trip_s: float = 0.0
     trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=_TRIP_SAMPLES))  # its heartbeats' last
@@ -69,18 +67,21 @@ class Host:
         return self.load.lag_s >= SHORT_LAG_S
 
     def runs(self, group: Group) -> bool:
-        return self._seats([_version(unit) for unit in group.spec.units])
+        return self._seats(group.spec.units)
 
-    def _seats(self, versions: list[tuple[str, str, str]]) -> bool:
+    def _seats(self, units: Sequence[UnitSpec]) -> bool:
         """Whether it has these models, and the seats for so many of each."""
-        for version in set(versions):
-            offered = self.models.get(version)
-            if offered is None or (offered.seats is not None and versions.count(version) > offered.seats):
+        counts: dict[tuple[str, str], int] = {}
+        for unit in units:
+            key = unit.model, unit.sha256
+            offered, counts[key] = self.offered(unit), counts.get(key, 0) + 1
+            if offered is None or (offered.seats is not None and counts[key] > offered.seats):
                 return False
         return True
 
     def offered(self, unit: UnitSpec) -> Offered | None:
-        return self.models.get(_version(unit))
+        offered = self.models.get((unit.model, unit.sha256))
+        return offered if offered and platforms.agree(unit.platform, offered.interface.platform) else None
 
     def rations(self, group: Group) -> bool:
         """Whether its owner limits the instances of any of the group's models."""
@@ -90,11 +91,11 @@ class Host:
 
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
-        offers = [self.models[_version(unit)] for unit in group.spec.units]
+        offers = [self.models[unit.model, unit.sha256] for unit in group.spec.units]
         cores = PLACE_CORES + PLACE_STEPS_PER_S * sum(offered.step_cost_s for offered in offers)
         return cores, _WORKER_BYTES + sum(offered.memory_bytes for offered in offers)
 
     def could_hold(self, *groups: Group) -> bool:
         """Whether it has the memory and the seats for the groups together, once it is empty."""
-        seated = self._seats([_version(unit) for group in groups for unit in group.spec.units])
+        seated = self._seats([unit for group in groups for unit in group.spec.units])
         return seated and sum(self.demand(group)[1] for group in groups) <= self.offer.memory_bytes

@@ -60,7 +60,7 @@ class Hosts:
         host.offer, host.connected, host.quiet_s = offer, True, 0.0
         self.distrust_snapshots(host.supplier, offer.unfaithful)
         self._unlike_scouts[host.supplier].update(offer.unlike_scouts)
-        host.models = {(m.interface.name, m.interface.sha256, m.interface.platform): m for m in offer.models}
+        host.models = {(m.interface.name, m.interface.sha256): m for m in offer.models}
 
     def note_load(self, host: Host, load: Load, now_s: float) -> None:
         host.load, host.quiet_s = load, 0.0
@@ -168,7 +168,7 @@ class Hosts:
     def offers(self) -> list[Offered]:
         """Each version that a connected host offers, current ones first."""
         offers = {
-            (host.supplier, version, offered.current): offered
+            (host.supplier, version, offered.interface.platform, offered.current): offered
             for host in self
             if host.connected
             for version, offered in host.models.items()

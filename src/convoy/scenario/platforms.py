@@ -1,0 +1,10 @@
+"""Which platforms may stand in for each other.
+
+A platform is MACHINE/LIBRARIES/CONDUCT, and may stop short of either digest: releases before 0.5.0 and the
+reference name only the machine, and a probe that failed shows no conduct.
+"""
+
+
+def agree(one: str, other: str) -> bool:
+    """Whether they are alike as far as both go."""
+    return one == other or one.startswith(f"{other}/") or other.startswith(f"{one}/")
