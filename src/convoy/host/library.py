@@ -23,7 +23,7 @@ from convoy.host.depot import Depot, Stock
 from convoy.host.pins import Key, Pinned
 from convoy.host.rota import Rota
 from convoy.host.selection import Selection
-from convoy.host.shelf import Order, Prepared, Shelf
+from convoy.host.shelf import Answer, Order, Prepared, Shelf
 from convoy.host.version import Stamp, Version, lasting
 from convoy.host.workshop import Workshop
 from convoy.scenario import limits, platforms
@@ -41,7 +41,8 @@ logger = logging.getLogger(__name__)
 HANG_TIMEOUT_S = 60.0
 TEXT_BYTES = 256
 FOLDER = "models/"  # stands for all of them in `problems`
-_LONGEST_RETRY_S = 600  # a licence server or a full disk may have come right
+_LONGEST_RETRY_S = 600  # a licence server may have come right
+_LONGEST_PASSING_RETRY_S = 10  # after a fault of the disk, or a shortage
 _LONGEST_PINNED_RETRY_S = 60
 _SCRUB_EVERY_S = 60
 _SCRUB_BYTES_S = 1e6  # on average, so a large shelf is read less often
@@ -346,11 +347,7 @@ class Library:
     async def _reopen(self) -> None:
         """Takes up what an earlier life of this host left on the shelf. A read error is no empty index."""
         self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        try:
-            versions = shelf.decode(self._index.read_bytes(), list[Version]) or []
-        except FileNotFoundError:
-            versions = []
-        for version in versions:
+        for version in shelf.read_surely(self._index, list[Version]) or []:
             key, text_bytes = (version.name, version.sha256), self._text_bytes(version.name)
             if version.terms is None and version.borrowers is None:  # an earlier release stored none
                 version.terms = lasting(self._config.rules_of(version.name))
@@ -383,22 +380,24 @@ class Library:
                 if prepared:
                     self._add(structs.replace(version, sha256=answer.sha256), prepared, text_bytes)
                 else:
-                    self._note_failure(version, answer.problem or "it was prepared for another platform")
+                    self._note_failure(version, answer)
                 await self._publish(finished=version)
         except OSError as error:  # the next refresh tries again
             self._report(name, f"it cannot be prepared just now: {error}")
         finally:
             del self._preparing[name, fmu]
 
-    def _note_failure(self, version: Version, problem: str) -> None:
+    def _note_failure(self, version: Version, answer: Answer) -> None:
         """No failure is final: a helper may have been killed, or a licence refused."""
         name, key = version.name, (version.name, version.sha256)
+        problem = answer.problem or "its record cannot be read, or is for another platform"
+        longest_s = _LONGEST_PASSING_RETRY_S if answer.is_passing or not answer.problem else _LONGEST_RETRY_S
         if version.stamp:
-            self._rota.failed((name, version.stamp), _LONGEST_RETRY_S)
+            self._rota.failed((name, version.stamp), longest_s)
             self._report(name, problem)
         else:
             pinned = key in self.pinned.customers
-            self._rota.failed((key, pinned), _LONGEST_PINNED_RETRY_S if pinned else _LONGEST_RETRY_S)
+            self._rota.failed((key, pinned), min(longest_s, _LONGEST_PINNED_RETRY_S) if pinned else longest_s)
             logger.warning("%s: the replaced version %s: %s", printable(name), version.sha256[:12], problem)
 
     def _add(self, version: Version, prepared: Prepared, text_bytes: int) -> None:

@@ -3,6 +3,7 @@
 It reads one Order a line, and writes one Answer a line.
 """
 
+import errno
 import fcntl
 import hashlib
 import os
@@ -24,6 +25,10 @@ from convoy.fmi.qualify import probe
 from convoy.host.shelf import Answer, Order, Prepared, Shelf
 
 _NICENESS = 10
+_OF_THE_MACHINE = (
+    errno.EIO, errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN,
+    errno.EAGAIN, errno.ENOMEM, errno.EMFILE, errno.ENFILE,
+)  # fmt: skip
 
 
 def prepare(order: Order) -> Answer:
@@ -53,7 +58,8 @@ def prepare(order: Order) -> Answer:
         try:
             prepared = _probed(unpack(copy, folder, order.text_bytes), order, shelf)
         except ConvoyError as error:
-            return Answer(problem=str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: "))
+            problem = str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: ")
+            return Answer(problem=problem, is_passing=_may_pass(error))
         copy.replace(shelf.fmu(sha256))
         stock = replace(prepared.model.stock, archive=str(shelf.fmu(sha256)))
         shelf.save(order.text_bytes, replace(prepared, model=replace(prepared.model, stock=stock)))
@@ -67,6 +73,12 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
     return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **asdict(found))
 
 
+def _may_pass(error: BaseException | None) -> bool:
+    while error and not (isinstance(error, OSError) and error.errno in _OF_THE_MACHINE):
+        error = error.__cause__
+    return error is not None
+
+
 def main() -> None:
     os.nice(_NICENESS)
     answers = os.fdopen(os.dup(1), "wb", buffering=0)
@@ -76,7 +88,7 @@ def main() -> None:
         try:
             answer = prepare(order)
         except OSError as error:
-            answer = Answer(problem=f"it cannot be read or unpacked: {error}")
+            answer = Answer(problem=f"it cannot be read or unpacked: {error}", is_passing=_may_pass(error))
         answers.write(msgspec.json.encode(answer) + b"\n")
 
 

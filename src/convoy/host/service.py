@@ -12,7 +12,7 @@ import os
 import resource
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 from itertools import count
@@ -220,14 +220,17 @@ class Service:
     async def run(self) -> None:
         try:
             await self._library.refresh(_START_PATIENCE_S)
-            await self._read_drain_order()
+            await _persist(self._read_drain_order)
+            await _persist(self._unfaithful.load)
             receipts = ReceiptFile(self._agent.receipts, self._credentials, self._config.data)
             await receipts.load()
             self._dial(self._config.brokers)
             gc.freeze()
-            jobs = self._beat, self._do_chores, receipts.follow, self._watch_models, self._watch_policy
-            await asyncio.gather(*(job() for job in jobs))
+            jobs = self._do_chores, receipts.follow, self._watch_models, self._watch_policy
+            await asyncio.gather(self._beat(), *map(_persist, jobs))
         finally:
+            for tenant in list(self._agent.tenants.values()):
+                self._agent.evict(tenant)  # for the audit log
             for dialer in self._dialers.values():
                 dialer.stop()
             self._nursery.close()
@@ -258,7 +261,7 @@ class Service:
             settled = not self._library.is_preparing or time.monotonic() > ready_by_s
             if not self._ready and settled and self._agent.heard_from(self._dialers):
                 self._ready = True
-                in_thread((self._config.data / "ready").touch)
+                self._tasks.start(_persist(partial(in_thread, (self._config.data / "ready").touch)))
 
     async def _do_chores(self) -> None:
         while True:
@@ -302,6 +305,18 @@ class Service:
             file_problem=self._rulebook.problem,
             shared=self._rulebook.shared,
         )
+
+
+async def _persist(job: Callable[[], Awaitable[None]]) -> None:
+    """Begins the job again after any error. The agent's end would cost every copy on its host."""
+    told = ""
+    while True:
+        try:
+            return await job()
+        except Exception as error:
+            if told != (told := repr(error)):
+                logger.error("%s; it is tried again", error, exc_info=not isinstance(error, OSError))
+        await asyncio.sleep(_CHORES_S)
 
 
 def _forbid_core_dumps() -> None:

@@ -64,6 +64,7 @@ class Answer(Struct):
 
     sha256: str = ""
     problem: str | None = None
+    is_passing: bool = False  # the problem is the machine's, and not the file's
 
 
 def write(path: Path, value: object) -> None:
@@ -80,8 +81,16 @@ def write(path: Path, value: object) -> None:
 def read(path: Path, schema: type[T]) -> T | None:
     """None if the file is missing, damaged or from another release: all that is read so can be made again."""
     try:
-        return decode(path.read_bytes(), schema)
+        return read_surely(path, schema)
     except OSError:
+        return None
+
+
+def read_surely(path: Path, schema: type[T]) -> T | None:
+    """Likewise, but raises OSError if the file may be there."""
+    try:
+        return decode(path.read_bytes(), schema)
+    except FileNotFoundError:
         return None
 
 

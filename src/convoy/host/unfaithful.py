@@ -5,6 +5,7 @@ Brokers hold them only in memory, and tell a host that has lost its disk.
 
 import asyncio
 import logging
+from functools import partial
 from pathlib import Path
 
 from convoy.host import shelf
@@ -16,8 +17,8 @@ logger = logging.getLogger(__name__)
 FILE, _SCOUTS_FILE = "unfaithful-builds", "builds-without-scouts"  # in the host's data folder
 
 
-def read(data: Path, file: str = FILE) -> set[str]:
-    return set(shelf.read(data / file, list[str]) or ())
+def read(data: Path) -> set[str]:
+    return set(shelf.read(data / FILE, list[str]) or ())
 
 
 class Unfaithful:
@@ -26,9 +27,14 @@ class Unfaithful:
     def __init__(self, agent: Agent) -> None:
         self._agent = agent
         self._writing: asyncio.Task[None] | None = None
-        agent.unfaithful |= read(agent.config.data)
-        agent.unlike_scouts |= read(agent.config.data, _SCOUTS_FILE)
+        self._lists = {FILE: agent.unfaithful, _SCOUTS_FILE: agent.unlike_scouts}
         agent.on_unfaithful = self._note_change
+
+    async def load(self) -> None:
+        """Raises OSError: a list that cannot be read is not an empty one."""
+        for file, builds in self._lists.items():
+            path = self._agent.config.data / file
+            builds.update(await in_thread(partial(shelf.read_surely, path, list[str])) or ())
 
     def _note_change(self) -> None:
         self._agent.offer()

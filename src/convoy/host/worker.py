@@ -69,7 +69,10 @@ def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
     """Waits until there is something to do, and gives what the agent has sent."""
     idle = stepper is None or stepper.idle
     if stepper and idle and (scout := stepper.awaited_scout):
-        select.select([agent.fileno(), scout[0]], [], [], max(scout[1] - time.monotonic(), 0.0))
+        ready = select.poll()  # `select` takes no descriptor above 1,023
+        ready.register(agent, select.POLLIN)
+        ready.register(scout[0], select.POLLIN)
+        ready.poll(1000 * max(scout[1] - time.monotonic(), 0.0))
         return _read(agent, wait=False)
     return _read(agent, wait=idle)
 

@@ -1,17 +1,17 @@
 """A store as an event loop may use it: no call blocks the loop, or waits long for a silent store."""
 
-import _thread
 import asyncio
 import contextlib
-import functools
 import os
 import shutil
+import threading
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from queue import SimpleQueue
 from typing import Any, TypeVar
 
+from convoy.vault import threads
 from convoy.vault.store import Entry, Store, VaultDown
 
 T = TypeVar("T")
@@ -19,13 +19,14 @@ T = TypeVar("T")
 _MOST_THREADS = 128  # calls that hang keep theirs
 _LONGEST_CALL_IN_PATIENCES = 12  # without news of its own, while other calls are answered
 _KEYS_A_DELETE = 250
+_SHORTAGE_POLL_S = 0.5
+
+_discarded: deque[Path] = deque()
+_removing = threading.Lock()  # one thread is enough for a disk
 
 
 def in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
-    """Runs `work` in a thread of its own, which nobody waits for if it hangs.
-
-    An executor would join its threads at exit, and `threading.Thread.start` waits for the scheduler.
-    """
+    """Runs `work` in a thread of its own, which nobody waits for if it hangs."""
     loop = asyncio.get_running_loop()
     future: asyncio.Future[T] = loop.create_future()
 
@@ -42,7 +43,12 @@ def in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
         with contextlib.suppress(RuntimeError):  # the loop has closed
             loop.call_soon_threadsafe(settle, *outcome)
 
-    _thread.start_new_thread(run, ())
+    def insist() -> None:
+        if not (future.done() or threads.grow()):
+            loop.call_later(_SHORTAGE_POLL_S, insist)
+
+    if not threads.submit(run):
+        insist()
     return future
 
 
@@ -62,19 +68,21 @@ def remove(path: Path) -> None:
 
 def discard(path: Path) -> None:
     """Has it removed soon, by a thread that nobody waits for. Its name must not be used again."""
-    _discarded().put(path)
+    _discarded.append(path)
+    _start_removing()
 
 
-@functools.cache
-def _discarded() -> SimpleQueue[Path]:
-    paths: SimpleQueue[Path] = SimpleQueue()
+def _start_removing() -> None:
+    if _discarded and _removing.acquire(blocking=False):
+        threads.submit(_remove_discarded)
 
-    def keep_removing() -> None:
-        while True:
-            remove(paths.get())
 
-    _thread.start_new_thread(keep_removing, ())
-    return paths
+def _remove_discarded() -> None:
+    while _discarded:
+        with contextlib.suppress(Exception):  # such as folders that are nested too deep
+            remove(_discarded.popleft())
+    _removing.release()
+    _start_removing()
 
 
 class Vault:
