@@ -1,4 +1,4 @@
-"""An agent outlives a failing disk and a shortage of threads, and accounts for its work when it is stopped."""
+"""An agent outlives a failing disk and a shortage of threads, and logs its work when it is stopped."""
 
 import _thread
 import asyncio

@@ -1,5 +1,6 @@
 """An owner's seats are counted over all its hosts."""
 
+import operator
 from collections import Counter
 from functools import partial
 
@@ -7,11 +8,10 @@ import pytest
 from msgspec.structs import replace
 from sim.system import story
 from support import toys
-from support.stepping import Host, World
+from support.stepping import Host, Worker, World
 
 from convoy.host.config import Policy
-from convoy.master.placement import seating
-from convoy.master.placement.seating import _due
+from convoy.master.placement.seat_queue import SeatQueue, Wish
 from convoy.scenario.definition import Scenario, Unit, Wire
 from convoy.scenario.resolve import resolve
 from convoy.wire.seating import Claim, Quota
@@ -62,7 +62,7 @@ def test_four_seats_on_five_hosts_are_four(seed):
 
 def test_hosts_keep_the_limit_though_brokers_grant_every_claim(monkeypatch):
     """As brokers do for a moment, when two hosts' ledgers reach them in different orders."""
-    monkeypatch.setattr(seating, "_due", lambda held, waiting: {c.copy for c, _ in waiting})
+    monkeypatch.setattr(SeatQueue, "serve", lambda *_: None)
     world = world_of(seats=2)
     logs = [world.submit(toys.ring(["ash", "birch"], 30), scouts=False) for _ in range(5)]
     world.finish()
@@ -127,8 +127,10 @@ def test_a_customer_at_its_limit_holds_up_no_other():
 
 def test_a_claim_for_one_model_does_not_wait_for_anothers_seats():
     quotas = dict.fromkeys("xy", Quota(1, None))
-    waiting = [(Claim(model, (0, rank, ""), "c", {model: 1}), quotas) for rank, model in enumerate("xy")]
-    assert _due(Counter({("c", "x"): 1}), waiting) == {"y"}
+    waiting = [Wish("s", Claim(m, (0, rank, ""), "c", {m: 1}), quotas) for rank, m in enumerate("xy")]
+    queue = SeatQueue()
+    queue.serve(Counter({("c", ("s", "x")): 1}), waiting)
+    assert queue.unseated == {("s", "x")}
 
 
 def obstacle(world, scenario):
@@ -179,3 +181,104 @@ def test_a_run_is_refused_if_and_only_if_no_packing_holds_it(seats, loops, fits)
 def test_runs_with_few_seats_end_rightly_under_every_fault(seed, monkeypatch):
     monkeypatch.setattr(story, "Host", partial(story.Host, defaults=Policy(seats=story.MOST_UNITS)))
     story.Story(seed).run()
+
+
+@pytest.mark.parametrize("limit", [{"defaults": Policy(seats=1)}, {"seats": 1}])
+def test_a_seat_is_taken_until_its_instance_has_ended(limit):
+    world, starts_s, stops_s = World(), [], []
+
+    class Timed(Worker):
+        def __init__(self, *arguments):
+            super().__init__(*arguments)
+            starts_s.append(world.now_s)
+
+        def stop(self, gone):
+            super().stop(gone)
+            stops_s.append(world.now_s + self.host.goodbye_s)
+
+    world.supplier("ash", hosts=1 if "seats" in limit else 2, **limit)
+    for host in world.hosts.values():
+        host.goodbye_s, host.worker_type = 4.0, Timed
+    world.run(4)
+    logs = [world.submit(scenario_of("p")) for _ in range(3)]
+    world.finish()
+    assert states(logs) == ["finished"] * 3
+    assert len(starts_s) == 6 and all(map(operator.ge, starts_s[1:], stops_s))
+
+
+def test_runs_that_wait_for_a_seat_start_once_the_limit_is_lifted():
+    world = world_of(hosts=1, seats=1)
+    logs = [world.submit(toys.ring(["ash", "birch"], 3000), scouts=False) for _ in range(2)]
+    world.run(4)
+    assert states(logs) == ["running", "queued"]
+    agent = world.hosts["ash-0"].agent
+    before, agent.config.defaults = replace(agent.config), Policy()
+    agent.policy_changed(before)
+    world.run(3)
+    assert states(logs) == ["running", "running"]
+
+
+def three_suppliers(**of_birch):
+    world = World()
+    world.supplier("ash", hosts=1, defaults=Policy(seats=1))
+    world.supplier("birch", hosts=1, **of_birch)
+    world.supplier("cedar", cores=100.0)
+    world.run(4)
+    return world
+
+
+@pytest.mark.parametrize("of_birch", [{"defaults": Policy(seats=1)}, {"seats": 1}, {"cores": 0.004}])
+def test_a_run_that_waits_for_one_suppliers_seats_holds_nothing_of_anothers(of_birch):
+    world = three_suppliers(**of_birch)
+    long = world.submit(toys.ring(["ash", "cedar"], 1000), scouts=False)
+    world.run(2)
+    waiting = world.submit(toys.ring(["ash", "birch"], 10))
+    world.run(2)
+    others = [world.submit(toys.ring(["birch", "cedar"], 10)) for _ in range(4)]
+    world.until(lambda: states(others) == ["finished"] * 4, limit_s=40)
+    world.run(1)  # for the last one's seat to be counted as free
+    assert states([long, waiting]) == ["running", "queued"]
+    assert [note for note in waiting.status().notes if "seats" in note] == [
+        "u0: waiting for seats, as ash limits how many instances run at once."
+    ]
+    world.finish()
+
+
+def test_a_run_that_needs_two_suppliers_is_not_starved_by_runs_that_need_one():
+    world = three_suppliers(defaults=Policy(seats=1))
+    world.submit(toys.ring(["ash", "cedar"], 50), scouts=False)
+    world.run(1)
+    both = world.submit(toys.ring(["ash", "birch"], 10))
+    later = [world.submit(toys.ring([name, "cedar"], 100), scouts=False) for name in ["birch", "ash"] * 8]
+    world.until(lambda: both.status().state == "finished")
+    assert states(later).count("finished") <= 4
+
+
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_a_unit_that_has_run_ahead_keeps_its_seat_when_its_host_dies(comes_back):
+    world, scenario = world_of(hosts=3, seats=1), toys.ring(["birch", "cedar"], 600)
+    world.supplier("cedar")
+    world.run(2)
+    scenario.units["ahead"] = Unit("ash/toy")
+    first, later = (world.submit(scenario, scouts=False) for _ in range(2))
+    world.until(lambda: first.status().saved_step > 50)
+    (host := world.hosts[first.status().units["ahead"].host]).kill()
+    if comes_back:
+        host.start()
+    world.run(20)
+    assert states([first, later]) == ["running", "queued"]
+    world.fail_over()
+    world.until(lambda: first.status().state == "finished")
+    assert later.status().saved_step < 50 and first.rows() == toys.lockstep(scenario)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 109: a host that is cut off keeps its instances")
+def test_a_host_that_is_cut_off_has_no_instance_over_the_limit():
+    world = world_of(hosts=2, seats=1)
+    log = world.submit(toys.ring(["ash", "birch"], 300), scouts=False)
+    world.until(lambda: log.status().saved_step > 20)
+    host = world.hosts[log.status().units["u0"].host]
+    host.cut = True
+    host.hang_up()
+    world.until(lambda: log.status().recoveries)
+    assert world.most == 1

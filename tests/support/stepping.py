@@ -130,8 +130,12 @@ class Worker:
     def output(self):
         return lambda: ""
 
-    def stop(self):
-        self.events = None
+    def stop(self, gone=lambda: None):
+        self.events, agent = None, self.host.agent
+        if self.host.goodbye_s:
+            self.host.after(self.host.goodbye_s, lambda: agent is self.host.agent and gone())
+        else:
+            gone()
 
 
 class Host:
@@ -139,6 +143,7 @@ class Host:
 
     worker_type = Worker
     successor_delay_s = 0.0  # more for each message to a move or an audit, until it has caught up
+    goodbye_s = 0.0  # that a worker's models take to end
     slice_s = 0.002  # the time that a worker takes between two slices of a block
 
     def __init__(self, world, name, interface, round_trip_s, **settings):

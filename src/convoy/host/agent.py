@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -42,6 +43,7 @@ from convoy.wire.terms import Statement
 TICK_S = 0.5
 _STRAY_TICKS = 4
 _SEAT_PATIENCE_S = 3.0  # a rebuilt copy's seat may still count as its lost host's
+_LEAVING_S = 6.0  # by then an evicted worker has been killed
 
 
 class Agent:
@@ -60,6 +62,7 @@ class Agent:
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
         self.unlike_scouts: set[str] = set()  # builds from which a scout has differed, in a probe or a run
         self.on_unfaithful: Callable[[], None] = self.offer
+        self.on_room: Callable[[], object] = lambda: None  # a `review` is due before the next tick
         self.statement: Statement | None = None
         self.tenants: dict[str, Tenant] = {}
         self._by_run: dict[str, list[Tenant]] = {}
@@ -251,7 +254,7 @@ class Agent:
         place, maker = self._reservations.get(start.copy, (None, None))
         if place is None or maker != broker or start.copy in self._unseated:
             return
-        if self._seats.take(place):
+        if self._seats.take(place) or self._is_kept_out(place):
             self.places.dequeue(place)
             patient = place.urgent or bool(start.beginning)
             self._unseated[start.copy] = start, self.shell.now_s() + _SEAT_PATIENCE_S * patient
@@ -263,9 +266,15 @@ class Agent:
             place, _ = self._reservations[start.copy]
             if self._seats.is_counted(place):
                 excess = self._seats.excess(place)
+                if self._is_kept_out(place, excess) and self.shell.now_s() < until_s + _LEAVING_S:
+                    continue
                 if not excess or self.shell.now_s() >= until_s:
                     self._house(start, excess)
         self._seats.publish()
+
+    def _is_kept_out(self, place: Reserve, excess: str | None = None) -> bool:
+        """By instances that are about to end, as a copy's successor often is."""
+        return self.places.waits_for_leavers(place) and bool(excess or self.places.forbids(place))
 
     def _house(self, start: Start, excess: str | None = None) -> None:
         place, broker = self._reservations[start.copy]
@@ -311,10 +320,16 @@ class Agent:
         if not self._by_run[place.run]:
             del self._by_run[place.run]
         self.places.started.add(place, -1)
+        self.places.leaving.add(place)
+        self._review_due = True
+        tenant.close(partial(self._free_seats, place))
+        tenant.record("ended")
+
+    def _free_seats(self, place: Reserve) -> None:
+        self.places.leaving.add(place, -1)
         self._seats.free(place)
         self._review_due = True
-        tenant.close()
-        tenant.record("ended")
+        self.on_room()
 
     def review(self) -> None:
         """Tell masters of the places granted and taken back. Call it after each burst of messages."""

@@ -41,12 +41,20 @@ class Places:
         self._memory_bytes = memory_bytes
         self._refusal = refusal
         self.started = Usage()
+        self.leaving = Usage()  # evicted, but their instances have yet to end
         self._queue: list[Reserve] = []
         self._granted: set[str] = set()
         self.queued_cores = 0.0
 
     def forbids(self, place: Reserve) -> str | None:
-        return self._refusal(place, self.started.instances, self.started.by_customer[place.customer])
+        running, own = self.started.instances, self.started.by_customer[place.customer]
+        if self.leaving.groups:
+            running, own = running + self.leaving.instances, own + self.leaving.by_customer[place.customer]
+        return self._refusal(place, running, own)
+
+    def waits_for_leavers(self, place: Reserve) -> bool:
+        """Whether the end of some instances here might let it in."""
+        return any(self.leaving.instances[unit.model] for unit in place.spec.units)
 
     def has_memory(self, place: Reserve) -> bool:
         return not self.started.groups or self.started.memory_bytes + place.memory_bytes <= self._memory_bytes

@@ -45,6 +45,8 @@ class Process(asyncio.Protocol):
         self._early: list[bytes] = []
         self._transport: asyncio.Transport | None = None
         self._has_folder = False  # known once it has spoken or ended
+        self._has_ended = False
+        self._gone: Callable[[], None] = lambda: None
         self.progress_fd: int | None = None  # until the agent has one to spare
 
     @property
@@ -106,14 +108,20 @@ class Process(asyncio.Protocol):
             if (self.folder / OUTPUT).stat().st_size > _OUTPUT_BYTES:
                 os.truncate(self.folder / OUTPUT, 0)
 
-    def stop(self) -> None:
+    def stop(self, gone: Callable[[], None] = lambda: None) -> None:
         self._events = None
+        if self._has_ended:
+            gone()
+            return
+        self._gone = gone
         if self._transport:
             self._transport.abort()
         asyncio.get_running_loop().call_later(_GOODBYE_S, self._nursery.kill, self._number)
 
     def ended(self, exit_code: int | None) -> None:
         self._has_folder |= exit_code is not None
+        self._has_ended = True
+        self._gone()
         self._read_last_answers()
         if self.progress_fd is not None and progress.met_full_disk(self.progress_fd):
             exit_code = DISK_FULL

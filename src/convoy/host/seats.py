@@ -53,7 +53,11 @@ class Seats:
         if not self._in_force:
             return None
         models = [unit.model for unit in place.spec.units if self._quota(unit.model) != Quota(None, None)]
-        return Claim(place.copy, place.rank, place.customer, dict(Counter(models))) if models else None
+        return (
+            Claim(place.copy, place.rank, place.customer, dict(Counter(models)), place.second)
+            if models
+            else None
+        )
 
     def connected(self, broker: str) -> None:
         self.note_pulse(broker)
@@ -74,6 +78,8 @@ class Seats:
         if claim := self._claim(place):
             self._waiting[place.copy] = claim
             self._changed = True
+        else:
+            self.free(place)  # its quota may have been lifted
 
     def is_due(self, place: Reserve, broker: str) -> bool:
         """Whether the broker that made the reservation sees seats for it."""
@@ -82,8 +88,8 @@ class Seats:
 
     def take(self, place: Reserve) -> bool:
         """False if it needs no seat. Else it may start once `is_counted`, unless there is an `excess`."""
+        self.free(place)
         if claim := self._claim(place):
-            self.free(place)
             self._held[place.copy] = claim, self._ledger.number + 1
             self._changed = True
         return claim is not None
@@ -93,6 +99,8 @@ class Seats:
             self._changed = True
 
     def is_counted(self, place: Reserve) -> bool:
+        if place.copy not in self._held:
+            return True
         number, brokers = self._held[place.copy][1], self._in_reach()
         return bool(brokers) and all(
             b in self._tallies and self._tallies[b].number >= number for b in brokers
@@ -104,6 +112,8 @@ class Seats:
 
     def excess(self, place: Reserve) -> str | None:
         """Why the seats that it has taken are too many, by any broker's count."""
+        if place.copy not in self._held:
+            return None
         here = _holdings(claim for claim, _ in self._held.values())
         for broker in self._in_reach():
             held = [*here, *self._tallies[broker].elsewhere]

@@ -67,6 +67,7 @@ class Service:
         self._snapshots = Snapshots(config)
         self._library = Library(config, lambda: self._rulebook.offer())
         self._agent = Agent(config, self._library, self)
+        self._agent.on_room = partial(self._loop.call_soon, self._agent.review)
         self._rulebook = Rulebook(self._agent)
         self._unfaithful = Unfaithful(self._agent)
         self._reach = Reach(config)
@@ -229,6 +230,7 @@ class Service:
             jobs = self._do_chores, receipts.follow, self._watch_models, self._watch_policy
             await asyncio.gather(self._beat(), *map(_persist, jobs))
         finally:
+            self._agent.on_room = lambda: None
             for tenant in list(self._agent.tenants.values()):
                 self._agent.evict(tenant)  # for the audit log
             for dialer in self._dialers.values():

@@ -42,8 +42,8 @@ class Worker(Protocol):
     def output(self) -> Callable[[], str]:
         """Reads the end of what its models have printed. That takes the disk, so it is left to `record`."""
 
-    def stop(self) -> None:
-        """End it. No more events come."""
+    def stop(self, gone: Callable[[], None]) -> None:
+        """End it. No more events come, but `gone` is called once its models have ended: perhaps at once."""
 
 
 class Shell(Protocol):

@@ -1,6 +1,7 @@
 """One copy on a host, from Start until it is released or lost."""
 
 import signal
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, Protocol
 
@@ -299,6 +300,6 @@ class Tenant:
             return False
         return True
 
-    def close(self) -> None:
-        self._worker.stop()
+    def close(self, gone: Callable[[], None]) -> None:
+        self._worker.stop(gone)
         self.snapshotting.close()

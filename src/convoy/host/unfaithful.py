@@ -34,7 +34,8 @@ class Unfaithful:
         """Raises OSError: a list that cannot be read is not an empty one."""
         for file, builds in self._lists.items():
             path = self._agent.config.data / file
-            builds.update(await in_thread(partial(shelf.read_surely, path, list[str])) or ())
+            found = await in_thread(partial(shelf.read_surely, path, list[str]))
+            builds.update(found or ())
 
     def _note_change(self) -> None:
         self._agent.offer()

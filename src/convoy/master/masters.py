@@ -80,7 +80,7 @@ class Masters:
             self.forget_hosts(self.hosts.long_gone())
             for run_id in sorted(self._tenures.keys() - self._runs.keys()):
                 self._guard(run_id, partial(self._build, self._tenures[run_id]))
-        for host, tally in self._around.seating.review():
+        for host, tally in self._around.seating.review(self._clock.now_s):
             self._around.send(host.name, tally)
         shifts = max(_SHIFTS, math.ceil(len(self._runs) / _SHIFT_RUNS))
         for run in list(self._runs.values())[self._ticks % shifts :: shifts]:

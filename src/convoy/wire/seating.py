@@ -39,6 +39,7 @@ class Claim(Struct, frozen=True, array_like=True):
     rank: tuple[int, float, str]
     customer: str
     instances: dict[str, Count]  # by model, for those that have a quota
+    alone: bool = False  # it starts without its run's other claims, which have the same rank
 
 
 class Ledger(Message):

@@ -125,6 +125,10 @@ class Crew:
         behind = min(marks.real, marks.confirmed) < self._exact.due_step(marks)
         return behind or bool(self._differences.open(slot))
 
+    def _needs_copy(self, slot: Slot) -> bool:
+        """A group that has run ahead keeps its seats. It needs them for a new master, and for its repeat."""
+        return self._has_work(slot) or (not self._exact.is_complete and self._hosts.ration(slot.marks.group))
+
     def _needs_audit(self, copy: Copy) -> bool:
         """Whether a working copy's rows are in doubt, and it cannot settle that itself."""
         differences = self._differences.open(copy.slot)
@@ -157,7 +161,7 @@ class Crew:
         for slot in self._roster.slots:
             if slot.successor:
                 self._tend_successor(slot.successor)
-            if self._has_work(slot):
+            if self._needs_copy(slot):
                 self._tend(slot)
             elif slot.working and slot.working.host.load.draining and not self._repeats.needs_host(slot):
                 self._roster.retire(slot.working)  # its rows are here, and the next master can rebuild it
@@ -295,7 +299,7 @@ class Crew:
         if working:
             self._changed = True
             history.lost_at = history.lost_at or self._clock.unix_s - silent_s
-            if self._has_work(slot):
+            if self._needs_copy(slot):
                 self._tend(slot)
 
     def replay(self, slot: Slot) -> None:
@@ -310,7 +314,7 @@ class Crew:
         self.drop(copy)
 
     def is_deadlocked(self, slot: Slot) -> bool:
-        return losses.is_deadlocked(slot, self._clock.now_s)
+        return self._has_work(slot) and losses.is_deadlocked(slot, self._clock.now_s)
 
     def relaunch(self) -> None:
         """Rebuild every group in the place that it has just been granted."""

@@ -89,6 +89,10 @@ class Host:
             (offered := self.offered(u)) is None or offered.seats is not None for u in group.spec.units
         )
 
+    def claims_seats(self, group: Group) -> bool:
+        """Whether any of those limits is for all its supplier's hosts together."""
+        return any((each := self.offered(u)) and each.shared_seats is not None for u in group.spec.units)
+
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
         offers = [self.models[unit.model, unit.sha256] for unit in group.spec.units]

@@ -39,6 +39,7 @@ class Hosts:
         self._by_name: dict[str, Host] = {}
         self.by_supplier: defaultdict[str, list[Host]] = defaultdict(list)
         self._unfaithful: defaultdict[str, set[str]] = defaultdict(set)  # by supplier: builds' hashes
+        self._rationed: dict[str, set[str]] = {}  # by supplier: the models that have seats on any host
         self._unlike_scouts: defaultdict[str, set[str]] = defaultdict(set)  # likewise
 
     def __iter__(self) -> Iterator[Host]:
@@ -61,6 +62,13 @@ class Hosts:
         self.distrust_snapshots(host.supplier, offer.unfaithful)
         self._unlike_scouts[host.supplier].update(offer.unlike_scouts)
         host.models = {(m.interface.name, m.interface.sha256): m for m in offer.models}
+        offers = (m for each in self.by_supplier[host.supplier] for m in each.models.values())
+        self._rationed[host.supplier] = {m.interface.name for m in offers if m.seats is not None}
+
+    def ration(self, group: Group) -> bool:
+        """Whether the group needs seats, on any of them."""
+        models = self._rationed.get(group.supplier)
+        return bool(models and any(unit.model in models for unit in group.spec.units))
 
     def note_load(self, host: Host, load: Load, now_s: float) -> None:
         host.load, host.quiet_s = load, 0.0

@@ -44,7 +44,7 @@ class Reserving:
     def waits(self, stalled: bool) -> Iterator[str]:
         for slot in self._slots:
             units, supplier = ", ".join(slot.marks.units), slot.marks.group.supplier
-            if slot.working and self._around.seating.lacks_seats(supplier, slot.working.name):
+            if slot.working and self._around.seating.is_short(supplier, slot.working.name):
                 yield f"{units}: waiting for seats, as {supplier} limits how many instances run at once."
         if self._cramped and self.phase == "waiting":
             yield (
@@ -64,17 +64,31 @@ class Reserving:
             if self.wants_admission and self._under_way:
                 self.reserve()  # it was admitted long ago
         elif self.phase == "reserving":
-            for copy in copies:
-                if self._around.seating.lacks_seats(copy.host.supplier, copy.name):
-                    copy.placed_s = now_s
-                elif copy.slot in self.pending and now_s - copy.placed_s > _REPLACE_S:
-                    copy.slot.history.lost_on.clear()  # the host that failed it may be free, and well again
-                    self._place(copy.slot)
+            if any(self._around.seating.lacks_seats(copy.host.supplier, copy.name) for copy in copies):
+                self._wait_for_seats(copies)
+                return
+            for slot in self._largest_first():
+                if slot.working is None:
+                    self._place(slot)
+                elif slot in self.pending and now_s - slot.working.placed_s > _REPLACE_S:
+                    slot.history.lost_on.clear()  # the host that failed it may be free, and well again
+                    self._place(slot)
+
+    def _wait_for_seats(self, copies: list[Copy]) -> None:
+        """Its other places would keep cores and memory from runs that could start. It asks again later."""
+        for copy in copies:
+            copy.placed_s = self._around.clock.now_s
+            if not copy.host.claims_seats(copy.slot.marks.group):
+                self._roster.release(copy)
+                self.pending.add(copy.slot)
+
+    def _largest_first(self) -> list[Slot]:
+        return sorted(self._slots, key=lambda slot: -len(slot.marks.group.spec.units))
 
     def reserve(self) -> None:
         self.wants_admission = False
         self.phase, self.pending = "reserving", set(self._slots)
-        for slot in sorted(self._slots, key=lambda slot: -len(slot.marks.group.spec.units)):
+        for slot in self._largest_first():
             self._place(slot)
 
     def _place(self, slot: Slot) -> None:
