@@ -127,6 +127,9 @@ class Worker:
     def is_held_up(self):
         return False
 
+    def is_stopped(self):
+        return False
+
     def output(self):
         return lambda: ""
 

@@ -72,9 +72,18 @@ def runnable_cpu_s(fd: int) -> float | None:
 
 def is_held_up(fd: int) -> bool:
     """Whether that worker waits for one of the kernel's locks, or for a disk."""
+    return _state(fd) == b"D"
+
+
+def is_stopped(fd: int) -> bool:
+    """By a signal or a debugger."""
+    return _state(fd) in (b"T", b"t")
+
+
+def _state(fd: int) -> bytes:
     with suppress(OSError):
-        return _stat(_process(fd))[0] == b"D"
-    return False
+        return _stat(_process(fd))[0]
+    return b""
 
 
 def _process(fd: int) -> Path:

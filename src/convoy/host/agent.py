@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -19,7 +20,7 @@ from convoy.host.snapshotting import take_due
 from convoy.host.tenant import Tenant
 from convoy.scenario.interface import SCOUT_DIFFERS
 from convoy.scenario.plan import GroupSpec, UnitSpec
-from convoy.wire.hosting import Brokers, Elsewhere, Load, Offer, Pulse
+from convoy.wire.hosting import MOST_STUCK, Brokers, Elsewhere, Load, Offer, Pulse, Stuck
 from convoy.wire.receipts import Receipt
 from convoy.wire.seating import Tally
 from convoy.wire.stepping import (
@@ -57,7 +58,8 @@ class Agent:
         self.places = Places(config.cores, config.memory_bytes, self._refusal)
         self._seats = Seats(config, shell)
         self._shedding = Shedding(config.cores)
-        self.draining = self.disk_failed = False
+        self.draining = self.disk_failed = self.disk_hangs = False
+        self._stuck: dict[str, Stuck] = {}
         self.receipts = KeptReceipts()
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
         self.unlike_scouts: set[str] = set()  # builds from which a scout has differed, in a probe or a run
@@ -351,6 +353,8 @@ class Agent:
         for tenant in list(self.tenants.values()):
             # Time that this host spent paused does not count against a model.
             tenant.tick(min(elapsed_s, 2 * TICK_S), crowd)
+        stuck = ((copy, why) for copy, tenant in self.tenants.items() if (why := tenant.standstill.why))
+        self._stuck = dict(islice(stuck, MOST_STUCK))
         self._shed(elapsed_s, crowd)
         take_due([tenant.snapshotting for tenant in self._firsts()], crowd, self.config, now_s)
         if self.draining:
@@ -384,7 +388,7 @@ class Agent:
         )
         load.busy_cores, load.slowdown, load.lag_s = meter.busy_cores, meter.slowdown, meter.lag_s
         load.wanted_cores, load.steady_cores = meter.wanted_cores, self._shedding.steady_cores
-        load.steps_per_s = self._shedding.steps_per_s
+        load.steps_per_s, load.stuck = self._shedding.steps_per_s, self._stuck
         load.units, load.draining, load.disk_failed = self.units, self.draining, self.disk_failed
         load.step_cpu_s, load.scout_cpu_s = meter.step_cpu_s, meter.scout_cpu_s
         self.shell.send(broker, load)

@@ -93,6 +93,9 @@ class Process(asyncio.Protocol):
     def is_held_up(self) -> bool:
         return self.progress_fd is not None and progress.is_held_up(self.progress_fd)
 
+    def is_stopped(self) -> bool:
+        return self.progress_fd is not None and progress.is_stopped(self.progress_fd)
+
     def output(self) -> Callable[[], str]:
         # It may be waiting for the disk to make its folder, and so would a look into that.
         return self._read_output if self._has_folder or self.progress().calls else lambda: ""

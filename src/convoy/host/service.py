@@ -45,6 +45,7 @@ from convoy.wire.stepping import ForCopy, Guess, Inputs, ToHost
 logger = logging.getLogger(__name__)
 
 _CHORES_S = 2.0
+_DISK_PATIENCE_S = 3.0
 _START_PATIENCE_S = 5.0  # for models to be prepared, before it goes online with those that are
 _READY_PATIENCE_S = 240.0  # the same, before a new host counts as ready
 _PROBE_SIZE = 10_000  # about 0.1 ms of work
@@ -81,6 +82,7 @@ class Service:
         self._tasks = Background()
         self._fetches: dict[Path, asyncio.Task[None]] = {}
         self._ready = self._told_to_drain = False
+        self._chore_beats = 0  # since the chores last went to the disk and came back
 
     # What the agent asks of the machine.
 
@@ -256,6 +258,8 @@ class Service:
         while True:
             await asyncio.sleep(TICK_S)
             self._review_draining()
+            self._chore_beats += 1
+            self._agent.disk_hangs = self._chore_beats * TICK_S > _CHORES_S + _DISK_PATIENCE_S
             began_s = time.thread_time()
             sum(range(_PROBE_SIZE))
             self._agent.meter.note_probe(time.thread_time() - began_s)
@@ -269,6 +273,7 @@ class Service:
         while True:
             await self._read_drain_order()
             await in_thread(partial(self._write, self._report(), list(self._nursery.processes.values())))
+            self._chore_beats = 0
             await asyncio.sleep(_CHORES_S)
 
     async def _watch_policy(self) -> None:

@@ -39,6 +39,8 @@ class Worker(Protocol):
     def is_held_up(self) -> bool:
         """Whether it waits for one of the kernel's locks, or for a disk."""
 
+    def is_stopped(self) -> bool: ...
+
     def output(self) -> Callable[[], str]:
         """Reads the end of what its models have printed. That takes the disk, so it is left to `record`."""
 

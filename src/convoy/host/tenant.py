@@ -19,6 +19,7 @@ from convoy.host.second_chance import SecondChance
 from convoy.host.shedding import Burden
 from convoy.host.shell import DISK_FULL, Shell
 from convoy.host.snapshotting import Snapshotting
+from convoy.host.standstill import Standstill
 from convoy.host.transcript import Transcript
 from convoy.scenario.interface import SCOUT_DIFFERS
 from convoy.scenario.plan import GroupSpec
@@ -56,6 +57,7 @@ class Landlord(Protocol):
     meter: Meter
     shell: Shell
     unlike_scouts: set[str]
+    disk_hangs: bool
 
     def trusts_snapshots(self, spec: GroupSpec) -> bool: ...
 
@@ -79,6 +81,7 @@ class Tenant:
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec)
         self._worker = shell.start_worker(self)
         self._dues = Dues(agent.meter)
+        self.standstill = Standstill(self._worker)
         self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
         self._held: list[ToWorker] | None = None  # while its snapshot is fetched
         self._restoring = self.has_snapshots and start.snapshot_step > 0
@@ -283,8 +286,13 @@ class Tenant:
     def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:
         """Loses a worker that has been too long in one call of a model, or silent between calls."""
         still, self._calls = calls == self._calls, calls
-        if still and (unit >= 0 or self._dues.owed):  # a busy host is no hang
-            if (cpu_s := self._worker.runnable_cpu_s()) is not None:
+        due = still and (unit >= 0 or self._dues.owed)
+        cpu_s = self._worker.runnable_cpu_s() if due else None
+        self.standstill.tick(
+            elapsed_s, due and cpu_s is None and not self._waits_for_link, self._agent.disk_hangs
+        )
+        if due:  # a busy host is no hang
+            if cpu_s is not None:
                 elapsed_s, self._stuck_cpu_s = min(elapsed_s, max(cpu_s - self._stuck_cpu_s, 0.0)), cpu_s
             elif self._worker.is_held_up():
                 elapsed_s /= _HELD_UP_PATIENCE

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from convoy.master.copies import differences, losses
+from convoy.master.copies import differences, failure, losses
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.crew import Crew, expected_recovery_s
 from convoy.master.copies.repeats import Repeats, reached_step
@@ -144,7 +144,7 @@ class Report:
         for slot in lacking:
             supplier = slot.marks.group.supplier
             if self._repeats and self._repeats.is_owed(slot) and (slot.repeating.trouble or slot.second):
-                yield slot.repeating.trouble or self._hold_up_of_repeat(slot)
+                yield failure.stuck(slot.second) or slot.repeating.trouble or self._hold_up_of_repeat(slot)
             elif self._around.hosts.reachable(supplier):
                 yield (
                     slot.history.trouble

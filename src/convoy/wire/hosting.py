@@ -1,6 +1,6 @@
 """Messages between a host and a broker that concern the host as a whole."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -9,6 +9,10 @@ from convoy.wire.revocation import Revocation
 from convoy.wire.terms import Shared, Statement
 
 PLACE_STEPS_PER_S = 100  # a place is sized for a run of this pace
+
+MOST_STUCK = 2000
+
+Stuck = Literal["stopped", "disk"]  # why a worker does not get on, through no fault of a model's
 
 # Hosts are other companies' machines, and masters compute with their figures. The decoder enforces these
 # bounds, which also keep NaN out, and a figure beyond them closes the link.
@@ -78,6 +82,7 @@ class Load(Message):
     steady_cores: Amount = 0.0  # what its groups want at their runs' pace, without replays
     disk_failed: bool = False  # it is draining because its audit log cannot be written
     steps_per_s: Amount = 0.0  # the median of its groups that step
+    stuck: Annotated[dict[str, Stuck], Meta(max_length=MOST_STUCK)] = {}  # by copy
     overtakes: bool = False  # earlier messages were waiting for the link
 
 

@@ -1,5 +1,6 @@
 """Why a run fails or waits, in words that tell the customer where and reveal nothing of the model."""
 
+from convoy.master.copies.copy import Copy
 from convoy.master.copies.mishaps import Mishap
 from convoy.master.exact.marks import Marks
 from convoy.master.exact.run import Failure
@@ -22,6 +23,7 @@ _DEEDS = {
     "differs": "does not repeat itself: when rebuilt, it did not do as it had done before",
     "restored": "came from a snapshot that a replay from step 0 has shown to be wrong, first",
 }
+_STANDSTILLS = {"stopped": "has been stopped", "disk": "waits for a disk that does not answer"}
 _TROUBLES = {"crashed": "crashed", "hung": "hung"}
 
 
@@ -70,6 +72,13 @@ def futility(marks: Marks, count: int, host: str, reference: str) -> str:
         f"The worker of {', '.join(marks.units)} was lost {count} times with no progress, last on {host}."
     )
     return f"{sentence}{_lookup(marks, reference)} Convoy keeps trying its supplier's hosts."
+
+
+def stuck(copy: Copy | None) -> str | None:
+    """What its host says is wrong with its worker, if anything."""
+    if not (copy and copy.host.reachable and (why := copy.host.load.stuck.get(copy.name))):
+        return None
+    return f"The worker of {', '.join(copy.slot.marks.units)} on {copy.host.name} {_STANDSTILLS[why]}."
 
 
 def not_repeated(marks: Marks, count: int, host: str, mishap: Mishap) -> str:

@@ -31,8 +31,13 @@ def note(copy: Copy, now_s: float) -> None:
 
 
 def reason(slot: Slot) -> str | None:
-    """Why the group gets no further, if it has been lost too often since it last did."""
-    history = slot.history
+    """Why the group gets no further, if its worker is stuck, or was lost too often since it last did."""
+    history, audit = (
+        slot.history,
+        slot.successor if slot.successor and slot.successor.role is Role.AUDIT else None,
+    )
+    if stuck := failure.stuck(slot.working) or failure.stuck(audit):
+        return stuck
     if history.futile < _MOST_FUTILE or slot.marks.real > history.futile_step:
         return None
     return failure.futility(slot.marks, history.futile, history.last_host, history.last_reference)

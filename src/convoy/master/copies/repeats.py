@@ -98,7 +98,7 @@ class Repeats:
     def lacks_host(self, slot: Slot) -> bool:
         """For a group that `is_owed`."""
         copy = slot.second
-        if slot.repeating.trouble:
+        if slot.repeating.trouble or failure.stuck(copy):
             return True
         if copy is None or copy.host.quiet_s >= UNREACHABLE_S:
             return not self._candidates(slot)
