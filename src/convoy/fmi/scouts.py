@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from convoy.fmi._native import Loop
 from convoy.fmi.scout_process import Ending, ScoutProcess, Window
-from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.interface import CELL_BYTES, USES_THE_SYSTEM
 
 RING_STEPS, RING_BYTES = 8192, 4 << 20  # a ring is the smaller of these, unless its window needs more
 STRIKES = 3
@@ -129,7 +129,7 @@ class Scouts:
         if self.off or time.monotonic() < self._next_fork_s:
             return
         if self._keeps_threads():
-            self.off = "a model uses threads, which a copy of its process would lack"
+            self.off = f"{USES_THE_SYSTEM}threads, which a copy of its process would lack"
             return
         rewinds = may_rewind and self._failed_rewinders < REWINDERS
         row_bytes = self._input_cells * CELL_BYTES + 4 * len(window.signals) + 1
@@ -166,7 +166,7 @@ class Scouts:
         )
         self._strikes = self._strikes + 1 if struck else 0
         if self._strikes >= STRIKES:
-            self.off = "a model uses files, threads, shared memory or other processes while it steps"
+            self.off = f"{USES_THE_SYSTEM}files, threads, shared memory or other processes while it steps"
             if ending == Ending.FORBIDDEN_CALL:
                 self.off += f" (system call {process.detail})"
         elif ending == Ending.NOT_SEALED:

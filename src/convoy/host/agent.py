@@ -1,7 +1,7 @@
 """A host's logic: grants places, fences out old masters, and passes blocks between masters and workers."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from itertools import islice
 
@@ -18,7 +18,7 @@ from convoy.host.shedding import Shedding
 from convoy.host.shell import Shell
 from convoy.host.snapshotting import take_due
 from convoy.host.tenant import Tenant
-from convoy.scenario.interface import SCOUT_DIFFERS
+from convoy.scenario.interface import SCOUT_DIFFERS, SCOUTS_LOST
 from convoy.scenario.plan import GroupSpec, UnitSpec
 from convoy.wire.hosting import MOST_STUCK, Brokers, Elsewhere, Load, Offer, Pulse, Stuck
 from convoy.wire.receipts import Receipt
@@ -63,6 +63,7 @@ class Agent:
         self.receipts = KeptReceipts()
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
         self.unlike_scouts: set[str] = set()  # builds from which a scout has differed, in a probe or a run
+        self.lost_scouts: set[str] = set()  # builds that lost theirs in a run. Later runs still try.
         self.on_unfaithful: Callable[[], None] = self.offer
         self.on_room: Callable[[], object] = lambda: None  # a `review` is due before the next tick
         self.statement: Statement | None = None
@@ -103,8 +104,10 @@ class Agent:
                 self.unlike_scouts.add(interface.sha256)
             elif interface.sha256 in self.unlike_scouts and (interface.scouts or interface.scouts_problem):
                 interface = replace(interface, scouts=False, scouts_problem=SCOUT_DIFFERS)
+            elif interface.sha256 in self.lost_scouts and interface.scouts:
+                interface = replace(interface, scouts=False, scouts_problem=SCOUTS_LOST)
             models[index] = replace(model, interface=interface, has_started=interface.sha256 in self._started)
-        distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts)
+        distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts), sorted(self.lost_scouts)
         self.shell.send(broker, Offer(models, config.cores, config.memory_bytes, self.statement, *distrusted))
 
     def policy_changed(self, before: HostConfig) -> None:
@@ -178,6 +181,7 @@ class Agent:
                 if not self.unlike_scouts.issuperset(message.unlike_scouts):
                     self.unlike_scouts.update(message.unlike_scouts)
                     self.on_unfaithful()
+                self.note_lost_scouts(message.lost_scouts)
                 self._shedding.usual_steps_per_s = message.usual_steps_per_s
                 if message.level:
                     self._shedding.note_level(message.level, self.shell.now_s())
@@ -205,6 +209,11 @@ class Agent:
             tenant.snapshotting.allowed &= self.trusts_snapshots(tenant.place.spec)
         self.shell.record("unfaithful", builds=builds)
         self.on_unfaithful()
+
+    def note_lost_scouts(self, builds: Collection[str]) -> None:
+        if not self.lost_scouts.issuperset(builds):
+            self.lost_scouts.update(builds)
+            self.on_unfaithful()
 
     def note_started(self, builds: set[str]) -> None:
         if fresh := builds - self._started:

@@ -21,7 +21,7 @@ from convoy.host.shell import DISK_FULL, Shell
 from convoy.host.snapshotting import Snapshotting
 from convoy.host.standstill import Standstill
 from convoy.host.transcript import Transcript
-from convoy.scenario.interface import SCOUT_DIFFERS
+from convoy.scenario.interface import SCOUT_DIFFERS, USES_THE_SYSTEM
 from convoy.scenario.plan import GroupSpec
 from convoy.wire.hosting import Message
 from convoy.wire.stepping import (
@@ -62,6 +62,8 @@ class Landlord(Protocol):
     def trusts_snapshots(self, spec: GroupSpec) -> bool: ...
 
     def note_started(self, builds: set[str]) -> None: ...
+
+    def note_lost_scouts(self, builds: set[str]) -> None: ...
 
     def evict(self, tenant: "Tenant") -> None: ...
 
@@ -210,6 +212,9 @@ class Tenant:
             elif type(message) is Scouted:
                 message.held_s = now_s - self._guessed_s
                 self.burden.has_scouted = True
+                # Nothing shows which of several builds it was.
+                if message.off and message.off.startswith(USES_THE_SYSTEM) and len(self._builds) == 1:
+                    self._agent.note_lost_scouts(self._builds)
                 meter.scout_cpu_s += message.cpu_s
                 self._scout_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s

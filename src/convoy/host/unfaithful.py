@@ -1,4 +1,4 @@
-"""Keeps on a host's disk the builds whose snapshots or scouts have given wrong rows.
+"""Keeps on a host's disk the builds whose snapshots or scouts have given wrong rows, or that lost scouts.
 
 Brokers hold them only in memory, and tell a host that has lost its disk.
 """
@@ -15,6 +15,12 @@ from convoy.vault.access import in_thread
 logger = logging.getLogger(__name__)
 
 FILE, _SCOUTS_FILE = "unfaithful-builds", "builds-without-scouts"  # in the host's data folder
+_LOST_FILE = "builds-that-lost-scouts"
+_NEWS = {
+    FILE: "snapshots have given wrong rows, so these builds get no more",
+    _SCOUTS_FILE: "scouts have given wrong rows, so these builds get no more",
+    _LOST_FILE: "these builds have lost their scouts in a run",
+}
 
 
 def read(data: Path) -> set[str]:
@@ -27,7 +33,11 @@ class Unfaithful:
     def __init__(self, agent: Agent) -> None:
         self._agent = agent
         self._writing: asyncio.Task[None] | None = None
-        self._lists = {FILE: agent.unfaithful, _SCOUTS_FILE: agent.unlike_scouts}
+        self._lists = {
+            FILE: agent.unfaithful,
+            _SCOUTS_FILE: agent.unlike_scouts,
+            _LOST_FILE: agent.lost_scouts,
+        }
         agent.on_unfaithful = self._note_change
 
     async def load(self) -> None:
@@ -44,13 +54,13 @@ class Unfaithful:
     async def _write(self, after: asyncio.Task[None] | None) -> None:
         if after:
             await after
-        await self._save("snapshots", FILE, sorted(self._agent.unfaithful))
-        await self._save("scouts", _SCOUTS_FILE, sorted(self._agent.unlike_scouts))
+        for file, builds in self._lists.items():
+            await self._save(file, sorted(builds))
 
-    async def _save(self, what: str, file: str, builds: list[str]) -> None:
+    async def _save(self, file: str, builds: list[str]) -> None:
         if not builds:
             return
-        logger.error("%s have given wrong rows, so these builds get no more: %s", what, ", ".join(builds))
+        logger.error("%s: %s", _NEWS[file], ", ".join(builds))
         try:
             await in_thread(lambda: shelf.write(self._agent.config.data / file, builds))
         except OSError as error:

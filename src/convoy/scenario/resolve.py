@@ -24,7 +24,7 @@ from convoy.scenario import (
 from convoy.scenario.assignment import Assigned, assign
 from convoy.scenario.catalogue import Catalogue, Entry
 from convoy.scenario.definition import Scenario, Unit, at, placed
-from convoy.scenario.interface import Interface, Variable
+from convoy.scenario.interface import SCOUTS_LOST, Interface, Variable
 from convoy.scenario.layout import Layout, Member
 from convoy.scenario.plan import EDITION, Connection, Group, Heading, Plan, Stated, Table
 from convoy.scenario.table_columns import headings_of, table_columns
@@ -79,7 +79,7 @@ def notes(plan: Plan) -> list[str]:
         for group in loop if len(loop) > 1 else ():
             said += [
                 f"expect the loop of {members} to run without scouts, as {name} ({group.supplier}) "
-                f"could have none when it was probed: {why}"
+                f"could have none{'' if why == SCOUTS_LOST else ' when it was probed'}: {why}"
                 for name, why in group.scouts_problems
             ]
     return said

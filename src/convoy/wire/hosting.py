@@ -56,6 +56,7 @@ class Offer(Message):
     statement: Statement | None = None  # None: what it stated last still stands
     unfaithful: Builds = []
     unlike_scouts: Builds = []
+    lost_scouts: Builds = []  # in a run, by what their models did
 
 
 class Elsewhere(Message):
@@ -111,6 +112,7 @@ class Pulse(Message):
     unfaithful: Builds = []
     usual_steps_per_s: Amount = 0.0  # the median of the supplier's hosts
     unlike_scouts: Builds = []
+    lost_scouts: Builds = []
 
 
 class Brokers(Message):

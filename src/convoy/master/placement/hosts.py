@@ -41,6 +41,7 @@ class Hosts:
         self._unfaithful: defaultdict[str, set[str]] = defaultdict(set)  # by supplier: builds' hashes
         self._rationed: dict[str, set[str]] = {}  # by supplier: the models that have seats on any host
         self._unlike_scouts: defaultdict[str, set[str]] = defaultdict(set)  # likewise
+        self._lost_scouts: defaultdict[str, set[str]] = defaultdict(set)
 
     def __iter__(self) -> Iterator[Host]:
         return iter(self._by_name.values())
@@ -61,6 +62,7 @@ class Hosts:
         host.offer, host.connected, host.quiet_s = offer, True, 0.0
         self.distrust_snapshots(host.supplier, offer.unfaithful)
         self._unlike_scouts[host.supplier].update(offer.unlike_scouts)
+        self._lost_scouts[host.supplier].update(offer.lost_scouts)
         host.models = {(m.interface.name, m.interface.sha256): m for m in offer.models}
         offers = (m for each in self.by_supplier[host.supplier] for m in each.models.values())
         self._rationed[host.supplier] = {m.interface.name for m in offers if m.seats is not None}
@@ -112,11 +114,9 @@ class Hosts:
         hosts = [each for each in self.by_supplier[host.supplier] if each.reachable]
         heir_cores = sum(h.offer.cores for h in hosts if h is not host and not h.load.draining)
         usual_steps_per_s = median([h.load.steps_per_s for h in hosts if h.load.steps_per_s] or [0.0])
-        unfaithful, unlike = (
-            sorted(self._unfaithful[host.supplier]),
-            sorted(self._unlike_scouts[host.supplier]),
-        )
-        return Pulse(now_s, heir_cores, level, unfaithful, usual_steps_per_s, unlike)
+        lists = self._unfaithful, self._unlike_scouts, self._lost_scouts
+        unfaithful, unlike, lost = (sorted(each[host.supplier]) for each in lists)
+        return Pulse(now_s, heir_cores, level, unfaithful, usual_steps_per_s, unlike, lost)
 
     def candidates(self, group: Group, avoid: Container[str] = ()) -> list[Host]:
         """The hosts that would take the group now."""
