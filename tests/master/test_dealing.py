@@ -53,7 +53,7 @@ def with_model(job, hosts, name, step_cost_s):
     ((index, group),) = ((at, group) for at, group in enumerate(groups) if group.supplier == "ash")
     (unit,) = group.spec.units
     for host in hosts.by_supplier["ash"]:
-        host.models[name, unit.sha256, unit.platform] = replace(host.offered(unit), step_cost_s=step_cost_s)
+        host.models[name, unit.sha256] = replace(host.offered(unit), step_cost_s=step_cost_s)
     groups[index] = replace(group, spec=replace(group.spec, units=(replace(unit, model=name),)))
     return replace(job, plan=replace(job.plan, groups=tuple(groups)))
 
