@@ -14,6 +14,7 @@ and reruns that pin an old string find every host that they found before. How mo
 | Rows 0 to 4 of the probe, and libraries loaded by then | Yes, if two plain passes agree. They show an environment, a file or a CPU that matters at once. |
 | All the probe's rows | No: their number depends on the host's speed. |
 | Rows after the probe has changed its inputs or its start | No: a passing trouble may have caused that, and would set a host apart. |
+| The rows' bytes as they are | Tried: raising `text_bytes` then stranded runs. Zeros are left out. |
 | The files of the C, C++ and Python runtimes | No: each security update would strand every run. |
 | The environment | No: it holds each host's own name. A change of it only has the model probed again. |
 

@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 import sysconfig
+import zlib
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -69,6 +70,11 @@ def find(model: Model, machine: str, setting: str, conduct: Conduct | None) -> F
     symbols = elf.symbols(Path(model.folder, model.binary.path).read_bytes())
     is_open = model.own_process or any(each.name == _READS_ENVIRONMENT for each in symbols)
     return Footing("/".join(parts), stamps, setting if is_open else None)
+
+
+def row_checksum(row: bytes) -> int:
+    """Without zeros, so that the room that a host gives to texts changes no platform."""
+    return zlib.crc32(row.replace(b"\0", b""))
 
 
 def mapped() -> set[str]:

@@ -132,7 +132,7 @@ class _Life:
         group.read()
         group.set(self._input_row(0))
         group.read()
-        self._first_row = group.start()
+        self._first_rows = [group.start()]
 
     def run(self, one: Pass) -> None:
         steps = one.steps or 0
@@ -140,7 +140,7 @@ class _Life:
         self._nudged_from = one.nudged_from
         deadline_s = time.monotonic() + one.budget_s
         if one.restore_from is None:
-            outcome.rows[0] = zlib.crc32(self._first_row)
+            outcome.rows[0] = zlib.crc32(self._first_rows[0])
         else:
             group.restore(self._states / f"state-{one.restore_from}")
         # Outputs are read only after a step, so a state saved at the very end would prove nothing.
@@ -158,7 +158,7 @@ class _Life:
             if group.step == footing.COMPARED_STEPS:
                 own = self._states.parent, self._model.folder
                 loaded = footing.checksums(footing.mapped() - self._mapped_before, own)
-                outcome.conduct = footing.Conduct(tuple(outcome.rows.values()), loaded)
+                outcome.conduct = footing.Conduct(tuple(map(footing.row_checksum, self._first_rows)), loaded)
         later_s = sorted(costs_s[len(costs_s) // 4 :])
         usual_s = later_s[: len(later_s) - len(later_s) // 20]  # without the machine's interruptions
         outcome.step_cost_s = sum(usual_s) / max(len(usual_s), 1)
@@ -174,6 +174,8 @@ class _Life:
         if self._group.failure:
             raise self._group.failure
         self._outcome.rows[self._group.step] = checksum = zlib.crc32(row)
+        if self._group.step <= footing.COMPARED_STEPS:
+            self._first_rows.append(bytes(row))
         if self._nudged_from is not None:
             values = memoryview(row).cast("d")
             self._outcome.values.append([values[cell] for cell in self._float_outputs])
