@@ -2,6 +2,7 @@
 
 **How it showed.** With a retention of 30 days, a broker started with its clock 31 days ahead. Once it led the directory,
 it deleted a run that had ended a minute before.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The directory's master judged age by its own clock. The stamps that it judged, `submitted_at` and `ended_at`,
 came from one broker's clock too, so one that was behind made a batch look old to all the others. Invitations expired in the

@@ -2,6 +2,7 @@
 
 **How it showed.** After 3 s of read errors all three brokers exited, and their next start set three sound stores aside.
 Without any fault, a deletion during the scrub did the same to one.
+Found by the directed tests of 0.4.0.
 
 **Cause.** SQLite reports EIO on a read as `SQLITE_CORRUPT`. The broker believed it, and left a note that the next start
 believed too. Apart from that, the two indexes that check each other were read in two transactions, so a commit could come between.

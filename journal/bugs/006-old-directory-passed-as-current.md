@@ -3,6 +3,7 @@
 **How it showed.** A broker that had been down, and came back without a majority, let `report NAME` pass on the night
 before's run, left an accepted batch out of `batches`, exported a deleted run, and gave a revoked person results. With a
 majority, deleted runs showed again for a moment in 44 of 53 records.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Each kind of request chose whether to catch up. Most did so only when they found nothing, or went on if it
 failed, and the client ignored `stale` when it looked a name up.

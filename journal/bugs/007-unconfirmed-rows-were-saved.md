@@ -2,6 +2,7 @@
 
 **How it showed.** With `exact_state`, a run cancelled after a restore had `saved_step` 19,723 and 15,858 rows, for good. A snapshot
 that went wrong late saved 3,001 wrong steps and failed a healthy run. Another supplier's unit took 2,000 steps on its rows.
+Found by the directed tests of 0.4.0.
 
 **Cause.** `ExactRun.check` released a row once its inputs were checked. Whether it was confirmed only limited what was served.
 

@@ -4,6 +4,7 @@
 
 All three brokers got their `data` back from a backup while the hosts were cut off. They showed `up`, a run's `saved_step` fell by 500, and a
 finished run was unknown. With the credentials folders restored too, a revoked member fetched results.
+Found by the directed tests of 0.4.0.
 
 ## Cause
 

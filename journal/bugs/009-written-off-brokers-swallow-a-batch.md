@@ -4,6 +4,7 @@
 
 Two of three brokers were written off, and later started by themselves while the survivor was out of their reach. A client that had been idle submitted
 to them, got exit status 0, and the batch then did not exist. The hosts knew of the override, and were dialling those very brokers.
+Found by the directed tests of 0.4.0.
 
 ## Cause
 

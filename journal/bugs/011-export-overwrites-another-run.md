@@ -2,6 +2,7 @@
 
 **How it showed.** A sweep with long parameter names was exported, and then its second run alone. Both files then held
 the second run.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A file's name was the run's, cut to 180 bytes, which took off the hash that told the runs apart. Only a
 counter within one export kept them distinct. The same went for `a:b` and `a?b`, for `Car` and `car` on a disk that

@@ -2,6 +2,7 @@
 
 **How it showed.** A model with `double gamma = 2` gave 2.4e20 in place of 6, and its `y1` was the Bessel function. Under Debian's
 Python its `crc32` became zlib's, so two hosts of one platform differed.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A plain `dlopen` resolves a library's references in the process first, even those to its own definitions.
 

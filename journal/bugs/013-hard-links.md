@@ -2,6 +2,7 @@
 
 **How it showed.** A winter run picked its table with `cp -p`, and a summer run beside it finished on that table. Writes through
 `mmap` on tmpfs, and `chmod`, reached other instances too.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Large files were hard links, and a worker trusted their times to show a write. `cp -p` puts the time back, tmpfs does not
 stamp a write to a page that is mapped already, and a mode, a lock or an attribute was not watched at all.

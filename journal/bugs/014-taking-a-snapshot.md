@@ -2,6 +2,7 @@
 
 **How it showed.** A model that applies a pending correction when it is asked for its state, and has one only after 60 s, passed
 `qualify`. With `exact_state` and no fault, 39,538 of its 50,001 rows differed from the plain loop's.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The live instance was serialised. No audit follows unless a snapshot is restored.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A model that waits for a helper of its own reaped a scout instead, and 1,251 of 1,501 rows were wrong. Another's
 `pthread_atfork` handler ran in the real worker. A third took a scout's SIGCHLD for its solver's death, and failed the run.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A scout was made by `fork`.
 

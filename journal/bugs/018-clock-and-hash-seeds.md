@@ -2,6 +2,7 @@
 
 **How it showed.** Eight of eight models with `srand(time(0))` passed their host's probe, though `qualify` refused them. A PythonFMU
 model that loops over a set ended at five different values in six runs, with a restart of its host between each two.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The probe's two instances started within one second; only `qualify` paused. Workers inherited a random hash seed from their nursery.
 

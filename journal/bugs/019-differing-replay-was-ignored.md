@@ -1,6 +1,7 @@
 # 19: a replay that differed was ignored
 
 **How it showed.** A model read the clock from 60 s on. Its host was drained, the move's replay differed, and the run finished with no note.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The table dropped a move or a standby whatever had befallen it. A recovery's first difference lived only in the master's
 memory until another replay passed, as did a wrong fingerprint. Nothing was logged.

@@ -1,6 +1,7 @@
 # 22: initialisation stopped after a round for each unit
 
 **How it showed.** A coolant started at 20, and at 40 once two unconnected units were added.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A value passes one connection a round, and two units can have a chain of three connections between them. The limit counted units.
 

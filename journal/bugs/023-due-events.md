@@ -1,6 +1,7 @@
 # 23: overdue FMI 3.0 time events were left behind
 
 **How it showed.** A 20 ms sampler at a step of 100 ms had 10 of its 50 events, if it takes only equal steps or its first event is at 0.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Event mode was entered once after a step, whatever time the model named next. A time in the past never cuts a step, so it stayed behind.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Another supplier's real unit took 49 to 279 steps on wrong inputs, beside a model that reads its process number, its log's
 position, or the floating-point flags. No such row was saved. The first model's probe had seen the difference already.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The seal made answers up: 0 for `lseek`, and success for opening, renaming and deleting. The flags are in no page, so a rewind kept
 those of a wild guess. A probe's verdict was only a hint, and a disagreement was forgotten with its run.

@@ -1,6 +1,7 @@
 # 25: snapshots lacked `drand48`
 
 **How it showed.** A model drew from `drand48` every 1,000 steps. One killed worker failed its run, as the restored copy drew other numbers.
+Found by the directed tests of 0.4.0.
 
 **Cause.** That generator was swapped between units with their folders, and not saved with their other surroundings.
 

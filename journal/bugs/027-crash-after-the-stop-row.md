@@ -1,6 +1,7 @@
 # 27: a crash after the stop row failed the run
 
 **How it showed.** A model overran its heap 100 steps after the row that met a stop. The run failed with `saved_step` 0.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The worker crashed between calls, before it had sent its block. Each new copy got the same block, and the sixth crash failed the run at once.
 

@@ -1,6 +1,7 @@
 # 29: a check ignored the unit in a column's name
 
 **How it showed.** A pack at 6.85 °C passed a floor of 20 in a column `limit_degC`, which was subtracted from kelvins.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Only connections read headings. A check saw a unit only if it stood in brackets, or if a connection without a factor had found it.
 

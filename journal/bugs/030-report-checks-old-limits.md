@@ -1,6 +1,7 @@
 # 30: `report --checks` judged by the submitted limit table
 
 **How it showed.** A file with a stricter curve passed a run that it failed when it was submitted.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Only the file's rules were sent, and they read the run's tables by name.
 

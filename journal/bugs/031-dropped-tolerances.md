@@ -1,6 +1,7 @@
 # Repeated tolerances overwrote each other
 
 **How it showed.** A move of 0.5 V passed `--abs-tol 1 --abs-tol 'pack.*=5 mV' --abs-tol 'pack.*=0.1 K'`.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Tolerances went into a dict by pattern, so two with one pattern and different units became one. They were
 also sorted, with patterns last, against the documented order.

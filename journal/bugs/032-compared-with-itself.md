@@ -2,6 +2,7 @@
 
 **How it showed.** `compare NAME --exit-code` and `compare BATCH --exit-code` said `identical` of two nights that
 differed.
+Found by the directed tests of 0.4.0.
 
 **Cause.** AFTER defaults to `last`, and the guard looked only for the word `last` in BEFORE.
 

@@ -1,6 +1,7 @@
 # 5 kW and 5 W were identical
 
 **How it showed.** A new build gave the same number in another unit, and `compare --exit-code` passed.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Signals were matched by name and Arrow type, which holds neither unit, shape nor items.
 

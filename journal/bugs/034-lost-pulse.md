@@ -2,6 +2,7 @@
 
 **How it showed.** A pulse of 900 for 40 ms was missing from the later run, and `--time-tol 0.02` said `within
 tolerance`.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Each new value was looked for among the old ones nearby, and never the reverse. Zero was always nearby.
 

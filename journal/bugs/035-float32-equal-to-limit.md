@@ -1,6 +1,7 @@
 # 35: a Float32 equal to its limit broke it
 
 **How it showed.** A Float32 held at 0.8 broke `max = 0.8`, and a stop ended the run at row 0.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The nearest Float32 is 0.800000012, and the limit stayed a double.
 

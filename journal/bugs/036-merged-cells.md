@@ -1,6 +1,7 @@
 # A merged cell set only the first of its cases
 
 **How it showed.** -20 °C merged over three cases ran one at -20 and two at the vehicle's 25.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A workbook stores the value in the range's first cell only, and openpyxl's streaming reader does not report ranges.
 

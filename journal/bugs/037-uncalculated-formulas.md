@@ -1,6 +1,7 @@
 # Formulas that were never calculated were read as 0
 
 **How it showed.** A cycle whose speeds were formulas, written by a program, ran at standstill.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Programs that cannot calculate save 0 with each formula, and mark the workbook for calculation. The mark was not read.
 

@@ -1,6 +1,7 @@
 # A number format that scales was half read
 
 **How it showed.** 12000, shown as `12.0 kW`, became 12 MW.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The unit was taken from the format's first section, and the comma that divides by a thousand was not.
 

@@ -1,6 +1,7 @@
 # MDF's "not available" was read as a value
 
 **How it showed.** A speed of 36 km/h with one missing sample peaked at 65,535 km/h.
+Found by the directed tests of 0.4.0.
 
 **Cause.** asammdf's `ignore_value2text_conversions` passes a named code through unscaled. In MDF 3 it also skips the formula for
 the unnamed codes of a range table.

@@ -1,6 +1,7 @@
 # One MDF channel changed another
 
 **How it showed.** Adding a figure on a second channel turned a model's ramp into steps, and moved a jump.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Channels were resampled to the union of their times, which has no repeated time, and integers were held only in that
 case.

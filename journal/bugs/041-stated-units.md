@@ -1,6 +1,7 @@
 # Units above the header, in comments and in `time_unit` were dropped
 
 **How it showed.** Under the title `speed in mph`, 10 reached an input as 10 m/s. Times said to be in ms ran as seconds.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Only a bare row of units next to the header was read. MDF files ignored `time_unit`, and cells of hours and minutes
 ignored their heading.

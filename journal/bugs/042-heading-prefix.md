@@ -1,6 +1,7 @@
 # `PowerkW` and `hp` were read as watts
 
 **How it showed.** 50 under either heading reached an input as 50 W.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Words were split before each capital, which left `Powerk` and `W`. A heading of one word that was not in the table of
 units passed as a name.

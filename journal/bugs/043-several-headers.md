@@ -1,6 +1,7 @@
 # Cases above a wider header were skipped
 
 **How it showed.** A sheet of three cases in two blocks ran one.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The row with most headings is the header, and all above it passed as a title.
 

@@ -1,6 +1,7 @@
 # A column of files or models became a label
 
 **How it showed.** `cycle` over `city.csv` ran the vehicle's own cycle.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Any column of words with no dot in its heading was a label, unless it was named like a parameter.
 

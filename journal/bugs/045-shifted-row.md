@@ -1,6 +1,7 @@
 # A decimal comma shifted a row
 
 **How it showed.** `high,0,8,` under `name,a.p,comment` set 0.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Extra cells were refused only if they held something.
 

@@ -1,6 +1,7 @@
 # `COLD.TOML` in a folder was skipped
 
 **How it showed.** The folder ran without it, though the file ran when named.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The folder was searched for `*.toml`.
 

@@ -1,6 +1,7 @@
 # 47: a `BaseUnit` that contradicted its name was believed
 
 **How it showed.** 20 degC arrived as 20 K, 80 % as 80, and 50 Hz as 50 rad/s.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Some exporters have no offsets and no radian, or leave `BaseUnit` empty. A model's definition always won over the name.
 

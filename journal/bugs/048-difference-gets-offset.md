@@ -1,6 +1,7 @@
 # 48: a difference got an offset
 
 **How it showed.** A rise of 5 K arrived as -268.15 at an input in degC that had no `BaseUnit`.
+Found by the directed tests of 0.4.0.
 
 **Cause.** `relativeQuantity` was compared only where both ends had a `BaseUnit`.
 

@@ -1,6 +1,7 @@
 # 49: enumerations were wired by number
 
 **How it showed.** A lever said "reverse", and the gearbox got "drive".
+Found by the directed tests of 0.4.0.
 
 **Cause.** An input had to know its output's numbers, but their names were not compared.
 

@@ -1,6 +1,7 @@
 # 50: aliases counted as separate variables
 
 **How it showed.** A sweep lost to the vehicle's value under another name. An input wired under two names stalled its run for 10 minutes.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A published interface did not say which names were one variable.
 

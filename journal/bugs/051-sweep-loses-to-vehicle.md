@@ -1,6 +1,7 @@
 # 51: a sweep's value lost to the vehicle's
 
 **How it showed.** A grid's `gains = [10, 20, 30]` ran as 10, 5, 30. `resolutions = {}` beside `base` kept the vehicle's.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Vehicle and sweep were merged into one table, in which an element wins over its array. Every table beside `base` was merged. A swept pattern kept its place before later ones.
 

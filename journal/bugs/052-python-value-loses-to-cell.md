@@ -1,6 +1,7 @@
 # 52: a value set in Python lost to its sheet's cell
 
 **How it showed.** `parameters={"mode": "sport"}` ran as the sheet's "eco".
+Found by the directed tests of 0.4.0.
 
 **Cause.** A cell's text was kept beside the parameters, and outlived the value that it belonged to.
 

@@ -1,6 +1,7 @@
 # 53: `rerun --current-models` kept old numbers
 
 **How it showed.** "eco" ran as "off" after an item was inserted, and unset elements kept the old build's defaults.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A plan kept only resolved values, except those with a unit of measure.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** `--parameters` lost to a system's connector, a misspelt mapping dropped its value, `--offline` added an offset
 in the wrong unit, a connected input lost its start value, and an integer mapping skipped an enumeration's item.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Each path took the first value that it met, or passed what it could not apply.
 

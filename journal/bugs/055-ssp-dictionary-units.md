@@ -1,6 +1,7 @@
 # Signal dictionaries lost their units
 
 **How it showed.** 36 km/h through a dictionary in m/s arrived as 36.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Entries were never read, and a reference's connectors were replaced by the bare dictionary.
 

@@ -1,6 +1,7 @@
 # Two FMUs of one name ran as one model
 
 **How it showed.** `front/motor.fmu` and `rear/motor.fmu` both gave the front's torque.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A component was matched by its file's name alone.
 

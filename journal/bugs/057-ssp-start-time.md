@@ -1,6 +1,7 @@
 # An SSP start time was dropped
 
 **How it showed.** A system that starts at 100 s ran its models from 0, with a note.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The importer did not write `start`.
 

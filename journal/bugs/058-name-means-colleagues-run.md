@@ -2,6 +2,7 @@
 
 **How it showed.** `results night` wrote a colleague's trial of that name, with exit status 0 and no word of whose it
 was.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A name fell back on anyone's run if the asker had none.
 

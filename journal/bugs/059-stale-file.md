@@ -2,6 +2,7 @@
 
 **How it showed.** In a folder that is used every night, the file of a run that failed still held the night before. If
 all runs failed, only the first was named, with exit status 2.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A run with no result was skipped, and nothing looked at its place.
 

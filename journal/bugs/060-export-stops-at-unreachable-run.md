@@ -2,6 +2,7 @@
 
 **How it showed.** With three of six brokers dead, 152 of 160 runs could be read. `results` wrote 90, and named none of
 the others.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Only `Refused` was kept as one run's error. `Unavailable`, or a file that could not be written, ended the
 export.

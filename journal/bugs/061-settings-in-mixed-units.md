@@ -1,6 +1,7 @@
 # 61: a batch's table mixed units in one column
 
 **How it showed.** `constants.ambient` held 20 (degC) and 253.15 (K). `eu/day.csv` and `us/day.csv` were both `day.csv`.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Each run's settings were bare numbers and names, which were put side by side.
 

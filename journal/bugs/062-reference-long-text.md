@@ -1,6 +1,7 @@
 # 62: `reference` failed on long texts, and wrote no table of several runs
 
 **How it showed.** A String of 280 bytes failed, though the fleet ran it. `-o night.csv` was refused for a sweep.
+Found by the directed tests of 0.4.0.
 
 **Cause.** It always gave texts 256 bytes, and it did not use the batch's table.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** One run had passed, and a long one was outside its limit. `report` counted it, and the dashboard did
 not.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The dashboard judged only runs that had ended, and counted their verdicts in the browser.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A run that was not judged counted as broken, and one with no checks not as passed. A failed or
 cancelled run's breach and figures were hidden.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The page sorted verdicts into two kinds, left out runs with no rules, and showed a verdict only for a
 finished run.

@@ -2,6 +2,7 @@
 
 **How it showed.** After a one-run trial between two nights, a changed run was `identical`. With two runs of one name,
 the second showed a change that never was.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The dashboard looked for the batch before the one run and not before its batch, and then took the first run
 of that name.

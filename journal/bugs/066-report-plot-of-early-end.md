@@ -1,6 +1,7 @@
 # The HTML report drew two points for a run that ended early
 
 **How it showed.** A run that ended at 97 s of 36,000 had a straight line for its curve.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The judge spaces a plot's points by the planned steps, so that it can add to them as rows are saved.
 

@@ -1,6 +1,7 @@
 # A deleted run stayed on an open page
 
 **How it showed.** A run that was open, or was the baseline, kept its plots after `convoy delete`.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Pages stopped asking once a run had ended.
 

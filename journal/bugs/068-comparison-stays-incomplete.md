@@ -1,6 +1,7 @@
 # A comparison with a running baseline stayed incomplete
 
 **How it showed.** The baseline finished, and the page still said `incomplete`.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The page stopped comparing once the open run had ended, whatever the baseline did.
 

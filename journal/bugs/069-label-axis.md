@@ -2,6 +2,7 @@
 
 **How it showed.** The labels 1000, 5 and 100 were spaced evenly, in the order of the list. Runs with an empty cell
 vanished.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Labels are text, and text was placed as it came.
 

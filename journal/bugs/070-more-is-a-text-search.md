@@ -1,6 +1,7 @@
 # "188 more broke top" led to other runs
 
 **How it showed.** With checks `top` and `stop`, the link listed 345 runs, and none that had failed or was cancelled.
+Found by the directed tests of 0.4.0.
 
 **Cause.** It searched the runs' remarks for `top:`. The links for a supplier's stalls and for a cause of failure were
 as loose.

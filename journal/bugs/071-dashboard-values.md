@@ -2,6 +2,7 @@
 
 **How it showed.** Columns were cut at 40, an infinite peak was `none`, integers above 2^53 had other digits, and a run
 that ended after 3 s had a "Whole run" of 20 min.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A fixed cut; JSON, which has no infinity and which browsers read into doubles; and a forecast that multiplied
 by the planned steps.

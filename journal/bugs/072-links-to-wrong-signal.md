@@ -2,6 +2,7 @@
 
 **How it showed.** "First difference" in an array plotted its first element. "Outside from" plotted nothing for an
 array, an unkept table column or a unit called `front - left`. "Download this view" with no signal gave all.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The page guessed signals from text that was written for people, and an empty list means every signal.
 

@@ -1,6 +1,7 @@
 # 73. Whoever could write to a vault ran code on its hosts
 
 **How it showed.** A script with no key put an FMU into a vault's folder. Within a minute the host had loaded it, with no run submitted.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The list of builds to fetch, the file and its hash all came from the vault. Snapshots, which a model deserialises, had only a checksum.
 Read: a link in a folder vault led a host's clean-up to its own files, and junk with a right checksum raised errors that nothing caught.

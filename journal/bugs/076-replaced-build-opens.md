@@ -2,6 +2,7 @@
 
 **How it showed.** An owner kept an internal build closed, replaced it by one for customers, and opened the model. The customer could
 then pin the old build by its hash, read its inner parameters and run it.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Policy was by model name, and a replaced version stayed on offer under it.
 

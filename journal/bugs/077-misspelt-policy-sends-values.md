@@ -2,6 +2,7 @@
 
 **How it showed.** `[policy.batery_cell]` closed `battery_cell`, as it should. But the host offered the model with the parameters that
 the table would have hidden, and the brokers stored their values for good.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Closing a model only emptied its list of customers.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** `grade = 3` was refused for a parameter with `max = 2`. Wired from a constant, it reached the model,
 which used it as an index and returned a number that lay behind its table.
+Found by the directed tests of 0.4.0.
 
 **Cause.** `host/policy.py` checks the values in a group's spec. A connected value is not there: it arrives step by step,
 and may be converted or mapped on the way.

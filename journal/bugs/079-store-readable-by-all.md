@@ -1,6 +1,7 @@
 # A broker's store was readable by every local user
 
 **How it showed.** Under the usual umask, `data` had the mode 755, and `logs.sqlite` 644.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The folder was made with the default mode, and the documented layout puts it outside the protected one.
 

@@ -3,6 +3,7 @@
 **How it showed.** A program on `::1` got the link's token, as Chromium tries that address first. The token also stood
 in the browser's arguments. A spent link worked again after its broker's restart, and a copied cookie outlived signing
 out.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The tunnel held only `127.0.0.1`, the link went to `webbrowser.open`, spent links were kept in memory, and
 nothing recorded a sign-out.

@@ -1,6 +1,7 @@
 # 81. `broker add` made hosts dial any address
 
 **How it showed.** The operator added a "broker" at a port on a supplier's own loopback. The host opened 13 connections to it in 8 s.
+Found by the directed tests of 0.4.0.
 
 **Cause.** A host dialled every address in the brokers' list.
 

@@ -1,6 +1,7 @@
 # A deleted run's bytes stayed in the store
 
 **How it showed.** By reading, and then by searching the files after a deletion.
+Found by the directed tests of 0.4.0.
 
 **Cause.** `secure_delete` was off, to spare writes. The write-ahead log kept copies of the pages too.
 

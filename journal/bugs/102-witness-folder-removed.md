@@ -1,6 +1,7 @@
 # 102. A cleaned-away witness folder stopped its broker
 
 **How it showed.** With their witness folders removed, as systemd does to a user's `/dev/shm` at logout, all brokers stayed `disk failed`.
+Found by the directed tests of 0.4.0.
 
 **Cause.** The folder was made only at the start, and a failed write of the witness counts as a failed commit. That is right while an old witness may remain.
 

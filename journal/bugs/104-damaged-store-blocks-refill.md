@@ -1,6 +1,7 @@
 # A damaged store left no room for its refill
 
 **How it showed.** On a disk that was over half full, a broker set its damaged store aside, filled the rest, and stayed `disk failed`.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Nothing ever removed `damaged.sqlite`.
 

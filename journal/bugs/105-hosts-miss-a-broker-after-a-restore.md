@@ -1,6 +1,7 @@
 # 105. After a restore, hosts did not learn of a new broker
 
 **How it showed.** A broker was added, all were restored from before that, and another was added. The host never dialled it.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Hosts took the list of brokers with the highest index in the directory, and a restore takes the index back.
 

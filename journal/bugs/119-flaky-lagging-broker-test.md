@@ -1,6 +1,7 @@
 # The test of a lagging broker beside an old disk failed now and then
 
 **How it showed.** `test_a_broker_that_lagged_and_one_with_an_old_disk_are_no_majority` failed in 7 of 31 runs, three at a time on two cores.
+Found by the directed tests of 0.4.0.
 
 **Cause.** It watched a run of the background load, and the records explain each failure without a stall:
 

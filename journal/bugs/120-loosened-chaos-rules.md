@@ -2,6 +2,7 @@
 
 **How it showed.** By reading. "Others go on" excused every run while any worker was paused. The search of brokers' disks skipped
 any part of a snapshot with five letters or digits in a row, and so a state that was saved as text.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Both had raised false alarms, and were widened beyond them.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** By reading. The chaos checker took any replay of a unit for the confirmation of its restore, even an earlier one.
 `test_audits.py` accepted a failed run as well as a finished one.
+Found by the directed tests of 0.4.0.
 
 **Cause.** Recoveries and moves are two lists with no common order. Their steps give none, as a takeover or a rewind lowers them.
 

@@ -1,6 +1,7 @@
 # 122: simulated snapshots went wrong only at once
 
 **How it showed.** Thousands of seeds of the system simulator passed on code that had [bug 7](007-unconfirmed-rows-were-saved.md).
+Found by the directed tests of 0.4.0.
 
 **Cause.** A toy's snapshot was spoilt as it was restored, so the steps that it had to repeat always showed it. And the checker allowed withheld rows.
 

@@ -51,12 +51,12 @@ def test_a_rebuilt_copy_gives_way_only_once_it_has_caught_up():
 @pytest.mark.parametrize("added", [0, 17])
 def test_giving_way_lowers_the_priority_of_all_threads_and_never_raises_it(added):
     code = f"""
-import os, threading
+import os, threading, types
 from convoy.host import worker
 print(os.nice({added}))
 thread = threading.Thread(target=threading.Event().wait, daemon=True)
 thread.start()
-worker._give_way()
+worker._give_way(types.SimpleNamespace(pids=[]))
 print(os.nice(0), os.getpriority(os.PRIO_PROCESS, thread.native_id))
 """
     before, *after = map(int, subprocess.check_output([sys.executable, "-c", code]).split())
