@@ -133,9 +133,7 @@ def test_a_run_that_is_cancelled_during_the_audit_keeps_every_saved_row(monkeypa
 
 @pytest.mark.parametrize("fault", ["takeover", "broken links"])
 def test_an_audit_is_not_begun_again(monkeypatch, fault):
-    monkeypatch.setattr(
-        "convoy.master.placement.moves.is_worth_it", lambda *_: False
-    )  # they start copies too
+    monkeypatch.setattr("convoy.master.placement.moves.is_due", lambda *_: False)  # they start copies too
     story = Story(monkeypatch, "loop with scouts")
     story.lose_host()
     world = story.world

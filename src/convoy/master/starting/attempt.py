@@ -11,6 +11,7 @@ from convoy.master.exact.run import ExactRun
 from convoy.master.placement.host import Host
 from convoy.master.runlog import ExchangeRecord
 from convoy.scenario.initialisation import Care, Gaps, Moment, Rounds, Treatments
+from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.lookout import ends_at_once
 from convoy.scenario.plan import Group, GroupSpec, UnitSpec
 from convoy.wire.stepping import Beginning, Reading, fingerprint
@@ -53,6 +54,8 @@ class Dialogue:
 
     def take(self, reading: Reading) -> bool:
         """False if an earlier copy answered otherwise."""
+        if not self.is_stepping and len(reading.row) != self.spec.output_cells * CELL_BYTES:
+            raise ValueError(f"{reading.copy} sent a reading of {len(reading.row)} bytes")
         if not self.is_repeating:
             self.answers.append(fingerprint(reading.row))
             self.latest = reading
