@@ -10,6 +10,7 @@ import zipfile
 from contextlib import closing
 from random import Random
 
+import msgspec
 import pytest
 import zstandard
 from support.checker import assert_promises_kept, until
@@ -20,6 +21,7 @@ from convoy.fleet.chaos import Options, stage
 from convoy.fmi import state as states
 from convoy.vault.series import series_name
 from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS
+from convoy.wire.terms import Terms
 
 LIBRARY, STATE = Random(1).randbytes(20_000), Random(2).randbytes(200)
 
@@ -86,15 +88,18 @@ def test_the_search_skips_only_the_header_of_a_snapshot_that_looks_like_text(mac
 
 
 @pytest.mark.parametrize("leaks", [False, True])
-def test_the_search_skips_the_certificate_and_the_terms_that_hosts_put_in_the_vault(machine, leaks):
-    certificate, terms, state = (Random(seed).randbytes(400) for seed in (7, 8, 9))
+@pytest.mark.parametrize("name", ["vault/signed", "vault/models-in-use/other"])
+def test_the_search_skips_the_certificate_and_the_terms_that_hosts_put_in_the_vault(machine, name, leaks):
+    certificate, noise, state = (Random(seed).randbytes(400) for seed in (7, 8, 9))
+    names = (base64.b64encode(noise).decode(),)
+    terms = msgspec.msgpack.encode([Terms(names, names, names, names, names, scouts=True), Terms()])
     certificate = b"\x30\x82\x01\x92\x30\x82" + certificate
     signed = certificate + bytes(70) + struct.pack("<HH", len(certificate), 70)
-    (machine / "vault/signed").write_bytes(state + signed)
     (machine / "vault/models-in-use").mkdir()
+    (machine / name).write_bytes(state + signed)
     (machine / "vault/models-in-use/build").write_bytes(terms + signed)
     (machine / "data/file").write_bytes(certificate + terms + state[100:200] * leaks)
-    assert inspect(machine, expect=int(leaks)) == ["data/file holds bytes of vault/signed"] * leaks
+    assert inspect(machine, expect=int(leaks)) == [f"data/file holds bytes of {name}"] * leaks
 
 
 def test_a_listening_socket_is_found():

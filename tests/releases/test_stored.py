@@ -130,7 +130,7 @@ def test_an_open_run_finishes_with_the_bits_of_that_releases_reference(night, st
 
 
 def test_units_go_on_by_replay_as_nothing_proves_who_wrote_the_stored_snapshots(night, stored):
-    """Releases before 0.5.0 signed none, and the upgraded fleet has another authority."""
+    """Releases before 0.5.0 signed none."""
     assert any(stored.glob("fleet/**/snapshots/*/*"))
     from_steps = {each.unit: each.from_step for each in reversed(night.client.run("unfinished").recoveries)}
     assert from_steps == {"first": 0, "second": 0, "third": 0}

@@ -12,7 +12,9 @@ import time
 import zipfile
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import Literal
 
+import msgspec
 import numpy as np
 import zstandard
 
@@ -27,7 +29,8 @@ _SNAPSHOT = re.compile(rb"convoy-state-.{3}(.{8}).{8}", re.DOTALL)
 # A vault's object ends with its writer's certificate, a signature, and the sizes of those.
 _SIGNED = struct.Struct("<HH")
 _CERTIFICATE = re.compile(rb"\x30\x82..\x30\x82", re.DOTALL)  # how its DER begins
-_TERMS = "models-in-use"  # a vault's folder of the terms on which brokers are offered each model
+_Term = Literal["customers", "parameters", "outputs", "paths", "binaries", "scouts"]
+_Terms = list[dict[_Term, list[str] | bool]]
 _ZSTD_MAGIC = re.compile(rb"\x28\xb5\x2f\xfd")
 _FEED_BYTES = 1 << 14
 _TROUBLE = re.compile(r"Traceback \(most recent call last\)|internal error")
@@ -50,13 +53,11 @@ class Secrets:
     def add_snapshots(self, vault: Path) -> None:
         """Call it while runs go on, as their snapshots are deleted when they end."""
         for folder, _, names in os.walk(vault):
-            if Path(folder).name == "models-in-use":  # hosts' policies, which they tell the brokers too
-                continue
             for path in (Path(folder, name) for name in names):
                 with contextlib.suppress(OSError):
                     data = path.read_bytes()
                     self._public.add(_certificate(data))
-                    for form in () if path.parent.name == _TERMS else (data, *_decompressed(data)):
+                    for form in () if _holds_only_terms(data) else (data, *_decompressed(data)):
                         self._add(form, str(path))
                         if found := _SNAPSHOT.match(form):
                             self._public.add(form[: found.end() + int.from_bytes(found[1], "little")])
@@ -105,6 +106,17 @@ def _certificate(data: bytes) -> bytes:
     certificate_bytes, signature_bytes = _SIGNED.unpack_from(data, end)
     certificate = data[: max(end - signature_bytes, 0)][-certificate_bytes:]
     return certificate if len(certificate) == certificate_bytes and _CERTIFICATE.match(certificate) else b""
+
+
+def _holds_only_terms(data: bytes) -> bool:
+    """Whether it is a build's signed terms, which hosts tell the brokers too, and nothing else."""
+    if not (certificate := _certificate(data)):
+        return False
+    try:
+        msgspec.msgpack.decode(data[: data.rindex(certificate)], type=_Terms)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return False
+    return True
 
 
 def _hashes(data: bytes, shift: int) -> np.typing.NDArray[np.uint64]:
