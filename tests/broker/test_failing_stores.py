@@ -24,6 +24,36 @@ ssize_t pread64(int fd, void *to, size_t size, off64_t at) {
 ssize_t pread(int fd, void *to, size_t size, off_t at) { return pread64(fd, to, size, at); }
 """
 
+# So do its writes, and its looks at the data folder.
+FAILING_CALLS = r"""
+#include <fcntl.h>
+#include <sys/stat.h>
+ssize_t pwrite64(int fd, const void *from, size_t size, off64_t at) {
+    return access(SWITCH, F_OK) ? syscall(SYS_pwrite64, fd, from, size, at) : (errno = EIO, -1);
+}
+int stat64(const char *path, struct stat64 *to) {
+    if (!access(SWITCH, F_OK) && strstr(path, "broker-1/data")) return errno = EIO, -1;
+    return fstatat64(AT_FDCWD, path, to, 0);
+}
+"""
+
+
+def test_a_broker_outlasts_a_disk_that_fails_every_call_and_does_not_call_it_full(lab, monkeypatch):
+    switch = lab.folder / "switch"
+    lab.compile(f'#define SWITCH "{switch}"\n{FAILING_READS}{FAILING_CALLS}', "calls.so")
+    monkeypatch.setenv("LD_PRELOAD", str(lab.folder / "build" / "calls.so"))
+    cluster = Cluster(lab, 1)
+    _, (run,) = cluster.finish(stop=100)
+    cluster.submit(stop=1e6)
+    switch.touch()
+    assert until(
+        lambda: cluster.log("broker-1").count("passes for dead") > 2 or not cluster.is_running("broker-1"), 90
+    )
+    switch.unlink()
+    assert cluster.is_running("broker-1") and "[Errno 5]" in cluster.log("broker-1")
+    assert until(lambda: cluster.rows(run) == 1001, 90)
+    assert "disk is full" not in cluster.log("broker-1")
+
 
 @pytest.mark.parametrize("count", [1, 3])
 def test_brokers_outlast_read_errors_by_themselves_and_discard_nothing(lab, monkeypatch, count):

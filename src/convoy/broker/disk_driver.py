@@ -37,13 +37,14 @@ class DiskDriver:
     ) -> None:
         self._name = name
         self._error: str | None = None  # why the disk takes no writes just now
+        self._said_full = False
         self._disk = Disk(name, data, Witness(witness, name) if witness else None, count)
         try:
             stored = self._disk.open()
+            self._reserve = Reserve(data)
         except BaseException:
             self._disk.close()
             raise
-        self._reserve = Reserve(data)
         self._thread = ThreadPoolExecutor(1, "disk")
         self._woken = asyncio.Event()
         self._batches: asyncio.Queue[Batch] = asyncio.Queue(1)
@@ -82,13 +83,16 @@ class DiskDriver:
         return self._reserve.room_bytes(self._disk.unused_bytes())
 
     def _review_room(self) -> None:
-        full = was_full = self.logs.is_full()
+        full = self.logs.is_full()
         with suppress(OSError):  # a disk that cannot be read fails its next write too
-            least_bytes = self._reserve.size_bytes // 2 if was_full else 0
+            least_bytes = self._reserve.size_bytes // 2 if full else 0
             # Asking the store is dear, and needless while the disk has room enough without its unused pages.
             full = self._reserve.room_bytes(0) < least_bytes and self._room_bytes() < least_bytes
-        if full and not was_full:
+        # Any failed write gives up the reserve, which then leaves no room though the disk may have plenty.
+        is_shown = full and (self._reserve.held or self._reserve.lacks_room)
+        if is_shown and not self._said_full:
             logger.error("the disk is full, so this broker holds no more steps until some runs are deleted")
+        self._said_full = full and (is_shown or self._said_full)
         self.logs.set_full(full)
 
     async def _keep_reserve(self) -> None:

@@ -19,25 +19,31 @@ class Reserve:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
+        disk = os.statvfs(folder)
         self._folder_fd = os.open(folder, os.O_RDONLY)
-        disk = os.fstatvfs(self._folder_fd)
         self.size_bytes = min(RESERVE_BYTES, disk.f_blocks * disk.f_frsize // _LEAST_PARTS)
         self._file = ExitStack()
         self.held = False
+        self.lacks_room = False  # that is why the last `take` failed
         self.take()
 
     def take(self) -> None:
         """Does nothing unless the margin is left too. A quota shows only when the room is asked for."""
-        if self.held or self._free_bytes() < 2 * self.size_bytes:
+        if self.held:
             return
         try:
+            self.lacks_room = self._free_bytes() < 2 * self.size_bytes
+            if self.lacks_room:
+                return
             with ExitStack() as attempt:
                 file = attempt.enter_context(tempfile.TemporaryFile(dir=self._folder))
                 os.posix_fallocate(file.fileno(), 0, 2 * self.size_bytes)
                 file.truncate(self.size_bytes)
                 self._file, self.held = attempt.pop_all(), True
         except OSError as error:
-            self.held = error.errno not in _NO_ROOM  # a file system that cannot hold room has the margin only
+            self.lacks_room = error.errno in _NO_ROOM
+            # A file system that cannot hold room has the margin only.
+            self.held = not self.lacks_room and error.errno != errno.EIO
 
     def release(self) -> None:
         self._file.close()

@@ -72,7 +72,9 @@ async def outcome(future: Future[T]) -> T:
 class Service:
     """The broker's `Shell`, which also passes on its logs' events, with the time."""
 
-    def __init__(self, config: BrokerConfig, dashboard: Dashboard) -> None:
+    def __init__(self, config: BrokerConfig, dashboard: Dashboard, held: contextlib.ExitStack) -> None:
+        """Close `held` after `run`, or if this raises, to free the data folder."""
+        self.has_listened = False
         self._config = config
         self._credentials = Credentials.load(config.credentials)
         identity = self._credentials.identity
@@ -97,6 +99,7 @@ class Service:
         self._disk = DiskDriver(
             config.name, config.data, config.witness, self._peers.send, self, CommitCount(config.credentials)
         )
+        held.callback(self._disk.close)
         self.broker = broker = Broker(
             config.name, config.brokers, config.replicas, self._disk.logs, self,
             secrets.randbits(128), time.monotonic(), time.time(),
@@ -132,6 +135,7 @@ class Service:
                 self.broker.membership.meet,
             )
             self.directory_changed(self.broker.cluster.directory)
+            self.has_listened = True
             log.info("listening", extra={"broker": self._config.name, "address": self._server.address})
             jobs += map(asyncio.create_task, (self._disk.run(), self._tick(), self._stop_on(stop)))
             jobs.append(asyncio.create_task(self._judge.sweep(self.broker.cluster.directory)))
@@ -149,7 +153,6 @@ class Service:
             await asyncio.gather(*jobs, return_exceptions=True)
             self._server = None
             self._resolvers.close()
-            self._disk.close()
 
     async def _stop_on(self, stop: asyncio.Event) -> None:
         await stop.wait()
@@ -305,18 +308,25 @@ async def _collect(broker: Broker) -> None:
 
 def serve(config: BrokerConfig, dashboard: Dashboard) -> None:
     """Run a broker as this process's only job, until SIGTERM or SIGINT."""
+    has_served = False  # from then on its files are known to be right, so what fails is the disk
 
     async def main() -> bool:
         """Whether to begin again. A failed read may have cut any work short, so nothing in memory is kept."""
-        stop = asyncio.Event()
+        nonlocal has_served
+        stop, service = asyncio.Event(), None
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         try:
-            service = Service(config, dashboard)
-            collecting = asyncio.create_task(_collect(service.broker))
-            await service.run(stop)
-            collecting.cancel()
-        except Damaged as error:
+            with contextlib.ExitStack() as held:
+                service = Service(config, dashboard, held)
+                held.callback(asyncio.create_task(_collect(service.broker)).cancel)
+                await service.run(stop)
+        except (OSError, ConvoyError) as error:
+            listened = bool(service and service.has_listened)
+            may_pass = isinstance(error, OSError) if listened else has_served
+            if not (may_pass or isinstance(error, Damaged)):
+                raise
+            has_served |= listened
             log.error("this broker passes for dead until it has opened its store again: %s", error)
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(stop.wait(), _REOPEN_S)
