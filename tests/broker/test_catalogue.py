@@ -1,5 +1,6 @@
 """Which models the brokers know of."""
 
+import pytest
 from msgspec import structs
 from support import toys
 
@@ -62,3 +63,26 @@ def test_a_policy_that_lists_names_needs_no_pattern_and_is_applied_once(monkeypa
     monkeypatch.setattr(catalogue_module, "narrowed", None)
     catalogue.offer("birch-1", [])
     assert catalogue.visible("korvath")["ash/wide"] == [shown]
+
+
+@pytest.mark.parametrize("how", ["a host withdraws it", "no host has it", "its host is away"])
+def test_a_replaced_version_is_remembered_for_an_outage_only_while_a_host_may_have_it(how):
+    directory, new = Directory({}), model("lag", sha256="b" * 64)
+    old = structs.replace(model("lag", sha256="a" * 64), current=False)
+    catalogue = Catalogue(directory)
+
+    def offer(host, *models):
+        catalogue.hear("ash", host, Offer(list(models), 1.0, 1, Statement(1, {"lag": Terms(("*",))})))
+        for entry in [*catalogue.statements.news(), *catalogue.news()]:
+            directory.apply(directory.version + 1, entry)
+
+    offer("ash-1", new, old)
+    offer("ash-2", new)
+    if how == "a host withdraws it":
+        catalogue.offer("ash-2", [])
+        offer("ash-1", new)
+    else:
+        catalogue = Catalogue(directory)
+        for host in ["ash-2"] + ["ash-1"] * (how == "no host has it"):
+            offer(host, new)
+    assert len(Catalogue(directory).versions("ash/lag")) == 1 + (how == "its host is away")

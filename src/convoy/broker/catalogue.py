@@ -50,6 +50,7 @@ class Catalogue:
         self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
+        self._withdrawn: set[Version] = set()  # by a host that is up, while the directory has them
         self._pending: dict[str, tuple[Version, ...]] = {}  # until the directory has the model
 
     @property
@@ -81,7 +82,15 @@ class Catalogue:
         basket, entries = self._baskets[host]
         if last.statement:
             self.statements.hear(supplier, host, last.statement)
+        before = self._offers.get(host, [])
         self._replace(host, entries)
+        self._withdrawn |= {version for _, version, _ in before}
+        self._withdrawn &= {
+            version
+            for model, versions in self._directory.models.items()
+            for version in versions
+            if version not in self._offered.get(model, ())
+        }
         return msgspec.structs.replace(last, models=basket.models)
 
     def offer(self, host: str, models: list[Offered]) -> None:
@@ -134,13 +143,22 @@ class Catalogue:
         return (current, *sorted(version for version in self._offered[model] if version != current))
 
     def news(self) -> Iterator[ModelKnown]:
-        """What the directory lacks. A version that merely went out of reach is no news."""
+        """What the directory lacks or should forget. A version that merely went out of reach is no news."""
         for model, versions in quota.fitting(
             self._offered_first(self._current.keys() | self._pending.keys())
         ):
             known = self._directory.models.get(model, ())
-            if known[:1] != versions[:1] or not set(versions) <= set(known):
+            if known[:1] != versions[:1] or not set(versions) <= set(known) or self._lost_one(model, known):
                 yield ModelKnown(model, versions, len(self._directory.register.revocations))
+
+    def _lost_one(self, model: str, known: tuple[Version, ...]) -> bool:
+        """Whether one of these versions is on offer no longer, and not just for want of a link."""
+        if model not in self._current or not (missing := set(known) - self._offered[model].keys()):
+            return False
+        supplier, _, name = model.partition("/")
+        stated = self._directory.statements.get(supplier, {})
+        holders = {host for host, statement in stated.items() if name in statement.terms}
+        return bool(missing & self._withdrawn) or (bool(holders) and holders <= self._offers.keys())
 
     async def apply_terms(self, tasks: Tasks) -> None:
         """Does in slices what the next `visible` would do at once, which for large models takes seconds."""
