@@ -1,6 +1,7 @@
 """Lost hosts, workers, links and masters cost time, and never a row."""
 
 import pytest
+from msgspec import structs
 from msgspec.structs import replace
 from support import toys
 from support.stepping import World
@@ -254,3 +255,16 @@ def test_random_faults_change_no_row(seed):
         assert log.rows() == toys.lockstep(scenario)
     world.run(15)
     assert not any(host.agent.tenants for host in world.hosts.values())
+
+
+@pytest.mark.parametrize("edition, is_rerun", [(0, False), (0, True), (1, False)])
+def test_the_error_says_if_an_earlier_release_began_the_run(edition, is_rerun):
+    world, log, host, _ = running(exact_state=False)
+    structs.force_setattr(log.job.plan, "edition", edition)
+    structs.force_setattr(log.job, "keeps_edition", is_rerun)
+    world.fail_over()
+    world.flaw = lambda what, step: step == 70
+    host.kill()
+    world.finish()
+    assert "does not repeat itself" in log.status().error
+    assert ("an earlier release of Convoy began" in log.status().error) == (not edition and not is_rerun)

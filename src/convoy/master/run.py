@@ -107,7 +107,9 @@ class Run:
         roster, feeder, differences = self.roster, self._feeder, self._differences
         self._repeats = repeats = Repeats(exact, self._log, roster, feeder, around, exchange, differences)
         self._crew = Crew(exact, roster, feeder, around, exchange, self._record, differences, repeats)
-        self._blame = Blame(exact, roster, self._crew, differences, repeats, partial(self.end, "failed"))
+        self._blame = Blame(
+            exact, roster, self._crew, differences, repeats, partial(self.end, "failed"), self.job
+        )
         started_at = self._record.started_at or around.clock.unix_s
         self._forecast = Forecast(exact, slots, self._dataflow.loops, around.clock, started_at)
         self._report.note_begun(self._crew, repeats, self._forecast)

@@ -33,3 +33,4 @@ class Job(Struct, frozen=True):
     scouts: bool = True
     shared: dict[str, int] = {}  # the tables whose numbers lie elsewhere: see `shared_tables`
     first_hosts: tuple[str, ...] = ()  # for each group, or for none: see `placement.dealing`
+    keeps_edition: bool = False  # its plan is of edition 0 only because it repeats a run that had one

@@ -14,6 +14,7 @@ from convoy.master.copies.table import ACTIONS, Action, Event
 from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import ExactRun, Failure, Inconsistent
 from convoy.master.runlog import Rivals
+from convoy.wire.records import Job
 from convoy.wire.stepping import fingerprint
 
 _MOST_REWINDS = 3
@@ -29,7 +30,7 @@ class Blame:
 
     def __init__(
         self, exact: ExactRun, roster: Roster, crew: Crew, differences: Differences, repeats: Repeats,
-        fail_now: Callable[[str], None],
+        fail_now: Callable[[str], None], job: Job,
     ) -> None:  # fmt: skip
         self._differences = differences
         self._exact = exact
@@ -37,6 +38,7 @@ class Blame:
         self._crew = crew
         self._repeats = repeats
         self._fail_now = fail_now
+        self._other_cause = failure.other_cause(job)
         self._reports: dict[Failure, Mishap] = {}  # the failures that a second copy has yet to confirm
         self._rewinds: Counter[Stage] = Counter()
 
@@ -112,14 +114,16 @@ class Blame:
             differences.close(each, "snapshot" if mishap.step > marks.confirmed else "model")
         if mishap.step > marks.confirmed:  # an earlier release saved these rows, so they cannot be mended
             self._exact.confirm(marks, mishap.step - 1 if mishap.kind == "differs" else copy.stream.done)
-            self._exact.fail(failure.describe(marks, mishap._replace(kind="restored", digest=None)))
+            wrong = failure.describe(marks, mishap._replace(kind="restored", digest=None))
+            self._exact.fail(wrong._replace(sentence=wrong.sentence + self._other_cause))
             self._crew.distrust_snapshots(slot, failure.culprit(marks, mishap))
             self._crew.drop(copy)
         else:
             self._condemn(slot, mishap)
 
     def _condemn(self, slot: Slot, mishap: Mishap) -> None:
-        self._fail_now(failure.describe(slot.marks, mishap._replace(kind="differs")).sentence)
+        sentence = failure.describe(slot.marks, mishap._replace(kind="differs")).sentence
+        self._fail_now(sentence + self._other_cause)
 
     def _note_contradiction(self, copy: Copy, mishap: Mishap) -> None:
         """Keeps both rows, if they came from the same inputs. The rebuilt group then gives a third."""
@@ -175,6 +179,7 @@ class Blame:
         if self._rewinds[stage] > _MOST_REWINDS:
             self._fail_now(
                 f"One of {', '.join(stage.units)} does not repeat itself after step {stage.released}."
+                + self._other_cause
             )
             return explained
         for slot in [] if judged else replaced + restored:

@@ -6,6 +6,7 @@ from convoy.master.exact.marks import Marks
 from convoy.master.exact.run import Failure
 from convoy.scenario.plan import Plan
 from convoy.scenario.wording import printable
+from convoy.wire.records import Job
 
 _DEEDS = {
     "error": "reported an error",
@@ -25,6 +26,16 @@ _DEEDS = {
 }
 _STANDSTILLS = {"stopped": "has been stopped", "disk": "waits for a disk that does not answer"}
 _TROUBLES = {"crashed": "crashed", "hung": "hung"}
+
+
+def other_cause(job: Job) -> str:
+    """What follows an error that blames a model for a replay that differs."""
+    if job.plan.edition or job.keeps_edition:
+        return ""
+    return (
+        " But an earlier release of Convoy began this run, and may have stepped the model differently, "
+        "so the model need not be at fault. Submit the run again."
+    )
 
 
 def culprit(marks: Marks, mishap: Mishap) -> int:
