@@ -10,7 +10,7 @@ Found by the directed tests of 0.4.0.
 A version takes on new terms only if a look at the folder, begun after they were read, still finds its file. That covers an owner who
 opens the model before the successor is ready, or while the host is down. The terms go to the vault with the build, signed. Where they
 are missing, as for what earlier releases left there, the build serves only the customers whose runs pin it. A version that an earlier
-release left on the shelf keeps the terms that it has at the upgrade.
+release left on the shelf keeps the terms that it has at the upgrade, if its file is still there (bug 175).
 
 **Cost.** Runs on a version that was closed as it was replaced stall until its file is put back.
 

@@ -14,7 +14,9 @@ from support.trust import wait_for
 
 from convoy.host import shelf
 from convoy.host.config import Policy
+from convoy.host.library import scan
 from convoy.scenario.plan import GroupSpec, UnitSpec
+from convoy.wire.terms import Terms
 
 OPEN = Policy(customers=("korvath", "rival"))
 NARROW = Policy(customers=("korvath",), parameters=())
@@ -101,18 +103,53 @@ def test_a_build_from_the_vault_keeps_its_terms_or_serves_only_those_who_pin_it(
     asyncio.run(main())
 
 
-def test_a_build_that_an_earlier_release_retired_opens_no_further(tmp_path):
+@pytest.mark.parametrize("file", ["replaced before", "replaced meanwhile", "unchanged"])
+def test_the_upgrade_opens_no_build_whose_file_is_gone(tmp_path, file):
     config = host_config(tmp_path, defaults=NARROW, models_in_vault=False)
     old = put(config, "old")
 
     async def main():
         (await opened(config)).close()
-        put(config, "new")
-        index = [{"name": old[0], "sha256": old[1], "stamp": None, "needed_at": 1.0}]
+        stamp = None if file == "replaced before" else scan(config.models)[old[0]][1]
+        index = [{"name": old[0], "sha256": old[1], "stamp": stamp, "needed_at": 1.0}]
         shelf.write(config.data / "models" / "index", index)
+        if file != "unchanged":
+            put(config, "new")
+        config.defaults = OPEN
         library = await opened(config)
-        await change(library, config, OPEN)
-        assert is_narrow(library, old)
+        assert allows(library, old, "rival") == allows(library, old, "korvath") == (file == "unchanged")
+        pin(library, old)
+        await settle(library)
+        assert allows(library, old, "korvath") and allows(library, old, "rival") == (file == "unchanged")
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("source", ["its shelf", "the vault"])
+@pytest.mark.parametrize("closed_by", ["another host", "this host"])
+def test_a_pin_outweighs_only_what_was_last_heard_of_other_hosts(tmp_path, monkeypatch, source, closed_by):
+    hurry(monkeypatch)
+    closed = Policy(customers=("other",), parameters=())
+    config = host_config(tmp_path, defaults=closed if closed_by == "this host" else Policy(customers=("*",)))
+    config.elsewhere = {
+        "lag": frozenset([Terms(("other",), ()) if closed_by == "another host" else Terms(("*",))])
+    }
+    old = put(config, "old")
+
+    async def main():
+        library = await opened(config)
+        await library._depot._tasks.idle()
+        library.close()
+        if source == "the vault":
+            shutil.rmtree(config.data)
+        put(config, "new")
+        config.defaults, config.elsewhere = OPEN, {}
+        library = await opened(config)
+        pin(library, old)
+        await refresh_until(library, lambda: interface(library, old))
+        await settle(library)
+        assert allows(library, old, "korvath", x0=1.0) == (closed_by == "another host")
+        assert not allows(library, old, "rival") and interface(library, old).parameters == ()
 
     asyncio.run(main())
 

@@ -260,7 +260,7 @@ class Host:
     def refusal(self, customer, spec, running, of_customer):
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None
 
-    def model(self, name, sha256):
+    def model(self, name, sha256, customer=None):
         return None
 
     def hang_timeout_s(self, name):

@@ -298,7 +298,7 @@ class Agent:
             self._seats.free(place)
             self.shell.send(broker, Declined(place.copy, reason or "the run has a newer master"))
             return
-        models = [self.library.model(unit.model, unit.sha256) for unit in place.spec.units]
+        models = [self.library.model(unit.model, unit.sha256, place.customer) for unit in place.spec.units]
         tenant = self.tenants[place.copy] = Tenant(self, place, models, start, broker)
         self._by_run.setdefault(place.run, []).append(tenant)
         self.places.started.add(place)

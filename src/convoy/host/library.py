@@ -113,10 +113,10 @@ class Library:
         """Current versions first."""
         return sorted(self._offers.values(), key=lambda offer: (not offer.current, offer.interface.name))
 
-    def model(self, name: str, sha256: str) -> Model:
+    def model(self, name: str, sha256: str, customer: str | None = None) -> Model:
         """For a unit of a spec that `refusal` has just let through."""
         model = self._prepared[name, sha256].model
-        rules = self._rules(name, [sha256])
+        rules = self._rules(name, [sha256], customer)
         texts = tuple(variable.name for variable in inlets(model) if policy.guarded(variable, rules))
         return structs.replace(model, guarded_text=texts, shared_paths=self._shared_paths(name))
 
@@ -126,10 +126,10 @@ class Library:
     def hang_timeout_s(self, name: str) -> float:
         return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S
 
-    def _rules(self, name: str, sha256s: Iterable[str]) -> Rules:
+    def _rules(self, name: str, sha256s: Iterable[str], customer: str | None) -> Rules:
         """The policy, and what each of these versions keeps of an earlier one."""
         rules = self._config.rules_of(name)
-        kept = [terms for sha256 in sha256s for terms in self._versions[name, sha256].limits(rules)]
+        kept = [terms for sha256 in sha256s for terms in self._versions[name, sha256].limits(rules, customer)]
         return structs.replace(rules, terms=(*rules.terms, *kept))
 
     def held(self) -> set[str] | None:
@@ -188,11 +188,13 @@ class Library:
                 )
             if not platforms.agree(unit.platform, offer.interface.platform):
                 return f"this host's platform is {offer.interface.platform}, not {quoted(unit.platform)}"
+            if customer in self._versions[unit.model, unit.sha256].admitted:
+                offer = self._offer(unit.model, unit.sha256, offer.current, customer)
             interfaces.append(offer.interface)
         builds: dict[str, set[str]] = {}
         for unit in spec.units:
             builds.setdefault(unit.model, set()).add(unit.sha256)
-        policies = {name: self._rules(name, sha256s) for name, sha256s in builds.items()}
+        policies = {name: self._rules(name, sha256s, customer) for name, sha256s in builds.items()}
         try:
             policy.check(spec, interfaces, policies)
         except Refused as error:
@@ -240,7 +242,7 @@ class Library:
         files = await in_thread(lambda: scan(self._config.models))
         for version, before in zip(current, terms, strict=True):
             if _is_in(files, version) and version.terms != before:
-                version.terms, self._offers_stale = before, True
+                version.terms, version.borrowers, self._offers_stale = before, None, True
         return files
 
     async def _follow_folder(self) -> None:
@@ -262,7 +264,7 @@ class Library:
             if version.name not in files or not (key in self._prepared or _is_in(files, version)):
                 version.stamp = None
         self._take_up([name for name in files if before.get(name) == files[name]], files)
-        self._retain()
+        self._retain(files)
         await self._publish()
 
     def _take_up(self, names: list[str], files: Files) -> None:
@@ -294,11 +296,12 @@ class Library:
     def _is_needed(self, key: Key) -> bool:
         return bool(self._versions[key].stamp) or key in self.pinned.customers or key[1] in self._in_use
 
-    def _retain(self) -> None:
+    def _retain(self, files: Files) -> None:
         """Keeps replaced versions ready, until every broker says that no run pins them."""
         now_s = time.monotonic()
         for key, version in list(self._versions.items()):
-            self._offers_stale |= version.lend_to(self.pinned.customers.get(key, ()))
+            if not _is_in(files, version):
+                self._offers_stale |= version.lend_to(self.pinned.customers.get(key, ()))
             if self._is_needed(key) or key not in self._needed_s:
                 self._needed_s[key] = now_s
                 self._withdrawn.pop(key, None)
@@ -347,10 +350,15 @@ class Library:
     async def _reopen(self) -> None:
         """Takes up what an earlier life of this host left on the shelf. A read error is no empty index."""
         self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        files = await in_thread(lambda: scan(self._config.models))
         for version in shelf.read_surely(self._index, list[Version]) or []:
             key, text_bytes = (version.name, version.sha256), self._text_bytes(version.name)
-            if version.terms is None and version.borrowers is None:  # an earlier release stored none
-                version.terms = lasting(self._config.rules_of(version.name))
+            # An earlier release stored no terms. The present ones may be meant for a successor only.
+            if version.terms is None and version.borrowers is None:
+                if _is_in(files, version):
+                    version.terms = lasting(self._config.rules_of(version.name))
+                else:
+                    version.borrowers = ()
             self._versions[key] = version
             prepared = self._shelf.load(version.sha256, text_bytes)
             if prepared and not prepared.problem and await in_thread(partial(self._shelf.mend, prepared)):
@@ -453,9 +461,9 @@ class Library:
             remove(folder)
         return spare == others
 
-    def _offer(self, name: str, sha256: str, current: bool) -> Offered:
+    def _offer(self, name: str, sha256: str, current: bool, customer: str | None = None) -> Offered:
         config, prepared = self._config, self._prepared[name, sha256]
-        model, rules = prepared.model, self._rules(name, [sha256])
+        model, rules = prepared.model, self._rules(name, [sha256], customer)
         interface = Interface(
             supplier=config.supplier,
             name=name,

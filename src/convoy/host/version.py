@@ -18,23 +18,35 @@ class Version(Struct):
     stamp: Stamp | None  # of the owner's file; None once that has been replaced or removed
     terms: tuple[Terms, ...] | None = None  # when that file was last seen. They hold beside any later policy
     borrowers: Names | None = None  # if its terms are lost, it is only for these, whose runs pin it
+    # Those whose runs pinned it once it was replaced. That shows that the other hosts had opened it to them,
+    # whatever this one had last heard.
+    admitted: Names = ()
 
-    def limits(self, rules: Rules) -> tuple[Terms, ...]:
-        """What holds for it beside these rules of its model."""
-        if self.borrowers is None:
-            return self.terms or ()
-        return (structs.replace(rules.terms[0], customers=self.borrowers),)
+    def limits(self, rules: Rules, customer: str | None) -> tuple[Terms, ...]:
+        """What holds for it beside these rules of its model: for one customer, or for what is published."""
+        if self.borrowers is not None:
+            return (structs.replace(rules.terms[0], customers=self.borrowers),)
+        if not self.terms:
+            return ()
+        own, *others = self.terms
+        if customer in self.admitted:
+            return (own,)
+        return own, *(structs.replace(each, customers=(*each.customers, *self.admitted)) for each in others)
 
     def lend_to(self, customers: Iterable[str]) -> bool:
-        """True if that opens it to any more."""
-        before = self.borrowers
-        if before is not None:
-            self.borrowers = tuple(sorted({*before, *customers}))
-        return self.borrowers != before
+        """Of a replaced build. True if that opens it to any more."""
+        before = self.borrowers, self.admitted
+        if self.borrowers is not None:
+            self.borrowers = tuple(sorted({*self.borrowers, *customers}))
+        elif self.terms and len(self.terms) > 1:
+            self.admitted = tuple(sorted({*self.admitted, *customers}))
+        return (self.borrowers, self.admitted) != before
 
 
 def lasting(rules: Rules) -> tuple[Terms, ...]:
-    """What of the rules stays with a build once it is replaced. Seats belong to the licence, and do not."""
-    return tuple(
-        sorted({structs.replace(each, seats=None, instances=None) for each in rules.terms}, key=repr)
-    )
+    """What of the rules stays with a build once it is replaced, the host's own terms first.
+
+    Seats belong to the licence, and do not stay.
+    """
+    own, *others = (structs.replace(each, seats=None, instances=None) for each in rules.terms)
+    return own, *sorted(set(others) - {own}, key=repr)

@@ -1,0 +1,13 @@
+# 175. The upgrade opened a closed build
+
+**How it showed.** While a host was stopped for its upgrade, its owner replaced a closed build and then opened the model. The customer could
+run the old build. Found by a tester (a model) of operating.
+
+**Cause.** An earlier release stored no terms with a build, so the fix of bug 76 gave it the present ones.
+
+**Fix.** It gets those only if its file is still in the folder. Any other serves only the customers whose runs pin it.
+
+**Cost.** A rerun on a build that was replaced before the upgrade is refused until its file is put back, unless a run of that customer has
+pinned it since.
+
+**Test.** `test_the_upgrade_opens_no_build_whose_file_is_gone` in `tests/host/test_closed_builds.py`.
