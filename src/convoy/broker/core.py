@@ -20,6 +20,7 @@ from convoy.broker.directory import Directory
 from convoy.broker.directory_log import DirectoryLog
 from convoy.broker.entries import Effect, Site
 from convoy.broker.held import Held
+from convoy.broker.host_lists import PROVE_S, HostLists
 from convoy.broker.operators import OperatorRequests
 from convoy.broker.peers import Peers
 from convoy.broker.placement import fill
@@ -36,7 +37,7 @@ from convoy.log.model import DIRECTORY
 from convoy.master.masters import Masters
 from convoy.wire import peers as peer_wire
 from convoy.wire import requests as rq
-from convoy.wire.hosting import Brokers, Offer, OfferPart
+from convoy.wire.hosting import Offer, OfferPart
 from convoy.wire.identity import PEOPLE, Identity
 from convoy.wire.peers import Beat, PeerMessage, Question, State
 from convoy.wire.receipts import Receipts
@@ -126,6 +127,7 @@ class Broker:
         self._probation = Probation(cluster, unix_s)
         self.held = held = Held(cluster, self.receipts, self._beat)
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
+        self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
         self.addresses = Addresses(directory)
         self._departures = Departures(cluster)
@@ -157,6 +159,7 @@ class Broker:
         self._tasks.repeat(10.0, self._when_sure(self._customers.expire))
         self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
+        self._tasks.repeat(PROVE_S, self._host_lists.prove)
 
     def _when_sure(self, chore: Callable[[], Awaitable[None]]) -> Callable[[], Awaitable[None]]:
         """For a chore that acts on what the directory says, which is old after a restore."""
@@ -319,8 +322,6 @@ class Broker:
     def _brokers_changed(self) -> None:
         self._logs.set_peers(self.addresses.all(), self._directory.removed)
         self._shell.directory_changed(self._directory)
-        for host in sorted(self._hosts):
-            self._tell_brokers(host)
 
     async def _answer(self, question: Question) -> object:
         match question:
@@ -356,7 +357,7 @@ class Broker:
         self._hosts[host.name] = host.company
         self._shell.to_host(host.name, self.cluster.catalogue.statements.greet(host.company, host.name))
         self._masters.host_connected(host.name, host.company, now_s)
-        self._tell_brokers(host.name)
+        self._host_lists.greet(host.name)
         self._pinning.greet(host.name)
 
     def host_lost(self, host: str, now_s: float) -> None:
@@ -376,12 +377,6 @@ class Broker:
         if type(message) is Offer:
             message = self.cluster.catalogue.hear(host.company, host.name, message)
         self._masters.receive(host.name, message, now_s)
-
-    def _tell_brokers(self, host: str) -> None:
-        addresses = {
-            name: site.public_address or site.address for name, site in self._directory.brokers.items()
-        }
-        self._shell.to_host(host, Brokers(self._directory_log.brokers_position, addresses))
 
     async def _record_terms(self) -> None:
         for entry in list(self.cluster.catalogue.statements.news()):

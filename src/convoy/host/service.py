@@ -24,6 +24,7 @@ from convoy.errors import Refused
 from convoy.host import report
 from convoy.host.agent import TICK_S, Agent
 from convoy.host.audit import Audit
+from convoy.host.brokers import BrokerBook, BrokerFile
 from convoy.host.config import HostConfig
 from convoy.host.library import Library
 from convoy.host.pipe import TRANSIT
@@ -77,7 +78,9 @@ class Service:
         self._links: dict[str, Link] = {}
         self._waiting: dict[Link, dict[str, None]] = {}  # the copies that wait for room on each
         self._offers: dict[Link, Offer] = {}  # likewise
-        self._brokers_version = (-1, -1)
+        self._brokers = BrokerBook(config.brokers)
+        self._broker_file = BrokerFile(self._brokers, self._credentials)
+        self._closed = False
         self._files = count()
         self._tasks = Background()
         self._fetches: dict[Path, asyncio.Task[None]] = {}
@@ -197,21 +200,25 @@ class Service:
         if isinstance(message, Pins):
             self._library.pinned.hear(broker, message)
             self._snapshots.distrust(message.revoked)
-        if isinstance(message, Brokers) and message.version > self._brokers_version:
-            self._brokers_version = message.version
-            # An address in the host's file is the owner's choice, so it stands.
-            self._dial({name: self._config.brokers.get(name, at) for name, at in message.addresses.items()})
+        if isinstance(message, Brokers):
+            self._brokers.hear(broker, message)
+            self._follow_brokers()
 
     def disconnected(self, link: Link) -> None:
         if self._links.get(link.peer.name) is link:
             del self._links[link.peer.name]
             self._library.pinned.lose(link.peer.name)
             self._agent.disconnected(link.peer.name)
+            self._brokers.lose(link.peer.name)
+            self._loop.call_soon(self._follow_brokers)
         self._resume(link)
+
+    def _follow_brokers(self) -> None:
+        self._dial({} if self._closed else self._brokers.to_dial())
 
     def _dial(self, addresses: dict[str, str]) -> None:
         for name, dialer in list(self._dialers.items()):
-            if addresses and addresses.get(name) != dialer.address:
+            if addresses.get(name) != dialer.address:
                 self._dialers.pop(name).stop()
         for name in addresses.keys() - self._dialers.keys():
             vet = None if name in self._config.brokers else self._reach.vet
@@ -227,7 +234,8 @@ class Service:
             await _persist(self._unfaithful.load)
             receipts = ReceiptFile(self._agent.receipts, self._credentials, self._config.data)
             await receipts.load()
-            self._dial(self._config.brokers)
+            await _persist(self._broker_file.load)
+            self._follow_brokers()
             gc.freeze()
             jobs = self._do_chores, receipts.follow, self._watch_models, self._watch_policy
             await asyncio.gather(self._beat(), *map(_persist, jobs))
@@ -235,8 +243,8 @@ class Service:
             self._agent.on_room = lambda: None
             for tenant in list(self._agent.tenants.values()):
                 self._agent.evict(tenant)  # for the audit log
-            for dialer in self._dialers.values():
-                dialer.stop()
+            self._closed = True
+            self._follow_brokers()
             self._nursery.close()
             self._snapshots.close()
             self._library.close()
@@ -272,6 +280,7 @@ class Service:
     async def _do_chores(self) -> None:
         while True:
             await self._read_drain_order()
+            await self._broker_file.save()
             await in_thread(partial(self._write, self._report(), list(self._nursery.processes.values())))
             self._chore_beats = 0
             await asyncio.sleep(_CHORES_S)

@@ -116,10 +116,11 @@ class Pulse(Message):
 
 
 class Brokers(Message):
-    """Broker to host: whom to dial. The list with the highest `version` counts."""
+    """Broker to host: whom to dial. Of the proven lists, the one with the highest `version` counts."""
 
-    version: tuple[int, int]  # an entry's epoch and index. A restore takes the index back, but not the epoch
+    version: tuple[int, int, int]  # the overrides, as one may take the list back; its entry's epoch and index
     addresses: dict[str, str]  # name: "host:port"
+    proven: bool  # the broker had caught up. Any other list may be old, and only adds brokers
 
 
 class Pin(Struct, array_like=True, frozen=True, order=True):

@@ -3,6 +3,7 @@
 from msgspec import msgpack
 from support import front, stepping, toys
 
+from convoy.host.brokers import BrokerBook
 from convoy.wire.hosting import Brokers
 from convoy.wire.identity import Identity
 from convoy.wire.stepping import Attach, FromHost, Release, ToHost
@@ -131,7 +132,7 @@ class Host(stepping.Host):
     def start(self):
         self.process, self.links = Process(self.world.clock), {}
         self.identity = Identity("host", self.interface.supplier, self.name)
-        self._brokers = Brokers((-1, -1), dict.fromkeys(self.world.founders))
+        self._brokers = BrokerBook(dict.fromkeys(self.world.founders, ""))
         super().start()
 
     def after(self, delay_s, call, *arguments):
@@ -149,7 +150,7 @@ class Host(stepping.Host):
     def _tick(self, agent):
         cuts = self.world.network.cuts
         for name, machine in self.world.machines.items():
-            wanted = name in self._brokers.addresses
+            wanted = name in self._brokers.to_dial()
             if link := self.links.get(name):
                 link.age(stepping.TICK_S) if wanted else link.close()
             elif wanted and machine.process.running and not {(name, self.name), (self.name, name)} & cuts:
@@ -160,13 +161,14 @@ class Host(stepping.Host):
     def _dial(self, machine):
         def received(data):
             message = _to_host(data)
-            if isinstance(message, Brokers) and message.version > self._brokers.version:
-                self._brokers = message
+            if isinstance(message, Brokers):
+                self._brokers.hear(machine.name, message)
             self.agent.receive(machine.name, message)
             self.agent.review()
 
         def closed():
             del self.links[machine.name]
+            self._brokers.lose(machine.name)
             self.agent.disconnected(machine.name)
 
         end = End(self.world.network, self.name, self.process, _HOST_PATIENCE_S, received, closed)
