@@ -207,6 +207,10 @@ def test_a_restore_shows_though_the_suppliers_that_were_at_work_are_away(seed):
     away = [name for name, host in cluster.hosts.items() if busy.startswith(host.config.supplier)]
     for name in away[1:]:  # so that the other supplier has most of the known hosts
         cluster.demand(rq.Revoke(busy.partition("/")[0], name), who=OPERATOR)
+    # A revocation drops the model until the host that is left has been heard to offer it.
+    cluster.until(
+        lambda: all(busy in each.broker.cluster.directory.models for each in cluster.machines.values())
+    )
     cut(cluster, away)
     (run,) = cluster.submit([alone])
     cluster.run(3)
@@ -246,3 +250,48 @@ def test_two_rebooted_brokers_do_not_deny_a_batch_that_only_the_third_has():
     cluster["b3"].boot()
     cluster.run(10)
     cluster.finish([later])
+
+
+@pytest.mark.parametrize("shown_after_s", [0, 0.3, 10])
+def test_an_override_that_risks_no_log_hides_no_restore(shown_after_s):
+    cluster, _ = with_known_hosts()
+    backups = back_up(cluster)
+    (later,) = cluster.finish(cluster.submit([ring(2)]))
+    cluster.run(1)
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(backups), backups)
+    cluster.run(10)
+    cluster["b3"].kill()
+    cluster.run(5)
+    assert "No log is at risk" in cluster.demand(rq.Override(["b3"], True), who=OPERATOR).text
+    cluster.run(shown_after_s)
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    assert_waits(cluster, rq.GetStatus([later.id]), "the brokers have halted")
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cut(cluster, cluster.hosts)
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    cluster.finish(cluster.submit([ring(2)]))
+
+
+def test_an_accepted_loss_suspends_the_retention_until_it_is_set_again():
+    cluster, run = with_known_hosts()
+    days = 60 / 86_400
+    cluster.demand(rq.SetRetention(days), who=OPERATOR)
+    backups = back_up(cluster)
+    cluster.demand(rq.SetRetention(None), who=OPERATOR)
+    cluster.run(70)
+    reboot(cluster, list(backups), backups)
+    cluster.run(10)
+    said = cluster.demand(rq.Override([], True), who=OPERATOR).text
+    cluster.run(30)
+    reboot(cluster, list(backups))
+    cluster.run(30)
+    assert cluster.status([run])[0].state == "finished"
+    listing = cluster.demand(rq.GetBrokers(), who=OPERATOR)
+    assert (listing.retention_days, listing.suspended_retention_days) == (None, days)
+    assert "suspends the retention" in said
+    cluster.demand(rq.SetRetention(days), who=OPERATOR)
+    cluster.run(30)
+    assert "deleted by the retention" in cluster.ask(rq.GetStatus([run])).text

@@ -297,7 +297,8 @@ class CustomerRequests:
                 await self._cluster.directory_log.propose(entry)
 
     def _expiry_unix_s(self) -> float | None:
-        days, passed_unix_s = self._directory.retention_days, self._cluster.clock.passed_unix_s()
+        days = self._directory.retention_in_force(self._cluster.logs.overrides)
+        passed_unix_s = self._cluster.clock.passed_unix_s()
         if days is None or passed_unix_s is None or self._cluster.directory_log.epoch is None:
             return None
         return passed_unix_s - days * _DAY_S

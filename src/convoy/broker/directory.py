@@ -80,6 +80,7 @@ class Directory:
         # Frees the disks of old batches, a gain that was not measured. Off, as a deletion cannot be undone.
         # Set it once results are kept elsewhere. See journal/bugs/004-wrong-clock-deletes-results.md.
         self.retention_days: float | None = None
+        self._retention_overrides = 0
         self.register = Register()
         self.metrics_token_sha256: str | None = None
         self.signed_out: dict[Identity, deque[str]] = {}  # each user's latest dashboard sessions to end
@@ -123,6 +124,7 @@ class Directory:
                 self._delete(entry)
             case Retention():
                 self.retention_days = entry.days
+                self._retention_overrides = max(entry.overrides, self.settled_overrides)
             case BrokerAdded() | BrokerLeaving() | BrokerRemoved():
                 self._change_brokers(entry)
             case LossesSettled():
@@ -150,6 +152,10 @@ class Directory:
                 self.metrics_token_sha256 = entry.token_sha256
 
     # Batches
+
+    def retention_in_force(self, overrides: int) -> float | None:
+        """None if an override has come since it was set, as that may have undone a later setting."""
+        return self.retention_days if overrides <= self._retention_overrides else None
 
     def batch_of_key(self, customer: str, key: str) -> Batch | None:
         return self.batches.get(self._by_key.get((customer, key), ""))

@@ -96,6 +96,7 @@ class Retention(Entry, frozen=True):
     """How long ended batches are kept."""
 
     days: float | None
+    overrides: int = 0  # how many there had been; one more suspends the setting
 
 
 class Invited(Entry, frozen=True):

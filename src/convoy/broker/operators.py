@@ -21,6 +21,9 @@ from convoy.wire.peers import AtRisk, Doomed, FindDoomed, Risks
 log = logging.getLogger(__name__)
 
 _UNCHANGED = "Nothing was changed. To go ahead, repeat with --accept-loss."
+_SUSPENDS = (
+    "An override suspends the retention, if there is one, until `convoy broker retention` sets it again."
+)
 _STORING_S = 5.0
 _POLL_S = 0.02
 
@@ -48,7 +51,10 @@ class OperatorRequests:
         delay = next(filter(None, delays), None)
         for row in rows:
             row.waits_because = delay if row.leaving else None
-        return rq.BrokerList(rows, not current, self._directory.retention_days, self._probation.doubt())
+        days = self._directory.retention_in_force(self._cluster.logs.overrides)
+        suspended = None if days else self._directory.retention_days
+        removed = sorted(self._directory.removed)
+        return rq.BrokerList(rows, not current, days, self._probation.doubt(), suspended, removed)
 
     async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Reply:
         if isinstance(request, rq.GetMembers):
@@ -156,7 +162,7 @@ class OperatorRequests:
             return lambda: f"{statement}\n{_UNCHANGED}"
 
         def write_off() -> str:
-            cluster.logs.override(lost)
+            cluster.logs.override(lost, risks_nothing=not (at_risk or doomed.runs or doomed.batches))
             log.warning("brokers written off", extra={"lost": lost, "logs_at_risk": len(at_risk)})
             return f"{statement}\nDone. Never start {listed(lost)} again; add new brokers instead."
 
@@ -175,7 +181,7 @@ class OperatorRequests:
         logs = self._cluster.logs
         if not logs.losses:
             return self._vouch(accept)
-        statement = "\n".join([halt.statement(logs), *self._also_down([], "no log goes on")])
+        statement = "\n".join([halt.statement(logs), *self._also_down([], "no log goes on"), _SUSPENDS])
         if not accept:
             return lambda: f"{statement}\n{_UNCHANGED}"
 
@@ -221,10 +227,15 @@ class OperatorRequests:
                 "The runs of these batches share a table that has no copy on a broker that is up, so they "
                 f"may fail, and their results can no longer be exported: {listed(doomed.batches)}."
             )
+        if len(lines) > 1:
+            lines.append(
+                "If the brokers that are left were restored from a backup, all that came after it is given "
+                "up too, and nothing will show that later."
+            )
         lines += self._also_down(lost, "no log goes on that has lost its majority")
         if len(lines) == 1:
             lines.append("No log is at risk; `convoy broker remove` would do as well.")
-        return "\n".join(lines)
+        return "\n".join([*lines, _SUSPENDS])
 
     def _also_down(self, lost: list[str], effect: str) -> list[str]:
         cluster = self._cluster
@@ -240,4 +251,5 @@ class OperatorRequests:
             raise Refused("the retention must be a positive number of days")
         if days is None:
             return Proposal(entries.Retention(None), "batches are kept until they are deleted")
-        return Proposal(entries.Retention(days), f"a batch is deleted {days:g} days after its last run ended")
+        entry = entries.Retention(days, self._cluster.logs.overrides)
+        return Proposal(entry, f"a batch is deleted {days:g} days after its last run ended")

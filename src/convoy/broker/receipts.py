@@ -39,7 +39,8 @@ class ReceiptBook:
         self._notary = notary
         self._hosts = hosts
         self._series = series
-        self._overrides = logs.overrides
+        self._overrides, self._waivers = logs.overrides, logs.waivers
+        self._awaited: dict[str, Position] = {}  # on receipts that were shown, and not found here yet
         self._directory: dict[str, Position] = {}
         self._digest = b""  # of that record
         self._digests: dict[Position, bytes] = {}  # of the directory's records that were just shown
@@ -52,6 +53,7 @@ class ReceiptBook:
 
     def note_run(self, run: str, suppliers: Iterable[str]) -> None:
         self._drop_overridden()
+        self._look_for(run)
         position = self._logs.saved_position(run)
         for supplier in suppliers:
             _keep_newest(self._runs[supplier], run, position, _RUNS)
@@ -60,9 +62,15 @@ class ReceiptBook:
 
     def note_directory(self) -> None:
         self._drop_overridden()
+        self._look_for(DIRECTORY)
         position = self._logs.saved_position(DIRECTORY)
         self._directory, self._digest = {DIRECTORY: position}, self._digest_of(position)
         self._signed.clear()
+
+    def _look_for(self, log: str) -> None:
+        """The logs take a new era for an excuse, so these records are watched for here."""
+        if log in self._awaited and self._logs.was_kept(log, self._awaited[log]):
+            del self._awaited[log]
 
     def _digest_of(self, position: Position) -> bytes:
         """Empty if that record of the directory cannot be read here."""
@@ -72,6 +80,8 @@ class ReceiptBook:
     def _drop_overridden(self) -> None:
         if self._overrides != self._logs.overrides:
             self._overrides, self._directory = self._logs.overrides, {}
+            self._awaited = self._awaited if self._waivers == self._logs.waivers else {}
+            self._waivers = self._logs.waivers
             self._runs.clear()
             self._newest.clear()
 
@@ -82,7 +92,7 @@ class ReceiptBook:
         if supplier not in self._signed:
             positions = self._directory | (self._runs[supplier] | self._newest if supplier else {})
             if positions:
-                saved = msgspec.msgpack.encode(Saved(self._overrides, positions, self._digest))
+                saved = msgspec.msgpack.encode(Saved(self._overrides, positions, self._digest, self._waivers))
                 self._signed[supplier] = self._notary.sign(self._series, saved)
         return self._signed.get(supplier)
 
@@ -100,6 +110,7 @@ class ReceiptBook:
 
     def check(self, shown: Receipts, host: str = "") -> None:
         """A signature is checked only where a receipt has news, since every host shows many at once."""
+        self._drop_overridden()
         self._sent.pop(host, None)
         for receipt in (each for each in shown.kept if each.saved not in self._believed):
             with suppress(msgspec.DecodeError):
@@ -107,11 +118,13 @@ class ReceiptBook:
                 shown_logs = [(self._unmask(name), at) for name, at in saved.positions.items()]
                 news = {log: at for log, at in shown_logs if self._logs.lacks(log, at)}
                 replaced = self._is_replaced(saved)
-                void = saved.overrides < self._logs.overrides
+                void = (saved.overrides if saved.waivers is None else saved.waivers) < self._waivers
                 if (news or replaced) and not void and self._notary.is_genuine(receipt):
                     self._believed.add(receipt.saved)
                     for log, position in news.items():
-                        self._logs.was_saved(log, position, saved.overrides)
+                        self._logs.was_saved(log, position, max(saved.overrides, self._overrides))
+                        self._awaited[log] = max(position, self._awaited.get(log, position))
+                        self._look_for(log)
                     if replaced:
                         self._logs.was_replaced(DIRECTORY, saved.positions[DIRECTORY], saved.overrides)
 

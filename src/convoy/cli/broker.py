@@ -11,7 +11,7 @@ import typer
 
 from convoy.cli.options import Json, Profile
 from convoy.cli.output import complain, print_json, say, table
-from convoy.errors import Refused
+from convoy.errors import ConvoyError, Refused
 from convoy.wire import requests as rq
 
 R = TypeVar("R", bound=rq.Reply)
@@ -42,8 +42,8 @@ def _brokers(profile: Path | None) -> rq.BrokerList:
     return _ask(profile, rq.GetBrokers(), rq.BrokerList, doubtful=lambda reply: reply.stale)
 
 
-def _delay(broker: rq.BrokerStatus) -> str:
-    return f"{broker.name} is not removed yet: {broker.waits_because}."
+def _delay(name: str, reason: str) -> str:
+    return f"{name} is not removed yet: {reason}."
 
 
 def _order(profile: Path | None, request: rq.Request) -> None:
@@ -85,7 +85,7 @@ def list_brokers(profile: Profile = None, json: Json = False) -> None:
         complain("The broker that answered has no majority, so its list may be old.")
     for broker in brokers:
         if broker.waits_because:
-            complain(_delay(broker))
+            complain(_delay(broker.name, broker.waits_because))
     if json:
         warnings = {"stale": reply.stale, "doubt": reply.doubt}
         print_json({"brokers": brokers} | {key: value for key, value in warnings.items() if value})
@@ -122,13 +122,27 @@ def remove(name: Name, wait: Wait = False, profile: Profile = None) -> None:
     """Move a live or dead broker's logs to the others, and forget it."""
     _order(profile, rq.RemoveBroker(name))
     if wait:
-        told = None
-        while found := [broker for broker in _brokers(profile).brokers if broker.name == name]:
-            if found[0].waits_because not in (None, told):
-                told = found[0].waits_because
-                complain(_delay(found[0]))
-            time.sleep(0.5)
+        _await_removal(profile, name)
         say(f"{name} is removed")
+
+
+def _await_removal(profile: Path | None, name: str) -> None:
+    """A name that a list lacks proves nothing: a broker with an empty disk lists only the founders."""
+    told = None
+    while True:
+        reply = _brokers(profile)
+        broker = next((each for each in reply.brokers if each.name == name and each.leaving), None)
+        if reply.stale or reply.doubt:
+            why = reply.doubt or "the brokers have no majority or have halted"
+        elif name in reply.removed:
+            return
+        elif broker:
+            why = broker.waits_because or ""
+        else:
+            raise ConvoyError(f"a restore or an override has undone the removal of {name}; keep its data")
+        if why and why != told:
+            complain(_delay(name, told := why))
+        time.sleep(0.5)
 
 
 @app.command()
@@ -172,8 +186,10 @@ def retention(
 ) -> None:
     """Delete old batches by themselves. Off until it is set. With no argument, show the setting."""
     if days is None:
-        now = _ask(profile, rq.GetBrokers(current=True), rq.BrokerList).retention_days
-        say("off" if now is None else f"{now:g} days")
+        reply = _ask(profile, rq.GetBrokers(current=True), rq.BrokerList)
+        say("off" if reply.retention_days is None else f"{reply.retention_days:g} days")
+        if reply.suspended_retention_days:
+            complain(f"An override has suspended the setting of {reply.suspended_retention_days:g} days.")
         return
     try:
         request = rq.SetRetention(None if days == "off" else float(days))

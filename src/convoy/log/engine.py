@@ -113,7 +113,7 @@ class Engine:
             self._merge.begin_life(ledger.lives[state.name])
             self._void(state.name)
         if envelope.written_off != ledger.written_off:
-            self._write_off(envelope.written_off)
+            self._write_off(envelope.written_off, envelope.dispensable)
         if envelope.accepted > ledger.accepted:
             self._accept_losses(envelope.accepted)
         arrival = state.peers.heard(peer, envelope, state.now_s)
@@ -316,10 +316,11 @@ class Engine:
         self._losses.accept(accepted)
         self._merge.begin_life(self._state.ledger.lives[self._state.name])
 
-    def _write_off(self, names: Iterable[str]) -> None:
+    def _write_off(self, names: Iterable[str], dispensable: Iterable[str] = ()) -> None:
         ledger = self._state.ledger
         written_off = tuple(sorted({*ledger.written_off, *names}))
         if written_off != ledger.written_off:
+            ledger.dispensable += tuple(sorted(set(dispensable) - set(ledger.written_off)))
             ledger.written_off = written_off
             self._state.outbox.store_ledger(ledger)
             for name in written_off:

@@ -233,12 +233,13 @@ class Logs(Engine):
                 risks.append(log)
         return risks
 
-    def override(self, lost: Iterable[str]) -> None:
+    def override(self, lost: Iterable[str], risks_nothing: bool = False) -> None:
         """Writes brokers off for good, so that no log waits for them. The other brokers learn it from us."""
         lost = set(lost)
         if living := sorted(lost & (self._state.peers.alive | {self._state.name})):
             raise Refused(f"{living[0]} is alive; only a broker that is gone for good can be written off")
-        self._write_off(lost | self._removed())
+        lost |= self._removed()
+        self._write_off(lost, lost if risks_nothing else ())
 
     def _removed(self) -> frozenset[str]:
         """Every override writes these off too, as the best copy that is left may be one that names them."""
@@ -248,6 +249,11 @@ class Logs(Engine):
     def overrides(self) -> int:
         """How many there have been. What was saved before the last may have been given up."""
         return self._state.overrides
+
+    @property
+    def waivers(self) -> int:
+        """The overrides, less those that put no log at risk, and so excuse no loss."""
+        return self.overrides - len(self._state.ledger.dispensable)
 
     @property
     def overrides_are_stored(self) -> bool:
@@ -305,6 +311,17 @@ class Logs(Engine):
         self._overrides_heard_of = max(self._overrides_heard_of, overrides)
         if overrides >= self.overrides and (replica := self._held(log)):
             self._losses.was_saved(replica, position)
+
+    def was_kept(self, log: str, position: Position) -> bool:
+        """Of a saved record that no override has given up, whatever era has begun since.
+
+        False while this broker cannot tell. It notes a loss if the log has gone on without the record.
+        """
+        if not self.lacks(log, position):
+            return True
+        if position < self.saved_position(log):
+            self._state.note_missing(log, position)
+        return False
 
     def was_replaced(self, log: str, position: Position, overrides: int) -> None:
         """Takes proof that another record was once saved at a position that is saved here."""

@@ -196,6 +196,7 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     accepted: int = 0
     commits: int = 0  # the sender's store has had at least so many
     your_commits: int = 0  # the most that the receiver has claimed, in the life that `lives` gives it
+    dispensable: tuple[str, ...] = ()  # as in the sender's ledger
 
 
 def payload_bytes(message: Message) -> int:

@@ -94,6 +94,7 @@ class Ledger(Struct):
     accepted: int = 0  # how often an operator has accepted such losses
     unvouched: bool = False  # it started without a witness, and nobody has vouched for its cluster since
     hears_all: bool = False  # it was halted, and takes part in no log until it has merged from every broker
+    dispensable: tuple[str, ...] = ()  # those of `written_off` whose going put no log at risk
 
 
 class Put(Struct, frozen=True):

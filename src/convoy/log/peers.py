@@ -175,7 +175,7 @@ class Peers:
                 envelope = Envelope(
                     self.boot, peer.sent, hears, ledger.lives, ledger.written_off, part,
                     self.full, self.forgetful, ledger.losses, ledger.accepted,
-                    peer.told_commits, commits if life == ledger.lives.get(name) else 0,
+                    peer.told_commits, commits if life == ledger.lives.get(name) else 0, ledger.dispensable,
                 )  # fmt: skip
                 self._send(name, envelope)
 

@@ -17,9 +17,10 @@ _Small = Annotated[bytes, Meta(max_length=4096)]
 class Saved(Struct, array_like=True):
     """What a receipt says: the epoch and index of a saved record of each of a few logs."""
 
-    overrides: int  # a later override voids it
+    overrides: int
     positions: dict[str, tuple[int, int]]
     digest: bytes = b""  # of the directory's record, as restored brokers may give its position to another
+    waivers: int | None = None  # a later one voids it. None before 0.5.0, when each override counted
 
 
 class Receipt(Message):

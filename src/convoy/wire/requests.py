@@ -259,6 +259,8 @@ class BrokerList(Reply):
     stale: bool = False  # the broker has no majority, so its list may be old
     retention_days: float | None = None
     doubt: str | None = None  # why it serves no customer, though it has not halted
+    suspended_retention_days: float | None = None  # the setting, if an override has put it out of force
+    removed: list[str] = []
 
 
 class GetJob(Request):

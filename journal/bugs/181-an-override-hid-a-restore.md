@@ -1,0 +1,15 @@
+# 181. A named override hid a restore
+
+**How it showed.** All machines were restored while the hosts were away. A broker then died and was written off, with the words "No log is
+at risk". When the hosts returned, the brokers went on, and denied a finished run. Suspected by a tester (a model), and confirmed with the
+test below.
+
+**Cause.** Every override voided all earlier receipts, and began an era that excused the missing records.
+
+**Fix.** The ledger notes the brokers whose going put no log at risk. Such an override voids no receipt, and a broker that is shown one
+halts if its log goes on without the record, in whatever era. An override that does put logs at risk still voids them all, as their records
+may rightly be gone. It now says that it gives up what a restore has lost, too.
+
+**Cost.** A field in the ledger, in envelopes and in receipts.
+
+**Test.** `test_an_override_that_risks_no_log_hides_no_restore` in `tests/broker/test_probation.py`.
