@@ -108,3 +108,10 @@ def test_a_busy_licence_stalls_the_very_first_run_of_such_a_model(lab):
 def test_a_model_that_misses_its_stop_time_in_step_1_only_with_a_parameter_runs(lab):
     lab.fmu("m", [Y, AT], setup="N[0] = has_stop;", step="if (R[3] && !N[0]) return 3;")
     lab.run({"a": ("m", "parameters = { at = 1 }")})
+
+
+def test_a_stop_time_past_a_models_data_fails_the_run_and_is_not_taken_for_its_hosts_trouble(lab):
+    lab.fmu("cycle", [U, Y], setup="if (!has_stop || stop > 1800) return 3;", step="R[2] += h;")
+    lab.up()
+    status = lab.wait(lab.submit(lab.scenario("long", {"a": "cycle"}, step=1, stop=2000)), seconds=60)
+    assert status["state"] == "failed" and "while initialising" in status["error"]

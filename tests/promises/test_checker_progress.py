@@ -95,3 +95,35 @@ def test_a_models_start_is_excused_for_its_own_run_and_once_for_each_copy(
     tmp_path, model, until_s, lost, saved_step, kept
 ):
     assert slow_start(tmp_path, model, until_s, lost, saved_step) == kept
+
+
+def keeps_the_rule(tmp_path, status_at, faults=()):
+    """Of one run that is watched for 200 s, and whose model takes 30 s to start."""
+    (tmp_path / "scenarios").mkdir()
+    (tmp_path / "scenarios/s.toml").write_text(SCENARIO)
+    hosts, start_s = {"ash-1": "ash", "ash-2": "ash", "birch-1": "birch"}, {"ash/toy": 30}
+    setup = Setup(tag="t", brokers=["b"], hosts=hosts, replicas=1, all_faults_recorded=True, start_s=start_s)
+    events = [setup, Submit(asked_s=0, answered_s=0, key="k", scenarios={"run": "s.toml"}), *faults]
+    for at_s in range(1, 200):
+        units = {"u": UnitOnHost("ash/toy", "ash-1")}
+        run = Run("run", "run", "b", "running", steps=1000, units=units, **status_at(at_s))
+        events.append(Status(asked_s=at_s, answered_s=at_s + 0.1, targets=[], runs=[run]))
+    return not list(outages.others_go_on(Record(tmp_path, events), Counter()))
+
+
+@pytest.mark.parametrize(("stands_from_s", "kept"), [(30, True), (150, False)])
+def test_an_excuse_lapses_once_the_run_has_saved_again(tmp_path, stands_from_s, kept):
+    cut = Fault(effect="outage", what="cut", nodes=["ash-1"], began_s=30, held_s=30, lifted_s=31, ended_s=31)
+
+    def status_at(at_s):
+        return {"saved_step": stands_from_s if 0 <= at_s - stands_from_s < 30 else at_s}
+
+    assert keeps_the_rule(tmp_path, status_at, [cut]) == kept
+
+
+@pytest.mark.parametrize(("period_s", "kept"), [(1000, True), (50, False)])
+def test_a_second_computation_that_keeps_beginning_again_is_no_progress(tmp_path, period_s, kept):
+    def status_at(at_s):
+        return {"saved_step": 1000, "repeated_step": at_s % period_s}
+
+    assert keeps_the_rule(tmp_path, status_at) == kept

@@ -150,12 +150,14 @@ def _may_have_hit(fault: Fault, seen: list[tuple[Call, Run]]) -> bool:
 def _standstills(seen: list[tuple[Call, Run]]) -> Iterator[tuple[Run, Call, Call]]:
     """For each saved step: its last status, and the first and the last answer that showed it.
 
-    While a restore is audited, computed steps count. Once the last row is saved, repeated steps do.
+    While a restore is audited, a new highest computed step counts. Once the last row is saved, a new highest
+    repeated step does.
     """
-    calls = defaultdict(list)
+    calls, computed, repeated = defaultdict(list), 0, 0
     for call, run in seen:
-        repeated = run.repeated_step if run.saved_step == run.steps else None
-        calls[run.saved_step, run.computed_step if run.restored_units else None, repeated].append((call, run))
+        computed = max(computed, run.computed_step or 0) if run.restored_units else computed
+        repeated = max(repeated, run.repeated_step or 0) if run.saved_step == run.steps else repeated
+        calls[run.saved_step, computed, repeated].append((call, run))
     for same in calls.values():
         yield same[-1][1], min((call for call, _ in same), key=lambda call: call.answered_s), same[-1][0]
 

@@ -1,7 +1,8 @@
 """How long a run may stand because one of its own models takes long to start.
 
 That time is excused once before row 0, once for the second computation, and once for each fault that may have
-cost the model a copy. Other faults earn nothing, so a start that they make begin again breaks the rule.
+cost the model a copy. That lapses once the run has saved again. Other faults earn nothing, so a start that
+they make begin again breaks the rule.
 """
 
 from collections import Counter
@@ -10,6 +11,7 @@ from convoy.checker.events import Call, Fault, Run
 from convoy.checker.record import Record
 
 _COSTLY = ("outage", "partial", "worker", "drain")
+_NOTICED_S = 5.0
 
 
 class Allowances:
@@ -30,7 +32,7 @@ class Allowances:
         phases = ["opening"] * (run.saved_step == -1) + ["second"] * (run.saved_step == run.steps)
         starts = Counter[str | float](phases)
         for fault in self._faults:
-            if fault.began_s < first.answered_s:
+            if fault.began_s < first.answered_s and not self._has_got_over(run, fault):
                 starts[fault.began_s] = max(self._starts(run, name, fault) for name in slow)
         start_s = max(self._start_s[model] for model in slow.values())
         for cause, count in starts.items():
@@ -38,6 +40,11 @@ class Allowances:
             taken_s = min(seconds, max(count * start_s - used_s, 0.0))
             self._used_s[run.id, cause], seconds = used_s + taken_s, seconds - taken_s
         return seconds <= 0
+
+    def _has_got_over(self, run: Run, fault: Fault) -> bool:
+        """Whether it has saved a step since the fault must have been noticed."""
+        later = (each for call, each in self._sightings[run.id] if call.asked_s > fault.ended_s + _NOTICED_S)
+        return any(each.saved_step is not None and each.saved_step < (run.saved_step or 0) for each in later)
 
     def _starts(self, run: Run, unit: str, fault: Fault) -> int:
         """How many starts of the unit the fault may account for in this standstill."""

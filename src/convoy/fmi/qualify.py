@@ -18,7 +18,7 @@ from convoy.fmi.footing import Conduct
 from convoy.fmi.model import Model
 from convoy.fmi.trial import Outcome, Pass, Task, has_range
 from convoy.fmi.trial_processes import Processes
-from convoy.scenario.interface import SCOUT_DIFFERS, ProbedStart
+from convoy.scenario.interface import PROBED_STEPS, SCOUT_DIFFERS, ProbedStart
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
 _FEWEST_PROBED_STEPS = 20
@@ -71,7 +71,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
     lives = 4 if model.can_serialize else 2
     with _trials(model, model.default_step_s, timeout_s, min(lives, seats or lives) - 1) as trials:
         saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
-        first, *saving = trials.baseline(Pass(100, budget_s=0.02), *saves)
+        first, *saving = trials.baseline(Pass(PROBED_STEPS, budget_s=0.02), *saves)
         if not first.rows:
             return _verdict(first, first, first.problem)
         plain = Pass(max(first.rows), scouts=True)

@@ -28,7 +28,7 @@ from convoy.host.version import Stamp, Version, lasting
 from convoy.host.workshop import Workshop
 from convoy.scenario import limits, platforms
 from convoy.scenario.fitting import inlets
-from convoy.scenario.interface import Interface
+from convoy.scenario.interface import PROBED_STEPS, Interface
 from convoy.scenario.plan import GroupSpec
 from convoy.scenario.wording import printable, quoted, suggestion
 from convoy.vault.access import in_thread, remove
@@ -486,9 +486,9 @@ class Library:
         shared_seats = least(rules.seats, rules.instances)
         seats = least(shared_seats, rules.host_seats)
         costs = prepared.step_cost_s, prepared.memory_bytes
-        return Offered(
-            interface, *costs, current, seats, shared_seats, prepared.start, prepared.first_step_fails
-        )
+        start = prepared.start, prepared.first_step_fails
+        stop_s = PROBED_STEPS * model.default_step_s * (prepared.start == "told_stop")
+        return Offered(interface, *costs, current, seats, shared_seats, *start, probed_stop_s=stop_s)
 
     def _stock(self) -> list[Stock]:
         return [

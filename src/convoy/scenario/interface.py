@@ -21,6 +21,7 @@ SCOUT_DIFFERS = "a copy of the model gives other outputs than the model"  # a `s
 SCOUTS_LOST = "in a run, it used files, threads, shared memory or other processes while it stepped"
 USES_THE_SYSTEM = "a model uses "  # how a worker's reason for that begins
 
+PROBED_STEPS = 100
 ProbedStart = Literal["", "plain", "told_stop"]
 """How a host's probe has started a model with its default values. Empty if it could not."""
 

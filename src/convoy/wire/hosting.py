@@ -39,6 +39,7 @@ class Offered(Struct):
     start: ProbedStart = ""
     first_step_fails: bool = False  # in its probe, perhaps for want of a stop time
     has_started: bool = False  # in some run. It is kept up to date only if there is no `start`.
+    probed_stop_s: Amount = 0.0  # the stop time that its probe told it, if any
 
 
 class OfferPart(Message):

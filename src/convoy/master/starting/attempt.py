@@ -12,6 +12,7 @@ from convoy.master.placement.host import Host
 from convoy.master.runlog import ExchangeRecord
 from convoy.scenario.initialisation import Care, Gaps, Moment, Rounds, Treatments
 from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.limits import ROW_CELLS, STEPS
 from convoy.scenario.lookout import ends_at_once
 from convoy.scenario.plan import Group, GroupSpec, UnitSpec
 from convoy.wire.stepping import Beginning, Reading, fingerprint
@@ -126,20 +127,24 @@ class Attempt:
         return ExchangeRecord(beginnings, self._rounds.settled)
 
 
-def control(group: Group, host: Host, last_step: int) -> Dialogue | None:
+def control(group: Group, host: Host) -> Dialogue | None:
     """Starts those of the group's models that this host's probe has started, with nothing of the scenario's.
 
     So if it fails, the trouble is the host's. None if there is no such model.
     """
-    units, told_stop, cells = list[UnitSpec](), list[int](), 0
+    units, stops_s, cells = list[UnitSpec](), dict[int, float](), 0
     for unit in group.spec.units:
         if (offered := host.offered(unit)) and offered.start:
-            told_stop += [len(units)] * (offered.start == "told_stop")
+            if offered.start == "told_stop":
+                stops_s[len(units)] = offered.probed_stop_s
             outputs = offered.interface.outputs
+            if cells + sum(variable.cells for variable in outputs) > ROW_CELLS:
+                outputs = ()
             names = tuple(variable.name for variable in outputs)
             units.append(
                 UnitSpec(unit.name, unit.model, unit.sha256, unit.platform, {}, (), names, unit.namesakes)
             )
             cells += sum(variable.cells for variable in outputs)
     spec = GroupSpec(group.spec.step_s, tuple(units), 0, cells)
-    return Dialogue(spec, Care(last_step, tuple(told_stop)), [_LEAVE]) if units else None
+    last_step = max(int(min(min(stops_s.values(), default=0.0) / spec.step_s, STEPS)), 1)
+    return Dialogue(spec, Care(last_step, tuple(stops_s)), [_LEAVE]) if units else None

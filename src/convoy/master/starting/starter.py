@@ -214,7 +214,7 @@ class Starter:
             self._failed = slot, mishap
             self._stuck_at[slot] = max(self._stuck_at.get(slot, 0), dialogue.heard)
         unit = dialogue.spec.units[mishap.unit].name if 0 <= mishap.unit < len(dialogue.spec.units) else ""
-        if mishap.kind == "load" and not control(slot.marks.group, host, 0):
+        if mishap.kind == "load" and not control(slot.marks.group, host):
             self._search, verdict = Search(), "trouble"  # loading takes nothing from the scenario
         else:
             symptom = Symptom(unit, mishap.kind if unit else "lost", moment if unit else "setup")
@@ -251,7 +251,7 @@ class Starter:
 
     def _try_again(self) -> None:
         """Groups that have had no part in a failure keep their copies, if they are asked the same again."""
-        search, plan = self._search, self._exact.plan
+        search = self._search
         troubled = {symptom.unit for _, symptom in search.tried if symptom}
         for slot in self._slots:
             if slot in self._suspects or troubled.intersection(slot.marks.units) or self._may_miss_stop(slot):
@@ -262,7 +262,7 @@ class Starter:
             assert self._failed
             slot = self._failed[0]
             host = self._suspects.get(slot) or next(iter(self._candidates(slot)), None)
-            if not (host and (dialogue := control(slot.marks.group, host, plan.steps))):
+            if not (host and (dialogue := control(slot.marks.group, host))):
                 self._follow(search.note_success(self._hosts.random))  # nothing speaks for a trouble
                 return
             if slot.working:
