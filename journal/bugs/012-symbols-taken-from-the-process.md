@@ -27,4 +27,4 @@ gcc also folds `y1(3)` into the Bessel function's value, so sources are built wi
 differ. A library that a PythonFMU model loads through `ctypes`, or that a constructor loads, is still bound the plain way.
 The 96 public FMUs that load gave the same rows before and after, in up to 500 steps.
 
-**Test.** `tests/fmi/test_own_symbols.py`.
+**Test.** `tests/fmi/test_own_symbols.py`, where the case of a constructor is expected to fail.

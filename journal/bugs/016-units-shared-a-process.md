@@ -14,4 +14,4 @@ are. Libraries are no longer renamed or given loader namespaces, which had also 
 
 **What remains.** A model that makes system calls without libc passes the scan. A snapshot does not hold `errno`.
 
-**Tests.** `tests/fmi/test_sharing.py`, `tests/host/test_own_processes.py`.
+**Tests.** `tests/fmi/test_sharing.py`, `tests/host/test_own_processes.py`, where the case without libc is expected to fail.

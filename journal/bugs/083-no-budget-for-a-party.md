@@ -13,4 +13,4 @@ holds no more messages than a sender can put in one.
 **Cost.** The budget counts bytes as sent. One message of many tiny values takes several times its size once decoded, and a company
 has a budget for each of its members. Pausing the socket in place of turning requests away would hide the peer's keepalives too.
 
-**Test.** `tests/broker/test_party_budget.py`.
+**Test.** `tests/broker/test_party_budget.py`, where the case of a decoded message is expected to fail.

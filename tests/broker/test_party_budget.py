@@ -1,6 +1,7 @@
 """What one party's credentials can have a broker hold has a limit, however many links they open."""
 
 import asyncio
+import sys
 from contextlib import asynccontextmanager
 from unittest.mock import Mock
 
@@ -64,6 +65,18 @@ async def test_a_request_beyond_the_budget_is_put_off_until_an_earlier_one_is_an
         front.asked[0][1].set(rq.Done())
         second.send(request)
         await until(lambda: len(front.asked) == 3)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 83: the budget counts bytes as sent, and not once decoded")
+@on_uvloop
+async def test_a_request_counts_with_the_memory_that_it_takes(tmp_path):
+    targets = [f"{number:04x}" for number in range(5000)]  # 25 kB as sent
+    assert sum(map(sys.getsizeof, targets)) > links.PARTY_REQUEST_BYTES
+    async with serving(tmp_path) as front:
+        link, heard = await front.connect("ann")
+        link.send(rq.GetStatus(targets))
+        await until(lambda: link.closed or heard.messages or front.asked)
+        assert not front.asked
 
 
 @on_uvloop

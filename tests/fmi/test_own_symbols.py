@@ -66,6 +66,19 @@ def test_each_unit_uses_its_own_symbols(lab, part, where):
     assert by_reference(lab, units=3) == {6}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 12: constructors run before dlopen is rebound"
+)
+def test_so_does_a_library_that_a_constructor_loads(lab):
+    top = """#include <dlfcn.h>
+        double (*use)(double);
+        __attribute__((constructor)) static void load(void) {
+            use = dlsym(dlopen("libhelper.so", RTLD_LAZY), "use"); }"""
+    helper = {"libhelper.so": PARTS["a function of libm"]}
+    build(lab, top=top, step="y = use(3);", libraries=helper, link=HELPER[2:])
+    assert by_reference(lab) == {6}
+
+
 def test_a_fleet_runs_a_model_from_sources_with_its_own_symbols(lab):
     files = {
         "sources/m.c": source([Y], get="R[2] = use();", top="double use(void);"),

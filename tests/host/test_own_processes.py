@@ -1,6 +1,7 @@
 """On a real fleet and in the reference, each unit of a loop behaves as it does in a process of its own."""
 
 import itertools
+import os
 import random
 
 import pytest
@@ -78,6 +79,19 @@ def test_no_habit_of_one_unit_reaches_another(lab):
     found = lab.run(sharers, [("a_errno.y", "b_errno.u"), ("b_errno.y", "a_errno.u")])
     assert found == {name: unwired[name] for name in found} == lab.reference()
     assert "a process each" not in lab.convoy("check", "run.toml").stderr
+
+
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="the model is in assembly")
+@pytest.mark.xfail(strict=True, reason="bug 16: only a model's imports are examined")
+def test_nor_does_a_system_call_made_without_libc(lab):
+    """Each unit sets its process's umask to its gain, and shows the one that it found."""
+    top = """static long swap_umask(long mask) {
+        long old; __asm__ volatile("syscall" : "=a"(old) : "a"(95L), "D"(mask) : "rcx", "r11"); return old;
+    }"""
+    lab.fmu("raw", [U, Y, GAIN], top=top, leave="swap_umask(R[3]);", step="R[2] = swap_umask(R[3]);")
+    lab.scenario("run", {"a": "raw", "b": ("raw", "parameters.gain = 2")}, RING)
+    found = lab.reference()
+    assert (found["a.y"][-1], found["b.y"][-1]) == (1, 2)
 
 
 def test_a_group_of_several_processes_wires_its_units_as_one_process_does(lab):
