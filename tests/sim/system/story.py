@@ -428,9 +428,10 @@ class Story(Faults):
             self.checker.started_runs <= set(self.clients.runs), "a run that was not accepted has started"
         )
         brokers = self.cluster.ask(rq.GetBrokers(), self.random.choice(self.staying()))
+        overridden = any(self.brokers[name].logs.overrides for name in self.staying())
+        days = brokers.retention_days or (brokers.suspended_retention_days if overridden else None)
         require(
-            brokers.stale or brokers.retention_days == self.clients.retention_days,
-            "an earlier retention setting came back",
+            brokers.stale or days == self.clients.retention_days, "an earlier retention setting came back"
         )
         # A healed disk is tried again within a second. Until then its broker sends clients elsewhere.
         self.wait(lambda: all(n in self.brokers[n].logs.alive() for n in self.staying()), self.staying, 1.5)
