@@ -10,6 +10,7 @@ import msgspec
 import pytest
 import tomli_w
 from support.fleets import convoy, running
+from support.lab import Y
 from support.supplier import BUCKET, NO_WEED, WEED, seaweedfs
 
 from convoy.client.api import Client
@@ -118,6 +119,18 @@ def test_added_and_removed_brokers_stay_so_after_down_and_up(tmp_path):
             brokers = operator.session.ask(GetBrokers(), BrokerList).brokers
         assert [(each.name, each.state) for each in brokers] == [(f"broker-{n}", "up") for n in (2, 3, 4)]
         night.convoy("submit", *night.scenarios, "--wait")
+
+
+def test_a_broker_is_added_beside_a_dead_one_and_it_is_said_what_it_waits_for(lab):
+    lab.fmu("m", [Y])
+    lab.up(brokers=3)
+    lab.fleet("kill", "broker-2")
+    done = lab.convoy("fleet", "add-broker", "--dir", lab.dir, timeout=60)
+    assert (done.returncode, done.stdout) == (0, "broker-4\n")
+    assert "`starting` until broker-2 is back or removed" in done.stderr
+    assert len(lab.run({"a": "m"})["a.y"]) == 11
+    lab.fleet("start", "broker-2")
+    Fleet(lab.dir).wait_ready("broker-4")
 
 
 def test_a_failed_up_says_why_and_leaves_nothing_running(tmp_path):

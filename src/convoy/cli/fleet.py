@@ -125,7 +125,12 @@ def link(
 @app.command()
 def add_broker(folder: Folder) -> None:
     """Add a broker to the running fleet, and print its name."""
-    say(Fleet(folder).add_broker())
+
+    def note(absent: list[str]) -> None:
+        for broker in absent:
+            say(f"The new broker serves, but shows `starting` until {broker} is back or removed.", err=True)
+
+    say(Fleet(folder).add_broker(note))
 
 
 app.add_typer(chaos.app)

@@ -119,7 +119,10 @@ class Faults:
     def _add_broker(self) -> list[str]:
         """Or none: adding needs a majority, and holds the fleet's other commands up."""
         with self._take(self.brokers) as names:
-            return [self.fleet.add_broker()] if names == self.brokers and not self._damaged else []
+            if names != self.brokers or self._damaged:
+                return []
+            self.fleet.wait_ready(name := self.fleet.add_broker())
+            return [name]
 
     def _see_off(self, dice: Random, seconds: float, name: str) -> None:
         with ThreadPoolExecutor(1) as pool:

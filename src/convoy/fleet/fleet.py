@@ -212,8 +212,11 @@ class Fleet:
         """Waits until those brokers are healthy and those hosts have made their offer to every broker."""
         startup.bring_up(self.folder, self._named(names), [], lambda _: None)
 
-    def add_broker(self) -> str:
-        """Starts one more broker, has the cluster take it in, and returns its name."""
+    def add_broker(self, on_absent: Callable[[list[str]], None] = lambda brokers: None) -> str:
+        """Starts one more broker, has the cluster take it in, and returns its name.
+
+        It is then healthy or, if `on_absent` is called, stays `starting` until those are back or removed.
+        """
         from convoy.client.api import Client
         from convoy.fleet import provision
         from convoy.wire.requests import AddBroker
@@ -228,7 +231,7 @@ class Fleet:
             layout.nodes.append(node)
             provision.write_added_broker(self.folder, layout, node)
             startup.start(self.folder, node)
-        self.wait_ready(node.name)
+        startup.bring_up(self.folder, [node], [], lambda _: None, on_absent)
         return node.name
 
     def _named(self, names: Sequence[str]) -> list[Node]:

@@ -39,9 +39,16 @@ def start(folder: Path, node: Node) -> None:
 
 
 def bring_up(
-    folder: Path, started: Sequence[Node], unstarted: Sequence[Node], report_left: Callable[[int], None]
+    folder: Path,
+    started: Sequence[Node],
+    unstarted: Sequence[Node],
+    report_left: Callable[[int], None],
+    report_absent: Callable[[list[str]], None] | None = None,
 ) -> None:
-    """Returns once all are ready. It starts the unstarted ones a few at a time, so that none starves."""
+    """Returns once all are ready. It starts the unstarted ones a few at a time, so that none starves.
+
+    A new broker is never healthy while another is absent. With `report_absent`, it need only serve then.
+    """
     at_once = max(12, 2 * len(os.sched_getaffinity(0)))
     tls = ssl.create_default_context(cafile=folder / AUTHORITY_FOLDER / "ca.pem")
     unready, waiting = list(started), deque(unstarted)
@@ -64,7 +71,12 @@ def bring_up(
         needed += [node for node in ready if node.address]
         unready = [node for node in unready if node not in ready]
         if all(node.address for node in unready) and time.monotonic() > max(progress_s, asked_s) + _DOUBT_S:
-            unready, asked_s = _stop_removed(folder, unready), time.monotonic()
+            states, asked_s = _broker_states(folder), time.monotonic()
+            unready = _stop_removed(folder, unready, states)
+            absent = [name for name, state in states.items() if state in ("down", "disk failed")]
+            if report_absent and absent and all(states.get(node.name) == "starting" for node in unready):
+                report_absent(absent)
+                return
         if len(unready) < before:
             progress_s = time.monotonic()
             report_left(len(unready) + len(waiting))
@@ -93,19 +105,22 @@ def _is_ready(folder: Path, node: Node, tls: ssl.SSLContext) -> bool:
         connection.close()
 
 
-def _stop_removed(folder: Path, brokers: list[Node]) -> list[Node]:
-    """A broker that an operator has removed from the cluster will never be healthy. Returns the rest."""
+def _broker_states(folder: Path) -> dict[str, str]:
+    """Empty if no broker answers."""
     from convoy.client.api import Client
     from convoy.wire.requests import BrokerList, GetBrokers
 
     try:
         with Client(folder / OPERATOR_PROFILE, _DOUBT_S) as operator:
-            listing = operator.session.ask(GetBrokers(), BrokerList).brokers
+            return {each.name: each.state for each in operator.session.ask(GetBrokers(), BrokerList).brokers}
     except ConvoyError:
-        return brokers
-    if any(member.state != "up" for member in listing):
+        return {}
+
+
+def _stop_removed(folder: Path, brokers: list[Node], members: dict[str, str]) -> list[Node]:
+    """A broker that an operator has removed from the cluster will never be healthy. Returns the rest."""
+    if set(members.values()) != {"up"}:
         return brokers  # the list may be out of date
-    members = {member.name for member in listing}
     processes.send([node_folder(folder, n.name) for n in brokers if n.name not in members], signal.SIGKILL)
     return [node for node in brokers if node.name in members]
 
