@@ -120,3 +120,58 @@ def test_the_election_follows_at_once_when_the_second_member_notices(cluster, fi
     cluster.wait(lambda: all("a" not in cluster[name].alive() for name in "bc"), "both verdicts")
     cluster.clock.run(0.08)
     assert cluster.leaders(LOG)
+
+
+def hang(cluster, names, duration_s):
+    """Their next writes begin only after so long."""
+    until_s = cluster.clock.now_s + duration_s
+    for broker in (cluster.brokers[name] for name in names):
+
+        def write(batch, broker=broker, write=broker._write):
+            broker.process.after(max(until_s - cluster.clock.now_s, 0), write, batch)
+
+        broker._write = write
+
+
+def test_a_master_whose_disk_hangs_is_replaced_within_five_seconds(cluster):
+    hang(cluster, "a", 60)
+    began_s = cluster.clock.now_s
+    cluster.append("a", LOG)
+    cluster.save(LOG, among="bc")
+    assert cluster.clock.now_s - began_s < 5
+    cluster.clock.run(60)
+    cluster.expect_everything(LOG, "abc")
+
+
+@pytest.mark.parametrize("names", ["abc", "ab"])
+def test_disks_that_stall_together_depose_nobody(cluster, names):
+    hang(cluster, names, 8)
+    for name in names:
+        cluster[name].create("another", ("a", "b", "c"))
+    cluster.save(LOG)
+    assert cluster.elections(LOG) == {1: "a"}
+
+
+def test_a_slow_disk_that_the_log_depends_on_still_saves():
+    cluster = Cluster("abcde")
+    cluster.clock.run(1)
+    cluster.create(LOG, "abc")
+    cluster.save(LOG)
+    cluster.kill("c")
+    broker = cluster.brokers["a"]
+    broker._disk_step = lambda action, *arguments: broker.process.after(2, action, *arguments)
+    cluster.append("a", LOG)
+    cluster.clock.run(30)
+    for _ in range(3):
+        cluster.save(LOG)
+    assert len(cluster.elections(LOG)) <= 2
+
+
+@pytest.mark.xfail(strict=True, reason="bug 118: with one broker gone, a row needs both other disks")
+def test_a_takeover_beside_a_stalled_disk_takes_under_five_seconds(cluster):
+    cluster.isolate("a")
+    began_s = cluster.clock.now_s
+    heir = cluster.master(LOG, among="bc")
+    hang(cluster, {"b", "c"} - {heir}, 6)
+    cluster.save(LOG, among="bc")
+    assert cluster.clock.now_s - began_s < 5

@@ -24,6 +24,8 @@ from convoy.log.state import Events, LogState
 TICK_S = 0.05
 LONGEST_TICK_S = 0.15  # time in which we did not listen is not held against a peer
 HUNG_DISK_S = 10.0
+LONE_HUNG_DISK_S = 3.0  # if it was quick until now, and the others' still are
+_SLOW_DISK_S, _SLOW_MEMORY_S = 1.0, 60.0
 
 
 class Engine:
@@ -58,6 +60,8 @@ class Engine:
         self._halted = False
         self._ticked_at_s: float | None = None
         self._writing_since_s = 0.0
+        self._slow_at_s = float("-inf")  # when a write was last seen to be slow
+        self._was_slow = False  # as the present write began
         if not (stored.current and name in ledger.lives):  # it may not be the disk that it last wrote
             ledger.unvouched = True
             ledger.forgetful |= stored.outdated or name not in ledger.lives
@@ -137,8 +141,7 @@ class Engine:
             state.now_s += min(now_s - self._ticked_at_s, LONGEST_TICK_S)
             state.peers.ticked(now_s - self._ticked_at_s, state.now_s)
         self._ticked_at_s = now_s
-        if state.outbox.writing and state.now_s > self._writing_since_s + HUNG_DISK_S:
-            state.peers.mute = True
+        self._judge_disk()
         if state.peers.judge(state.now_s):
             self._review_all()
         self._confirmations.poll()
@@ -148,6 +151,17 @@ class Engine:
                 if not state.ledger.losses:
                     part.poll()
         state.outbox.wake()
+
+    def _judge_disk(self) -> None:
+        """A disk that is always slow gets the longer limit, as a log may be unable to do without it."""
+        state, peers = self._state, self._state.peers
+        writing_s = state.now_s - self._writing_since_s if state.outbox.writing else 0.0
+        if writing_s > _SLOW_DISK_S:
+            self._slow_at_s = state.now_s
+        peers.slow = state.now_s < self._slow_at_s + _SLOW_MEMORY_S
+        alone = writing_s > LONE_HUNG_DISK_S and not self._was_slow and peers.can_spare_us()
+        if alone or writing_s > HUNG_DISK_S:
+            peers.mute = True
 
     def flush(self) -> None:
         """Fires the events that are due, and sends what may be sent."""
@@ -172,7 +186,7 @@ class Engine:
             return None
         batch = self._state.outbox.take_batch()
         if batch is not None:
-            self._writing_since_s = self._state.now_s
+            self._writing_since_s, self._was_slow = self._state.now_s, self._state.peers.slow
         return batch
 
     def write_failed(self) -> None:

@@ -197,6 +197,7 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     commits: int = 0  # the sender's store has had at least so many
     your_commits: int = 0  # the most that the receiver has claimed, in the life that `lives` gives it
     dispensable: tuple[str, ...] = ()  # as in the sender's ledger
+    slow: bool = False  # the sender's disk has lately been slow
 
 
 def payload_bytes(message: Message) -> int:

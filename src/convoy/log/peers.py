@@ -58,6 +58,7 @@ class _Peer:
     gaps: _Gaps = field(default_factory=_Gaps)
     hears_us: bool = False
     full: bool = False
+    slow: bool = False
     told: tuple[bool, bool] = (False, False)  # that we hear it, and that we are full
     heartbeat_at_s: float = 0.0
     claimed: tuple[int, int] = (0, 0)  # its newest life, and the most commits that it has claimed in that
@@ -80,6 +81,7 @@ class Peers:
         self.listed = frozenset[str]()  # the cluster's brokers, without those that only speak to us
         self.mute = False  # our disk does not work, so we pass for dead
         self.full = False  # it has room for the directory only, so for all other logs we pass for dead
+        self.slow = False  # it has lately been slow
         self.forgetful = True  # until our disk says otherwise, since a restart would find only that
         self._own_gaps = _Gaps()
         self._alone_s = 0.0  # when we last heard none of several peers, which says nothing about any one
@@ -119,7 +121,7 @@ class Peers:
         if arrival is not Arrival.AFTER_RESTART and peer.heard_at_s > self._alone_s:
             peer.gaps.note(now_s - peer.heard_at_s, now_s)
         peer.boot, peer.received = envelope.boot, envelope.serial
-        peer.hears_us, peer.full = envelope.hears, envelope.full
+        peer.hears_us, peer.full, peer.slow = envelope.hears, envelope.full, envelope.slow
         peer.claimed = max(peer.claimed, (envelope.lives[name], envelope.commits))
         self._prolong(peer, now_s)
         return arrival
@@ -155,6 +157,11 @@ class Peers:
         self.alive, self.roomy = alive, roomy
         return changed
 
+    def can_spare_us(self) -> bool:
+        """Whether the others whose disks work well are most of the brokers."""
+        able = [name for name in self.names if name in self.roomy and not self._peers[name].slow]
+        return 2 * len(able) > len(self.names) + 1
+
     def post(self, messages: list[tuple[str, Message]], now_s: float) -> None:
         """Sends the messages in as few envelopes as their size allows, and any heartbeats that are due."""
         ledger = self._ledger
@@ -176,6 +183,7 @@ class Peers:
                     self.boot, peer.sent, hears, ledger.lives, ledger.written_off, part,
                     self.full, self.forgetful, ledger.losses, ledger.accepted,
                     peer.told_commits, commits if life == ledger.lives.get(name) else 0, ledger.dispensable,
+                    self.slow,
                 )  # fmt: skip
                 self._send(name, envelope)
 
