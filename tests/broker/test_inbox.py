@@ -2,7 +2,8 @@
 
 import asyncio
 
-from convoy.broker.inbox import LONGEST_GATHERING_S, LONGEST_WAIT_S, SLICE_S, Inbox
+from convoy.broker.inbox import LONGEST_GATHERING_S, SLICE_S, Inbox
+from convoy.log.peers import HEARTBEAT_S
 
 
 def turns(count, cost_s):
@@ -32,8 +33,11 @@ def test_a_turn_of_the_loop_takes_one_slice():
     assert turns(100, SLICE_S / 9.5) == [10] * 10
 
 
-def test_what_has_waited_too_long_is_taken_before_more_is_read():
-    assert turns(100, LONGEST_WAIT_S / 9.5) == [1] * 9 + [91]
+def test_a_backlog_of_any_age_gets_longer_slices_but_lets_heartbeats_through():
+    cost_s = 0.011
+    counts = turns(2000, cost_s)
+    assert max(counts) * cost_s < HEARTBEAT_S
+    assert counts[0] == 1 < counts[-2]
 
 
 def test_answers_gather_only_while_steps_wait_and_never_for_long():

@@ -14,7 +14,7 @@ from typing import Generic, TypeVar
 T = TypeVar("T")
 
 SLICE_S = 0.002
-LONGEST_WAIT_S = 5.0  # then nothing is read, heartbeats included, until it is taken: that bounds the memory
+LONG_WAIT_S, LONG_SLICE_S = 5.0, 0.03  # so that other work cannot crowd steps out either
 LONGEST_GATHERING_S = 0.03
 _GATHERING_SHARE = 0.25  # of the wait
 
@@ -48,11 +48,12 @@ class Inbox(Generic[T]):
         return True
 
     def _serve(self) -> None:
-        waiting, until_s = self._waiting, self._clock() + SLICE_S
+        slice_s = SLICE_S if self.wait_s < LONG_WAIT_S else LONG_SLICE_S
+        waiting, until_s = self._waiting, self._clock() + slice_s
         while waiting:
             now_s = self._clock()
-            if now_s > until_s and (wait_s := now_s - waiting[0][0]) < LONGEST_WAIT_S:
-                self.gathering_s = min(_GATHERING_SHARE * wait_s, LONGEST_GATHERING_S)
+            if now_s > until_s:
+                self.gathering_s = min(_GATHERING_SHARE * (now_s - waiting[0][0]), LONGEST_GATHERING_S)
                 self._call_soon(self._serve)
                 return
             self._take(waiting.popleft()[1], now_s)
