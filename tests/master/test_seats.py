@@ -134,7 +134,11 @@ def test_a_claim_for_one_model_does_not_wait_for_anothers_seats():
 
 
 def obstacle(world, scenario):
-    return world.masters.hosts.never_fits(resolve(scenario, [toys.interface("ash")]))
+    search = world.masters.hosts.never_fits(resolve(scenario, [toys.interface("ash")]))
+    with pytest.raises(StopIteration) as end:
+        while True:
+            next(search)
+    return end.value.value
 
 
 def test_a_run_that_needs_more_seats_than_its_supplier_has_is_refused():

@@ -48,6 +48,7 @@ _SLICE_RUNS = 16
 _SLICE_BYTES = 4 << 20
 _SLICE_MODELS = 8
 _SLICE_KINDS = 50
+_SLICE_UNITS = 4000
 _PARCEL_RUNS = 100
 _PARCEL_BYTES = 4 << 20
 _PARCELS_AT_ONCE = 12  # each takes several commits in a row, which are slow on a busy broker
@@ -224,7 +225,7 @@ class Submissions:
             elif isinstance(piece, Runs):
                 for run, origin, sketch in piece.runs:
                     with at(origin):
-                        self._require_fit(sketch)
+                        await self._require_fit(sketch)
                     if dealer:
                         dealer.add(Job("", order.batch, order.customer, sketch, 0.0, scouts=order.scouts))
                     runs.append(run)
@@ -243,8 +244,10 @@ class Submissions:
 
         await tasks.sliced(parts([run.job_bytes for run in runs], _SLICE_RUNS, _SLICE_BYTES), 1, note_hosts)
 
-    def _require_fit(self, plan: Plan) -> None:
-        if reason := self._cluster.masters.hosts.never_fits(plan):
+    async def _require_fit(self, plan: Plan) -> None:
+        if reason := await self._cluster.tasks.paced(
+            self._cluster.masters.hosts.never_fits(plan), _SLICE_UNITS
+        ):
             if self._cluster.tasks.now_s < self._settled_s:
                 raise Unavailable("it has only just started, and has not met all hosts")
             raise Refused(f"this run could never start: {reason}")

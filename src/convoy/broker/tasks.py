@@ -124,6 +124,19 @@ class Tasks:
                 await self.pause()
             each(item)
 
+    async def paced(self, work: Generator[int, None, T], amount: int) -> T:
+        """What `work` returns. It yields how much it does, and there is a pause after every `amount`."""
+        done = 0
+        while True:
+            try:
+                done += next(work)
+            except StopIteration as end:
+                result: T = end.value
+                return result
+            if done >= amount:
+                done = 0
+                await self.pause()
+
     def soon(self, action: Callable[[], None]) -> None:
         if not self._ready:
             self._wake()

@@ -17,6 +17,7 @@ from convoy.host.seats import Seats
 from convoy.host.shedding import Shedding
 from convoy.host.shell import Shell
 from convoy.host.snapshotting import take_due
+from convoy.host.start_parts import StartParts
 from convoy.host.tenant import Tenant
 from convoy.scenario.interface import SCOUT_DIFFERS, SCOUTS_LOST
 from convoy.scenario.plan import GroupSpec, UnitSpec
@@ -36,6 +37,7 @@ from convoy.wire.stepping import (
     Reserved,
     Resume,
     Start,
+    StartPart,
     Strays,
     ToHost,
 )
@@ -70,6 +72,7 @@ class Agent:
         self.tenants: dict[str, Tenant] = {}
         self._by_run: dict[str, list[Tenant]] = {}
         self._reservations: dict[str, tuple[Reserve, str]] = {}  # with the broker that made each
+        self._start_parts: dict[str, StartParts] = {}  # of those
         self._unseated: dict[str, tuple[Start, float]] = {}  # until when each may wait for a seat to free
         self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
         self._heir_cores = config.cores  # with no other host, it is its own heir
@@ -194,6 +197,8 @@ class Agent:
                 self._reserve(broker, message)
             case Start():
                 self._start(broker, message)
+            case StartPart():
+                self._gather(broker, message)
             case Attach() | Resume():
                 self._attach(broker, message)
             case Detach() | Release():
@@ -258,13 +263,25 @@ class Agent:
     def _end_reservation(self, place: Reserve) -> None:
         del self._reservations[place.copy]
         self._unseated.pop(place.copy, None)
+        self._start_parts.pop(place.copy, None)
         self.places.dequeue(place)
         self._review_due = True
+
+    def _gather(self, broker: str, part: StartPart) -> None:
+        place, maker = self._reservations.get(part.copy, (None, None))
+        if place is None or maker != broker:
+            return
+        self._start_parts.setdefault(part.copy, StartParts()).add(part)
+        if sum(parts.size_bytes for parts in self._start_parts.values()) > self.config.memory_bytes:
+            self._cancel(place)
+            self.shell.send(broker, Declined(place.copy, "no memory is free"))
 
     def _start(self, broker: str, start: Start) -> None:
         place, maker = self._reservations.get(start.copy, (None, None))
         if place is None or maker != broker or start.copy in self._unseated:
             return
+        if parts := self._start_parts.pop(start.copy, None):
+            parts.complete(start)
         if self._seats.take(place) or self._is_kept_out(place):
             self.places.dequeue(place)
             patient = place.urgent or bool(start.beginning)

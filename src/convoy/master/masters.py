@@ -79,7 +79,10 @@ class Masters:
             self.on_pulse()
             self.forget_hosts(self.hosts.long_gone())
             for run_id in sorted(self._tenures.keys() - self._runs.keys()):
-                self._guard(run_id, partial(self._build, self._tenures[run_id]))
+                if not self._tenures[run_id].is_loading:
+                    self._guard(run_id, partial(self._build, self._tenures[run_id]))
+        if loading := next((each for each in self._tenures.values() if each.is_loading), None):
+            self._guard(loading.job.id, partial(self._build, loading))
         for host, tally in self._around.seating.review(self._clock.now_s):
             self._around.send(host.name, tally)
         shifts = max(_SHIFTS, math.ceil(len(self._runs) / _SHIFT_RUNS))
@@ -181,7 +184,7 @@ class Masters:
             return
         if tenure.cancelled or tenure.is_hopeless:
             tenure.end()
-        else:
+        elif tenure.prefill():
             self._runs[tenure.job.id] = run = Run(tenure, self._around, self._copies, self._standings)
             run.tick()
 
@@ -233,7 +236,7 @@ class Masters:
             except Exception as error:
                 self._drop(run_id, error)
         tenure = self._tenures.get(run_id)
-        return tenure.status() if tenure else None
+        return tenure.status() if tenure and not tenure.is_loading else None
 
     def validate(self) -> None:
         for run in self._runs.values():

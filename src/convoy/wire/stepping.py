@@ -5,9 +5,11 @@ pause cannot disturb its successor. A turn is one attachment of a master to a co
 is lost or reordered, and blocks of any other turn are ignored.
 """
 
+from collections.abc import Iterator
+from itertools import zip_longest
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from convoy.scenario.initialisation import Care, Gaps
@@ -28,6 +30,7 @@ from convoy.wire.hosting import (
 from convoy.wire.receipts import Receipt, Receipts
 from convoy.wire.seating import Ledger, Tally
 
+PART_BYTES = 1 << 20
 SNAPSHOT_MARGIN_STEPS = 64
 """So many saved steps are replayed after a snapshot at least, so that a wrongly restored state shows."""
 
@@ -87,6 +90,32 @@ class Start(ForCopy):
     cores: Amount = 0.0  # that the group's other copy wants
     moving: bool = False  # that one is at work, so no run waits for this one to catch up
     care: Care = Care()  # of a new run's copy
+
+
+class StartPart(ForCopy):
+    """The next rounds of a Beginning that is too large for one message. Its Start follows, with the last."""
+
+    inputs: list[bytes]
+    gaps: list[Gaps]
+
+
+def round_bytes(inputs: bytes, gaps: Gaps | None) -> int:
+    """At most what one round of a Beginning takes in a message."""
+    return 8 + len(inputs) + (20 + 5 * (len(gaps.asleep) + len(gaps.unread)) if gaps else 0)
+
+
+def in_parts(start: Start) -> Iterator[StartPart | Start]:
+    if not (whole := start.beginning):
+        yield start
+        return
+    first = size_bytes = 0
+    for at, (inputs, gaps) in enumerate(zip_longest(whole.inputs, whole.gaps)):
+        if size_bytes > PART_BYTES:
+            yield StartPart(start.copy, whole.inputs[first:at], whole.gaps[first:at])
+            first, size_bytes = at, 0
+        size_bytes += round_bytes(inputs, gaps)
+    rest = structs.replace(whole, inputs=whole.inputs[first:], gaps=whole.gaps[first:])
+    yield structs.replace(start, beginning=rest)
 
 
 class Exchange(ForCopy):
@@ -271,6 +300,7 @@ ToHost = (
     | Tally
     | Reserve
     | Start
+    | StartPart
     | Exchange
     | Resume
     | Attach

@@ -134,6 +134,8 @@ class Feeder:
                 if (past_steps := past_steps - (last - stream.sent)) < 0:
                     return  # its answers bring the next
                 try:
+                    if not stream.past.prefill(stream.done):
+                        return  # a tick brings the next slice
                     sheet = stream.past.sheet(stream.done, last)
                 except Unreadable:
                     return

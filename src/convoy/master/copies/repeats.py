@@ -54,8 +54,8 @@ class _Cohort(Past):
         self.done_step = min((copy.stream.done for copy in self.members), default=before)
         return self.done_step > before
 
-    def sheet(self, done_step: int, last_step: int) -> Sheet:
-        return super().sheet(self.done_step, last_step)
+    def _from(self, done_step: int) -> Sheet:
+        return super()._from(self.done_step)
 
     def forget(self) -> None:
         """Its other members still need the rows."""

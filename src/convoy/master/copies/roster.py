@@ -14,7 +14,7 @@ from convoy.scenario.initialisation import Care
 from convoy.scenario.plan import GroupSpec
 from convoy.wire.hosting import Message
 from convoy.wire.records import Job
-from convoy.wire.stepping import Attach, Detach, Release, Reserve, Resume
+from convoy.wire.stepping import Attach, Detach, Release, Reserve, Resume, Start, in_parts
 
 _TURNS = 1 << 63  # hosts hold a turn in 64 bits, and only ask whether it is the present one
 _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
@@ -54,7 +54,8 @@ class Roster:
         self._retired: dict[Copy, int | None] = {}  # and the record that names its successor, once written
 
     def send(self, copy: Copy, message: Message) -> None:
-        self._around.send(copy.host.name, message)
+        for part in in_parts(message) if isinstance(message, Start) else [message]:
+            self._around.send(copy.host.name, part)
 
     def _stream(self, slot: Slot, session: int, turn: int) -> Stream:
         return Stream(session, turn % _TURNS, Past(self._job.plan, self._log, slot.marks.index))

@@ -50,13 +50,20 @@ class Diverged(Exception):
 class ExactRun:
     """A run's rows and marks, from its saved step on."""
 
-    def __init__(self, plan: Plan, log: RunLog, saved_step: int, unconfirmed: dict[int, int]) -> None:
+    def __init__(
+        self,
+        plan: Plan,
+        log: RunLog,
+        saved_step: int,
+        unconfirmed: dict[int, int],
+        sheet: Sheet | None = None,
+    ) -> None:
         """Raises Unreadable if the log cannot be read yet. `unconfirmed` is as it was last saved."""
         self.plan = plan
         self.saved_step = self._adopted_step = saved_step
         self.kept_steps = 0  # so many saved rows stay in the sheet
         self.end_step = plan.steps  # lowered to the step before a failure, or to a stop
-        self.sheet = Sheet(plan, max(saved_step, 0))
+        self.sheet = sheet or Sheet(plan, max(saved_step, 0))
         self.sheet.load(log, saved_step)
         self.groups, self.stages = marking.build(plan, max(saved_step, 0))
         self._all_confirmed = False
@@ -110,9 +117,7 @@ class ExactRun:
         index, floor = marks.index, self.sheet.floor_step
         known = b""
         if first <= floor:
-            known = (
-                past.sheet(first - 1, min(last, floor)).rows[index].get(first, min(last, floor) - first + 1)
-            )
+            known = past.outputs(index, first, min(last, floor))
         if last > floor:
             past.forget()
             known += self.sheet.rows[index].get(max(first, floor + 1), last - max(first - 1, floor))

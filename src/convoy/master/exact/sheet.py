@@ -18,6 +18,7 @@ from convoy.wire.records import Kind
 _TABLE_STEPS, _TABLE_CELLS = 1024, 32_768  # table rows are made this far ahead of their use, at most
 _TABLE_PIECE_CELLS = 1 << 20
 _READ_BYTES = 256 * 1024
+_SLICE_BYTES = 16 << 20  # of a long history, between two heartbeats
 
 # A lost host's groups replay the same records at about the same time. Each is about 1 MiB.
 _unpack = lru_cache(maxsize=32)(blocks.unpack)
@@ -58,6 +59,7 @@ class Sheet:
         self._tables = {producer - groups: producers[producer] for producer in widths if producer >= groups}
         columns = sum(len(plan.tables[index].columns) for index in self._tables)
         self._tabled_step, self._table_steps = first - 1, min(_TABLE_STEPS, _TABLE_CELLS // max(columns, 1))
+        self._slice_steps = _SLICE_BYTES // max((plan.row_cells + columns) * CELL_BYTES, 1)
         return producers
 
     def _pick(self, block: bytes, count: int, table: int | None = None) -> bytes:
@@ -86,6 +88,20 @@ class Sheet:
         """The data of a ROWS record."""
         return blocks.pack(first_step, count, self._plan.row_cells, self.whole(first_step, count))
 
+    @property
+    def is_far_behind(self) -> bool:
+        """Whether it lacks more than a slice of the history before its floor."""
+        return self._outputs[0].end + self._slice_steps < self.floor_step
+
+    def prefill(self, log: RunLog) -> bool:
+        """Loads a slice of that, or says that one call of `load` may do the rest."""
+        if not self.is_far_behind:
+            return True
+        last_step = self._outputs[0].end + self._slice_steps
+        self.load(log, last_step)
+        self.make_tables(last_step)
+        return False
+
     def load(self, log: RunLog, last_step: int) -> None:
         """Add saved rows, up to the end of the record that has `last_step`."""
         outputs, limit_bytes = self._outputs, 1
@@ -113,14 +129,14 @@ class Sheet:
 class _Strip(Sheet):
     """Only one group's rows, and the cells that it reads."""
 
-    def __init__(self, plan: Plan, floor_step: int, index: int) -> None:
+    def __init__(self, plan: Plan, floor_step: int, index: int, reads: bool = True) -> None:
         group, wanted = plan.groups[index], defaultdict[int, set[int]](set)
         wanted[index].update(range(group.spec.output_cells))
         for source in group.sources:
             wanted[source.producer].add(source.cell)
         places = {p: {cell: at for at, cell in enumerate(sorted(wanted[p]))} for p in sorted(wanted)}
         widths = {producer: len(cells) for producer, cells in places.items()}
-        producers = self._lay_out(plan, floor_step, history_steps([group]), widths)
+        producers = self._lay_out(plan, floor_step, history_steps([group]) if reads else 0, widths)
         sources = (structs.replace(each, cell=places[each.producer][each.cell]) for each in group.sources)
         self.wirings = [Wiring([])] * len(plan.groups)
         self.wirings[index] = Wiring([_tap(source, producers) for source in sources])
@@ -148,12 +164,26 @@ class Past:
 
     def sheet(self, done_step: int, last_step: int) -> Sheet:
         """With the rows that the steps after `done_step`, up to `last_step`, read and give."""
+        (sheet := self._from(done_step)).load(self._log, last_step)
+        return sheet
+
+    def prefill(self, done_step: int) -> bool:
+        """Call it until it is true, and `sheet` will not have a long history to load."""
+        return self._from(done_step).prefill(self._log)
+
+    def outputs(self, group: int, first_step: int, last_step: int) -> bytes:
+        """They need no history, so a long one is left to `prefill`."""
+        if (sheet := self._from(first_step - 1)).is_far_behind:
+            sheet = _Strip(self._plan, first_step, group, reads=False)
+        sheet.load(self._log, last_step)
+        return sheet.rows[group].get(first_step, last_step - first_step + 1)
+
+    def _from(self, done_step: int) -> Sheet:
         if self._sheet is None:
             plan, group = self._plan, self._group
             self._sheet = Sheet(plan, done_step) if group is None else _Strip(plan, done_step, group)
         if done_step != self._sheet.floor_step:
             self._sheet.raise_floor(done_step)
-        self._sheet.load(self._log, last_step)
         return self._sheet
 
     def forget(self) -> None:

@@ -183,15 +183,15 @@ class Hosts:
         }
         return sorted(offers.values(), key=lambda offered: not offered.current)
 
-    def never_fits(self, plan: Plan) -> str | None:
+    def never_fits(self, plan: Plan) -> packing.Search:
         """Why no wait would get this run its places, as far as the hosts' last offers show."""
         for supplier in dict.fromkeys(group.supplier for group in plan.groups):
             groups = [group for group in plan.groups if group.supplier == supplier]
-            hosts = self.by_supplier[supplier]
-            reason = packing.over_quota(supplier, groups, hosts)
+            hosts = list(self.by_supplier[supplier])
+            reason = yield from packing.over_quota(supplier, groups, hosts)
             # A host that is away may come back with more.
             if any(h.connected for h in hosts) and all(h.connected or h.quiet_s > _RETIRED_S for h in hosts):
-                reason = reason or packing.obstacle(supplier, groups, hosts)
+                reason = reason or (yield from packing.obstacle(supplier, groups, hosts))
             if reason:
                 return reason
         return None

@@ -1,17 +1,24 @@
-"""Whether a supplier's hosts could hold their part of a run, were they empty."""
+"""Whether a supplier's hosts could hold their part of a run, were they empty.
 
-from collections import Counter
-from collections.abc import Iterator
+For a wide run that takes seconds. So these yield as they go, each time how many units they have looked at.
+"""
+
+from collections import defaultdict
+from collections.abc import Generator, Iterator
 
 from convoy.master.placement.host import Host
-from convoy.scenario.plan import Group
+from convoy.scenario.plan import Group, UnitSpec
 from convoy.wire.hosting import Offered
 
 _MOST_TRIES = 2000  # in a search for a packing. One that is cut short proves nothing, and the run may wait
 
+Search = Generator[int, None, str | None]
+"""Returns why they could not, if it finds a reason."""
 
-def over_quota(supplier: str, groups: list[Group], hosts: list[Host]) -> str | None:
+
+def over_quota(supplier: str, groups: list[Group], hosts: list[Host]) -> Search:
     for model, needed, offers in _needs(groups, [host for host in hosts if host.connected]):
+        yield len(hosts)
         limit = min(
             (offer.shared_seats for offer in offers if offer.shared_seats is not None), default=needed
         )
@@ -20,15 +27,17 @@ def over_quota(supplier: str, groups: list[Group], hosts: list[Host]) -> str | N
     return None
 
 
-def obstacle(supplier: str, groups: list[Group], hosts: list[Host]) -> str | None:
+def obstacle(supplier: str, groups: list[Group], hosts: list[Host]) -> Search:
     for group in groups:
+        yield len(hosts) * len(group.spec.units)
         if not any(host.could_hold(group) for host in hosts):
             return f"no host of {supplier} has the models, the memory and the seats to run {_names(group)}"
     for model, needed, offers in _needs(groups, hosts):
+        yield len(hosts)
         seats = [offer.seats for offer in offers]
         if None not in seats and (offered := sum(filter(None, seats))) < needed:
             return _too_many(f"{supplier}/{model}", needed, offered)
-    if not _may_be_packed(groups, hosts):
+    if not (yield from _may_be_packed(groups, hosts)):
         loops = "; ".join(_names(group) for group in groups if len(group.spec.units) > 1)
         return f"its units cannot be spread over the seats and the memory of the hosts of {supplier}" + (
             f", as those of one feedback loop must share a host ({loops})" if loops else ""
@@ -38,11 +47,13 @@ def obstacle(supplier: str, groups: list[Group], hosts: list[Host]) -> str | Non
 
 def _needs(groups: list[Group], hosts: list[Host]) -> Iterator[tuple[str, int, list[Offered]]]:
     """Each model, its instances, and an offer of it from each host that has one."""
-    units = [unit for group in groups for unit in group.spec.units]
-    for model, needed in Counter(unit.model for unit in units).items():
-        versions = {unit.sha256: unit for unit in units if unit.model == model}.values()
+    by_model = defaultdict[str, list[UnitSpec]](list)
+    for unit in (unit for group in groups for unit in group.spec.units):
+        by_model[unit.model].append(unit)
+    for model, units in by_model.items():
+        versions = {unit.sha256: unit for unit in units}.values()
         offers = (next(filter(None, map(host.offered, versions)), None) for host in hosts)
-        yield model, needed, list(filter(None, offers))
+        yield model, len(units), list(filter(None, offers))
 
 
 def _too_many(model: str, needed: int, limit: int) -> str:
@@ -53,12 +64,15 @@ def _names(group: Group) -> str:
     return ", ".join(unit.name for unit in group.spec.units)
 
 
-def _may_be_packed(groups: list[Group], hosts: list[Host]) -> bool:
+def _may_be_packed(groups: list[Group], hosts: list[Host]) -> Generator[int, None, bool]:
     """A depth-first search, largest group first."""
-    if any(host.could_hold(*groups) for host in hosts):
-        return True
     groups = sorted(groups, key=lambda group: -len(group.spec.units))
-    kinds = {host: _kind(host, groups) for host in hosts}
+    units, kinds = sum(len(group.spec.units) for group in groups), dict[Host, tuple[object, ...]]()
+    for host in hosts:
+        yield units
+        if host.could_hold(*groups):
+            return True
+        kinds[host] = _kind(host, groups)
     held: dict[Host, list[Group]] = {host: [] for host in hosts}
 
     def placings(group: Group) -> Iterator[bool]:
@@ -75,6 +89,7 @@ def _may_be_packed(groups: list[Group], hosts: list[Host]) -> bool:
 
     path = [placings(groups[0])]
     for _ in range(_MOST_TRIES):
+        yield units + len(hosts) * len(groups[len(path) - 1].spec.units)
         if not next(path[-1], False):
             path.pop()
             if not path:

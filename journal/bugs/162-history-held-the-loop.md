@@ -1,0 +1,14 @@
+# 162: a long delay's history was loaded in one go
+
+**How it showed.** Found by reading. A new master read all the rows that a run's delays reach back to, up to 256 MB, in one call: 0.6 s from memory for one run.
+A copy that was restored from a snapshot made it do the same again, and so could one that sent saved rows again.
+
+**Fix.** A history of over 16 MiB is loaded in slices of that size, one at each tick, before the run is built or the copy is fed. Meanwhile status waits, as for an election.
+Rows that are only compared need no history.
+
+**Cost.** The longest history takes 15 slices, of at most 0.14 s on a busy machine. That adds about a second to such a run's takeover, and three to a restore.
+A broker loads for one run at a time.
+
+**Limits.** A run with a check that ends it, and whose signal is outside its limit at the takeover, still has that stay read back in one go.
+
+**Test.** `test_a_long_delays_history_is_loaded_in_slices` in `tests/master/test_long_work.py`.
