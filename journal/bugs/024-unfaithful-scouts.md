@@ -22,3 +22,4 @@ real units step on that scout's rows until its own real unit has caught up. They
 in the runs under way at that moment. Only lockstep closes it: real units that waited for each other's real rows would need a round trip for each step.
 
 **Tests.** `tests/fmi/test_scouts.py`, `tests/host/test_copies_fleet.py`, `tests/host/test_scouts_withdrawn.py`.
+The last test of that file shows what remains, and is expected to fail.

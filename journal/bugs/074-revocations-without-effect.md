@@ -18,3 +18,5 @@ Invitations from before 0.5.0 do not say who made them.
 
 **Test.** `tests/broker/test_register.py`, `tests/trust/test_revoking.py`, and `tests/releases`. The race with a repeated join is rare: in one rerun of 8 tries
 it did not show on 0.4.0 either. A repeated join now gives a certificate that follows the same revocations, so there is nothing left to race.
+
+The limit of `--all` has a test in `tests/broker/test_register.py` that is expected to fail. Voiding every unknown key instead would also void all that `deploy` issues to that company later.

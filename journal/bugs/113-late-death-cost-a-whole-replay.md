@@ -14,3 +14,4 @@ the second copy's host that dies. A replacement from the first copy's snapshot w
 **Cost.** A second instance's memory for the whole run.
 
 **Tests.** `test_a_late_death_costs_the_run_no_wait_for_a_replay_from_step_0` in `tests/master/test_repeats.py`, and on a fleet `tests/promises/test_computed_twice.py`.
+`test_no_late_death_costs_a_replay_from_step_0` shows what remains, and is expected to fail.

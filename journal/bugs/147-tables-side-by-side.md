@@ -12,3 +12,4 @@ column without one. If it repeats the names too, the rows are the same cases, an
 from more columns after a spacer, and is still read as such.
 
 **Test.** `test_two_tables_of_cases_side_by_side_are_not_merged` in `tests/scenario/test_nothing_dropped.py`.
+The test after it shows what remains, and is expected to fail.

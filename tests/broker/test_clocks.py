@@ -73,3 +73,14 @@ def test_a_clock_that_is_ahead_ends_no_invitation():
     granted = cluster["b1"].broker.redeem(token, "newcomer", "b" * 64)
     cluster.until(lambda: granted.done)
     assert granted.value.name == "newcomer"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 4: a lone broker has no other clock to compare its own with")
+def test_a_lone_brokers_clock_that_is_ahead_deletes_nothing():
+    cluster = Cluster(brokers=1, replicas=1)
+    cluster.demand(rq.SetRetention(30), who=OPERATOR)
+    runs = cluster.submit([ring(2)])
+    cluster.finish(runs)
+    skew(cluster, "b1", 31)
+    cluster.run(25)
+    assert [status.id for status in cluster.status()] == runs

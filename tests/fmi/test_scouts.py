@@ -8,6 +8,7 @@ import signal
 import struct
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -94,6 +95,22 @@ def test_a_worker_whose_fork_had_to_queue_keeps_that_scout_but_forks_no_other_fo
     clock.late_s += 2000
     assert scouted(group, INPUTS) == lag(INPUTS)
     group.close()
+
+
+@pytest.mark.xfail(strict=True, reason="bug 118: a worker takes no real step while its fork waits")
+def test_a_fork_that_is_kept_waiting_holds_up_no_real_step(bench, monkeypatch):
+    group, stepped, in_time = bench.lag("plain"), threading.Event(), []
+
+    def queued(*arguments):
+        in_time.append(stepped.wait(0.5))
+        return ScoutProcess(*arguments)
+
+    monkeypatch.setattr(scouts, "ScoutProcess", queued)
+    group.begin_scouting(Window(pack(INPUTS), len(INPUTS), 60, bytes(4)))
+    take(group, INPUTS[:1])
+    stepped.set()
+    group.close()
+    assert in_time == [True]
 
 
 def test_one_process_serves_round_after_round(bench):

@@ -89,6 +89,21 @@ def test_a_late_death_costs_the_run_no_wait_for_a_replay_from_step_0(exact_state
     assert (log.status().state, log.rows()) == ("finished", toys.lockstep(LONG))
 
 
+@pytest.mark.xfail(strict=True, reason="bug 113: no second copy is left that has come as far")
+@pytest.mark.parametrize("case", ["seats", "the second's host"])
+def test_no_late_death_costs_a_replay_from_step_0(case):
+    world = world_of(hosts=3, defaults=Policy(seats=1 if case == "seats" else None))
+    log = world.submit(LONG, scouts=False)
+    world.until(lambda: log.status().saved_step >= 1250)
+    (world.hosts[log.status().units["u1"].host] if case == "seats" else seconds(world)[0]).kill()
+    world.steps.clear()
+    if case == "seats":  # its second computation is due at the end in any case
+        world.until(lambda: log.status().saved_step >= 1350)
+    else:
+        world.finish()
+    assert min(world.steps) > 1000
+
+
 def test_a_lost_second_copy_is_never_replaced_from_the_first_ones_snapshot():
     """That would carry over whatever the first had drawn by chance."""
     world = world_of(hosts=3)

@@ -106,11 +106,16 @@ def table(folder, heading):
     return '[tables.c]\nfile = "c.csv"\n'
 
 
+UNKNOWN_WORD = pytest.mark.xfail(strict=True, reason="bug 136: the unit is joined to an unknown word")
+
+
 @pytest.mark.parametrize("output", ["q", "p_atm"])
 @pytest.mark.parametrize(
     ("name", "unit"),
     [("p_atm", "Pa"), ("P_ATM", "Pa"), ("pAtm", "Pa"), ("p_bar", "Pa"), ("T_C", "K"), ("day_length", "s"),
-     ("cm_height", "m"), ("Pmin_hp", "W"), ("PminkW", "W"), ("rated_kilowatts", "W"), ("kWPower", "W")],
+     ("cm_height", "m"), ("Pmin_hp", "W"), ("PminkW", "W"), ("rated_kilowatts", "W"), ("kWPower", "W"),
+     ("Pminhp", "W"), ("xmaxft", "m"),
+     pytest.param("floorhp", "W", marks=UNKNOWN_WORD)],
 )  # fmt: skip
 def test_a_word_that_may_be_a_unit_neither_scales_a_check_nor_is_ignored(tmp_path, name, unit, output):
     with pytest.raises(Refused, match="state its unit"):

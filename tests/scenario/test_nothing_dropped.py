@@ -256,6 +256,11 @@ def test_two_tables_of_cases_side_by_side_are_not_merged(tmp_path, header):
     assert len(plans(tmp_path, swept(tmp_path, csv.replace("low", "cold").replace("high", "hot")))) == 2
 
 
+@pytest.mark.xfail(strict=True, reason="bug 147: without names it looks like more columns after a spacer")
+def test_nor_is_a_second_table_that_has_no_column_of_names(tmp_path):
+    assert refusal(tmp_path, swept(tmp_path, "name,pack.T0,,pack.soc0\ncold,250,,0.2\nhot,310,,0.8"))
+
+
 def test_a_column_of_files_with_backslashes_is_no_label(tmp_path):
     (tmp_path / "cycles").mkdir()
     (tmp_path / "cycles/town.csv").touch()

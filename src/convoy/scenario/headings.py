@@ -91,12 +91,18 @@ def hints_at_unit(text: str, target: Variable) -> bool:
             return True
         for cut in range(max(1, len(word) - 20), len(word) - 1):
             head, tail = word[:cut], word[cut:]
-            is_apart = len(tail) > 2 or not tail.islower() or head.casefold() in _QUANTITIES
+            is_apart = len(tail) > 2 or not tail.islower() or _ends_in_a_word(head)
             if is_apart and not is_qualifier(tail) and is_other_unit(tail, target):
                 return True
             if cut > 1 and tail.casefold() in _QUANTITIES and is_other_unit(head, target):
                 return True
     return False
+
+
+def _ends_in_a_word(text: str) -> bool:
+    """Whether it is a quantity's name, or ends with a qualifier, as `Pmin` does."""
+    text = text.casefold()
+    return text in _QUANTITIES or any(text[at:] in _QUALIFIERS for at in range(len(text))[-12:-2])
 
 
 def is_other_unit(text: str, target: Variable, if_unknown: bool = False) -> bool:
@@ -216,10 +222,11 @@ def _holds_unit(word: str, target: Variable) -> bool:
     for cut in range(max(1, len(word) - 20), len(word)):
         head, tail = word[:cut], word[cut:]
         is_unit = measures.is_spelling(tail) or unit_words.quantity(tail) is not None
+        is_apart = not tail.islower() or _ends_in_a_word(head)
         if (
             (cut > 1 and head.casefold() in _QUANTITIES and is_unit)
             or (len(tail) > 2 and measures.spelled_as(tail, target))
-            or (len(tail) > 1 and not tail.islower() and is_other_unit(tail, target))
+            or (len(tail) > 1 and is_apart and is_other_unit(tail, target))
             or (cut > 1 and tail.casefold() in _QUANTITIES and is_other_unit(head, target))
         ):
             return True
