@@ -13,7 +13,7 @@ Convoy disturbs models too, by forks, pauses and restarts. Such runs finished wi
 | Replay only runs that met a fault | A master cannot know: a short cut leaves no trace, and a random seed needs no fault. |
 | Replay every group after the last row | Simple, and needs no further seat. But a model of 1 ms a step adds 180 s to a run, and a late death still costs a whole replay ([bug 113](bugs/113-late-death-cost-a-whole-replay.md)). |
 | A second copy of every group from the start | Doubles every host's instances and memory, and every licence. Cheap groups gain nothing by it. |
-| **Early for costly groups where that takes no seat, and at the end for the rest** | Chosen. "Costly" is a replay of 10 s or more. |
+| **Early for costly groups where that takes no seat, and at the end for the rest** | Chosen. "Costly" is a replay of 10 s or more. A model that might hold a licence also needs [its owner's leave](bugs/242-an-early-copy-took-a-licence.md). |
 
 ## What makes two computations independent
 

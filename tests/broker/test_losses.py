@@ -1,5 +1,7 @@
 """Whole brokers that have lost data, or the link to a supplier."""
 
+import re
+
 import pytest
 from msgspec import msgpack
 from support import toys
@@ -113,7 +115,8 @@ def test_a_supplier_gets_receipts_for_its_own_runs_only():
 
     def logs(host):
         kept = cluster.hosts[host].agent.receipts.all().kept
-        return {log for receipt in kept for log in msgpack.decode(receipt.saved, type=Saved).positions}
+        named = {log for receipt in kept for log in msgpack.decode(receipt.saved, type=Saved).positions}
+        return {log for log in named if not re.fullmatch("#[0-9a-f]{16}", log)}  # hashes, which name no run
 
     assert (logs("ash-1"), logs("birch-1")) == ({DIRECTORY, own, shared}, {DIRECTORY, shared})
 

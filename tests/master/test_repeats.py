@@ -1,10 +1,12 @@
 """A run finishes only once every group has been computed twice."""
 
 import pytest
+from msgspec.structs import replace
 from support import toys
 from support.stepping import World
 
 from convoy.host.config import Policy
+from convoy.scenario.definition import Unit, Wire
 from convoy.wire.records import Kind
 
 SUPPLIERS = ["ash", "birch"]
@@ -182,3 +184,45 @@ def test_the_log_is_read_once_for_all_the_groups(monkeypatch):
     log.read = lambda kind, mark, limit: marks.append(mark) or read(kind, mark, limit)
     world.finish()
     assert len(marks) == len(set(marks)) > 1
+
+
+def using_the_system(world):
+    for host in world.hosts.values():
+        host.interface = replace(host.interface, own_process=True)
+    return world
+
+
+@pytest.mark.parametrize(("exact_state", "hosts", "early"), [(False, 2, 0), (True, 1, 0), (True, 2, 1)])
+def test_a_model_that_may_hold_a_licence_or_a_port_is_trailed_only_by_leave_and_from_afar(
+    exact_state, hosts, early
+):
+    world = using_the_system(world_of(exact_state=exact_state, hosts=hosts))
+    log = world.submit(LONG, scouts=False)
+    world.until(lambda: log.status().saved_step > 700)
+    assert len(seconds(world)) == early
+
+
+def test_early_copies_give_up_their_licences_before_another_units_error_is_believed():
+    world = using_the_system(world_of())
+    scenario = replace(LONG, units={**LONG.units, "late": Unit("birch/toy")})
+    scenario = replace(scenario, connections=(*LONG.connections, Wire("u1.x", "late.a")))
+
+    def make_group(spec):
+        def flaw(what, step):
+            tenants = [t for host in seconds(world) for t in host.agent.tenants.values() if t.burden.second]
+            if step == 999 and any(tenant.place.spec.units[0].name == "u1" for tenant in tenants):
+                group.toys[0].parameters = {**group.toys[0].parameters, "error_at": 1000}
+            return False
+
+        group = toys.ToyGroup(spec, {}, flaw) if spec.units[0].name == "late" else toys.ToyGroup(spec, {})
+        return group
+
+    for host in world.hosts.values():
+        host.make_group, host.config.recovery_target_s = make_group, 1e9
+    log = world.submit(scenario, scouts=False)
+    world.finish()
+    assert world.traffic["Failed"]
+    assert (log.status().state, log.rows()) == (
+        "finished",
+        toys.lockstep(scenario),
+    )

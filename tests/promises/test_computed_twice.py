@@ -37,6 +37,15 @@ def test_a_model_that_reads_the_clock_fails_the_run_in_which_another_supplier_wa
     assert lab.wait(run)["error"].startswith('Unit "x" (a/ecu) does not repeat itself')
 
 
+def test_a_model_that_queues_for_its_only_licence_does_not_wait_for_its_own_first_copy(lab):
+    licence = lab.write("licence", "")
+    queue = f'if (R[3] > 1) flock(open("{licence}", O_RDONLY), LOCK_EX);'
+    top = "#include <fcntl.h>\n#include <sys/file.h>"
+    lab.fmu("m", [Y, var("gain", 3, "parameter", 1)], top=top, enter=queue, step="R[2] += h;")
+    lab.up(more=f'defaults.shared_paths = ["{lab.folder}"]\ndefaults.hang_timeout_s = 3600')
+    assert lab.run({"a": ("m", "parameters = { gain = 2 }")})["a.y"][-1] == pytest.approx(1)
+
+
 @pytest.mark.heavy
 def test_a_host_that_dies_late_costs_no_replay_from_step_0(lab):
     starts = lab.folder / "starts"  # a byte for each instance that takes the run's first step

@@ -336,7 +336,7 @@ class Agent:
         tenant = self.tenants.get(message.copy)
         if tenant and isinstance(message, Release) and message.epoch >= tenant.epoch:
             self.evict(tenant)
-            if message.run_over and tenant.has_snapshots:
+            if (message.run_over or message.rows_saved) and tenant.has_snapshots:
                 self.shell.forget(tenant.place.run, tenant.place.group)
         elif tenant and isinstance(message, Detach) and tenant.master == broker:
             tenant.master = None

@@ -184,6 +184,7 @@ class Release(ForCopy):
 
     epoch: int
     run_over: bool
+    rows_saved: bool = False  # all the run's are, so no snapshot will be restored
 
 
 # From a host.

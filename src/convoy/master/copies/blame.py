@@ -89,6 +89,7 @@ class Blame:
                 slot.history.trouble = failure.trouble(slot.marks, copy.host.name, mishap)
                 if slot.history.suspicion:
                     slot.history.suspicion.excused = True
+                self._repeats.give_way(slot)
                 crew.shun(copy)
             case Action.REPLAY:
                 slot.history.suspicion = Suspicion(mishap.step, excused=slot.second is not None)
@@ -152,6 +153,7 @@ class Blame:
         if mishap is None or losses.strike(slot, mishap, mishap.step):
             return False
         self._exact.retract(outcome)
+        self._repeats.give_way(slot)
         self._crew.replay(slot)
         return True
 

@@ -30,7 +30,7 @@ _EARLY_TRIES = 3
 _TRAIL_STEPS = 64  # so that no pause finds both copies at the same step
 _WINDOW_BYTES = 8 << 20  # of saved rows, in memory for each replay or cohort
 _GATHER_S = 2.0  # a cohort waits so long for copies that are still starting
-_MAKE_ROOM_S = 1.0  # the working copy is ended if the second has no place after this...
+_MAKE_ROOM_S = 1.0  # the working copy is ended once the second has its place, or has waited so long...
 _ELSEWHERE_S = 5.0  # ...and after this another host is asked
 _LONGEST_RETRY_S = 5.0
 _TROUBLE_FROM_LOSSES = 3
@@ -116,12 +116,28 @@ class Repeats:
         return copy if copy and fit and not copy.from_snapshot and not copy.host.load.draining else None
 
     def would_keep(self, slot: Slot) -> bool:
-        """Whether the group merits a second copy before its last row, and would take no seat for it."""
+        """Whether the group merits a second copy before its last row, and that would be in nobody's way.
+
+        A model that calls on the system may hold a licence or a port. Its owner allows two instances only by
+        vouching for its snapshots, which need an audit beside the restored copy.
+        """
         copy = slot.working
         if slot.second or slot.repeating.losses >= _EARLY_TRIES or not copy:
             return False
         replay_s = max(slot.step_cost_s * self._exact.end_step, copy.outlook.move_s if copy.outlook else 0.0)
-        return replay_s >= _EARLY_FROM_S and not copy.host.rations(slot.marks.group)
+        group = slot.marks.group
+        if replay_s < _EARLY_FROM_S or copy.host.rations(group):
+            return False
+        return group.exact_state or copy.host.is_self_contained(group)
+
+    def give_way(self, to: Slot) -> None:
+        """Before a group's error is believed: its supplier's early copies may hold the licence it lacks."""
+        for slot in self._roster.slots if not self._exact.is_complete else ():
+            group, copy = slot.marks.group, slot.second
+            rival = slot is not to and group.supplier == to.marks.group.supplier
+            if rival and copy and not copy.host.is_self_contained(group):
+                self._roster.release(copy)
+                slot.repeating.losses = max(slot.repeating.losses, _EARLY_TRIES)
 
     def tick(self) -> None:
         for slot in self._roster.slots:
@@ -154,6 +170,8 @@ class Repeats:
 
     def _roomy(self, slot: Slot) -> Iterator[Host]:
         for host in self._hosts.candidates(slot.marks.group):
+            if host.name == slot.last_host and not host.is_self_contained(slot.marks.group):
+                continue
             wanted_bytes = host.load.reserved_bytes + host.demand(slot.marks.group)[1]
             if host.steady and wanted_bytes <= _EARLY_MEMORY_SHARE * host.offer.memory_bytes:
                 yield host
@@ -161,7 +179,7 @@ class Repeats:
     def _reserve(self, slot: Slot, candidates: list[Host]) -> None:
         if candidates:
             # The working copy's host comes after the others, since it may be what is wrong.
-            shunned = slot.repeating.lost_on + Counter([slot.working.host] if slot.working else [])
+            shunned = slot.repeating.lost_on + Counter(h for h in candidates if h.name == slot.last_host)
             host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, orphan=True)
             self._roster.reserve(slot, host, Role.SECOND, urgent=False).is_queued = True
             slot.repeating.queued_s = slot.repeating.queued_s or self._clock.now_s
@@ -171,6 +189,7 @@ class Repeats:
         if copy.is_queued:
             slot = copy.slot
             copy.is_queued, slot.repeating.queued_s = False, 0.0
+            self._make_room(slot)
             beginning = self._exchange.beginnings[slot.marks.index]
             self._roster.send(copy, Start(copy.name, copy.stream.turn, snapshots, beginning, moving=True))
 
@@ -197,7 +216,7 @@ class Repeats:
     def _make_room(self, slot: Slot) -> None:
         """The working copy may hold the only seat or licence, and is of no more use."""
         if slot.working and self._exact.is_complete and not self._differences.open(slot):
-            self._roster.release(slot.working)
+            self._roster.release(slot.working, rows_saved=True)
 
     def _replace(self, copy: Copy) -> None:
         state = copy.slot.repeating

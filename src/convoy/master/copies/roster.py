@@ -137,9 +137,9 @@ class Roster:
         self._vacate(copy)
         self._retired[copy] = None
 
-    def release(self, copy: Copy, run_over: bool = False) -> None:
+    def release(self, copy: Copy, run_over: bool = False, rows_saved: bool = False) -> None:
         self._drop(copy)
-        self.send(copy, Release(copy.name, self._epoch, run_over))
+        self.send(copy, Release(copy.name, self._epoch, run_over, rows_saved))
 
     def note_places_written(self, index: int) -> None:
         self._retired = {copy: written or index for copy, written in self._retired.items()}

@@ -93,6 +93,10 @@ class Host:
         """Whether any of those limits is for all its supplier's hosts together."""
         return any((each := self.offered(u)) and each.shared_seats is not None for u in group.spec.units)
 
+    def is_self_contained(self, group: Group) -> bool:
+        """Whether the group's models use no files, sockets or programs."""
+        return all(each and not each.interface.own_process for each in map(self.offered, group.spec.units))
+
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
         offers = [self.models[unit.model, unit.sha256] for unit in group.spec.units]
