@@ -257,6 +257,9 @@ class Host:
             )
         ]
 
+    def awaits_pin(self, customer, spec):
+        return False
+
     def refusal(self, customer, spec, running, of_customer):
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None
 

@@ -246,7 +246,10 @@ class Agent:
         if not self._admits(place.run, place.epoch):
             self.shell.send(broker, Lost(place.copy))
         elif reason := self._refusal(place, Counter(), Counter()):
-            self._refuse(broker, place, reason)
+            if self.library.awaits_pin(place.customer, place.spec):
+                self.shell.send(broker, Lost(place.copy))  # its master asks again, where a refusal is final
+            else:
+                self._refuse(broker, place, reason)
         elif self.draining and not place.second:
             self.shell.send(broker, Lost(place.copy))
         else:

@@ -168,6 +168,11 @@ class Library:
         """Says which versions are in use, all of them. They stay on offer."""
         self._in_use = frozenset(sha256s)
 
+    def awaits_pin(self, customer: str, spec: GroupSpec) -> bool:
+        """Whether a refusal may pass, once a broker has said that the run pins a replaced build."""
+        versions = (self._versions.get((unit.model, unit.sha256)) for unit in spec.units)
+        return any(version and version.could_be_lent_to(customer) for version in versions)
+
     def refusal(
         self, customer: str, spec: GroupSpec, running: Counter[str], of_customer: Counter[str] | None = None
     ) -> str | None:

@@ -33,6 +33,10 @@ class Version(Struct):
             return (own,)
         return own, *(structs.replace(each, customers=(*each.customers, *self.admitted)) for each in others)
 
+    def could_be_lent_to(self, customer: str) -> bool:
+        replaced = self.stamp is None or self.borrowers is not None
+        return replaced and structs.replace(self).lend_to([customer])
+
     def lend_to(self, customers: Iterable[str]) -> bool:
         """Of a replaced build. True if that opens it to any more."""
         before = self.borrowers, self.admitted

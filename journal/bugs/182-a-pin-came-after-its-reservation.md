@@ -1,0 +1,12 @@
+# 182: after an upgrade, a queued run was refused its own pinned build
+
+**How it showed.** `tests/releases` failed now and then: the queued run of an earlier release ended with "this host does not offer you version ... of lag". Found by that test, under load.
+
+**Cause.** Since the fix of bug 175, a build that was replaced before the upgrade is lent only to customers whose runs pin it. The master's reservation could arrive before any broker had said so,
+and a refusal is final.
+
+**Fix.** While a pin could still open the build, the host says that the place is lost, and the master asks again.
+
+**Cost.** A refusal of such a build comes a second or two later.
+
+**Tests.** `test_a_host_that_has_not_yet_heard_of_a_runs_pin_does_not_fail_it` in `tests/master/test_opening.py`, and `tests/releases`.
