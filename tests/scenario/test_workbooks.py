@@ -284,6 +284,11 @@ GEARS = {1: "first", 2: "second", 3: "Error", 15: "SNA"}
         ([3600, 65534, 3600], {65534: "SensorFault"}, 0.01, "", [36, 36]),
         ([0, 4, 5], {0: "neutral"}, 1.0, "", [0, 4, 5]),
         ([1, 0, 1], {0: "invalid", 1: "valid"}, None, "", [1, 0, 1]),
+        *(([0, 1, 0], {0: "OK", 1: "Fault"}, None, u, [0, 1, 0]) for u in ("bool", "enum", "1", "Zustand")),
+        ([0, 1, 2], {0: "Park", 1: "Drive", 2: "Reverse"}, None, "enum", [0, 1, 2]),
+        ([0, 1, 2], {0: "No fault", 1: "Minor fault", 2: "Major fault"}, None, "", [0, 1, 2]),
+        ([3600, 0, 3600], {0: "No fault"}, 0.01, "A", [36, 0, 36]),
+        *(([40, 255, 42], {255: name}, 1.0, "", [40, 42]) for name in ("Not-Available", "N.A.", "kein Wert")),
     ],
 )
 def test_a_code_for_no_value_is_left_out_and_a_state_is_kept(tmp_path, raw, names, factor, unit, values):
@@ -300,6 +305,16 @@ def test_any_other_name_among_measured_values_is_refused(tmp_path):
 @pytest.mark.parametrize("names", [{2: "Fault"}, {1: "Valid key", 2: "Invalid key"}, {1: "P", 2: "Gear_SNA"}])
 def test_a_code_that_may_be_a_state_or_a_gap_is_refused(tmp_path, names):
     assert "its code 2 stands for" in refusal(tmp_path, coded(tmp_path, [1, 2, 1], names, unit=""))
+
+
+@pytest.mark.parametrize(
+    ("raw", "names", "unit"),
+    [([40, 255, 42], {255: "Out of range"}, ""), ([40, 255, 42], {0: "Empty", 255: "Not supported"}, ""),
+     ([255] * 3, {255: "Out of range"}, ""), ([0, 1, 0], {0: "OK", 1: "Fault"}, "V"),
+     ([9, 0, 9], {0: "Initial position"}, "mm"), ([9, 0, 9], {0: "Init"}, "l/100km")],
+)  # fmt: skip
+def test_no_sample_is_fed_or_dropped_on_a_guess(tmp_path, raw, names, unit):
+    assert "neither surely a value" in refusal(tmp_path, coded(tmp_path, raw, names, 1.0, unit))
 
 
 def test_mdf_3_scales_the_codes_that_it_does_not_name(tmp_path):

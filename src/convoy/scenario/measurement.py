@@ -10,18 +10,28 @@ from asammdf import MDF
 from numpy.typing import NDArray
 
 from convoy.errors import Refused
-from convoy.scenario import headings, limits, measures, spreadsheet
+from convoy.scenario import headings, limits, measures, spreadsheet, unit_words
 from convoy.scenario.definition import Series, at
 from convoy.scenario.wording import printable, quoted, suggestion
 
 _TIME_SYNC = 1  # an MDF 4 master channel may also count an angle, a distance or an index
 _MISSING = re.compile(
-    r"(?i)(?<![a-z])(signal[ _]?)?((not[ _]?|un)avail[a-z]*|n/a|sna|snv|na|nan|invalid|not[ _]?valid"
-    r"|no[ _]?(value|data|signal)|nicht[ _]?(verf|vorh)[a-zü]*|ung(ü|ue)ltig)(?![a-z])"
+    r"(?i)(?<![a-z])(signal[ _-]?)?((not[ _-]?|un)avail[a-z]*|n[/.]a\.?|sna|snv|na|nan|invalid"
+    r"|not[ _-]?valid|(no|kein)[ _-]?(value|data|signal|wert)|nicht[ _-]?(verf|vorh)[a-zü]*|ung(ü|ue)ltig)"
+    r"(?![a-z])"
 )
 _FAULTY = re.compile(r"(?i)(?<![a-z])(error|fault|fail|init|unknown|undefined|reserved)|fehler")
+_NO_FAULT = re.compile(
+    r"(?i)(no|kein|ohne)[ _-]?(error|fault|failure|fehler)s?|(error|fault|fehler).?fre[ei]"
+)
+_GAP_WORDS = re.compile(  # of which the name of a gap among measured values is made
+    r"(?i)errors?|faulty?|fail(ed|ure)?|init(iali[sz][a-z]+)?|unknown|undefined|reserved|fehler(haft)?"
+    r"|sensor|signal|value|wert|indicator|\bor\b|[\W\d_]"
+)
+_NO_UNIT = re.compile(r"(?i)|-|1|bool(ean)?|enum(eration)?|bits?|flag|state|status|none")
 _CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
 _STATE_CODES = 128  # a list of states names some code below this
+_FAR_CODE = 14  # codes for no value lie at the end of a field of four bits or more
 
 
 class _Channel(NamedTuple):
@@ -126,18 +136,26 @@ def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[
     numbers = np.array([code if isinstance(each, bytes) else each for code, each in meanings], "<f8")
     names = {code: each for code, each in meanings if isinstance(each, bytes) and each.strip(b"\0 ")}
     default = (conversion.referenced_blocks or {}).get("default_addr")
-    measured = unit not in (None, "-") or (numbers != codes).any() or _scales(default)
+    unitless = bool(_NO_UNIT.fullmatch(unit or ""))
+    has_quantity = not unitless and unit_words.quantity(unit or "") is not None
+    measured = has_quantity or (numbers != codes).any() or _scales(default)
     zero_is_zero = all(each.convert(np.zeros(1))[0] == 0 for each in _conversions(default))
-    has_states = not measured and _names_states(conversion, codes)
+    states = set() if measured else _states(conversion, codes)
+    unnamed = [abs(code) for code in codes.tolist() if code not in names]
+    greatest = max(unnamed, default=np.inf)
     left_out = []
     for code, name in names.items():
         text = _text(name)
         if measured:
-            is_gap, is_value = _may_be_gap(text), code == 0 and zero_is_zero
+            # Where no sample is a plain number, the channel may be one of states in spite of its unit.
+            is_gap = bool(_MISSING.fullmatch(text)) or (_is_gap(text) and bool(unnamed))
+            is_value = code == 0 and zero_is_zero and not _may_be_gap(text)
         else:
             is_flag = code in (0, 1)  # as in a channel that says whether another is valid
             is_gap = not is_flag and bool(_MISSING.fullmatch(text))
-            is_value = is_flag or (has_states and not _MISSING.search(_CAMEL.sub(" ", text)))
+            stands_apart = abs(code) >= _FAR_CODE and (abs(code) > greatest or states == {code})
+            is_state = bool(states) and not stands_apart and not _MISSING.search(_CAMEL.sub(" ", text))
+            is_value = is_state or (is_flag and (unitless or not unnamed))
         if is_gap:
             left_out.append(code)
         elif not is_value:
@@ -154,14 +172,20 @@ def _text(name: bytes) -> str:
 
 def _may_be_gap(text: str) -> bool:
     words = _CAMEL.sub(" ", text)
-    return bool(_MISSING.search(words) or _FAULTY.search(words))
+    return bool(_MISSING.search(words) or _FAULTY.search(words)) and not _NO_FAULT.fullmatch(words)
 
 
-def _names_states(conversion: Any, codes: NDArray[Any]) -> bool:
-    """Whether the conversion names more than faults and gaps, whichever codes were recorded."""
+def _is_gap(text: str) -> bool:
+    """Whether the name says nothing but that the value is missing or faulty."""
+    return _may_be_gap(text) and not _GAP_WORDS.sub("", _MISSING.sub("", _CAMEL.sub(" ", text)))
+
+
+def _states(conversion: Any, codes: NDArray[Any]) -> set[float]:
+    """The codes, recorded or not, that the conversion names as something else than a fault or a gap."""
     tried = np.union1d(codes, np.arange(_STATE_CODES).astype(codes.dtype))
-    texts = [_text(each) for each in conversion.convert(tried, as_object=True) if isinstance(each, bytes)]
-    return any(text and not _may_be_gap(text) for text in texts)
+    meanings = zip(tried.tolist(), conversion.convert(tried, as_object=True), strict=True)
+    texts = {code: _text(each) for code, each in meanings if isinstance(each, bytes)}
+    return {code for code, text in texts.items() if text and not _may_be_gap(text)}
 
 
 def _scales(conversion: Any) -> bool:
