@@ -9,7 +9,7 @@ Found by a tester (a model) of the clients.
 Only units of the signal's quantity count.
 
 **Cost.** Such a constant needs its unit in its value. Two small letters count as a unit after a quantity or a qualifier, as in `Pminhp`.
-At the end of an unknown word, as in `floorhp`, they still count as part of it, since `lift` and `pumps` would otherwise be refused.
+At the end of an unknown word, as in `floorft`, they still count as part of it if words end so, since `shaft` and `pumps` would otherwise be refused.
 That case of the test is expected to fail.
 
 **Test.** `test_a_word_that_may_be_a_unit_neither_scales_a_check_nor_is_ignored` in

@@ -114,8 +114,9 @@ UNKNOWN_WORD = pytest.mark.xfail(strict=True, reason="bug 136: the unit is joine
     ("name", "unit"),
     [("p_atm", "Pa"), ("P_ATM", "Pa"), ("pAtm", "Pa"), ("p_bar", "Pa"), ("T_C", "K"), ("day_length", "s"),
      ("cm_height", "m"), ("Pmin_hp", "W"), ("PminkW", "W"), ("rated_kilowatts", "W"), ("kWPower", "W"),
-     ("Pminhp", "W"), ("xmaxft", "m"),
-     pytest.param("floorhp", "W", marks=UNKNOWN_WORD)],
+     ("Pminhp", "W"), ("v_km_h_cruise", "m/s"), ("T_deg_c_preheat", "K"), ("tq_min_lb_ft", "N.m"),
+     ("n_rev_min_idle", "rad/s"), ("idlerpm", "rad/s"), ("xmaxft", "m"), ("floorhp", "W"),
+     pytest.param("floorft", "m", marks=UNKNOWN_WORD)],
 )  # fmt: skip
 def test_a_word_that_may_be_a_unit_neither_scales_a_check_nor_is_ignored(tmp_path, name, unit, output):
     with pytest.raises(Refused, match="state its unit"):
@@ -128,7 +129,8 @@ def test_a_word_that_may_be_a_unit_neither_scales_a_check_nor_is_ignored(tmp_pat
 @pytest.mark.parametrize(
     ("name", "unit"),
     [("p_amb", "Pa"), ("rated_power", "W"), ("P_pumps", "W"), ("x_left", "m"), ("lift", "m"), ("tmin", "s"),
-     ("Tmin", "K"), ("P_W", "W"), ("v_cruise", "m/s"), ("limit_kg", "W")],
+     ("Tmin", "K"), ("P_W", "W"), ("v_cruise", "m/s"), ("limit_kg", "W"), ("I_ramp", "A"),
+     ("I_clamp", "A"), ("I_amp", "A"), ("P_EPS", "W"), ("timeout_BMS", "s"), ("m_pistons", "kg")],
 )  # fmt: skip
 def test_any_other_constant_is_taken_as_it_is(tmp_path, name, unit):
     more = f"[constants]\n{name} = 100\n" + wire(f"constants.{name}", "a.u")

@@ -267,3 +267,51 @@ def test_a_column_of_files_with_backslashes_is_no_label(tmp_path):
     assert 'did you mean "cycle.file"?' in refusal(
         tmp_path, swept(tmp_path, "name,Route\na,cycles\\town.csv")
     )
+
+
+@pytest.mark.parametrize(
+    "top",
+    ["Time [ms],1,2", "Time [ms],,4711", "All times in ms,14:32:05", '"Logged in ms, 03/14"',
+     "Duration [min],ca. 30,Distance [km],ca. 23", "Duration [min],30 min,Distance [km],23 km",
+     "Duration [min],,Distance [km],", "Duration [min],Top speed [m/s]"],
+)  # fmt: skip
+def test_a_unit_of_time_above_the_header_is_neither_dropped_nor_guessed(tmp_path, top):
+    assert "add time_unit" in refusal(tmp_path, driven(tmp_path, f"{top}\nt,speed{ROWS}"))
+    [plan] = plans(tmp_path, driven(tmp_path, f"{top}\nt [s],speed{ROWS}"))
+    assert floats(plan.tables[0].times_s) == [0, 2000]
+
+
+def test_nor_is_one_above_a_cases_stop(tmp_path):
+    said = refusal(tmp_path, swept(tmp_path, "Times in min,14:32\nname,stop\na,2"))
+    assert '"min" may be the unit of "stop"' in said
+
+
+def test_a_quantitys_unit_is_not_only_for_the_column_of_that_name(tmp_path):
+    csv = "Speed in mph\ntime,speed,v_target\n0,1,1\n9,1,1"
+    assert "may be the column's unit" in refusal(tmp_path, fed(tmp_path, csv, "v_target", ""))
+
+
+@pytest.mark.parametrize(
+    "top", ["Units,C", ",C", ",Start temperature (C)", "Temperatures (F)", "Temperatures C", "All \u00baC"]
+)
+def test_degrees_need_no_sign(tmp_path, top):
+    assert 'may be the unit of "pack.T0"' in refusal(tmp_path, swept(tmp_path, f"{top}\nname,pack.T0\na,30"))
+
+
+@pytest.mark.parametrize("top", ["(C) 2024 the track", "Variant C"])
+def test_not_every_c_is_a_unit(tmp_path, top):
+    assert plans(tmp_path, swept(tmp_path, f"{top}\nname,pack.T0\na,300"))
+
+
+@pytest.mark.parametrize(
+    ("first", "second"), [("time [s]", "Time [s]"), ("time", "t [s]"), ("time", "time.1"), ("t", "time")]
+)
+def test_a_second_table_does_not_run_on_the_first_ones_times(tmp_path, first, second):
+    csv, column = f"{first},v,,{second},w\n0,1,,0,1\n5,1,,10,1", "v" if first == "t" else "w"
+    assert "may hold the times" in refusal(tmp_path, fed(tmp_path, csv, column, ""))
+    assert plans(tmp_path, fed(tmp_path, csv.replace("10", "5"), column, ""))
+
+
+@pytest.mark.parametrize("header", ["time,time_ms,v", "time,T,v", "time,v,time.1"])
+def test_other_rising_columns_are_no_second_table(tmp_path, header):
+    assert plans(tmp_path, fed(tmp_path, f"{header}\n0,0,0\n5,7,7", "v", ""))

@@ -50,6 +50,7 @@ _QUALIFIERS = _set(
     "system stack rack bank block branch string peak tank link truck platform medium maximum minimum sum "
     "a b d q l r x y z"
 )
+_ENDS_WORDS = re.compile(r"(?i)(amp|ton|min|sec|bar|day|mile|knot|hour|gram)s?|inch|feet|mach|rev|psi[ag]")
 
 
 def unit(heading: str, target: Variable, mentions: Sequence[Mention] = ()) -> str | None:
@@ -91,12 +92,19 @@ def hints_at_unit(text: str, target: Variable) -> bool:
             return True
         for cut in range(max(1, len(word) - 20), len(word) - 1):
             head, tail = word[:cut], word[cut:]
-            is_apart = len(tail) > 2 or not tail.islower() or _ends_in_a_word(head)
-            if is_apart and not is_qualifier(tail) and is_other_unit(tail, target):
+            if _may_part(head, tail) and not is_qualifier(tail) and is_other_unit(tail, target):
                 return True
             if cut > 1 and tail.casefold() in _QUANTITIES and is_other_unit(head, target):
                 return True
     return False
+
+
+def _may_part(head: str, tail: str) -> bool:
+    """Whether a word may be a name and a unit, as `Pminhp` and `idlerpm` may, but not `clamp` or `EPS`."""
+    changes_case = not (head[-1] + tail).islower() and not (head[-1] + tail).isupper()
+    ends_no_word = tail[0] in "kK" or (len(head) > 2 and tail in ("hp", "cm", "mv"))
+    is_distinct = not _ENDS_WORDS.fullmatch(tail) if len(tail) > 2 else ends_no_word
+    return _ends_in_a_word(head) or is_distinct or (changes_case and not tail.islower())
 
 
 def _ends_in_a_word(text: str) -> bool:
@@ -108,6 +116,9 @@ def _ends_in_a_word(text: str) -> bool:
 def is_other_unit(text: str, target: Variable, if_unknown: bool = False) -> bool:
     """Whether the text is a unit of the target's quantity, but not the target's."""
     if text == target.unit:
+        return False
+    text = unit_words.WRITTEN_OUT.get(text.casefold().removesuffix("s"), text)
+    if text == "m/s" and measures.spelled_as("s", target):  # it would pass for ms
         return False
     if name := measures.spelled_as(text, target):
         with suppress(Refused):
@@ -185,6 +196,11 @@ def is_qualifier(word: str) -> bool:
     return _stem(word) in _QUALIFIERS
 
 
+def is_shared_quantity(word: str) -> bool:
+    """Whether a word names a quantity that several columns may hold. A table has only one time."""
+    return word in _QUANTITIES - _TIMES
+
+
 def _is_scale(word: str) -> bool:
     return _SCALE.fullmatch(word.casefold()) is not None
 
@@ -226,7 +242,7 @@ def _holds_unit(word: str, target: Variable) -> bool:
         if (
             (cut > 1 and head.casefold() in _QUANTITIES and is_unit)
             or (len(tail) > 2 and measures.spelled_as(tail, target))
-            or (len(tail) > 1 and is_apart and is_other_unit(tail, target))
+            or (len(tail) > 1 and (is_apart or _may_part(head, tail)) and is_other_unit(tail, target))
             or (cut > 1 and tail.casefold() in _QUANTITIES and is_other_unit(head, target))
         ):
             return True

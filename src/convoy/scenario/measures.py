@@ -72,7 +72,8 @@ _RATIO = re.compile(r"(?i)(.+)/\1|p\.?u\.?|fraction|ratio")  # names for 1 that 
 def _squashed(spelling: str) -> str:
     """What is left of a unit in a name that can hold no slash: `km/h`, `km_h` and `km per h` are `kmh`."""
     text = re.sub(r"(?i)\bper\b", "", unicodedata.normalize("NFKC", spelling))
-    return re.sub(r"[\s/.·^_]", "", re.sub(r"(?i)^deg(?:rees?)? ?(?=[ckf])|^° ?(?=[ckf])", "", text))
+    text = re.sub(r"(?i:^deg(?:rees?)? ?(?=[ckf])|^° ?(?=[ckf]))|^o(?=[CF]$)", "", text)
+    return re.sub(r"[\s/.·^_]", "", text)
 
 
 _SPELLINGS: dict[str, list[tuple[str, str]]] = {}

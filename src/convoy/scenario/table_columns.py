@@ -86,9 +86,20 @@ def _named(name: str, other: Variable) -> str | None:
         words = [word for word in _WORD.findall(name) if not _PLAIN_WORD.fullmatch(word)]
         if any(measures.spelled_as(word, other) or headings.hints_at_unit(word, other) for word in words):
             raise
+        if any(headings.is_other_unit(joined, other) for joined in _joined_words(name)):
+            raise
         return None
     _require_symbol(name, unit, other)
     return unit
+
+
+def _joined_words(name: str) -> Iterator[str]:
+    """What neighbouring words spell together, as `km_h` does. The first word is the name's own symbol."""
+    words = _WORD.findall(name)
+    for start in range(len(words) - 1):
+        for joined in ("".join(words[start : start + length]) for length in (2, 3)):
+            if start or len(joined) > 2:
+                yield joined
 
 
 def _require_symbol(name: str, unit: str | None, other: Variable) -> None:

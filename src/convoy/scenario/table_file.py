@@ -23,6 +23,7 @@ from convoy.scenario.wording import listed, quoted, suggestion
 from convoy.scenario.workbook import Clock, Stored
 
 _TIME_NAMES = ("time", "time_s", "zeit", "t")
+_LIKE_TIME = re.compile(r"((?i:time(stamp)?|zeit)|t)(?![a-z])")
 _CLOCK = re.compile(r"(\d{1,6}):([0-5]\d):([0-5]\d(?:[.,]\d+)?)", re.ASCII)
 _CLOCK_FIELDS = re.compile(r"(?i)(?<![a-z])(d+|h+|m+|min|s+)(?::[a-z]{1,3})+(?![a-z])")  # as in mm:ss
 _MDF_SUFFIXES = (".mf4", ".mdf")
@@ -98,6 +99,8 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         sheet = sheet._replace(rows=rows)
         mark = entry.decimal or numerals.decimal_mark(sheet, places)
         times_s = _times(sheet, places[0], units[0], entry.time_unit, mark, said[places[0]])
+        if not entry.time:
+            _refuse_other_times(sheet, places, mark)
         values = array("d", (_value(sheet, row, place, mark) for row in rows for place in places[1:]))
     return Series(
         columns,
@@ -148,6 +151,35 @@ def _refuse_earlier_header(sheet: Sheet, is_heading: Callable[[str], bool]) -> N
             raise Refused(
                 f"has headers in both line {row.line} and line {sheet.header.line}; put all rows under one"
             )
+
+
+def _refuse_other_times(sheet: Sheet, places: list[int], mark: Mark) -> None:
+    """A second table beside the first has times of its own. `places` starts with the time column."""
+    cells, chosen = sheet.header.cells, places[0]
+    timed = {p for p, cell in enumerate(cells) if _LIKE_TIME.match(cell) and p not in places[1:]}
+    # Times that stand together, such as a clock's beside the elapsed ones, belong to one table.
+    rivals = {max((p for p in timed if p < place), default=chosen) for place in places[1:]}
+    for rival in sorted(p for p in rivals if not timed.issuperset(range(min(p, chosen), max(p, chosen)))):
+        own, other = ([_instant(row.cells[p], mark) for row in sheet.rows] for p in (chosen, rival))
+        given = [each for each in other if each is not None]
+        rises = len(given) > 1 and given[0] < given[-1] and given == sorted(given)
+        units = [spreadsheet.split_unit(cells[p])[1] or "s" for p in (chosen, rival)]
+        if rises and measures.spelled_as(units[1], headings.SECONDS) and (own != other or len({*units}) > 1):
+            raise Refused(
+                f"line {sheet.header.line}: both {quoted(cells[chosen])} and {quoted(cells[rival])} may hold "
+                'the times; name one with time = "HEADING", in a [tables] entry for each table of the sheet'
+            )
+
+
+def _instant(text: str, mark: Mark) -> float | None:
+    clock_s = _clock_s(text)
+    return numerals.number(text, mark) if clock_s is None else clock_s
+
+
+def _clock_s(text: str) -> float | None:
+    if clock := _CLOCK.fullmatch(text):
+        return int(clock[1]) * 3600 + int(clock[2]) * 60 + float(clock[3].replace(",", "."))
+    return None
 
 
 def _stated_units(
@@ -282,9 +314,8 @@ def _times(
     scale = 1.0 if len(clocks) == len(sheet.rows) else _seconds(heading, stated, chosen, said)
     times_s = array("d")
     for row in sheet.rows:
-        if clock := _CLOCK.fullmatch(row.cells[place]):
-            time_s = int(clock[1]) * 3600 + int(clock[2]) * 60 + float(clock[3].replace(",", "."))
-        else:
+        time_s = _clock_s(row.cells[place])
+        if time_s is None:
             time_s = _value(sheet, row, place, mark) * scale
         if times_s and time_s < times_s[-1]:
             raise Refused(

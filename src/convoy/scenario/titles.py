@@ -35,6 +35,10 @@ _DATE = re.compile(  # a year alone is one too, except as the value of a key suc
     r"(?<![\w.])(\d{1,4}([-./])\d{1,2}\2\d{1,4}"
     r"|(?<![)\]] , )(\d\d?[-./])?20[0-4]\d(\d{4}|-\d\d)?(?= ?([,;)]|$)))"
 )
+_SPAN = re.compile(  # a key whose value is a length of time
+    r"(?i)\w*(dauer|intervall?)|duration|length|period|sampl\w+|step|timestep|dt|delay|offset|resolution"
+)
+_DEGREES = {"C": "°C", "F": "°F", "oC": "°C", "oF": "°F"}
 _PER_COLUMN = 20  # different units; a real title has a few
 
 
@@ -63,19 +67,31 @@ def _units_beside(row: Row, header: Row, places: Collection[int]) -> dict[int, s
     if any(_FIGURE.fullmatch(cell) and cell != "1" for cell in cells.values()):
         return {}  # such as "min,0"
     # A row of longer headings gives units. A key and its value, as in "Duration [min],30", do not.
-    has_figure = any(map(_FIGURE.fullmatch, texts))
-    are_headings = not has_figure and (not texts[0] or sum(map(bool, map(_label_unit, texts))) > 1)
+    # Keys take turns with their values, so no two of them are neighbours.
+    has_neighbours = any(map(all, itertools.pairwise(map(_label_unit, texts))))
+    is_indented = not texts[0] and all(map(_label_unit, filter(None, texts)))
+    are_headings = (has_neighbours or is_indented) and not any(map(_FIGURE.fullmatch, texts))
     labelled, names = {}, _names(header)
     for place, cell in cells.items():
         name = split_unit(cell)[0].casefold()
-        if (unit := _label_unit(cell)) and (name == names[place] or (are_headings and name not in names)):
-            labelled[place] = unit
+        if unit := _label_unit(cell):
+            is_heading = are_headings and name not in names and not _is_span(unit, name.split())
+            if name == names[place] or is_heading:
+                labelled[place] = unit
     # Beside other words, one such as the PS of "Engine,PS" is only a mention.
     sure = [cell for cell in cells.values() if measures.usual(cell) or cell != measures.bare(cell)]
     if _has_only_units(row, header) or (any(map(_can_only_be_a_unit, sure)) and not _is_record(row)):
         alone = {p: measures.bare(cell) for p, cell in cells.items() if not re.match(r"(?i)units?\b|$", cell)}
         return alone | labelled
     return labelled
+
+
+def _is_span(unit: str, key: Iterable[str]) -> bool:
+    return _is_time(unit) and any(map(_SPAN.fullmatch, key))
+
+
+def _is_time(unit: str) -> bool:
+    return ":s" in unit or unit_words.quantity(unit.rpartition(" ")[2]) == unit_words.quantity("s")
 
 
 def _names(header: Row) -> list[str]:
@@ -128,6 +144,7 @@ def mentions(
     """For each of those columns, the units in the rows' text that are not said to be another column's.
 
     The unit of a figure, as in "Top speed [mph]: 60", counts only for the `wary` ones and one of that name.
+    A unit of time counts for all, unless its key is known to be a span, as in "Duration [min]: 30".
     In `whole_rows`, which include those of units, a unit is mentioned for the empty cells to its right.
     """
     by_word: dict[str, set[int]] = {}
@@ -155,13 +172,15 @@ def mentions(
             if said in seen:
                 continue
             seen.add(said)
-            unit, subject, has_figure = said
+            unit, subject, has_figure, is_span = said
+            is_figures_own = has_figure and (is_span or not _is_time(unit))
             owners = by_word.get(subject) or by_word.get(subject.removesuffix("s")) or set()
-            # "Speed in mph" may be about `v` as well as `engine_speed`, but "wind in mph" is not.
-            is_theirs = owners and (subject in names or headings.is_qualifier(subject))
+            # "Speed in mph" may be about `v` as well as `speed`, but "wind in mph" is not.
+            is_named = subject in names and not headings.is_shared_quantity(subject)
+            is_theirs = owners and (is_named or headings.is_qualifier(subject))
             is_known = unit_words.quantity(unit.rpartition(" ")[2]) is not None
             for place in found.keys() & owners if is_theirs or not is_known else found:
-                if not has_figure or place in wary or place in owners:
+                if not is_figures_own or place in wary or place in owners:
                     add(place, Mention(unit, row.line, owners == {place} and not has_figure))
     return {place: tuple(each.values()) for place, each in found.items()}
 
@@ -204,8 +223,11 @@ def require_agreement(heading: str, unit: str, said: Iterable[Mention]) -> None:
             raise Refused(f"column {quoted(heading)} is said to be in both {both}; keep one")
 
 
-def _units_in(text: str) -> Iterator[tuple[str, str, bool]]:
-    """Each unit that follows no number, the one word that it is said of, and whether a figure follows."""
+def _units_in(text: str) -> Iterator[tuple[str, str, bool, bool]]:
+    """Each unit that follows no number, and the one word that it is said of.
+
+    With them come whether a figure follows, and whether the words before the unit name a span of time.
+    """
     tokens = ["", "", "", *_tokens(_DATE.sub("date", text)), "", "", "", ""]
     place, last_end = 3, 0
     while tokens[place]:
@@ -226,7 +248,9 @@ def _units_in(text: str) -> Iterator[tuple[str, str, bool]]:
             is_alone = not earlier.isalpha() or earlier in ("all", "the")
         subject = re.split(r"[._]", tokens[start - 1].casefold())[-1] if is_alone else ""
         after = [token for token in tokens[place : place + 4] if token not in (":", "=", ",", ")")]
-        yield unit, subject, bool(after) and _is_number(after[0]) and not "".join(after[1:2]).isalpha()
+        has_figure = bool(after) and _is_number(after[0]) and not "".join(after[1:2]).isalpha()
+        key = [word for token in tokens[start - 2 : start] for word in token.split("_")]
+        yield unit, subject, has_figure, _is_span(unit, key)
         last_end = place
 
 
@@ -268,9 +292,15 @@ def _unit_at(tokens: list[str], place: int) -> tuple[str | None, int]:
         if is_long and words[-1].isalpha() and (name := unit_words.named(" ".join(words))):
             return name, end
     is_announced = tokens[place - 1].casefold() in _BEFORE_A_UNIT or _is_number(tokens[place - 1])
+    if len(token) == 1 and (not tokens[place - 1] or tokens[place - 1].casefold().startswith("temp")):
+        is_announced = True
+    if token in _DEGREES:
+        is_copyright = tokens[place + 1] == ")" and not tokens[place - 2] and tokens[place + 2].isalnum()
+        is_unit = len(token) > 1 or (is_announced and not is_copyright)
+        return _DEGREES[token] if is_unit else None, place + 1
     if unit_words.quantity(token) is None or token in ("1", "-", "US"):
-        is_unit = ":s" in token or (tokens[place - 1] == "in" and ("/" in token or token in ("C", "F")))
-        return {"C": "°C", "F": "°F"}.get(token, token) if is_unit else None, place + 1
+        is_unit = ":s" in token or (tokens[place - 1] == "in" and "/" in token)
+        return token if is_unit else None, place + 1
     is_word = _ALSO_WORDS.fullmatch(token) and token != "%"
     if is_word and (not is_announced or (tokens[place - 1] != "in" and tokens[place + 1].isalnum())):
         return None, place + 1

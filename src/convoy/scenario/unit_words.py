@@ -23,6 +23,7 @@ _UNCONVERTED = {  # by a usual unit of the same quantity
     "A": "amp ampere amperes milliamps",
     "1": "‰ ppm permille",
 }
+WRITTEN_OUT = {"amp": "A", "ampere": "A", "volt": "V", "watt": "W", "newton": "N", "pascal": "Pa"}
 _ALIKE = {word.casefold(): usual for usual, words in _UNCONVERTED.items() for word in words.split()}
 _WITH_PREFIX = {prefix + name: name for prefix, name in itertools.product(PREFIXES, PREFIXED)}
 
