@@ -1,3 +1,4 @@
+import itertools
 import math
 
 import pytest
@@ -8,6 +9,7 @@ from support.client import result_of, status_of, variable
 from convoy.client.comparison import compare, ranked
 from convoy.client.tolerances import Tolerances, by_pattern
 from convoy.errors import Refused
+from convoy.scenario.interface import BaseUnit, Variable
 from convoy.scenario.measures import COMMON
 
 X, VOLTS, KELVIN = variable("x"), variable("volts", unit="V"), variable("kelvin", unit="K")
@@ -42,7 +44,9 @@ def test_the_rows_outside_are_those_of_a_plain_tube(pairs, absolute, relative, s
     def inside(step):
         window = slice(max(step - steps, 0), step + steps + 1)
         last = new[-steps - 1 :]
-        gets_there = kind != "String" and abs(old[-1] - new[-1]) <= 2 * (max(last) - min(last))
+        moves = [abs(b - a) for a, b in itertools.pairwise(last)]
+        over = max(0, max(moves[:-1]) - 2 * sorted(moves)[-2]) if len(moves) > 1 else 0
+        gets_there = kind != "String" and abs(old[-1] - new[-1]) <= 2 * (max(last) - min(last) - over)
         near, back = old[window], (*new, old[-1] if gets_there else new[-1])[window]
         if kind == "String":
             return new[step] in near and old[step] in back
@@ -144,6 +148,17 @@ def test_a_step_that_has_gone_from_the_last_rows_counts_like_a_new_one(output):
 
 def test_a_drift_does_not_hide_such_a_step():
     assert verdict(X, [0, 1, 2, 3, 900], [0, 1, 2, 3, 4], time=0.2) == "different"
+
+
+@pytest.mark.parametrize("end", [0, -0.001])
+def test_nor_does_a_jump_that_is_over(end):
+    assert verdict(X, [100, 100, 0, -190], [100, 100, 0, end], time=0.2) == "different"
+
+
+def test_a_tolerance_in_rpm_does_not_give_way_for_a_signal_in_turns_a_minute():
+    turns = Variable("n", unit="1/min", base_unit=BaseUnit(COMMON["Hz"].exponents, 1 / 60))
+    with pytest.raises(Refused, match="cannot be applied"):
+        Tolerances([("*", 50), ("u.n*", "1 rpm")]).of("u.n", turns, 0.1)
 
 
 def test_a_late_ramp_need_not_get_to_its_end():

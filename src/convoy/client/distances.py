@@ -173,7 +173,12 @@ def _continued(values: Values, goal: Values, steps: int) -> Values:
     It holds that value only where the last `steps` show a pace that leads there. A jump may never come.
     """
     last = values[-steps - 1 :]
-    reach = _SPEEDING_UP * _distance(last.max(axis=0), last.min(axis=0))
+    pace = _distance(last.max(axis=0), last.min(axis=0))
+    if len(moves := _distance(last[1:], last[:-1])) > 1:
+        # A jump that is over is no pace, so a move counts only as far as another comes near it.
+        with np.errstate(invalid="ignore"):
+            pace -= np.maximum(moves[:-1].max(axis=0) - _SPEEDING_UP * np.sort(moves, axis=0)[-2], 0)
+    reach = _SPEEDING_UP * pace
     return np.vstack([values, np.where(_distance(goal, last[-1]) <= reach, goal, last[-1])])
 
 

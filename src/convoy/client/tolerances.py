@@ -77,9 +77,12 @@ class _Entry:
     def _may_measure(self, variable: Variable) -> bool:
         """A unit that nobody defines may be of any quantity. That counts if a pattern picks the signal."""
         unit, base, own = variable.unit or "", measures.likely(variable), unit_words.quantity(self._unit)
+        is_spelled = bool(measures.spelled_as(unit, Variable("", unit=self._unit)))
         if quantity := base.exponents if base else unit_words.quantity(unit):
-            return quantity == own
-        return self.pattern != "*" or bool(measures.spelled_as(unit, Variable("", unit=self._unit)))
+            # Exporters often leave the radian out of a rate of turning, as in 1/min.
+            but_for_radians = own and any(own[:-1]) and quantity[:-1] == own[:-1]
+            return quantity == own or bool(but_for_radians and (is_spelled or self.pattern != "*"))
+        return is_spelled or self.pattern != "*"
 
 
 class Tolerances:
