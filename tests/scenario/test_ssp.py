@@ -616,3 +616,80 @@ def test_an_entry_with_no_source_and_a_doubled_value_that_nothing_uses_do_no_har
     values = {"full": real(1), "x1": real(2), "x2": real(3)}
     inside = bound(values, mapping=renamed(("full", "soc0", ""), ("", "T0", ""))).replace("x2", "x1")
     assert unit(plan_of(tmp_path, system(pack(inside))), "pack").parameters == {"soc0": 1}
+
+
+def port(name, kind, unit=""):
+    typed = f'<Real unit="{unit}"/>' * bool(unit)
+    return f'<Connectors><Connector name="{name}" kind="{kind}">{typed}</Connector></Connectors>'
+
+
+def part(name, fmu, inside):
+    return f'<Component name="{name}" source="{fmu}.fmu">{inside}</Component>'
+
+
+def test_a_unit_counts_on_the_component_that_refers_to_a_subsystem(tmp_path):
+    def outer(inner_unit):
+        inner = system(INVERTER, connection("t", "drive.demand"), port("t", "input", inner_unit))
+        (tmp_path / "sub.ssd").write_text(ssd(inner))
+        ports = port("t", "input", "celsius")
+        sub = (
+            f'<Component name="sub" type="application/x-ssp-definition" source="sub.ssd">{ports}</Component>'
+        )
+        return system(pack() + sub, connection("pack.T", "sub.t"))
+
+    for inner_unit in ("", "celsius"):
+        assert feed(plan_of(tmp_path, outer(inner_unit)), "sub_drive.demand").conversion == (1, -273.15)
+    with pytest.raises(Refused, match="state one unit"):
+        imported(tmp_path, outer("kelvin"))
+
+
+def test_a_connector_that_contradicts_its_model_is_refused_where_it_matters(tmp_path):
+    def valued(value):
+        return system(part("pack", "cells", port("T0", "parameter", "celsius") + bound({"T0": value})))
+
+    def wired(source, target, *how):
+        parts = part("pack", "cells", port("T", "output", source))
+        parts += part("drive", "inverter", port("coolant", "input", target))
+        return system(parts, connection("pack.T", "drive.coolant", *how))
+
+    raw = DOUBLED, 'suppressUnitConversion="true"'
+    for text in valued(real(20)), wired("celsius", "", *raw), wired("", "kelvin", *raw):
+        with pytest.raises(Refused, match="depends on which counts"):
+            imported(tmp_path, text)
+    assert unit(plan_of(tmp_path, valued(real(20, "celsius"))), "pack").parameters == {"T0": 293.15}
+    assert feed(plan_of(tmp_path, wired("celsius", "kelvin")), "drive.coolant").conversion == (1, -273.15)
+
+
+OFFLINE = {"models": [], "mapping": {"cells": "voltcell/cells"}, "supplier": "driveline"}
+
+
+def test_offline_a_connectors_unit_is_not_lost(tmp_path):
+    parts = pack() + part("drive", "inverter", port("demand", "input", "celsius"))
+    with pytest.raises(Refused, match="convert"):
+        plan_of(tmp_path, system(parts, connection("pack.T", "drive.demand")), **OFFLINE)
+    valued = system(part("pack", "cells", port("T0", "parameter", "celsius") + bound({"T0": real(20)})))
+    assert unit(plan_of(tmp_path, valued, **OFFLINE), "pack").parameters == {"T0": 293.15}
+
+
+def matrix(rows, columns):
+    return real(" ".join(["1"] * rows * columns)) + f'<Dimension size="{rows}"/><Dimension size="{columns}"/>'
+
+
+def test_offline_a_higher_binding_of_an_array_wins_over_an_element(tmp_path):
+    text = system(pack(bound({"map[1,2]": real(9)})), own=bound({"pack.map": matrix(2, 2)}))
+    assert list(unit(plan_of(tmp_path, text, **OFFLINE), "pack").parameters["map"]) == [1] * 4
+
+
+def test_a_matrix_must_have_its_parameters_shape(tmp_path):
+    models = [interface("voltcell/cells", parameters=(Variable("map", shape=(3, 2), cells=6),))]
+    assert imported(tmp_path, system(pack(bound({"map": matrix(3, 2)}))), models)
+    with pytest.raises(Refused, match=r'has 2 x 3 values, but "pack\.map" has 3 x 2'):
+        imported(tmp_path, system(pack(bound({"map": matrix(2, 3)}))), models)
+
+
+def test_mapping_a_component_without_a_source_takes_over_no_other(tmp_path):
+    text = system('<Component name="cells"/>' + part("spare", "cells", ""))
+    mapping = {"cells": "voltcell/cells_lfp"}
+    with pytest.raises(Refused, match="for spare"):
+        imported(tmp_path, text, mapping=mapping)
+    assert imported(tmp_path, text, mapping=mapping | {"spare": "voltcell/cells"})

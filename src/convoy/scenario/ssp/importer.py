@@ -164,6 +164,9 @@ class _Draft:
                 self._unreached.pop(source, None)
                 first = bound.hop._replace(unit=source.unit)
                 offers.append(_Offer(source, self._part_of(bound, source, part), [first, *hops[skipped:]]))
+        if self._is_overridden(end):
+            self.note("values that a binding of their whole array overrules are left out", str(end))
+            return
         if (own := end.element.bound.get(end.connector)) and (offers or not index):
             offers.append(
                 _Offer(end, self._part_of(own, end, index), [own.hop._replace(unit=self._unit(end))])
@@ -175,6 +178,13 @@ class _Draft:
         elif chain and self._published(end)[0] == "input" and chain[-1][0] not in self._reads:
             problem = "inputs that nothing in the system feeds keep their start values"
             self.note(problem, self._name(end, index))
+
+    def _is_overridden(self, end: End) -> bool:
+        """In a scenario an element wins over its array, but in SSP the stronger binding does."""
+        array, index = elements.split(end.connector)
+        own, whole = (end.element.bound.get(name) for name in (end.connector, array))
+        is_offline = self._matches[end.element].variables is None
+        return bool(is_offline and index and own and whole and whole.rank > own.rank)
 
     def _chosen(self, offers: list[_Offer], is_wired: bool) -> _Offer:
         """SSP lets the higher binding win, but also lets a connection overrule the variable that it feeds."""
@@ -194,11 +204,20 @@ class _Draft:
         """Whether only the model, which is not on offer, could tell the variable's unit."""
         return self._matches[end.element].variables is None and not end.unit
 
+    def _is_unchecked(self, end: End) -> bool:
+        """Whether the connector states a unit, and no model is known to have one."""
+        variable = self._published(end)[1]
+        return bool(end.unit and end.unit.unit not in ("1", "-") and not (variable and variable.unit))
+
     def _set(self, end: End, index: Index, offer: _Offer, is_wired: bool) -> None:
         """The value of a wired input is its first guess."""
         _, bound, hops = offer
         (kind, variable), name = self._published(end), self._name(end, index)
         given = values.delivered(bound, hops)
+        if isinstance(given[0], float):
+            values.require_one_reading((bound.unit, None), hops, end.unit)
+        own_shape = variable.shape if variable and not variable.sized_by else None
+        _require_shape(bound, name, (own_shape or end.element.shapes.get(end.connector, ()))[len(index) :])
         if variable and variable.type != "String" and (kind == "input" or not variable.items):
             numbers = dict(variable.items or bound.items)  # a constant or an integer knows no item's name
             given = [numbers.get(each, each) if isinstance(each, str) else each for each in given]
@@ -211,6 +230,8 @@ class _Draft:
             if blind:
                 raise _needs_unit(end, blind)
             unit = last and last.unit
+        elif not variable and self._is_unchecked(end) and isinstance(given[0], float):
+            unit = values.usual_name(end.unit)  # the model may have another one than its connector
         shifts = not variable and isinstance(bound.values[0], float) and values.shifts_zero(bound.unit, hops)
         if shifts:
             given, unit = bound.values, values.usual_name(bound.unit)
@@ -239,6 +260,7 @@ class _Draft:
                 "but unless tunable, parameters are fixed before any model runs; bind a value instead"
             )
         change = values.linear(self._unit(source), hops)
+        values.require_one_reading((self._unit(source), source.unit), hops, target.unit)
         needed = _needed(self._published(source)[1], self._published(target)[1])
         connection: dict[str, Any] = {"from": self._name(source, read), "to": self._name(target, fed)}
         if not (variable and self._published(source)[1]) and values.shifts_zero(self._unit(source), hops):
@@ -261,11 +283,20 @@ class _Draft:
         self, source: End, target: End, hops: list[Hop], change: tuple[float, float]
     ) -> tuple[End, Hop] | None:
         """An end whose unknown unit matters. Later, `check` compares only the ends of a plain connection."""
-        if change != IDENTITY or any(hop.unit for hop in hops[:-1]):
+        is_stated = any(hop.unit for hop in hops[:-1]) or any(map(self._is_unchecked, (source, target)))
+        if change != IDENTITY or is_stated:
             for end, hop in (source, hops[0]), (target, hops[-1]):
                 if self._lacks_unit(end) and not hop.node.flag("suppressUnitConversion"):
                     return end, hop
         return None
+
+
+def _require_shape(bound: Bound, name: str, shape: tuple[int, ...]) -> None:
+    """A scenario lists an array's values flat, so later only their number can be checked."""
+    given, wanted = ([size for size in each if size != 1] for each in (bound.shape, shape))
+    if min(len(given), len(wanted)) > 1 and given != wanted and math.prod(given) == math.prod(wanted):
+        sizes = [" x ".join(map(str, each)) for each in (bound.shape, shape)]
+        raise Refused(f"{bound.hop.node}: has {sizes[0]} values, but {quoted(name)} has {sizes[1]}")
 
 
 def _needs_unit(end: End, hop: Hop) -> Refused:

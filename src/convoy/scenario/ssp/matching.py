@@ -77,7 +77,7 @@ def _refuse_namesakes(
     for component, each in matches.items():
         if component.node.get("source"):
             alike.setdefault((each.model, _fmu_names(component)[1]), []).append(component)
-            by_key.setdefault(_key(component, mapping), []).append(component)
+        by_key.setdefault(_key(component, mapping), []).append(component)
     for (model, _), components in alike.items():
         if by_name := [each for each in components if _key(each, mapping) is None]:
             _require_one_fmu(components, by_name, f"named like {model}", documents)
@@ -94,7 +94,7 @@ def _require_one_fmu(
 ) -> None:
     files = {_file(each, documents): each for each in components}
     if len(files) > 1 and len({documents.fingerprint(each.node) or file for file, each in files.items()}) > 1:
-        sources = listed(f"{each.name} ({each.node.get('source')})" for each in files.values())
+        sources = listed(f"{each.name} ({each.node.get('source') or 'no source'})" for each in files.values())
         raise Refused(
             f"{sources} may be different FMUs, but are all {why}; "
             f"give --map COMPONENT=SUPPLIER/MODEL for {listed(each.name for each in unsure)}"
@@ -109,7 +109,7 @@ def _key(component: Element, mapping: Mapping[str, str]) -> str | None:
 def _file(component: Element, documents: Documents) -> str:
     try:
         return str(documents.follow(component.node))
-    except Refused:  # it lies outside the package
+    except Refused:  # it lies outside the package, or there is none
         return component.node.get("source")
 
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario import elements, limits
+from convoy.scenario import elements, limits, measures
 from convoy.scenario.definition import at
 from convoy.scenario.elements import Index
 from convoy.scenario.interface import Variable
@@ -153,6 +153,7 @@ class Structure:
             element.inlet = replace(element)
         elif node.get("type") in _SUBSYSTEMS or node.get("source").startswith("#"):
             element = self._element(self._referenced(node), name, dictionaries, depth + 1)
+            self._outer_units(element, node)
         else:
             element = Element(name, node, is_component=True)
             self._connectors(element, node)
@@ -182,6 +183,20 @@ class Structure:
             element.kinds[connector.need("name")] = connector.get("kind")
             element.shapes[connector.need("name")] = values.shape_of(connector)
             element.units[connector.need("name")] = self.units.of(connector, node.top())
+
+    def _outer_units(self, system: Element, component: XmlNode) -> None:
+        """A component that refers to a system describes that system's connectors a second time."""
+        for connector in component.all("Connectors/Connector"):
+            self._count(connector)
+            name = connector.need("name")
+            if outer := self.units.of(connector, component.top()):
+                inner = system.units[name] = system.units.get(name) or outer
+                with at(str(connector)):
+                    if measures.conversion(outer, inner):
+                        raise Refused(
+                            f"{quoted(name)} is in {quoted(outer.unit)} here, but in {quoted(inner.unit)} "
+                            f"in the system itself ({system.node}); state one unit"
+                        )
 
     def _dictionary(self, node: XmlNode) -> Element:
         if node.get("type", _DICTIONARY) != _DICTIONARY:

@@ -19,6 +19,8 @@ _REALS = ("Real", "Float64", "Float32")
 _INTEGERS = ("Integer", *(f"{sign}Int{bits}" for sign in ("", "U") for bits in (8, 16, 32, 64)))
 _TEXTS = ("String", "Enumeration", "Binary")
 
+_ROUNDING = 1e-4  # of the factor in a unit's definition
+
 IDENTITY = (1.0, 0.0)
 
 
@@ -113,6 +115,45 @@ def linear(unit: Variable | None, hops: Sequence[Hop]) -> tuple[float, float]:
     return factor, offset
 
 
+def require_one_reading(
+    source: tuple[Variable | None, Variable | None], hops: Sequence[Hop], connector: Variable | None
+) -> None:
+    """Refuses a way whose result depends on whether a connector's unit counts, where its model has another.
+
+    `source` has the unit of the way's start, and that of its connector. The last hop has the model's unit.
+    """
+    unit, first = source
+    before, after = _between(unit, first), _between(connector, hops[-1].unit)
+    if not (before or after):
+        return
+    by_connectors = [*hops[:-1], hops[-1]._replace(unit=_like(connector, hops[-1].unit))] if after else hops
+    factor, offset = before or IDENTITY
+    for scale, shift in linear(_like(first, unit) if before else unit, by_connectors), after or IDENTITY:
+        factor, offset = scale * factor, scale * offset + shift
+    pairs = zip((factor, offset), linear(unit, hops), strict=True)
+    if not all(math.isclose(*pair, rel_tol=_ROUNDING, abs_tol=1e-9) for pair in pairs):
+        stated, own = (connector, hops[-1].unit) if after else (first, unit)
+        assert stated and own
+        raise Refused(
+            f"{hops[-1].node}: the connector of {quoted(own.name)} is in {quoted(stated.unit)}, but the "
+            f"model's variable in {quoted(own.unit)}, and the value depends on which counts; give the "
+            "connector the model's unit, and state the value's own unit or adapt the transformation"
+        )
+
+
+def _like(unit: Variable | None, other: Variable | None) -> Variable | None:
+    return unit and replace(unit, relative=bool(other and other.relative))
+
+
+def _between(first: Variable | None, second: Variable | None) -> tuple[float, float] | None:
+    """The conversion between a connector and its variable, in either order, if they are known to differ."""
+    if first and second and first.unit != second.unit:
+        relative = first.relative or second.relative
+        with suppress(Refused):
+            return measures.conversion(replace(first, relative=relative), replace(second, relative=relative))
+    return None
+
+
 def shifts_zero(unit: Variable | None, hops: Sequence[Hop]) -> bool:
     """Whether the way would give a difference another value, as from degC to K."""
     return not math.isclose(linear(unit, hops)[1], linear(*_relative(unit, hops))[1], abs_tol=1e-9)
@@ -124,7 +165,9 @@ def only_converts(hops: Sequence[Hop]) -> bool:
 
 def usual_name(unit: Variable | None) -> str | None:
     """What a scenario calls the unit, if anything."""
-    for name, base in measures.COMMON.items():
+    own = [unit.unit] if unit and unit.unit in measures.COMMON else []
+    for name in (*own, *measures.COMMON):
+        base = measures.COMMON[name]
         with suppress(Refused):
             if unit and measures.conversion(unit, Variable("", unit=name, base_unit=base)) is None:
                 return name
