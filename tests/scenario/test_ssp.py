@@ -618,11 +618,6 @@ def test_an_entry_with_no_source_and_a_doubled_value_that_nothing_uses_do_no_har
     assert unit(plan_of(tmp_path, system(pack(inside))), "pack").parameters == {"soc0": 1}
 
 
-def port(name, kind, unit=""):
-    typed = f'<Real unit="{unit}"/>' * bool(unit)
-    return f'<Connectors><Connector name="{name}" kind="{kind}">{typed}</Connector></Connectors>'
-
-
 def part(name, fmu, inside):
     return f'<Component name="{name}" source="{fmu}.fmu">{inside}</Component>'
 

@@ -271,6 +271,8 @@ class _Draft:
             if not values.only_converts(hops):
                 raise _needs_unit(*blind)
             connection["convert"] = True
+            problem = "if these need a unit that a model lacks, import again without --offline"
+            self.note(problem, connection["to"])
         elif change != needed:
             connection["factor"], connection["offset"] = change
         elif change != IDENTITY:

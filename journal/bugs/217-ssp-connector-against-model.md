@@ -1,0 +1,13 @@
+# 217: a connector's unit was ignored where the model had another
+
+**How it showed.** 20 on a connector in degC ran as 20 K. Found by a tester (a model) of the readers.
+
+**Cause.** The model's unit replaced the connector's, and they were never compared.
+
+**Fix.** SSP takes the variable's unit only where the connector has none, and does not say whether a different one
+corrects the model's or is converted to it. So each way is computed with the model's unit alone, and again through the
+connector's. If the results differ, the import is refused.
+
+**Cost.** Units that cannot be converted into each other are not compared, and the model's counts.
+
+**Test.** `test_a_connector_that_contradicts_its_model_is_refused_where_it_matters` in `tests/scenario/test_ssp.py`.
