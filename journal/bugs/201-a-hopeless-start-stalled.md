@@ -5,7 +5,9 @@ So was one with a bad parameter in a group of over 65,536 outputs. Found by a te
 
 **Cause.** The control start of [bug 107](107-refused-licence-failed-a-new-run.md) took the scenario's stop time, and read every output. So it failed too, and that counts as the host's trouble.
 
-**Fix.** It is told the stop time that the probe was, and reads no more outputs than fit in a row.
+**Fix.** It is told the stop time that the probe was, and reads no more outputs than fit in a row. A scenario that fails in a different way each time, while the control passes, fails too.
+
+**What remains.** The control keeps the unit's name. A model that refuses that name stalls its run, with the supplier's reference to the error.
 
 **Cost.** A host publishes that time.
 

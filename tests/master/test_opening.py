@@ -1,6 +1,8 @@
 """Faults before row 0 cost only the lost copy, and a run that gets no further says why."""
 
 from collections import Counter
+from itertools import cycle
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +11,8 @@ from support.stepping import Worker, World
 
 from convoy.fmi.group import ModelError
 from convoy.host.pipe import Create
+from convoy.scenario.resolve import resolve
+from convoy.scenario.search import Search, Symptom
 from convoy.wire.records import Kind
 from convoy.wire.stepping import Exchange
 
@@ -195,3 +199,16 @@ def test_a_host_that_has_not_yet_heard_of_a_runs_pin_does_not_fail_it():
     log = world.submit(scenario)
     world.finish()
     assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+
+
+def test_a_scenario_that_fails_in_a_different_way_each_time_fails_its_run():
+    search, random, moments = Search(), Random(1), cycle(["reading", "leaving", "setup"])
+    plan = resolve(toys.ring(["ash", "ash"], 5), [toys.interface("ash")])
+    for _ in range(100):
+        if search.wants_control:
+            verdict = search.note_success(random)
+        else:
+            verdict = search.note_failure(plan, Symptom("u0", "error", next(moments)), random)
+        if verdict != "again":
+            break
+    assert verdict == "fail"

@@ -86,7 +86,10 @@ class Search(Struct):
 
     def _judge(self, symptom: Symptom | None) -> Verdict:
         trial = self.trials.pop(0)
-        if symptom != (None if trial == _CONTROL else self.tried[trial][1]):
+        expected = None if trial == _CONTROL else self.tried[trial][1]
+        # Where no start has passed, the manner of each failure cannot change a bit.
+        fails_anyhow = symptom and expected and self.tried[-1][1]
+        if symptom != expected and not fails_anyhow:
             self.treatments, self.tried, self.trials = Treatments(), [], []
             return "trouble" if symptom else "again"
         if self.trials:
