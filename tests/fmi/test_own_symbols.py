@@ -66,16 +66,25 @@ def test_each_unit_uses_its_own_symbols(lab, part, where):
     assert by_reference(lab, units=3) == {6}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 12: constructors run before dlopen is rebound"
-)
-def test_so_does_a_library_that_a_constructor_loads(lab):
+@pytest.mark.parametrize("part", PARTS)
+def test_so_does_a_library_that_a_constructor_loads(lab, part):
     top = """#include <dlfcn.h>
-        double (*use)(double);
+        double (*use)(double), at_once;
         __attribute__((constructor)) static void load(void) {
-            use = dlsym(dlopen("libhelper.so", RTLD_LAZY), "use"); }"""
-    helper = {"libhelper.so": PARTS["a function of libm"]}
-    build(lab, top=top, step="y = use(3);", libraries=helper, link=HELPER[2:])
+            use = dlsym(dlopen("libhelper.so", RTLD_LAZY), "use"); at_once = use(3); }"""
+    helper = {"libhelper.so": PARTS[part]}
+    build(lab, top=top, step="y = use(3) + at_once;", libraries=helper, link=HELPER[2:])
+    assert by_reference(lab) == {12} == {lab.run({"a": "m"})["a.y"][-1]}
+
+
+def test_and_one_that_the_constructor_of_a_loaded_library_loads(lab):
+    middle = """#include <dlfcn.h>
+        double six;
+        __attribute__((constructor)) static void load(void) {
+            six = ((double (*)(double))dlsym(dlopen("$ORIGIN/libhelper.so", RTLD_NOW), "use"))(3); }"""
+    libraries = {"libhelper.so": PARTS["a function of libm"], "libmiddle.so": middle}
+    step = 'y = *(double *)dlsym(dlopen("libmiddle.so", RTLD_NOW), "six");'
+    build(lab, top="#include <dlfcn.h>", step=step, libraries=libraries, link=HELPER[2:])
     assert by_reference(lab) == {6}
 
 

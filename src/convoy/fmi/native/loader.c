@@ -4,6 +4,9 @@
  * - `environ`. An executable such as Debian's Python has its own, and libc's then stays NULL.
  * - Python's functions. A model that links libpython must use this interpreter, as extension modules do.
  * - `dlopen`, so that what a model loads later uses its own symbols too.
+ *
+ * Constructors run before an import can be put right, and may load libraries. So libc's symbol table is edited as
+ * well, and the loader itself binds `dlopen` to a function here.
  */
 #define _GNU_SOURCE
 #include "loader.h"
@@ -28,11 +31,19 @@
 #endif
 
 static bool has_loaded_more;
+static void *(*plain_dlopen)(const char *, int);
+
+static bool lies_in_a_model(const char *path) { return path && !fnmatch("*/unit-*/fmu/*", path, 0); }
+
+/* By a model, and not the system's. The loader's name for the program itself is empty. */
+static bool is_brought(const struct link_map *map) {
+    return *map->l_name && (*map->l_name != '/' || lies_in_a_model(map->l_name));
+}
 
 /* For the constructors of what is about to be loaded, which run before any import can be put right. */
 static void fill_libcs_environ(void) {
     static char ***libcs;
-    if (!libcs) libcs = dlsym(dlopen(LIBC_SO, RTLD_NOW | RTLD_NOLOAD), "environ");
+    if (!libcs) libcs = dlsym(plain_dlopen(LIBC_SO, RTLD_NOW | RTLD_NOLOAD), "environ");
     *libcs = environ;
 }
 
@@ -40,7 +51,34 @@ static void fill_libcs_environ(void) {
 static void *deep_dlopen(const char *file, int mode) {
     fill_libcs_environ();
     has_loaded_more = true;
-    return dlopen(file, file && strstr(file, "libpython") ? mode : mode | RTLD_DEEPBIND);
+    return plain_dlopen(file, file && strstr(file, "libpython") ? mode : mode | RTLD_DEEPBIND);
+}
+
+/* Inlined, its variables would forbid its caller's tail call. */
+__attribute__((noinline)) static bool is_models_code(const void *address) {
+    Dl_info info;
+    struct link_map *map;
+    return dladdr1(address, &info, (void **)&map, RTLD_DL_LINKMAP) && is_brought(map);
+}
+
+/* For any library, the system's too. It must also end in tail calls. */
+static void *discerning_dlopen(const char *file, int mode) {
+    if (lies_in_a_model(file) || is_models_code(__builtin_return_address(0))) return deep_dlopen(file, mode);
+    return plain_dlopen(file, mode);
+}
+
+/* libc lists `dlopen` once for each of its versions. An entry that is edited is no longer found at that address. */
+static void divert_dlopen(void) {
+    plain_dlopen = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlopen");
+    size_t page_bytes = (size_t)getpagesize();
+    Dl_info info;
+    Elf64_Sym *entry;
+    while (dladdr1(plain_dlopen, &info, (void **)&entry, RTLD_DL_SYMENT) && info.dli_saddr == plain_dlopen) {
+        void *page = (void *)((uintptr_t)&entry->st_value & -page_bytes);
+        if (mprotect(page, page_bytes, PROT_READ | PROT_WRITE)) abort();
+        entry->st_value += (uintptr_t)discerning_dlopen - (uintptr_t)plain_dlopen;
+        mprotect(page, page_bytes, PROT_READ);
+    }
 }
 
 /* One loaded library. */
@@ -48,7 +86,7 @@ typedef struct {
     uintptr_t base, frozen_start, frozen_end; /* the loader has made those pages read-only */
     const Elf64_Sym *symbols;
     const char *names;
-    bool is_brought; /* by a model, and not the system's */
+    bool is_brought;
 } Object;
 
 static void *wanted(const Object *object, const char *name) {
@@ -73,7 +111,7 @@ static void rebind(const Object *object, const Elf64_Rela *relocations, size_t s
 }
 
 static void rebind_object(const struct link_map *map, const struct dl_phdr_info *info) {
-    Object object = {map->l_addr, .is_brought = *map->l_name != '/' || !fnmatch("*/unit-*/fmu/*", map->l_name, 0)};
+    Object object = {map->l_addr, .is_brought = is_brought(map)};
     for (const Elf64_Phdr *part = info->dlpi_phdr; part < info->dlpi_phdr + info->dlpi_phnum; part++)
         if (part->p_type == PT_GNU_RELRO)
             object.frozen_end = (object.frozen_start = object.base + part->p_vaddr) + part->p_memsz;
@@ -107,8 +145,9 @@ void *loader_load(const char *library) {
     snprintf(folder, sizeof folder, "%s", library);
     int before = open(".", O_PATH | O_DIRECTORY | O_CLOEXEC);
     bool moved = before >= 0 && !chdir(dirname(folder));
+    if (!plain_dlopen) divert_dlopen();
     fill_libcs_environ();
-    void *loaded = dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
+    void *loaded = plain_dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
     if (moved && fchdir(before)) abort();
     if (before >= 0) close(before);
     if (loaded) rebind_from(loaded);
