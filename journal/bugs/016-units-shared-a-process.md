@@ -12,6 +12,10 @@ are. Libraries are no longer renamed or given loader namespaces, which had also 
 **Cost.** About 30 µs for each step of such a unit, if it shares a group or runs in the reference: see [the options](../confinement.md). A run that
 0.4.0 began with such a group keeps its plan, but recovers by replay and has no scouts for it. If its saved rows were affected, the replay differs and it fails.
 
-**What remains.** A model that makes system calls without libc passes the scan. A snapshot does not hold `errno`.
+**System calls without libc.** The scan also looks for the bytes of `syscall`, `int 0x80` or `svc 0` in executable sections. It decodes no
+instructions, so it cannot lose its place, but raises false alarms: two example models had `0f 05 00 00` as an address. Bytes that are followed by
+`00 00` or `ff ff` are therefore passed over. Other false alarms, likelier in a large library, cost a process for each unit.
 
-**Tests.** `tests/fmi/test_sharing.py`, `tests/host/test_own_processes.py`, where the case without libc is expected to fail.
+**What remains.** A snapshot does not hold `errno`.
+
+**Tests.** `tests/fmi/test_sharing.py`, `tests/host/test_own_processes.py`.

@@ -46,6 +46,20 @@ def test_nor_an_operator_new_that_the_shared_runtime_would_use(tmp_path):
     assert "operator new" in obstacle(tmp_path, top="void *_Znwm(long size) { return malloc(size); }")
 
 
+def test_thread_local_data_is_harmless_unless_it_is_static(tmp_path):
+    top, step = '__thread double kept __attribute__((tls_model("%s")));', "y = kept += u;"
+    assert obstacle(tmp_path / "a", top=top % "global-dynamic", step=step) is None
+    assert "thread-local" in obstacle(tmp_path / "b", top=top % "initial-exec", step=step)
+
+
+def test_the_bytes_of_a_system_call_count_only_in_code(tmp_path):
+    data = ".byte 0x0f, 0x05, 0xcd, 0x80, 1, 0, 0, 0xd4"
+    top = f'__asm__(".pushsection %s; {data}; .popsection");'
+    assert obstacle(tmp_path / "a", top=top % ".rodata") is None
+    assert "system calls" in obstacle(tmp_path / "b", top=top % ".text")
+    assert obstacle(tmp_path / "c", top='__asm__(".text; .byte 0xe8; .long 0x50f");') is None  # a call
+
+
 def test_nor_python_nor_a_library_whose_imports_cannot_be_seen(tmp_path):
     assert unpack(fmus.build("python", tmp_path), tmp_path / "python").own_process == "it runs in Python"
     model = unpack(snippets.build(tmp_path / "first.fmu"), tmp_path / "first")

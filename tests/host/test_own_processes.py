@@ -82,16 +82,23 @@ def test_no_habit_of_one_unit_reaches_another(lab):
 
 
 @pytest.mark.skipif(os.uname().machine != "x86_64", reason="the model is in assembly")
-@pytest.mark.xfail(strict=True, reason="bug 16: only a model's imports are examined")
 def test_nor_does_a_system_call_made_without_libc(lab):
     """Each unit sets its process's umask to its gain, and shows the one that it found."""
     top = """static long swap_umask(long mask) {
         long old; __asm__ volatile("syscall" : "=a"(old) : "a"(95L), "D"(mask) : "rcx", "r11"); return old;
     }"""
     lab.fmu("raw", [U, Y, GAIN], top=top, leave="swap_umask(R[3]);", step="R[2] = swap_umask(R[3]);")
-    lab.scenario("run", {"a": "raw", "b": ("raw", "parameters.gain = 2")}, RING)
-    found = lab.reference()
-    assert (found["a.y"][-1], found["b.y"][-1]) == (1, 2)
+    found = lab.run({"a": "raw", "b": ("raw", "parameters.gain = 2")}, RING)
+    assert (found["a.y"][-1], found["b.y"][-1]) == (1, 2) and found == lab.reference()
+
+
+def test_units_do_not_compete_for_static_thread_local_storage(lab):
+    top = 'static __thread volatile double work[100] __attribute__((tls_model("initial-exec")));'
+    lab.fmu("m", [U, Y], top=top, step="R[2] = work[0] += 1;")
+    units, wires = dict.fromkeys("abcd", "m"), [(f"{a}.y", f"{b}.u") for a, b in itertools.pairwise("abcda")]
+    lab.scenario("run", units, wires)
+    assert lab.reference()["d.y"][-1] == 10
+    assert lab.run(units, wires) == lab.reference()
 
 
 def test_a_group_of_several_processes_wires_its_units_as_one_process_does(lab):

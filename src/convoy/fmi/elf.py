@@ -1,5 +1,6 @@
-"""Reads a library's dynamic symbols without loading it."""
+"""Reads a library's dynamic symbols, relocations and code without loading it."""
 
+import re
 import struct
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -8,8 +9,18 @@ _MAGIC = b"\x7fELF\2\1"  # 64 bits, little-endian
 _DYNAMIC_SYMBOLS, _WEAK_BINDING, _UNIQUE_BINDING = 11, 2, 10
 _DYNAMIC, _LOADS = 6, (1, 0x7FFFFFFD, 0x7FFFFFFF)  # DT_NEEDED, DT_AUXILIARY and DT_FILTER
 _ENTRY = struct.Struct("<qQ")  # tag, value
-_SECTION = struct.Struct("<4xI16xQQI20x")  # type, offset, size, linked section
+_SECTION = struct.Struct("<4xIQ8xQQI20x")  # type, flags, offset, size, linked section
 _SYMBOL = struct.Struct("<IBxH16x")  # name, binding and type, section
+_RELOCATION = struct.Struct("<8xI12x")  # type
+_RELOCATIONS, _EXECUTABLE = 4, 4  # a section's type, and a flag of one
+_X86_64, _AARCH64 = 62, 183
+_THREAD_OFFSET = {_X86_64: 18, _AARCH64: 1030}  # R_X86_64_TPOFF64 and R_AARCH64_TLS_TPREL
+# `syscall` or `int 0x80`, and `svc 0`. No sensible instruction begins with 00 00 or ff ff, so what comes
+# before those is the low half of a nearby address.
+_SYSTEM_CALL = {
+    _X86_64: re.compile(rb"(\x0f\x05|\xcd\x80)(?!\x00\x00|\xff\xff)"),
+    _AARCH64: re.compile(rb"\x01\x00\x00\xd4"),
+}
 
 
 class Symbol(NamedTuple):
@@ -47,13 +58,34 @@ def needed(elf: bytes) -> Iterator[str]:
         raise ValueError(error) from error
 
 
+def has_static_tls(elf: bytes) -> bool:
+    """Whether its thread-local data must fit in the small block that a process reserves at its start."""
+    wanted = _THREAD_OFFSET[machine(elf) or 0]
+    try:
+        entries = _entries(elf, _RELOCATIONS, _RELOCATION.size)
+        return any(_RELOCATION.unpack_from(elf, offset)[0] == wanted for offset, _ in entries)
+    except (struct.error, IndexError) as error:
+        raise ValueError(error) from error
+
+
+def may_call_kernel(elf: bytes) -> bool:
+    """Whether its code holds the bytes of a system call, though they may be part of another instruction."""
+    pattern = _SYSTEM_CALL[machine(elf) or 0]
+    code = (elf[start : start + size] for _, flags, start, size, _ in _sections(elf) if flags & _EXECUTABLE)
+    return any(map(pattern.search, code))
+
+
+def _sections(elf: bytes) -> list[tuple[int, ...]]:
+    table, count = struct.unpack_from("<40xQ12xH", elf)
+    return [_SECTION.unpack_from(elf, table + index * _SECTION.size) for index in range(count)]
+
+
 def _entries(elf: bytes, kind: int, size_bytes: int) -> Iterator[tuple[int, int]]:
     """Where each entry of such sections lies, and where their names begin."""
-    table, count = struct.unpack_from("<40xQ12xH", elf)
-    sections = [_SECTION.unpack_from(elf, table + index * _SECTION.size) for index in range(count)]
-    for its_kind, start, size, link in sections:
+    sections = _sections(elf)
+    for its_kind, _, start, size, link in sections:
         if its_kind == kind:
-            yield from ((offset, sections[link][1]) for offset in range(start, start + size, size_bytes))
+            yield from ((offset, sections[link][2]) for offset in range(start, start + size, size_bytes))
 
 
 def definitions(content: bytes) -> list[Symbol]:

@@ -1,7 +1,7 @@
 """Tells from a model's library whether other units in its process could notice it, or it them.
 
-Each unit has its own copy of its library, so it can reach another only through what it imports. Whatever is
-not known to be harmless counts against it.
+Each unit has its own copy of its library, so it can reach another only through what it imports, or through
+the kernel. Whatever is not known to be harmless counts against it.
 """
 
 import os
@@ -83,4 +83,8 @@ def obstacle(model: Model) -> str | None:
             return f"it uses {name}"
         if symbol.is_defined and symbol.name.startswith(_NEW_OR_DELETE):  # libstdc++ would use it for all
             return "it has its own operator new or delete"
+    if elf.has_static_tls(content):
+        return "it has initial-exec thread-local data, for which a process has little room"
+    if elf.may_call_kernel(content):
+        return "its code may make system calls without libc"
     return None
