@@ -39,6 +39,7 @@ class Probe(Struct, frozen=True):
     start: ProbedStart = ""
     first_step_fails: bool = False
     conduct: Conduct | None = None  # only what any probe on a like host would find
+    addresses: tuple[str, ...] = ()  # see Model
 
 
 class Restore(Struct, frozen=True):
@@ -73,7 +74,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
         first, *saving = trials.baseline(Pass(PROBED_STEPS, budget_s=0.02), *saves)
         if not first.rows:
-            return _verdict(first, first, first.problem)
+            return replace(_verdict(first, first, first.problem), addresses=trials.addresses(first))
         plain = Pass(max(first.rows), scouts=True)
         saved = saving[0].saved if saving else {}
         second, *restored = trials.run_later(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
@@ -87,7 +88,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         if second.scouts_off not in (None, SCOUT_DIFFERS):  # a busy machine can make a model seem so once
             second.scouts_off = trials.run(plain)[0].scouts_off
         start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"
-        verdict = _verdict(first, second, problem or cut_short)
+        verdict = replace(_verdict(first, second, problem or cut_short), addresses=trials.addresses(first))
         # A passing trouble may have been what changed its inputs or its start.
         usual = start == "plain" and trials.varies == bool(model.inputs)
         if usual and first.conduct and second.conduct and first.conduct.is_like(second.conduct):
@@ -169,6 +170,15 @@ class _Trials:
                 return outcomes
         self.stop_step, self.late = 0, False
         return plain
+
+    def addresses(self, first: Outcome) -> tuple[str, ...]:
+        """The ports and abstract sockets that it asks for each time, unless it can do with others."""
+        found = tuple(sorted(each for each, count in self._processes.bound.items() if count > 1))
+        if found and first.rows:
+            (refused,) = self.run(Pass(max(first.rows), refused=found))
+            if self._processes.moved and refused.rows == first.rows:
+                return ()
+        return found
 
     def growth(self, steps: int) -> tuple[tuple[int, float], ...]:
         """What becomes of a change in its inputs' last bits, as a share of each output's largest size."""

@@ -44,6 +44,7 @@ class Pass(Struct):
     restore_from: int | None = None  # the step of a state that an earlier pass saved
     scouts: bool = False
     nudged_from: int | None = None  # from this step its inputs are a last bit off. It records its outputs.
+    refused: tuple[str, ...] = ()  # the ports and abstract sockets that it is told are in use
 
 
 class Task(Struct):

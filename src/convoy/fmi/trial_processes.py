@@ -6,15 +6,18 @@ import subprocess
 import sys
 import tempfile
 import threading
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
 import psutil
 from msgspec.structs import replace
 
-from convoy.fmi import environment, offspring, progress
+from convoy.fmi import addresses, environment, offspring, progress
+from convoy.fmi.binds import Binds
 from convoy.fmi.trial import OUTCOME, PASS, PROGRESS, Outcome, Pass, Task
 
 SLOW_S = 1.0  # in one call of the model
@@ -27,6 +30,8 @@ class Processes:
 
     def __init__(self, folder: Path, timeout_s: float, spares: int) -> None:
         self.hung = False  # the last process did
+        self.bound: Counter[str] = Counter()  # how many processes asked for each port or abstract socket
+        self.moved = False  # the last process was refused one, and then bound another
         self._folder = folder
         self._timeout_s = timeout_s
         self._allowed = self._wanted = spares
@@ -64,7 +69,11 @@ class Processes:
             ending = child.wait(self._timeout_s, lambda size_bytes: self._add_spares(task, size_bytes))
         finally:
             child.end()
-        self.hung = child.hung
+        self.hung, self.moved = child.hung, child.binds.has_bound_another
+        self.bound.update(child.binds.fixed)
+        if child.hung and child.binds.awaited:
+            self.bound.update([child.binds.awaited])  # as has the instance that it waited for
+            ending = str(addresses.Taken(child.binds.awaited))
         return child.outcome(), ending
 
     def _add_spares(self, task: Task, size_bytes: int) -> None:
@@ -84,7 +93,8 @@ class _Child:
         (self.folder / "task").write_bytes(msgspec.msgpack.encode(task))
         (self.folder / PROGRESS).write_bytes(b"")
         command, quiet = [sys.executable, "-P", "-m", "convoy.fmi.trial"], subprocess.DEVNULL
-        self._process = subprocess.Popen(
+        start = partial(
+            subprocess.Popen,
             command,
             cwd=self.folder,
             env=environment.for_models(),
@@ -93,8 +103,13 @@ class _Child:
             stderr=quiet,
             process_group=0,
         )
+        self.binds = Binds()
+        if task.one:
+            self.binds.give_turn(task.one.refused)
+        self._process = self.binds.watch(start) if task.model.own_process else start()  # no other can bind
 
     def give(self, one: Pass) -> None:
+        self.binds.give_turn(one.refused)
         (self.folder / "draft").write_bytes(msgspec.msgpack.encode(one))
         (self.folder / "draft").rename(self.folder / PASS)
 
@@ -123,6 +138,7 @@ class _Child:
         self._process.kill()
         self._process.wait()
         offspring.end(offspring.family_of(self.folder))
+        self.binds.close()
 
     def _watch(self, ended: threading.Event, timeout_s: float, on_slow: Callable[[int], None]) -> None:
         before, still_s = None, 0.0
@@ -132,7 +148,7 @@ class _Child:
                 return
             now = progress.read_file(self.folder / PROGRESS)
             before, still_s = now, still_s + look_s if now == before else 0.0
-            if now.unit_index >= 0 and still_s >= SLOW_S:
+            if now.unit_index >= 0 and still_s >= SLOW_S and not self.binds.fixed:
                 with suppress(psutil.Error, OSError):
                     process = psutil.Process(self._process.pid)
                     # One that only queues for a core would gain nothing from company.

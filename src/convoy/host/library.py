@@ -7,7 +7,7 @@ import math
 import os
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from pathlib import Path
 
@@ -126,10 +126,12 @@ class Library:
     def hang_timeout_s(self, name: str) -> float:
         return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S
 
-    def _rules(self, name: str, sha256s: Iterable[str], customer: str | None) -> Rules:
+    def _rules(self, name: str, sha256s: Collection[str], customer: str | None) -> Rules:
         """The policy, and what each of these versions keeps of an earlier one."""
         rules = self._config.rules_of(name)
         kept = [terms for sha256 in sha256s for terms in self._versions[name, sha256].limits(rules, customer)]
+        if any(self._prepared[name, sha256].model.addresses for sha256 in sha256s):
+            rules = structs.replace(rules, host_seats=least(rules.host_seats, 1))
         return structs.replace(rules, terms=(*rules.terms, *kept))
 
     def held(self) -> set[str] | None:
@@ -486,6 +488,7 @@ class Library:
             exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
             repeatable=prepared.repeatable,
             own_process=bool(model.own_process),
+            one_a_host=bool(model.addresses),
         )
         interface = narrowed(interface, rules.terms)
         shared_seats = least(rules.seats, rules.instances)

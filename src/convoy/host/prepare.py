@@ -67,10 +67,12 @@ def prepare(order: Order) -> Answer:
 
 
 def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
-    model = replace(model, shared_paths=order.shared_paths)
+    model = replace(model, shared_paths=order.shared_paths, addresses=())
     found = probe(model, order.hang_timeout_s, order.seats)
     stands_on = footing.find(model, shelf.platform, order.setting, found.conduct)
-    return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **asdict(found))
+    facts = asdict(found)
+    model = replace(model, addresses=facts.pop("addresses"))
+    return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **facts)
 
 
 def _may_pass(error: BaseException | None) -> bool:

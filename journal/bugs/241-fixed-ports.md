@@ -1,0 +1,32 @@
+# 241: an instance talked to the solver of another run
+
+**How it showed.** A model started its solver on a fixed loopback port, and used whoever had that port. Of two runs on one host, the one with
+gain 7 finished with the other's 2 in 200 of 201 rows. Both of its computations asked the same foreign solver. Found by a tester (a model) of rows.
+
+**Cause.** Instances have their own files and IPC, but share the network, and with it ports and abstract sockets.
+
+**Fix.**
+
+- The probe sees every `bind` of a trial and its programs, by seccomp's notifications (`fmi/binds.py`). An address that two trials ask for is
+  fixed. One more trial is told that it is in use: a model that then binds another, and gives the same rows, is not limited.
+- A host gives such a model one seat, so runs queue, and one that needs more instances than there are hosts is refused.
+- An instance also locks its addresses before it is loaded (`fmi/addresses.py`), as does a trial before its `bind` goes on. That covers other
+  models with the same port, other agents on the machine, and `convoy host check` beside a run. The lock is an abstract socket, so it has a
+  port's scope and cannot go stale.
+
+| Other options | Why not |
+| --- | --- |
+| A network namespace for each instance | It cuts off licence servers, on the network and on the loopback. |
+| One only for models that pass the probe in it | A model may take its licence late in a run. |
+| Listing the trial's listening sockets | It sees nothing just when the port is taken, as when two agents probe at once. |
+| Watching every worker, and giving each `bind` a port of its own | It would need no probe and no seat. But `connect`, `sendto` and `sendmsg` must be redirected too, by a supervisor that lives as long as the worker. Not built. |
+
+**Cost.** One more trial for such a model. It runs one instance a host, even if its port is only for a debugger, or could be set by a parameter.
+A run that needs one port twice on one machine, through two models or two agents, waits for ever and says why. A probe that finds the port in use
+for all of `hang_timeout_s` records that as the model's problem, so the model is offered without snapshots.
+
+**What remains.** Nothing is seen of an address that is bound only with other parameters or after the probe's steps, nor where seccomp's notifications
+are refused. A model that first tries to connect, and starts its solver only if nobody answers, is missed if another instance runs during its probe.
+`convoy reference` has no probe, so it keeps no instances apart.
+
+**Tests.** `tests/host/test_fixed_ports.py`, where the case of a port that depends on a parameter is expected to fail.

@@ -1,0 +1,119 @@
+"""No instance talks to the solver of another, though all of them share their machine's network."""
+
+import itertools
+import os
+import socket
+
+import pytest
+from support.lab import GAIN, Y
+
+from convoy.fmi import addresses
+from convoy.fmi.describe import unpack
+from convoy.fmi.qualify import probe
+
+# The solver is a process of its own, which gives the gain. If its address is taken, it is not started.
+SOLVER = """#include <arpa/inet.h>
+#include <sys/un.h>
+static union { struct sockaddr any; struct sockaddr_in in; struct sockaddr_un un; } at;
+static socklen_t size;
+static int serve(double gain) {
+    int l = socket(at.any.sa_family, SOCK_STREAM, 0), one = 1;
+    setsockopt(l, SOL_SOCKET, SO_REUSEADDR, &one, sizeof one);
+    int ok = !bind(l, &at.any, size) && !listen(l, 9) && !getsockname(l, &at.any, &size);
+    if (ok && !fork()) for (;;) { int c = accept(l, 0, 0); write(c, &gain, 8); close(c); }
+    return close(l), ok;
+}
+static int on_port(int port, double gain) {
+    at.in = (struct sockaddr_in){AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}}, size = sizeof at.in;
+    return serve(gain);
+}
+static int on_name(const char *name, double gain) {
+    at.un.sun_family = AF_UNIX, strcpy(at.un.sun_path + 1, name), size = sizeof at.un;
+    return serve(gain);
+}
+static int ask(double *x) {
+    int c = socket(at.any.sa_family, SOCK_STREAM, 0), ok = !connect(c, &at.any, size) && read(c, x, 8) == 8;
+    return close(c), ok;
+}"""
+
+
+@pytest.fixture
+def port():
+    """It is bound but not listened on, so the kernel gives it to no other test, and a solver can have it."""
+    with socket.socket() as held:
+        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        held.bind(("127.0.0.1", 0))
+        yield held.getsockname()[1]
+
+
+def model(lab, start, name="m", step=""):
+    return lab.fmu(name, [Y, GAIN], top=SOLVER, leave=start, step=f"if (!ask(&R[2])) return 3; {step}")
+
+
+def probed(lab, start, **options):
+    return probe(unpack(model(lab, start), lab.folder / "unpacked"), **options)
+
+
+def two_runs(lab, start, models=("m", "m"), hosts=1):
+    """The first holds still until the second has finished, or is seen to wait."""
+    gate = lab.write("gate", "")
+    for name in set(models):
+        model(lab, start, name, f'while (R[3] == 2 && t > 0.5 && !access("{gate}", F_OK)) usleep(9999);')
+    lab.up(hosts=hosts, more="cores = 4")
+    first = lab.submit(lab.scenario("a", {"a": (models[0], "parameters.gain = 2")}))
+    lab.wait(first, lambda status: status["state"] == "running" and status["saved_step"] >= 0)
+    second = lab.submit(lab.scenario("b", {"a": (models[1], "parameters.gain = 7")}))
+    looks = itertools.count()
+    lab.wait(second, lambda status: status["notes"] or (status["state"] == "queued" and next(looks) > 10))
+    gate.unlink()
+    return [set(lab.columns(run)["a.y"][1:]) for run in (first, second)]
+
+
+@pytest.mark.parametrize(("models", "hosts"), [("mm", 1), ("mm", 2), ("mn", 1)])
+def test_each_run_gets_the_values_of_its_own_solver(lab, port, models, hosts):
+    assert two_runs(lab, f"on_port({port}, R[3]);", models, hosts) == [{2}, {7}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 241: only the probe's binds are seen")
+def test_even_if_only_some_parameters_make_it_use_a_fixed_port(lab, port):
+    assert two_runs(lab, f"on_port(R[3] > 1 ? {port} : 0, R[3]);") == [{2}, {7}]
+
+
+def test_customers_and_the_owner_are_told(lab, port):
+    model(lab, f"on_port({port}, R[3]);")
+    lab.up()
+    assert "one instance of it at a time" in " ".join(lab.convoy("models", "s/m").stdout.split())
+    refused = lab.convoy("submit", lab.scenario("two", {"a": "m", "b": "m"}))
+    assert "needs 2 instances of s/m, but may have only 1" in " ".join(refused.stderr.split())
+    checked = lab.convoy("host", "check", "--config", next(lab.dir.glob("*/s-1/host.toml")))
+    assert f"at a time, as it binds port {port}" in " ".join(checked.stdout.split())
+
+
+def test_an_abstract_socket_counts_too(lab):
+    name = f"convoy-test-{os.getpid()}"
+    found = probed(lab, f'on_name("{name}", R[3]);')
+    assert (found.addresses, found.problem) == ((f"the abstract socket '{name}'",), None)
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "on_port(0, R[3]);",
+        "if (!on_port(PORT, R[3])) on_port(0, R[3]);",
+        'sprintf(m->text, "convoy-test-%d", getpid()), on_name(m->text, R[3]);',
+    ],
+)
+def test_a_model_that_finds_an_address_of_its_own_is_not_limited(lab, port, start):
+    found = probed(lab, start.replace("PORT", str(port)))
+    assert (found.addresses, found.problem) == ((), None)
+
+
+def test_a_model_that_starts_slowly_does_not_wait_for_its_own_spares(lab, port):
+    found = probed(lab, f"usleep(1400000), on_port({port}, R[3]);")
+    assert (found.addresses, found.problem) == ((f"port {port}",), None)
+
+
+def test_a_probe_leaves_the_solver_of_a_run_alone(lab, port):
+    with addresses.claim([f"port {port}"]):
+        found = probed(lab, f"on_port({port}, R[3]);", timeout_s=5)
+    assert found.addresses == (f"port {port}",) and "another instance" in found.problem
