@@ -207,3 +207,41 @@ def test_no_broker_stores_what_a_misspelt_table_or_a_file_with_an_error_would_hi
     lab.run({"x": "pump", "y": "battery_cell"})
     stored = b"".join(path.read_bytes() for path in lab.dir.glob("nodes/broker-1/data/*") if path.is_file())
     assert b"battery_cell" in stored and b"silicon_share" not in stored
+
+
+def older_terms_put_back(tmp_path, check):
+    """The owner narrows a build and replaces it. Its earlier terms return to the vault, and a run pins it."""
+    config = host_config(tmp_path, defaults=OPEN)
+    old = put(config, "old")
+
+    async def main():
+        library = await opened(config)
+        await library._depot._tasks.idle()
+        (path,) = tmp_path.glob("vault/*/models-in-use/*")
+        older = path.read_bytes()
+        await change(library, config, NARROW)
+        await refresh_until(library, lambda: b"rival" not in path.read_bytes())
+        library.close()
+        await library._depot._tasks.idle()
+        shutil.rmtree(config.data)
+        path.write_bytes(older)
+        put(config, "new")
+        config.defaults = OPEN
+        library = await opened(config)
+        pin(library, old)
+        await refresh_until(library, lambda: interface(library, old))
+        assert allows(library, old, "korvath")
+        return check(library, old)
+
+    return asyncio.run(main())
+
+
+def test_older_terms_in_the_vault_open_a_build_to_no_other_customer(tmp_path, monkeypatch):
+    hurry(monkeypatch)
+    assert not older_terms_put_back(tmp_path, lambda library, old: allows(library, old, "rival"))
+
+
+@pytest.mark.xfail(strict=True, reason="bug 252: only the vault knows what a replaced build had published")
+def test_older_terms_in_the_vault_publish_no_more_of_a_build(tmp_path, monkeypatch):
+    hurry(monkeypatch)
+    assert not older_terms_put_back(tmp_path, lambda library, old: allows(library, old, "korvath", x0=1.0))

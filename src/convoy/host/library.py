@@ -521,7 +521,7 @@ class Library:
         }
 
     async def _adopt(self, key: Key, terms: tuple[Terms, ...] | None, fmu: Path) -> bool:
-        version = Version(*key, None, terms, () if terms is None else None)
+        version = Version(*key, None, terms, borrowers=())  # a signature does not show terms to be the last
         async with self._lock:
             version.lend_to(self.pinned.customers.get(key, ()))
             self._prepare(version, fmu)

@@ -1,6 +1,6 @@
 """What a host remembers of a build: whether it is the owner's file, and its terms when it last was."""
 
-from collections.abc import Iterable
+from collections.abc import Collection
 
 from msgspec import Struct, structs
 
@@ -17,15 +17,18 @@ class Version(Struct):
     sha256: str
     stamp: Stamp | None  # of the owner's file; None once that has been replaced or removed
     terms: tuple[Terms, ...] | None = None  # when that file was last seen. They hold beside any later policy
-    borrowers: Names | None = None  # if its terms are lost, it is only for these, whose runs pin it
+    # If its terms are lost, or have come from the vault, it is only for these, whose runs pin it.
+    borrowers: Names | None = None
     # Those whose runs pinned it once it was replaced. That shows that the other hosts had opened it to them,
     # whatever this one had last heard.
     admitted: Names = ()
 
     def limits(self, rules: Rules, customer: str | None) -> tuple[Terms, ...]:
         """What holds for it beside these rules of its model: for one customer, or for what is published."""
-        if self.borrowers is not None:
-            return (structs.replace(rules.terms[0], customers=self.borrowers),)
+        lent = () if self.borrowers is None else (structs.replace(rules.terms[0], customers=self.borrowers),)
+        return *lent, *self._kept_terms(customer)
+
+    def _kept_terms(self, customer: str | None) -> tuple[Terms, ...]:
         if not self.terms:
             return ()
         own, *others = self.terms
@@ -37,12 +40,12 @@ class Version(Struct):
         replaced = self.stamp is None or self.borrowers is not None
         return replaced and structs.replace(self).lend_to([customer])
 
-    def lend_to(self, customers: Iterable[str]) -> bool:
+    def lend_to(self, customers: Collection[str]) -> bool:
         """Of a replaced build. True if that opens it to any more."""
         before = self.borrowers, self.admitted
         if self.borrowers is not None:
             self.borrowers = tuple(sorted({*self.borrowers, *customers}))
-        elif self.terms and len(self.terms) > 1:
+        if self.terms and len(self.terms) > 1:
             self.admitted = tuple(sorted({*self.admitted, *customers}))
         return (self.borrowers, self.admitted) != before
 
