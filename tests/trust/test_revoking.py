@@ -62,7 +62,8 @@ def test_credentials_that_were_issued_with_a_wrong_date_are_revoked(lab, monkeyp
     assert "revoked" in lab.convoy("batches", "--profile", "early.toml").stderr
 
 
-def test_a_download_ends_with_its_readers_revocation(lab):
+@pytest.mark.parametrize("end", ["revoked", "signed out"])
+def test_a_download_ends_with_its_readers_right_to_it(lab, end):
     lab.fmu(
         "wide",
         [var(f"y{n}", n, "output") for n in range(1, 21)],
@@ -81,16 +82,36 @@ def test_a_download_ends_with_its_readers_revocation(lab):
         link.request(*request)
         return link.getresponse()
 
-    def download(profile):
+    def sign_in(profile):
         url = lab.convoy("dashboard", "--direct", "--no-open", "--profile", profile).stdout.strip()
         with ask(
             "POST", "/login", json.dumps(url.partition("#login=")[2]), {"Content-Type": "application/json"}
         ) as login:
-            cookie = login.headers["Set-Cookie"].partition(";")[0]
-        return ask("GET", f"/api/download?id={run}&format=csv", None, {"Cookie": cookie})
+            return {"Cookie": login.headers["Set-Cookie"].partition(";")[0]}
 
-    with download("leaver.toml") as revoked, download(cluster.fleet.profile) as colleague:
-        operate(cluster, "revoke", "korvath", "leaver")
+    def download(cookie):
+        return ask("GET", f"/api/download?id={run}&format=csv", None, cookie)
+
+    cookie = sign_in("leaver.toml")
+    with download(cookie) as revoked, download(sign_in(cluster.fleet.profile)) as colleague:
+        if end == "revoked":
+            operate(cluster, "revoke", "korvath", "leaver")
+        else:
+            with ask("POST", "/logout", "null", cookie | {"Content-Type": "application/json"}) as logout:
+                assert logout.status == 200
         with pytest.raises((OSError, http.client.IncompleteRead)):
             revoked.read()
         assert len(colleague.read()) > 30 << 20  # far more than the sockets hold
+
+
+def test_a_revocation_that_could_not_be_noted_is_noted_once_it_can_be(lab):
+    cluster = Cluster(lab, 1)
+    file = cluster.data("broker-1").with_name("credentials") / "revoked.json"
+    join(cluster, invite(cluster), "leaver", "leaver.toml").check_returncode()
+    before = set(file.parent.glob(".*"))
+    file.mkdir()  # so that not even root can write it
+    operate(cluster, "revoke", "korvath", "leaver")
+    assert until(lambda: "cannot note" in (file.parent.parent / "log.txt").read_text(), 30)
+    file.rmdir()
+    assert until(file.exists, 20) and "leaver" in file.read_text()
+    assert until(lambda: set(file.parent.glob(".*")) == before, 5), "a draft was left behind"

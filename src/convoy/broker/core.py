@@ -74,7 +74,7 @@ class Shell(Notary, Protocol):
         """A bug ended one piece of work. The rest goes on."""
 
     def directory_changed(self, directory: Directory) -> None:
-        """Its brokers or its revocations have."""
+        """Its brokers, its revocations or its sign-outs have."""
 
     def resolve(self, order: Order) -> Resolution:
         """Begins to work out `resolving.pieces`."""
@@ -278,7 +278,7 @@ class Broker:
         kinds = {type(entry) for entry in applied}
         if revoked := kinds & {entries.Revoked, entries.RevokedAgain}:
             self.membership.discard_what_was_sent(self._hosts)
-        if revoked or kinds & {entries.BrokerAdded, entries.BrokerRemoved}:
+        if revoked or kinds & {entries.BrokerAdded, entries.BrokerRemoved, entries.SignedOut}:
             self._brokers_changed()
 
     # Other brokers

@@ -139,7 +139,7 @@ class Service:
             log.info("listening", extra={"broker": self._config.name, "address": self._server.address})
             jobs += map(asyncio.create_task, (self._disk.run(), self._tick(), self._stop_on(stop)))
             jobs.append(asyncio.create_task(self._judge.sweep(self.broker.cluster.directory)))
-            jobs.append(asyncio.create_task(self._free_damaged_stores()))
+            jobs += map(asyncio.create_task, (self._free_damaged_stores(), self._revocations.retry()))
             done, _ = await asyncio.wait(jobs, return_when=asyncio.FIRST_COMPLETED)
             for job in done:
                 job.result()

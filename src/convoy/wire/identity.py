@@ -78,11 +78,16 @@ def key_sha256(key: ec.EllipticCurvePublicKey) -> str:
 
 def write_secret(path: Path, data: bytes) -> None:
     """Replaces a file in one durable step. Only its owner can read it."""
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    os.replace(file.name, path)
+    descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=".")
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(descriptor)
+        os.replace(draft, path)
+    except OSError:
+        os.unlink(draft)  # or a caller that keeps trying would fill the folder
+        raise
 
 
 class Certificate:
