@@ -13,3 +13,6 @@ may rightly be gone. It now says that it gives up what a restore has lost, too.
 **Cost.** A field in the ledger, in envelopes and in receipts.
 
 **Test.** `test_an_override_that_risks_no_log_hides_no_restore` in `tests/broker/test_probation.py`.
+
+**What remains.** An override that puts only some runs at risk voids the receipts for the directory too, and so still hides a restore.
+`test_an_override_that_risks_one_log_hides_no_restore_of_another` shows it, and is expected to fail.

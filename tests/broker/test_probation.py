@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from support.front import OPERATOR, Cluster, ring
 
+from convoy.host.receipts import KeptReceipts
 from convoy.wire import requests as rq
 from convoy.wire.receipts import Receipts
 from convoy.wire.terms import Statement, Terms
@@ -295,3 +296,82 @@ def test_an_accepted_loss_suspends_the_retention_until_it_is_set_again():
     cluster.demand(rq.SetRetention(days), who=OPERATOR)
     cluster.run(30)
     assert "deleted by the retention" in cluster.ask(rq.GetStatus([run])).text
+
+
+def test_hosts_that_have_lost_their_receipts_do_not_vouch_however_often_they_dial():
+    cluster, _ = with_known_hosts()
+    backups = back_up(cluster)
+    (later,) = cluster.finish(cluster.submit([ring(2)]))
+    cut(cluster, cluster.hosts)
+    for host in cluster.hosts.values():
+        host.agent.receipts = KeptReceipts()
+        host.agent.receipts.has_gap = True
+    reboot(cluster, list(backups), backups)
+    for _ in range(2):
+        cut(cluster, cluster.hosts, False)
+        cluster.run(10)
+        assert_waits(cluster, rq.GetStatus([later.id]))
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(1)
+    (run,) = cluster.finish(cluster.submit([ring(2)]))
+    reboot(cluster, list(backups))
+    cluster.run(10)
+    assert cluster.status([run.id])[0].state == "finished", "with new receipts they vouch again"
+
+
+def pause_without_hosts(cluster, paused, meanwhile=lambda: None):
+    """Has b1 and b2 lose touch with b3 and the hosts, and pauses these for 8 s."""
+    cut(cluster, cluster.hosts)
+    cluster.network.cut(["b1", "b2"], ["b3"])
+    cluster.run(4)
+    until_s = cluster.now_s + 8
+    for name in paused:
+        cluster[name].process.pause()
+    meanwhile()
+    cluster.run(until_s - cluster.now_s)
+    for name in paused:
+        cluster[name].process.resume()
+    cluster.run(10)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 239: they cannot tell that they were not written off meanwhile")
+@pytest.mark.parametrize("paused", [["b1"], ["b1", "b2"]])
+def test_a_pause_beside_a_dead_broker_shuts_no_customer_out_while_the_hosts_are_away(paused):
+    cluster, run = with_known_hosts()
+    pause_without_hosts(cluster, paused, cluster["b3"].kill)
+    assert cluster.status([run], "b1")[0].state == "finished"
+
+
+@pytest.mark.parametrize("paused", [["b1"], ["b1", "b2"]])
+def test_brokers_that_were_written_off_during_such_a_pause_accept_no_batch(paused):
+    cluster, _ = with_known_hosts()
+    pause_without_hosts(
+        cluster, paused, lambda: cluster.demand(rq.Override(["b1", "b2"], True), "b3", OPERATOR)
+    )
+    assert cluster["b3"].logs.written_off() == {"b1", "b2"}
+    for name in "b1", "b2":
+        assert "waiting for most hosts" in cluster.ask(cluster.submission([ring(2)]), name).text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 181: such an override voids every receipt")
+def test_an_override_that_risks_one_log_hides_no_restore_of_another():
+    cluster, _ = with_known_hosts(brokers=5)
+    cut(cluster, cluster.hosts)
+    cluster.submit([ring(2)] * 10)
+    backups = back_up(cluster)
+    cut(cluster, cluster.hosts, False)
+    (later,) = cluster.finish(cluster.submit([ring(2)]))
+    cluster.run(1)
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(backups), backups)
+    cluster.run(10)
+    lost = sorted(cluster.machines.keys() - set(cluster["b1"].logs.members("directory")))
+    for name in lost:
+        cluster[name].kill()
+    cluster.run(5)
+    said = cluster.demand(rq.Override(lost, True), "b1", OPERATOR).text
+    if "runs may lose" not in said or "The directory may" in said:
+        pytest.fail(f"only runs were to be at risk: {said}")
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    assert_waits(cluster, rq.GetStatus([later.id]), "the brokers have halted")

@@ -1,5 +1,6 @@
 """On a real fleet, brokers that were restored or written off give no old answer, whoever is out of reach."""
 
+import contextlib
 import shutil
 
 import pytest
@@ -120,3 +121,32 @@ def test_hosts_learn_of_a_broker_that_is_added_after_a_restore(lab):
     assert until(lambda: set(cluster.broker_states().values()) == {"up"}, 60)
     new = cluster.fleet.add_broker()
     assert until(lambda: "host connected" in cluster.log(new), 60)
+
+
+@pytest.mark.parametrize("flaw", ["damaged", "unwritable"])
+def test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore(lab, flaw):
+    cluster = Cluster(lab)
+    cluster.finish()
+    back_up(cluster, "data", "credentials")
+    (file,) = lab.dir.glob("nodes/s-1/credentials/receipts-*")
+    cluster.fleet.kill("s")
+    older = file.read_bytes()
+    cluster.fleet.start("s")
+    cluster.fleet.wait_ready("s")
+    while flaw == "unwritable" and not file.is_dir():  # which stops root too
+        file.unlink()
+        with contextlib.suppress(FileExistsError):
+            file.mkdir()
+    _, (run,) = cluster.finish()
+    if flaw == "unwritable":
+        assert until(lambda: "cannot write" in (file.parent.parent / "log.txt").read_text(), 30)
+    cluster.fleet.kill("s")
+    if flaw == "unwritable":
+        file.rmdir()
+    file.write_bytes(older if flaw == "unwritable" else older[:-9])
+    forget_receipts(cluster)
+    restore(cluster)
+    cluster.fleet.start("s")
+    cluster.fleet.wait_ready("s")
+    denied = lab.convoy("status", run)
+    assert denied.returncode == 1 and "missing: s-1" in " ".join(denied.stderr.split()), denied.stderr

@@ -123,8 +123,8 @@ class Broker:
             name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
             self._clock,
         )  # fmt: skip
-        self.receipts = ReceiptBook(logs, shell, self._hosts, random.getrandbits(60))
-        self._probation = Probation(cluster, unix_s)
+        self._probation = probation = Probation(cluster, unix_s)
+        self.receipts = ReceiptBook(logs, shell, self._hosts, random.getrandbits(60), probation.withholds)
         self.held = held = Held(cluster, self.receipts, self._beat)
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
@@ -369,7 +369,8 @@ class Broker:
         """The hot path. Raises Refused for an offer that the host has no right to make."""
         if type(message) is Receipts:
             self.receipts.check(message, host.name)
-            self._probation.host_dialled(host.name)
+            if not message.has_gap:
+                self._probation.host_dialled(host.name)
             return
         if type(message) is OfferPart:
             self.cluster.catalogue.gather(host.company, host.name, message.models)

@@ -73,8 +73,12 @@ class Probation:
         return bool(members) and 2 * len(members & self._logs.alive()) <= len(members)
 
     def host_dialled(self, host: str) -> None:
-        """It has shown its receipts."""
+        """It has shown its receipts, and has lost none."""
         self._heard.add(host)
+
+    def withholds(self, host: str) -> bool:
+        """Whether it must get no receipt: one that has lost its own would then vouch with ours."""
+        return self._footing == "unproven" and host not in self._heard
 
     def end(self) -> None:
         if self._reported:

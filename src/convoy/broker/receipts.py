@@ -18,6 +18,8 @@ _PURPOSE = b"convoy receipt\n"
 _RUNS = 32  # on a receipt. A disk that is old lacks the newest records, so those are evidence enough.
 _OTHER_RUNS = 4  # whichever suppliers they have, since theirs may be away when the brokers are restored
 
+Withholds = Callable[[str], bool]  # whether this host must get no receipt just now
+
 
 class Notary(Protocol):
     """Signs and sends receipts, and checks their signatures."""
@@ -33,12 +35,15 @@ class Notary(Protocol):
 class ReceiptBook:
     """The newest saved positions. A supplier's receipts name the directory and its own runs only."""
 
-    def __init__(self, logs: Logs, notary: Notary, hosts: Mapping[str, str], series: int) -> None:
+    def __init__(
+        self, logs: Logs, notary: Notary, hosts: Mapping[str, str], series: int, withholds: Withholds
+    ) -> None:
         """`hosts` stays up to date with those that have a link, and their suppliers."""
         self._logs = logs
         self._notary = notary
         self._hosts = hosts
         self._series = series
+        self._withholds = withholds
         self._overrides, self._waivers = logs.overrides, logs.waivers
         self._awaited: dict[str, Position] = {}  # on receipts that were shown, and not found here yet
         self._directory: dict[str, Position] = {}
@@ -103,7 +108,7 @@ class ReceiptBook:
         self._digests.clear()
         self._unmasked.clear()
         for host, supplier in self._hosts.items():
-            if receipt := self._receipt(supplier):
+            if not self._withholds(host) and (receipt := self._receipt(supplier)):
                 self._sent[host] = receipt
                 if sent.get(host) is not receipt:
                     self._notary.to_host(host, receipt)

@@ -1,6 +1,7 @@
 """The brokers' receipts that a host keeps, in memory and over a restart. See `wire.receipts`."""
 
 import asyncio
+import contextlib
 import logging
 from functools import partial
 from pathlib import Path
@@ -22,6 +23,7 @@ class KeptReceipts:
 
     def __init__(self) -> None:
         self.changed = False
+        self.has_gap = False  # until the next receipt, which brokers that may be restored do not give
         self._by_series: dict[int, Receipt] = {}
 
     def keep(self, receipt: Receipt) -> None:
@@ -29,10 +31,10 @@ class KeptReceipts:
         self._by_series[receipt.series] = receipt
         if len(self._by_series) > MOST_RECEIPTS:
             del self._by_series[next(iter(self._by_series))]
-        self.changed = True
+        self.changed, self.has_gap = True, False
 
     def all(self) -> Receipts:
-        return Receipts(list(self._by_series.values()))
+        return Receipts(list(self._by_series.values()), self.has_gap)
 
 
 class ReceiptFile:
@@ -42,6 +44,7 @@ class ReceiptFile:
         self._kept = kept
         self._path = receipt_file.path_of(credentials)
         self._earlier = data / "receipts"  # where releases before 0.5.0 kept them
+        self._stale = data / "receipts-stale"  # exists while the file lacks some, as a write has failed
         self._failing = False
 
     async def load(self) -> None:
@@ -55,14 +58,31 @@ class ReceiptFile:
                 break
         for receipt in found.kept:
             self._kept.keep(receipt)
+        self._kept.has_gap = found.has_gap
 
     def _read(self) -> Receipts:
         try:
             found = receipt_file.read(self._path)
-            return found if found.kept else receipt_file.read(self._earlier)
+            found = found if found.kept else receipt_file.read(self._earlier)
         except msgspec.DecodeError:
             log.error("the brokers' receipts in %s are damaged; new ones will replace them", self._path)
-            return Receipts([])
+            return Receipts([], has_gap=True)
+        found.has_gap |= self._stale.exists()
+        try:
+            if found.kept:
+                self._write(found)
+        except OSError:
+            found.has_gap = True  # it may have been so before this start
+        return found
+
+    def _write(self, receipts: Receipts) -> None:
+        try:
+            receipt_file.write(self._path, receipts)
+        except OSError:
+            with contextlib.suppress(OSError):
+                self._stale.touch()  # an empty file fits on most full disks
+            raise
+        self._stale.unlink(missing_ok=True)
 
     async def follow(self) -> None:
         """Writes every change, for ever."""
@@ -71,7 +91,7 @@ class ReceiptFile:
             if self._kept.changed:
                 self._kept.changed = False
                 try:
-                    await in_thread(partial(receipt_file.write, self._path, self._kept.all()))
+                    await in_thread(partial(self._write, self._kept.all()))
                     self._failing = False
                 except OSError as error:
                     self._kept.changed = True

@@ -36,3 +36,4 @@ class Receipts(Message):
     """Host to broker: first on every connection."""
 
     kept: Annotated[list[Receipt], Meta(max_length=MOST_RECEIPTS)]
+    has_gap: bool = False  # newer ones may have been lost, so these can show a loss but rule none out
