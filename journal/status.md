@@ -108,4 +108,4 @@ short turns mattered most they ended, and in some tries the brokers took each ot
 
 That moves the cliff, and does not remove it. Admission stops at a wait of 0.25 s, so a broker now has to become twenty times slower to reach it, not six.
 The price is that a host that floods a broker can fill its memory for 5 s. Ceasing to read only the hosts' links would remove the cliff, but their
-heartbeats come on those links; it was not built.
+heartbeats come on those links; it was not built. A limit in bytes [has since removed it](bugs/118-overloaded-broker-showed-stalled.md).
