@@ -168,6 +168,20 @@ def test_a_run_that_full_disks_have_stalled_can_be_deleted_and_frees_its_hosts()
     assert not any(machine.runs() for machine in cluster.machines.values())
 
 
+def test_a_run_is_not_deleted_while_most_of_its_disks_fail_with_room_to_spare():
+    cluster = Cluster(brokers=5)
+    runs = cluster.submit([ring(1000)] * 10)
+    cluster.run(2)
+    failing = [cluster["b4"], cluster["b5"]]
+    run = next(run for run in runs if all(run in machine.runs() for machine in failing))
+    for machine in failing:
+        machine.disk.full = True
+        machine.disk_state = lambda: (1 << 40, True, False)
+    cluster.run(3)
+    assert "nothing was deleted" in cluster.ask(rq.Delete(run), "b1").text
+    assert all(run in machine.runs() for machine in failing)
+
+
 def test_a_run_that_goes_on_beside_one_full_disk_is_not_deleted_by_a_broker_that_cannot_hear_its_master():
     cluster = Cluster()
     [run] = cluster.submit([ring(1000)])

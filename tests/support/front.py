@@ -145,7 +145,8 @@ class Machine(SimBroker):
         return receipt.signature == b"genuine"
 
     def disk_state(self):
-        return self.free_bytes, self.disk.full or self.disk.nearly_full
+        full = self.disk.full or self.disk.nearly_full
+        return self.free_bytes, full, full
 
     def became_master(self, log, epoch):
         self.broker.became_master(log, epoch, self.cluster.now_s)

@@ -79,8 +79,8 @@ class Shell(Notary, Protocol):
     def resolve(self, order: Order) -> Resolution:
         """Begins to work out `resolving.pieces`."""
 
-    def disk_state(self) -> tuple[int, bool]:
-        """The free bytes, and whether the disk is failing."""
+    def disk_state(self) -> tuple[int, bool, bool]:
+        """The free bytes, whether the disk is failing, and whether that is for lack of room."""
 
 
 class Broker:
@@ -209,7 +209,7 @@ class Broker:
         return self._tasks.run(now_s)
 
     def _beat(self) -> None:
-        free_bytes, failing = self._shell.disk_state()
+        free_bytes, failing, lacks_room = self._shell.disk_state()
         state: State = "up" if self._logs.caught_up() else "starting"
         if failing or self._stopping:
             state = "disk failed" if failing else "stopping"
@@ -225,7 +225,7 @@ class Broker:
             self.held.promised_bytes, self.held.counted_batches, self._balancer.rehoming.settled_version,
             self._masters.lag_s, hosts.heard, heard, self._clock.own_unix_s(),
             moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
-            brokers=self.addresses.own(),
+            brokers=self.addresses.own(), lacks_room=lacks_room,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)

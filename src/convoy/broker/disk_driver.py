@@ -11,7 +11,7 @@ from pathlib import Path
 
 from convoy.broker.commit_count import CommitCount
 from convoy.broker.disk import Disk
-from convoy.broker.disk_reserve import Reserve
+from convoy.broker.disk_reserve import NO_ROOM, Reserve
 from convoy.broker.witness import Witness
 from convoy.log.engine import TICK_S
 from convoy.log.logs import Events, Logs
@@ -36,7 +36,7 @@ class DiskDriver:
         count: CommitCount | None = None,
     ) -> None:
         self._name = name
-        self._error: str | None = None  # why the disk takes no writes just now
+        self._error: OSError | None = None  # why the disk takes no writes just now
         self._said_full = False
         self._disk = Disk(name, data, Witness(witness, name) if witness else None, count)
         try:
@@ -71,8 +71,13 @@ class DiskDriver:
     def trouble(self) -> str | None:
         """Why this broker holds no more steps just now."""
         if self._name not in self.logs.alive():
-            return self._error or "the disk hangs"
+            return str(self._error or "the disk hangs")
         return "the disk is full" if self.logs.is_full() else None
+
+    @property
+    def lacks_room(self) -> bool:
+        """Whether deleting runs would help. The logs also count as full for a while after any failed write."""
+        return self._error.errno in NO_ROOM if self._error else self._said_full
 
     def free_bytes(self) -> int:
         with suppress(OSError):
@@ -135,7 +140,7 @@ class DiskDriver:
                     continue
                 if self._error is None:
                     logger.error("the disk takes no writes, so this replica stops until it does: %s", error)
-                self._error = str(error)
+                self._error = error
                 self.logs.write_failed()
                 await asyncio.sleep(WRITE_AGAIN_S)
             else:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 RESERVE_BYTES = 64 << 20  # the store may yet have to copy 16 MiB from its write-ahead log
 _LEAST_PARTS = 8  # a small disk gives up only one part in so many
-_NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
+NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 
 
 class Reserve:
@@ -41,7 +41,7 @@ class Reserve:
                 file.truncate(self.size_bytes)
                 self._file, self.held = attempt.pop_all(), True
         except OSError as error:
-            self.lacks_room = error.errno in _NO_ROOM
+            self.lacks_room = error.errno in NO_ROOM
             # A file system that cannot hold room has the margin only.
             self.held = not self.lacks_room and error.errno != errno.EIO
 

@@ -261,8 +261,8 @@ class Service:
         self._monitor.errors += 1
         log.error("internal error", exc_info=error)
 
-    def disk_state(self) -> tuple[int, bool]:
-        return self._disk.free_bytes(), self._disk.trouble is not None
+    def disk_state(self) -> tuple[int, bool, bool]:
+        return self._disk.free_bytes(), self._disk.trouble is not None, self._disk.lacks_room
 
     def sign(self, series: int, saved: bytes) -> Receipt:
         return receipts.sign(self._credentials, series, saved)

@@ -146,7 +146,7 @@ class Surveyor:
         while latest.more and (lacking := [run for run in runs if run not in found]):
             found = dict.fromkeys(found, b"")
             latest = await self._survey(Survey(self._directory.version, lacking, False, True), found)
-        full = {name for name, beat in self._peers.beats.items() if beat.state == "disk failed"}
+        full = {name for name, beat in self._peers.beats.items() if beat.lacks_room}
 
         def is_stalled(run: str) -> bool:
             members = self._members(run, latest)

@@ -37,6 +37,7 @@ class Beat(Part):
     moves_wait_for: frozenset[str] = frozenset()  # the brokers without which some of its logs cannot move
     removal_delay: str = ""  # from the directory's master: why the leaving brokers are not forgotten yet
     brokers: dict[str, str] = {}  # the addresses of those in its directory
+    lacks_room: bool = False  # its disk is full, as opposed to hanging or giving errors
 
 
 class NewRun(Struct, array_like=True):
