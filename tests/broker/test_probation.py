@@ -375,3 +375,30 @@ def test_an_override_that_risks_one_log_hides_no_restore_of_another():
     cut(cluster, cluster.hosts, False)
     cluster.run(10)
     assert_waits(cluster, rq.GetStatus([later.id]), "the brokers have halted")
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("how", ["restored", "restored one by one", "survivors restart", "only rebooted"])
+def test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it(how, seed):
+    cluster, _ = with_known_hosts(seed, brokers=5)
+    names = ["b3", "b4", "b5"]
+    cut(cluster, cluster.hosts)
+    runs = cluster.submit([ring(2)] * 20)
+    cluster.run(2)
+    backups = back_up(cluster)
+    cut(cluster, cluster.hosts, False)
+    cluster.finish(runs)
+    cluster.run(2)
+    cut(cluster, cluster.hosts)
+    for name in names:
+        cluster[name].kill()
+    for name in ["b1", "b2"] if how == "survivors restart" else ():
+        cluster[name].kill()
+        cluster[name].boot()
+        cluster.run(2)
+    for name in names:
+        reboot(cluster, [name], None if how == "only rebooted" else backups)
+        cluster.run(5 if how == "restored one by one" else 0)
+    cluster.run(10)
+    if how == "only rebooted":
+        assert {status.state for status in cluster.status(runs)} == {"finished"}
+    else:
+        assert_waits(cluster, rq.GetStatus(runs[:1], current=True), "came back with empty or old data")

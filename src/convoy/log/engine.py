@@ -68,6 +68,8 @@ class Engine:
             if stored.outdated:
                 self._merge.note_veteran(name, 0)
             self._merge.begin_life(ledger.lives.get(name, 0))
+        if stored.current or ledger.forgetful:
+            peers.claims.settle()
         # What we read may never have been synced. This write makes sure of it before anything is said.
         state.outbox.store_ledger(ledger)
         decoder = msgpack.Decoder(Head)
@@ -111,7 +113,10 @@ class Engine:
                 self._void(name)
             if envelope.lives.get(peer) != ledger.lives.get(peer):
                 return
+        state.peers.claims.learn(envelope.claims)
+        state.peers.claims.note(peer, envelope.lives[peer], envelope.commits)
         if state.peers.shows_rollback(peer, envelope):
+            state.peers.claims.settle()
             ledger.forgetful = True
             self._merge.note_veteran(state.name, 0)
             self._merge.begin_life(ledger.lives[state.name])
@@ -327,6 +332,7 @@ class Engine:
     def _accept_losses(self, accepted: int) -> None:
         """All merge again, since a better disk may have been put in while the logs were halted."""
         self._state.ledger.hears_all |= bool(self._state.ledger.losses)
+        self._state.peers.claims.settle()
         self._losses.accept(accepted)
         self._merge.begin_life(self._state.ledger.lives[self._state.name])
 

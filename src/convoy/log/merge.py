@@ -57,6 +57,7 @@ class Merge:
     def begin_life(self, above: int) -> None:
         """The nonce tells this life from an earlier one that chose the same count and was forgotten."""
         life = ((above >> _NONCE_BITS) + 1) << _NONCE_BITS | self._state.random.getrandbits(_NONCE_BITS)
+        self._state.peers.claims.begin(life)
         self._ledger.circles, self._ledger.quorums = [], []
         self._recovered.clear()
         self._state.reported = frozenset()

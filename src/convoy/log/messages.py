@@ -4,6 +4,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
+from convoy.log.claims import Counts
 from convoy.log.model import START, Members, Position, Record
 
 
@@ -198,6 +199,7 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     your_commits: int = 0  # the most that the receiver has claimed, in the life that `lives` gives it
     dispensable: tuple[str, ...] = ()  # as in the sender's ledger
     slow: bool = False  # the sender's disk has lately been slow
+    claims: Counts = {}  # what the sender has heard of all brokers' commits
 
 
 def payload_bytes(message: Message) -> int:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
+from convoy.log.claims import Claims
 from convoy.log.messages import Envelope, Message, payload_bytes
 from convoy.log.model import Ledger
 
@@ -76,6 +77,7 @@ class Peers:
     ) -> None:
         self.boot = boot
         self.commits = self._commits_at_start = commits
+        self.claims = Claims(name, ledger.lives.get(name, 0), commits)
         self.alive = {name}
         self.roomy = {name}  # of those, the ones that serve runs' logs as well as the directory
         self.listed = frozenset[str]()  # the cluster's brokers, without those that only speak to us
@@ -104,7 +106,10 @@ class Peers:
         """Whether a peer has heard of commits that we know nothing of.
 
         A machine that is restored with its memory has a witness for its old disk, or does not even restart.
+        One that is restored without has begun a new life, so only the claims of its earlier ones show it.
         """
+        if self.claims.show_old_disk(envelope.claims):
+            return True
         same_life = envelope.lives.get(self._name) == self._ledger.lives[self._name]
         return same_life and envelope.your_commits > max(
             self._ever[name].told_commits, self._commits_at_start
@@ -184,6 +189,7 @@ class Peers:
                     self.full, self.forgetful, ledger.losses, ledger.accepted,
                     peer.told_commits, commits if life == ledger.lives.get(name) else 0, ledger.dispensable,
                     self.slow,
+                    claims=self.claims.counts,
                 )  # fmt: skip
                 self._send(name, envelope)
 
