@@ -6,7 +6,9 @@ from support.front import OPERATOR, Cluster, ring
 
 from convoy.host.receipts import KeptReceipts
 from convoy.wire import requests as rq
+from convoy.wire.identity import Identity
 from convoy.wire.receipts import Receipts
+from convoy.wire.revocation import Holder
 from convoy.wire.terms import Statement, Terms
 
 
@@ -98,12 +100,11 @@ def test_brokers_that_can_prove_themselves_need_no_host(witnessed):
     assert {cluster.status([run], name)[0].state for name in cluster.machines} == {"finished"}
 
 
-def test_an_operator_can_vouch_and_can_work_meanwhile():
+def test_an_operator_can_vouch_and_can_work_afterwards():
     cluster, run = with_known_hosts()
     cut(cluster, cluster.hosts)
     reboot(cluster, list(cluster.machines))
     cluster.run(10)
-    cluster.demand(rq.SetRetention(7), who=OPERATOR)
     assert "Nothing was changed" in cluster.demand(rq.Override([]), who=OPERATOR).text
     assert_waits(cluster, rq.GetStatus([run]))
     redeemed = cluster["b1"].broker.redeem("0" * 64, "newcomer", "0" * 64)
@@ -111,6 +112,7 @@ def test_an_operator_can_vouch_and_can_work_meanwhile():
     assert "waiting for most hosts" in str(redeemed.value)
     cluster.demand(rq.Override([], True), who=OPERATOR)
     cluster.run(1)
+    cluster.demand(rq.SetRetention(7), who=OPERATOR)
     assert {cluster.status([run], name)[0].state for name in cluster.machines} == {"finished"}
 
 
@@ -402,3 +404,54 @@ def test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it
         assert {status.state for status in cluster.status(runs)} == {"finished"}
     else:
         assert_waits(cluster, rq.GetStatus(runs[:1], current=True), "came back with empty or old data")
+
+
+def restored_to_before_the_revocation_of(leaver):
+    cluster, run = with_known_hosts()
+    cluster["b1"].broker.membership.expect([Holder("operator", OPERATOR.company, OPERATOR.name, "key", 0.0)])
+    cluster.run(1)
+    backups = back_up(cluster)
+    cluster.demand(rq.Revoke(leaver.company, leaver.name), who=OPERATOR)
+    cluster.run(1)
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(backups), backups)
+    cluster.run(10)
+    return cluster, run
+
+
+def test_brokers_in_doubt_grant_an_operator_no_change_and_list_no_members():
+    leaver = Identity("operator", "acme", "leaver")
+    cluster, _ = restored_to_before_the_revocation_of(leaver)
+    version = cluster["b1"].broker.cluster.directory.version
+    for request in (
+        rq.Revoke(OPERATOR.company, OPERATOR.name),
+        rq.Revoke(OPERATOR.company, OPERATOR.name, in_doubt=True),
+        rq.Revoke("acme", in_doubt=True),
+        rq.Invite("a" * 64, "operator", "acme", cluster.unix_s + 1e6, 1),
+        rq.Withdraw("any"),
+        rq.SetRetention(1.0),
+        rq.SetMetricsToken("a" * 64),
+        rq.AddBroker("b9", "b9:1", "m9"),
+        rq.RemoveBroker("b3"),
+        rq.GetMembers(),
+    ):
+        assert "waiting for most hosts" in cluster.ask(request, "b1", leaver).text
+    assert cluster["b1"].broker.cluster.directory.version == version
+
+
+def test_a_fleet_can_retire_the_hosts_that_its_brokers_wait_for():
+    cluster, run = with_known_hosts()
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(cluster.machines))
+    cluster.run(10)
+    for name, host in cluster.hosts.items():
+        cluster.demand(rq.Revoke(host.config.supplier, name, in_doubt=True), who=OPERATOR)
+    cluster.run(3)
+    assert cluster.status([run])[0].state == "finished"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 233: nothing on the restored machines knows of the revocation")
+def test_an_operator_who_was_revoked_since_the_backup_cannot_vouch():
+    leaver = Identity("operator", "acme", "leaver")
+    cluster, _ = restored_to_before_the_revocation_of(leaver)
+    assert isinstance(cluster.ask(rq.Override([], True), "b1", leaver), rq.Failure)

@@ -431,7 +431,7 @@ class Broker:
 
         Gives the doubt that such a request meets.
         """
-        operating = who.role == "operator" and isinstance(request, rq.OperatorRequest | rq.GetTicket)
+        operating = who.role == "operator" and self._operators.is_served_in_doubt(request)
         if operating or isinstance(request, rq.GetBrokers) or _asks_why(request):
             await self._probation.settle()
         else:

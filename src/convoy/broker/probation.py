@@ -126,7 +126,7 @@ class Probation:
         return {host for hosts in suppliers for host, statement in hosts.items() if statement.terms}
 
     def doubt(self) -> str | None:
-        """Why this broker serves no customer. One that has no majority says that instead, where it can."""
+        """Why this broker serves nobody. One that has no majority says that instead, where it can."""
         if self.footing == "sure" or self._logs.losses or (self._footing == "absent" and self._is_alone()):
             return None
         known = self._known_hosts()

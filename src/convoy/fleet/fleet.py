@@ -323,6 +323,7 @@ class Fleet:
             startup.bring_up(self.folder, brokers, [], lambda _: None)
             with Client(self.operator_profile) as operator:
                 for home in gone:
-                    operator.request(Revoke(home.name.rpartition("-")[0], home.name))
+                    # The brokers have all restarted, and would otherwise wait for these very hosts.
+                    operator.request(Revoke(home.name.rpartition("-")[0], home.name, in_doubt=True))
                     shutil.rmtree(home / "credentials", ignore_errors=True)  # it gets new ones if it returns
                     (home / "host.toml").unlink()
