@@ -455,3 +455,32 @@ def test_an_operator_who_was_revoked_since_the_backup_cannot_vouch():
     leaver = Identity("operator", "acme", "leaver")
     cluster, _ = restored_to_before_the_revocation_of(leaver)
     assert isinstance(cluster.ask(rq.Override([], True), "b1", leaver), rq.Failure)
+
+
+def test_an_accepted_loss_brings_no_withdrawn_or_spent_invitation_back():
+    def invite(token):
+        cluster.demand(rq.Invite(token, "customer", "acme", cluster.unix_s + 1e6, 1), who=OPERATOR)
+
+    def redeem(token, name):
+        outcome = cluster["b1"].broker.redeem(token, name, f"key of {name}")
+        cluster.until(lambda: outcome.done)
+        return outcome.value
+
+    cluster, _ = with_known_hosts()
+    withdrawn, spent, new = (letter * 64 for letter in "abc")
+    invite(withdrawn)
+    invite(spent)
+    cluster.run(1)
+    backups = back_up(cluster)
+    cluster.demand(rq.Withdraw(rq.invitation_id(withdrawn)), who=OPERATOR)
+    assert isinstance(redeem(spent, "ann"), Holder)
+    cluster.run(1)
+    reboot(cluster, list(backups), backups)
+    cluster.run(10)
+    assert "invitation becomes void" in cluster.demand(rq.Override([], True), who=OPERATOR).text
+    cluster.run(10)
+    for token in withdrawn, spent:
+        assert "ask the operator for a new one" in str(redeem(token, "bo"))
+    assert not cluster.demand(rq.GetMembers(), who=OPERATOR).invitations
+    invite(new)
+    assert isinstance(redeem(new, "bo"), Holder)

@@ -108,6 +108,7 @@ class Invited(Entry, frozen=True):
     expires_unix_s: float
     uses: int
     by: Identity | None = None  # whose revocation withdraws it
+    waivers: int = 0  # how many overrides had given up data; one more voids it
 
 
 class Withdrawn(Entry, frozen=True):

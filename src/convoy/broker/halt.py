@@ -23,6 +23,7 @@ def statement(logs: Logs) -> str:
             "If newer disks exist, start the brokers on those first. Each log goes on from the best copy.",
             "Runs may lose saved steps, which are computed again. Newer batches may be gone, and "
             "cancellations, deletions, enrolments, revocations and settings undone: check and repeat them.",
+            "Every open invitation becomes void.",
         ]
     )
 

@@ -103,9 +103,13 @@ class Membership:
         invitations = [
             rq.OpenInvitation(rq.invitation_id(token), each.role, each.company, left, each.expires_unix_s)
             for token, each in register.invitations.items()
-            if (left := register.uses_left(token)) and each.expires_unix_s >= now_s
+            if (left := register.uses_left(token)) and each.expires_unix_s >= now_s and self._stands(each)
         ]
         return rq.Members([members[key] for key in sorted(members)], invitations)
+
+    def _stands(self, invitation: entries.Invited) -> bool:
+        """What an override gave up may have been this invitation's withdrawal, or its last use."""
+        return invitation.waivers >= self._cluster.logs.waivers
 
     def withdraw(self, request: rq.Withdraw) -> Proposal:
         for token, invitation in self._directory.register.invitations.items():
@@ -120,10 +124,9 @@ class Membership:
             raise Refused(f"an invitation has 1 to {_MAX_USES:,} uses")
         if not self._cluster.unix_s() < request.expires_unix_s < math.inf:
             raise Refused("an invitation must expire, and in the future; check the clocks")
-        token = token_digest(request.token_sha256)
-        return Proposal(
-            entries.Invited(token, request.role, company, request.expires_unix_s, request.uses, operator)
-        )
+        token, waivers = token_digest(request.token_sha256), self._cluster.logs.waivers
+        terms = request.role, company, request.expires_unix_s, request.uses
+        return Proposal(entries.Invited(token, *terms, operator, waivers))
 
     def revoke(self, operator: Identity, request: rq.Revoke) -> Proposal:
         company, name = check_name(request.company, "company"), request.name
@@ -175,7 +178,10 @@ class Membership:
         ticket = self._directory.register.ticket(token_sha256, name, enforced)
         entry = entries.Enrolled(token_sha256, name, key_sha256, self._cluster.unix_s(), ticket)
         if not self._directory.register.granted(entry) and not self._directory.register.objection(entry):
-            self._require_unused(self._directory.register.invitations[token_sha256], name)
+            invitation = self._directory.register.invitations[token_sha256]
+            if not self._stands(invitation):
+                raise Refused("the brokers have lost data since the invitation; ask the operator for a new one")
+            self._require_unused(invitation, name)
             await self._propose(entry, _ENROLLING_S)
         if holder := self._directory.register.granted(entry):
             return holder

@@ -237,7 +237,7 @@ class OperatorRequests:
         if len(lines) > 1:
             lines.append(
                 "If the brokers that are left were restored from a backup, all that came after it is given "
-                "up too, and nothing will show that later."
+                "up too, and nothing will show that later. Every open invitation becomes void."
             )
         lines += self._also_down(lost, "no log goes on that has lost its majority")
         if len(lines) == 1:
