@@ -109,6 +109,12 @@ def test_entries_of_earlier_releases_keep_their_effect_and_their_revocations_gai
     assert revoked == [True, True, True, False]
 
 
+@pytest.mark.parametrize(("ticket", "is_taken"), [(None, False), ((), True)])
+def test_a_namesake_of_an_earlier_release_locks_no_directly_issued_key_out(ticket, is_taken):
+    register = directory_of(invited(A), Enrolled(A, "ann", "invited", 500.0, ticket)).register
+    assert register.is_taken_from(Holder("customer", "acme", "ann", "direct", 100.0)) == is_taken
+
+
 def test_an_earlier_releases_kept_revocation_spares_whoever_joined_after_it():
     (kept,) = msgspec.json.decode(b'[{"company":"acme","name":"ann","unix_s":550.0}]', type=list[Revocation])
     joined = Enrolled(A, "ann", "one", 500.0), Enrolled(B, "ann", "two", 600.0)

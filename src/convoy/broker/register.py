@@ -21,6 +21,7 @@ class Register:
         self.revocations: list[Revocation] = []
         self.revocation_ids: set[str] = set()
         self._named: dict[str, list[Holder]] = {}  # those that are not revoked, oldest first
+        self._early_keys: set[str] = set()  # enrolled before 0.5.0, when nothing showed a name to be free
         self.ever: set[tuple[str, str]] = set()  # each company and name of which a key has been known
 
     def holders(self) -> Iterator[Holder]:
@@ -40,7 +41,8 @@ class Register:
     def is_taken_from(self, holder: Holder) -> bool:
         """Whether another key had its name first. The operator may issue several keys for one name itself."""
         namesakes = self.holders_of(holder.company, holder.name)
-        return not self.knows(holder) and any(holder.token_sha256 or each.token_sha256 for each in namesakes)
+        invited = (each.token_sha256 and each.key_sha256 not in self._early_keys for each in namesakes)
+        return not self.knows(holder) and any(holder.token_sha256 or each for each in invited)
 
     def meet(self, holder: Holder) -> None:
         """Of credentials that were issued directly, or whose enrolment a restore has undone."""
@@ -119,6 +121,8 @@ class Register:
         applicant = self._applicant(entry)
         if entry.ticket in (None, applicant.follows):
             self._add(applicant)
+        if entry.ticket is None:
+            self._early_keys.add(entry.key_sha256)
 
     # Revocations
 
