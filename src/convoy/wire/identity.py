@@ -263,6 +263,7 @@ class Authority:
         hostnames: Iterable[str] = (),
         lifetime_s: float = LIFETIME_S,
         enrolment: Sequence[str] = (),
+        enrolled_unix_s: float | None = None,
     ) -> bytes:
         assert identity.role in get_args(Role)
         subject = x509.Name(
@@ -278,7 +279,7 @@ class Authority:
         purpose = ExtendedKeyUsageOID.SERVER_AUTH if serves else ExtendedKeyUsageOID.CLIENT_AUTH
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
         builder = (
-            _builder(subject, self.ca.subject, key, lifetime_s)
+            _builder(subject, self.ca.subject, key, lifetime_s, also_unix_s=enrolled_unix_s)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.ExtendedKeyUsage([purpose]), critical=False)
             .add_extension(issuer, critical=False)
@@ -291,9 +292,11 @@ class Authority:
         return builder.sign(self._key, hashes.SHA256()).public_bytes(Encoding.DER)
 
     def certify_enrolled(self, holder: Holder, key: ec.EllipticCurvePublicKey) -> bytes:
+        """It is valid by the cluster's time as well as by this machine's clock, which may be wrong."""
         assert holder.token_sha256
         identity = Identity(holder.role, holder.company, holder.name)
-        return self.certify(identity, key, enrolment=[holder.token_sha256, *holder.follows])
+        enrolment = [holder.token_sha256, *holder.follows]
+        return self.certify(identity, key, enrolment=enrolment, enrolled_unix_s=holder.issued_unix_s)
 
     def renew(self, old: Certificate) -> bytes:
         """The new certificate is valid whenever the old one is, so a wrong clock takes nothing away."""
@@ -310,11 +313,13 @@ def _builder(
     key: ec.EllipticCurvePublicKey,
     lifetime_s: float,
     old: x509.Certificate | None = None,
+    also_unix_s: float | None = None,
 ) -> x509.CertificateBuilder:
     now = datetime.datetime.now(datetime.UTC)
+    also = now if also_unix_s is None else datetime.datetime.fromtimestamp(also_unix_s, datetime.UTC)
     start, end = (
-        now - datetime.timedelta(seconds=_CLOCK_SLACK_S),
-        now + datetime.timedelta(seconds=lifetime_s),
+        min(now, also) - datetime.timedelta(seconds=_CLOCK_SLACK_S),
+        max(now, also) + datetime.timedelta(seconds=lifetime_s),
     )
     if old:
         start, end = min(start, old.not_valid_before_utc), max(end, old.not_valid_after_utc)
