@@ -110,7 +110,8 @@ def test_one_command_joins_and_may_be_repeated(tmp_path, fmus):
         server = await listen(
             "127.0.0.1:0", credentials, lambda _: (Recorder(), Any), authority=keys.authority, redeem=redeem
         )
-        brokers = {"broker-1": server.address}
+        other = await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.1", 0)
+        brokers = {"broker-1": server.address, "no-broker": f"127.0.0.1:{other.sockets[0].getsockname()[1]}"}
         text = Invitation(
             "host", "voltcell", "token", time.time() + 60, brokers, credentials.ca.public_bytes(Encoding.DER)
         ).text()
@@ -124,8 +125,10 @@ def test_one_command_joins_and_may_be_repeated(tmp_path, fmus):
         with pytest.raises(Refused, match="another policy"):
             await join(text, Answers(customers=["korvath"]), path)
         assert config.load(path).terms_of("lag") == Terms(("acme", "korvath"), scouts=True)
+        assert config.load(path).brokers == {"broker-1": server.address}
         found = [finding async for finding in check.findings(config.load(path))]
         server.close()
+        other.close()
         return {finding.subject for finding in found if finding.verdict == "ok"}
 
     passed = asyncio.run(main()) - {"instances"}  # which depends on the machine

@@ -48,7 +48,10 @@ def invite(
     with Client(profile) as client:
         listing = client.session.ask(requests.GetBrokers(current=True), requests.BrokerList)
         client.request(requests.Invite(token_sha256(token), role, company, expires_unix_s, uses))
-    brokers = {broker.name: broker.address for broker in listing.brokers if not broker.leaving}
+    staying = [broker for broker in listing.brokers if not broker.leaving]
+    # An address at which nothing has answered may be a service in the supplier's network.
+    answering = [broker for broker in staying if broker.state != "down"] if role == "host" else []
+    brokers = {broker.name: broker.address for broker in answering or staying}
     text = joining.Invitation(role, company, token, expires_unix_s, brokers, ca_der).text()
     id = requests.invitation_id(token_sha256(token))
     if as_json:

@@ -6,7 +6,7 @@ from pathlib import Path
 import tomli_w
 from msgspec import Struct, structs
 
-from convoy.errors import ConvoyError, Refused
+from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.host import config
 from convoy.scenario import toml_file
 from convoy.wire import joining
@@ -89,6 +89,11 @@ async def join(text: str, answers: Answers, path: Path) -> None:
             raise
         logger.warning("going on with the credentials in %s: %s", settings.credentials, error)
     if document is not None:
+        # The file's brokers count as the owner's choice, and are dialled unvetted. The others are learnt.
+        document["brokers"] = brokers = await joining.proven_brokers(invitation, route)
+        if not brokers:
+            raise Unavailable("no broker of the invitation answers just now; repeat the command")
+        logger.info("%s will name the brokers at %s", path, ", ".join(brokers.values()))
         write_secret(path, (_HEADER + tomli_w.dumps(document)).encode())  # a proxy's URL may hold a password
         logger.info("joined as %s; from now on `convoy host --config %s` is enough", settings.name, path)
 

@@ -1,13 +1,15 @@
 """Invitations, and how a newcomer turns one into credentials."""
 
+import asyncio
 import base64
+import contextlib
 import re
 import secrets
 import socket
 import time
 import zlib
 from pathlib import Path
-from typing import Self
+from typing import NoReturn, Self
 
 import msgspec
 from cryptography import x509
@@ -80,6 +82,22 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
             check_name(name, "the invitation's broker")
             split_address(address)
         return invitation
+
+
+async def proven_brokers(invitation: Invitation, route: Route) -> dict[str, str]:
+    """Those of its addresses at which that broker of the cluster answers. Each is dialled once."""
+    ca, proven = x509.load_der_x509_certificate(invitation.ca_der), set[str]()
+
+    async def try_one(broker: str, address: str) -> None:
+        def hang_up(*_: object) -> NoReturn:  # a Greeter calls it only after the broker's proof
+            proven.add(broker)
+            raise Unavailable("it has proven itself")
+
+        with contextlib.suppress(ConvoyError):
+            await greet(broker, address, route, Greeter(broker, ca, hang_up, hang_up))
+
+    await asyncio.gather(*(try_one(*each) for each in invitation.brokers.items()))
+    return {broker: address for broker, address in invitation.brokers.items() if broker in proven}
 
 
 async def join(invitation: Invitation, name: str, folder: Path, route: Route) -> Credentials:
