@@ -76,7 +76,7 @@ class DiskDriver:
 
     @property
     def lacks_room(self) -> bool:
-        """Whether deleting runs would help. The logs also count as full for a while after any failed write."""
+        """Whether deleting runs would help. The logs count as full after any failed write, too."""
         return self._error.errno in NO_ROOM if self._error else self._said_full
 
     def free_bytes(self) -> int:

@@ -180,7 +180,9 @@ class Membership:
         if not self._directory.register.granted(entry) and not self._directory.register.objection(entry):
             invitation = self._directory.register.invitations[token_sha256]
             if not self._stands(invitation):
-                raise Refused("the brokers have lost data since the invitation; ask the operator for a new one")
+                raise Refused(
+                    "the brokers have lost data since the invitation; ask the operator for a new one"
+                )
             self._require_unused(invitation, name)
             await self._propose(entry, _ENROLLING_S)
         if holder := self._directory.register.granted(entry):

@@ -57,7 +57,7 @@ class OperatorRequests:
         return rq.BrokerList(rows, not current, days, self._probation.doubt(), suspended, removed)
 
     def is_served_in_doubt(self, request: rq.AnyRequest) -> bool:
-        """Other changes wait: these brokers may be written off, or may have forgotten the caller's revocation."""
+        """The rest waits: these brokers may be written off, or have forgotten the caller's revocation."""
         if isinstance(request, rq.Revoke) and request.in_doubt and request.name:
             holders = self._directory.register.holders_of(request.company, request.name)
             return all(each.role == "host" for each in holders)

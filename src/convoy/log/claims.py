@@ -26,7 +26,7 @@ class Claims:
         self._begun.add(life)
 
     def settle(self) -> None:
-        """What the disk lacked at the start is known or accepted, or a witness shows that it lacked nothing."""
+        """What the disk lacked at the start is known or accepted, or a witness shows it whole."""
         self._settled = True
 
     def show_old_disk(self, counts: Counts) -> bool:
