@@ -125,6 +125,7 @@ class DiskDriver:
         while True:
             if self._disk.litter and self._batches.empty():
                 await self._commit(Batch([], {}, None))
+                self.logs.note_own_commit()
             else:
                 await self._commit(await self._batches.get())
                 self.logs.written()

@@ -201,6 +201,10 @@ class Engine:
         self._state.outbox.store_ledger(self._state.ledger)
         self._review_all()
 
+    def note_own_commit(self) -> None:
+        """The shell has made one for itself. Were it not claimed, the loss of as many would not show."""
+        self._state.peers.commits += 1
+
     def written(self) -> None:
         state = self._state
         batch = state.outbox.written()
@@ -333,6 +337,7 @@ class Engine:
         """All merge again, since a better disk may have been put in while the logs were halted."""
         self._state.ledger.hears_all |= bool(self._state.ledger.losses)
         self._state.peers.claims.settle()
+        self._merge.excuse_losses()
         self._losses.accept(accepted)
         self._merge.begin_life(self._state.ledger.lives[self._state.name])
 

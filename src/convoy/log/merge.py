@@ -45,6 +45,7 @@ class Merge:
         self._forgetful: dict[str, list[frozenset[str]]] = {}  # of those peers, with what each remembers
         self._veterans: set[str] = set()  # brokers that held data in an earlier life, as the answers show
         self._sets: set[frozenset[str]] = set()  # of members, as the answers show
+        self._accepted: set[str] = set()  # losses accepted while this broker has been forgetful
         self._wanted: dict[frozenset[str], None] = {}
         self._recovered: set[tuple[str, ...]] = set()
         self._ask_at_s: dict[str, float] = {}
@@ -243,9 +244,14 @@ class Merge:
 
     def _judge(self, names: frozenset[str], forgetful: set[str]) -> None:
         if 2 * len(lost := sorted(names & forgetful & self._veterans)) > len(names):
-            self._state.note_loss(
-                f"{' and '.join(lost)} came back with empty or old data, and the others may lag"
-            )
+            evidence = f"{' and '.join(lost)} came back with empty or old data, and the others may lag"
+            if evidence not in self._accepted:
+                self._state.note_loss(evidence)
+
+    def excuse_losses(self) -> None:
+        """They are being accepted. A merge that waited for a removed broker would find them again."""
+        if self._ledger.forgetful:
+            self._accepted.update(self._ledger.losses)
 
     def _stop_being_forgetful(self) -> None:
         state, own = self._state, self._state.name
@@ -253,6 +259,7 @@ class Merge:
             self._veterans.add(own)
             self._judge(frozenset([own]), {own})  # no answer shows a log that has no other member
         self._ledger.forgetful = False
+        self._accepted.clear()
         state.outbox.store_ledger(self._ledger)
 
     def _recovered_for(self, names: frozenset[str]) -> bool:

@@ -179,7 +179,9 @@ class Peers:
             if not due or name in ledger.written_off:
                 continue
             peer.heartbeat_at_s, peer.told = now_s + HEARTBEAT_S, (hears, self.full)
-            if hears:  # or new commits could make up for lost ones before this peer has spoken
+            # Or new commits could make up for lost ones before this peer has spoken. And those that were
+            # read at the start are synced only with the next.
+            if hears and self.commits > self._commits_at_start:
                 peer.told_commits = self.commits
             life, commits = peer.claimed
             for part in _split(by_peer.get(name, [])):
