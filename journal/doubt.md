@@ -21,6 +21,9 @@ Brokers vouch for each other only by answering a fresh question. A heartbeat may
 
 The known hosts are those whose terms are in the directory, so nothing new is stored. Hosts that were retired and never revoked count as missing.
 
+Operators are in doubt as customers are, but for `broker list` and `override` ([bug 231](bugs/231-operators-served-in-doubt.md)).
+A broker that ran on vouches for restored ones, so it also tells them what they had claimed ([bug 236](bugs/236-survivors-vouch-for-a-restore.md)).
+
 ## What it costs
 
 | Fault | Customers wait |

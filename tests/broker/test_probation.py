@@ -377,6 +377,8 @@ def test_an_override_that_risks_one_log_hides_no_restore_of_another():
     cut(cluster, cluster.hosts, False)
     cluster.run(10)
     assert_waits(cluster, rq.GetStatus([later.id]), "the brokers have halted")
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("how", ["restored", "restored one by one", "survivors restart", "only rebooted"])
 def test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it(how, seed):

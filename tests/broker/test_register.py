@@ -1,9 +1,11 @@
 """Names, keys and revocations, on simulated brokers and in the directory alone."""
 
+import time
 from random import Random
 
 import msgspec
 import pytest
+from cryptography import x509
 from msgspec.structs import replace
 from support import toys
 from support.front import CUSTOMER, OPERATOR, Cluster, ring
@@ -15,7 +17,7 @@ from convoy.broker.entries import Decided, Enrolled, Invited, Met, ModelKnown, R
 from convoy.errors import Refused, Unavailable
 from convoy.wire import requests as rq
 from convoy.wire.hosting import Offered
-from convoy.wire.identity import Identity
+from convoy.wire.identity import Authority, Identity, new_key
 from convoy.wire.revocation import Holder, Revocation
 from convoy.wire.terms import Statement, Terms
 
@@ -255,3 +257,12 @@ def test_a_request_that_was_on_its_way_has_no_effect_after_its_callers_revocatio
     saved = cluster["b2"].broker.cluster.tasks.spawn(propose(entry))
     cluster.until(lambda: saved.done)
     assert cluster.demand(rq.GetBrokers(current=True), who=OPERATOR).retention_days is None
+
+
+@pytest.mark.parametrize("days_ahead", [-400, 400])
+def test_a_newcomers_certificate_is_valid_by_the_clusters_time(days_ahead, tmp_path):
+    unix_s = time.time() + days_ahead * 86_400
+    holder = Holder("customer", "acme", "ann", "key", unix_s, A)
+    der = Authority.create(tmp_path).certify_enrolled(holder, new_key().public_key())
+    made = x509.load_der_x509_certificate(der)
+    assert made.not_valid_before_utc.timestamp() < unix_s < made.not_valid_after_utc.timestamp()
