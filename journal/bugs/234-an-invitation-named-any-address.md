@@ -2,7 +2,7 @@
 
 **How it showed.** Found by a tester (a model) of the guards. The operator added a "broker" on the supplier's loopback, and then invited a host, which opened 14 connections to it in 15 s.
 
-**Cause.** The invitation had every listed broker, and host.toml got them all. [The file's brokers are not vetted](081-hosts-dial-anywhere.md).
+**Cause.** The invitation had every listed broker, and host.toml got them all. [The file's brokers are not vetted](081-hosts-dial-any-address.md).
 
 **Fix.** A host's invitation leaves out brokers that are down. The host itself writes only those that prove themselves to be of the cluster, and logs their addresses.
 Any other is learnt, and vetted.
