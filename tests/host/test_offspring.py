@@ -70,3 +70,13 @@ def test_nor_a_killed_process_while_other_workers_keep_theirs(lab, solvers, gene
         wait_for(lambda: others not in solvers.alive())
     else:
         assert others in solvers.alive()
+
+
+@pytest.mark.parametrize("command", [("kill", "s-1"), ("down",)])
+def test_nor_a_host_of_a_fleet_whose_processes_are_all_killed_at_once(lab, solvers, command):
+    lab.up()
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}, stop=10_000))
+    lab.wait(run, lambda status: status["saved_step"])
+    assert solvers.alive()
+    lab.fleet(*command)
+    wait_for(lambda: not solvers.alive())

@@ -1,6 +1,7 @@
 """Starting, finding and signalling a node's processes, and never any others.
 
 A node's main process leads a session of its own. Its processes are that session and their descendants.
+A program that a model has detached is neither, and is found by its host's mark.
 """
 
 import contextlib
@@ -18,6 +19,7 @@ from typing import NamedTuple
 import msgspec
 
 from convoy.errors import ConvoyError
+from convoy.fmi import offspring
 
 LOG_FILE = "log.txt"
 _LEADER_FILE = "process.json"
@@ -148,7 +150,7 @@ def send(folders: Sequence[Path], number: signal.Signals) -> None:
             # One that sleeps in the kernel, as a parent does during vfork(), stops when it comes out.
             left = [process for process in left if process.state not in "TtD"]
         if not left:
-            return
+            break
         if time.monotonic() > deadline_s:
             raise ConvoyError(f"process {left[0].pid} has ignored {number.name} for {_SIGNAL_LIMIT_S:g} s")
         for group in dict.fromkeys(process.group for process in left):  # no fork can slip past a group
@@ -158,3 +160,7 @@ def send(folders: Sequence[Path], number: signal.Signals) -> None:
             return
         signalled = True
         time.sleep(0.005)
+    for folder in folders if number == signal.SIGKILL else ():
+        with contextlib.suppress(FileNotFoundError):  # its disk may be lost just now
+            if (work := folder / "data" / "work").is_dir():
+                offspring.end(offspring.family_of(work))
