@@ -1,12 +1,13 @@
 """A model uses its own functions and variables, whatever its process has of the same names."""
 
 import os
+import re
 import subprocess
 import sys
 import sysconfig
 
 import pytest
-from support import snippets
+from support import fmus, snippets
 from support.fmi import started, take, unit
 from support.lab import Lab as FleetLab
 from support.lab import Y, source
@@ -86,6 +87,20 @@ def test_and_one_that_the_constructor_of_a_loaded_library_loads(lab):
     step = 'y = *(double *)dlsym(dlopen("libmiddle.so", RTLD_NOW), "six");'
     build(lab, top="#include <dlfcn.h>", step=step, libraries=libraries, link=HELPER[2:])
     assert by_reference(lab) == {6}
+
+
+@pytest.mark.parametrize("part", PARTS)
+def test_and_one_that_a_python_model_loads(lab, part):
+    content = fmus.content_of(fmus.build("python", lab.folder))
+    top = """import ctypes, os
+use = ctypes.CDLL(os.path.dirname(__file__) + "/libhelper.so").use
+use.argtypes, use.restype = [ctypes.c_double], ctypes.c_double
+"""
+    code = re.sub(r"self\.y \+= .*", "self.y = use(3)", content["resources/python_lag.py"].decode())
+    helper = lab.compile(PARTS[part], "libhelper.so", "-O0", "-fno-builtin")
+    content |= {"resources/python_lag.py": top + code, "resources/libhelper.so": helper}
+    fmus.pack(lab.write("models/s/m.fmu", ""), content)
+    assert lab.run({"a": "m"})["a.y"][-1] == lab.reference()["a.y"][-1] == 6
 
 
 def test_a_fleet_runs_a_model_from_sources_with_its_own_symbols(lab):
