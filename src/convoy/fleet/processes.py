@@ -19,7 +19,7 @@ from typing import NamedTuple
 import msgspec
 
 from convoy.errors import ConvoyError
-from convoy.fmi import offspring
+from convoy.host import leftovers
 
 LOG_FILE = "log.txt"
 _LEADER_FILE = "process.json"
@@ -161,6 +161,4 @@ def send(folders: Sequence[Path], number: signal.Signals) -> None:
         signalled = True
         time.sleep(0.005)
     for folder in folders if number == signal.SIGKILL else ():
-        with contextlib.suppress(FileNotFoundError):  # its disk may be lost just now
-            if (work := folder / "data" / "work").is_dir():
-                offspring.end(offspring.family_of(work))
+        leftovers.end(folder / "data")

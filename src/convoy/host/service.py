@@ -26,6 +26,7 @@ from convoy.host.agent import TICK_S, Agent
 from convoy.host.audit import Audit
 from convoy.host.brokers import BrokerBook, BrokerFile
 from convoy.host.config import HostConfig
+from convoy.host.leftovers import WORK
 from convoy.host.library import Library
 from convoy.host.pipe import TRANSIT
 from convoy.host.processes import Nursery, Process
@@ -65,7 +66,7 @@ class Service:
         remove(self._transit)  # what an earlier life left
         self._transit.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._audit = Audit(config)
-        self._nursery = Nursery(config.data / "work", self._audit.written)
+        self._nursery = Nursery(config.data / WORK, self._audit.written)
         self._snapshots = Snapshots(config)
         self._library = Library(config, lambda: self._rulebook.offer())
         self._agent = Agent(config, self._library, self)
