@@ -9,8 +9,10 @@ from support.front import SUPPLIERS, Cluster, batch_of, ring
 
 from convoy.broker import garbage, resolving, room
 from convoy.broker.room import Claim, Room
+from convoy.master.opening import Opening
 from convoy.scenario.definition import Unit
 from convoy.wire import requests as rq
+from convoy.wire.records import Kind
 
 RUN_BYTES = 1 << 20
 
@@ -21,6 +23,16 @@ def cluster(monkeypatch):
     monkeypatch.setattr(room, "BUDGET_BYTES", 2 * RUN_BYTES)
     monkeypatch.setattr(resolving, "footprint_bytes", lambda *_: RUN_BYTES)
     return Cluster()
+
+
+def alone():
+    """Needs only the first supplier."""
+    return structs.replace(ring(), units={"u0": Unit(f"{SUPPLIERS[0]}/toy")}, connections=())
+
+
+def cut_off(cluster, host="birch-1"):
+    cluster.hosts[host].cut = True
+    cluster.hosts[host].hang_up()
 
 
 def finish_within(cluster, runs, most):
@@ -60,14 +72,87 @@ def test_runs_that_wait_for_memory_can_be_cancelled(cluster):
 
 
 def test_a_batch_that_waits_for_a_supplier_keeps_no_other_out(cluster):
-    cluster.hosts["birch-1"].cut = True
-    cluster.hosts["birch-1"].hang_up()
+    cut_off(cluster)
     stuck = cluster.submit([ring()] * 9)
-    alone = structs.replace(ring(), units={"u0": Unit(f"{SUPPLIERS[0]}/toy")}, connections=())
-    finish_within(cluster, cluster.submit([alone] * 9), 2)
+    finish_within(cluster, cluster.submit([alone()] * 9), 2)
     cluster.hosts["birch-1"].cut = False
     finish_within(cluster, stuck, 2)
     assert all(cluster.rows(run) == toys.lockstep(ring()) for run in stuck)
+
+
+@pytest.mark.parametrize("is_same_batch", [False, True])
+def test_runs_that_a_supplier_has_stalled_keep_no_other_out_and_go_first_on_its_return(
+    cluster, is_same_batch
+):
+    runs = cluster.submit([ring(200)] * 12 + [alone()] * 6 * is_same_batch)
+    cluster.run(4)
+    begun = [status.id for status in cluster.status(runs) if status.state == "running"]
+    cut_off(cluster)
+    finish_within(cluster, runs[12:] or cluster.submit([alone()] * 6), 2)
+    stalled = cluster.status(begun)
+    assert [(s.state, s.waiting_for, s.saved_step > 0) for s in stalled] == [("stalled", ["birch"], True)] * 6
+    cluster.hosts["birch-1"].cut = False
+    cluster.run(3)
+    assert {status.state for status in cluster.status(begun)} == {"running"}
+    finish_within(cluster, runs, 3)
+    assert all(cluster.rows(run) == toys.lockstep(ring(200)) for run in runs[:12])
+
+
+def test_stalled_runs_that_have_left_their_room_can_be_cancelled(cluster):
+    runs = cluster.submit([ring(200)] * 12)
+    cluster.run(4)
+    cut_off(cluster)
+    cluster.until(lambda: not any(cluster.masters().values()))
+    cluster.demand(rq.Cancel(batch_of(runs)))
+    assert {status.state for status in cluster.finish(runs, 10)} == {"cancelled"}
+    assert not any(each.broker.held.room.rests for each in cluster.machines.values())
+
+
+def test_runs_that_no_host_will_take_back_keep_no_other_batch_out(cluster):
+    runs = cluster.submit([ring(200)] * 6)
+    cluster.run(4)
+    cluster.hosts["birch-1"].kill()
+    cluster.start_host("birch-2", structs.replace(toys.interface("birch"), sha256="f" * 64))
+    finish_within(cluster, cluster.submit([alone()] * 6), 3)
+    assert all(s.state == "stalled" and "No host of birch" in s.notes[0] for s in cluster.status(runs))
+    cluster.hosts["birch-1"].start()
+    finish_within(cluster, runs, 3)
+    assert all(cluster.rows(run) == toys.lockstep(ring(200)) for run in runs)
+
+
+@pytest.mark.parametrize("are_places_saved", [True, False])
+def test_a_run_that_takes_the_only_seat_as_its_master_dies_blocks_no_other(
+    cluster, monkeypatch, are_places_saved
+):
+    cluster.hosts["birch-1"].kill()
+    cluster.start_host("birch-2", toys.interface("birch"), seats=1)
+    cluster.run(6)
+    if not are_places_saved:
+        monkeypatch.setattr(Opening, "take_record", lambda _: None)
+    tenants = cluster.hosts["birch-2"].agent.tenants
+    runs = cluster.submit([ring(10)] * 9)
+    assert cluster.clock.run_until(lambda: tenants, 10, 0.002)
+    (tenant,) = tenants.values()
+    master = cluster[tenant.master]
+    assert master.logs.last_mark(tenant.place.run, Kind.ROWS) < 0
+    assert (master.logs.last_mark(tenant.place.run, Kind.PLACES) >= 0) == are_places_saved
+    master.kill()
+    finish_within(cluster, runs, 3)
+    assert all(cluster.rows(run) == toys.lockstep(ring(10)) for run in runs)
+
+
+def test_a_run_under_way_goes_from_a_full_heir_to_one_with_room(cluster):
+    runs = cluster.submit([ring(1500)] * 6)
+    cluster.run(4)
+    for name in ("b1", "b2", "b3", "b1"):
+        cluster[name].kill()
+        cluster.run(6)
+        assert list(cluster.masters().values()) == [3, 3]
+        assert {status.state for status in cluster.status(runs)} == {"running"}
+        cluster[name].boot()
+        cluster.run(12)
+    finish_within(cluster, runs, 3)
+    assert cluster.rows(runs[0]) == toys.lockstep(ring(1500))
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -35,7 +35,7 @@ class Balancer:
         self._last_fit_s = self._last_prompt_s = self._spread_s = cluster.tasks.now_s
         self._levelling_since_s: float | None = None
         self._losses = 0
-        self._lost_peer_s = float("-inf")
+        self._lost_peer_s = self._relieve_s = float("-inf")
         self._totals: deque[int] = deque(maxlen=round(_TRANSIT_S / PERIOD_S))  # of the runs that are led
         self._unheard_since_s: dict[str, float] = {}  # by supplier
         self._moves: dict[str, tuple[list[str], str, float]] = {}  # by run: members, new master, deadline
@@ -53,6 +53,8 @@ class Balancer:
         self._note_changes(fit.keys())
         self._continue_moves()
         self._give_up_unheard()
+        spare_bytes = {name: beat.spare_memory_bytes for name, beat in fit.items() if name != cluster.name}
+        self._give_up_crowded_out(spare_bytes)
         loads = {
             name: beat.masters for name, beat in fit.items() if now_s - self._fit_since_s[name] >= _STEADY_S
         }
@@ -89,7 +91,10 @@ class Balancer:
                 return
             heard = fit[to].heard_suppliers
             movable = [run for run in runs if run not in self._moves and self._can_lead(heard, run)]
-            if self._give(movable, to, runs):
+            sizes = {run: self._held.room.claim(run).size_bytes for run in movable}
+            if given := self._give([run for run in movable if unfit or sizes[run] <= spare_bytes[to]], to):
+                runs.remove(given)
+                spare_bytes[to] -= sizes[given]
                 self._count(loads, to)
             else:
                 takers.remove(to)
@@ -109,7 +114,24 @@ class Balancer:
             if takers and run not in self._moves and not unheard.isdisjoint(suppliers):
                 members = cluster.logs.members(run)
                 to = min(takers, key=lambda name: (name not in members, loads[name]))
-                loads[to] += self._give([run], to, [run])
+                loads[to] += bool(self._give([run], to))
+
+    def _give_up_crowded_out(self, spare_bytes: dict[str, int]) -> None:
+        """Hands runs under way that wait for memory here to brokers that have some to spare."""
+        room, now_s = self._held.room, self._cluster.tasks.now_s
+        if now_s < self._relieve_s:
+            return
+        for run, (_, to, _) in self._moves.items():
+            if to in spare_bytes and run in room.waiting:
+                spare_bytes[to] -= room.claim(run).size_bytes
+        for run in room.crowded_out():
+            size_bytes, members = room.claim(run).size_bytes, self._cluster.logs.members(run)
+            takers = [name for name in spare_bytes if spare_bytes[name] >= size_bytes]
+            if takers and run not in self._moves:
+                to = min(takers, key=lambda name: (name not in members, -spare_bytes[name]))
+                if self._give([run], to):
+                    spare_bytes[to] -= size_bytes
+                    self._relieve_s = now_s + _STEADY_S  # by then its heartbeats count the run
 
     def _note_changes(self, fit: Set[str]) -> None:
         cluster, now_s = self._cluster, self._cluster.tasks.now_s
@@ -132,22 +154,21 @@ class Balancer:
         if to in loads:
             loads[to] += 1
 
-    def _give(self, candidates: list[str], to: str, runs: list[str]) -> bool:
+    def _give(self, candidates: list[str], to: str) -> str | None:
         """Hand over a run that `to` is a replica of; failing that, start to make it a replica of one."""
         logs = self._cluster.logs
         shared = [run for run in candidates if to in logs.members(run)]
         for run in shared:
             if logs.hand_over(run, to):
-                runs.remove(run)
                 log.info("handing over", extra={"run": run, "to": to})
-                return True
+                return run
         if shared or not candidates or len(self._moves) >= _COPIES_AT_ONCE or self.rehoming.busy:
-            return False
+            return None
         run = candidates[-1]  # the youngest has the least to copy
         members = self._with(to, logs.members(run))
         self._moves[run] = (members, to, self._cluster.tasks.now_s + _GIVE_UP_S)
         logs.change_members(run, members)
-        return True
+        return run
 
     def _with(self, newcomer: str, members: Sequence[str]) -> list[str]:
         """The members with one swapped: one on the newcomer's machine, or down, or holding the most."""
@@ -162,7 +183,7 @@ class Balancer:
     def _continue_moves(self) -> None:
         logs, machines = self._cluster.logs, self._cluster.machines()
         for run, (members, to, deadline_s) in list(self._moves.items()):
-            given_up = run not in self._held.led or self._cluster.tasks.now_s > deadline_s
+            given_up = run not in self._held.epochs or self._cluster.tasks.now_s > deadline_s
             given_up |= not machines.keys() >= set(members)  # one of them is leaving now
             if given_up or (logs.change_members(run, members) and logs.hand_over(run, to)):
                 del self._moves[run]

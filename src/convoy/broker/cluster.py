@@ -35,6 +35,11 @@ class Cluster:
         heard = set().union(*(beat.heard_suppliers for beat in self.peers.beats.values()))
         return {supplier for supplier in heard if not self.masters.hosts.reachable(supplier)}
 
+    def is_absent(self, supplier: str) -> bool:
+        """Whether no broker hears it."""
+        heard = any(supplier in beat.heard_suppliers for beat in self.peers.beats.values())
+        return not heard and not self.masters.hosts.reachable(supplier)
+
     def machines(self) -> dict[str, str]:
         """The machine of each broker that logs may be placed on."""
         written_off = self.logs.written_off()

@@ -137,7 +137,7 @@ class Broker:
         self.verdicts = Verdicts(cluster)
         self._operators = OperatorRequests(cluster, self._tickets, self._probation)
         self.membership = self._operators.membership
-        masters.is_over = held.is_over
+        masters.is_over, masters.epoch_if_placeless = held.is_over, held.epoch_if_placeless
         masters.on_bug = shell.crashed
         masters.on_pulse = self.receipts.send  # so that the two share a frame
 
@@ -225,7 +225,7 @@ class Broker:
             self.held.promised_bytes, self.held.counted_batches, self._balancer.rehoming.settled_version,
             self._masters.lag_s, hosts.heard, heard, self._clock.own_unix_s(),
             moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
-            brokers=self.addresses.own(), lacks_room=lacks_room,
+            brokers=self.addresses.own(), lacks_room=lacks_room, spare_memory_bytes=self.held.room.spare_bytes,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)

@@ -4,6 +4,7 @@ import itertools
 import logging
 from collections import deque
 from collections.abc import Callable, Iterable
+from functools import cache
 
 import msgspec
 
@@ -13,7 +14,7 @@ from convoy.broker.directory_log import confirmed
 from convoy.broker.entries import Abandoned
 from convoy.broker.reading import Reader
 from convoy.broker.receipts import ReceiptBook
-from convoy.broker.room import Claim, Room
+from convoy.broker.room import Claim, Rest, Room
 from convoy.broker.run_log import OneLog
 from convoy.broker.status import outline
 from convoy.broker.table_store import Missing, TableStore
@@ -30,6 +31,7 @@ STORE_S = 3.0
 ORPHAN_S = 120.0  # well beyond the time that a submission may take from its first log to its commit
 _MOST_FORGOTTEN = 100
 _RETRY_S = 0.5
+_REST_S = 15.0  # a stalled run that lost its room would otherwise take it straight back
 _LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
 _LEAD_BYTES_A_SLICE = 48 << 20  # the time to build a run grows with its memory
 _REPORTS_A_SLICE = 200
@@ -100,11 +102,25 @@ class Held:
             self._progress.fire()
 
     async def share_room(self) -> None:
-        ousted, granted = self.room.review(self._masters.is_idle, self._tasks.now_s)
+        room, now_s, is_absent = self.room, self._tasks.now_s, cache(self._cluster.is_absent)
+        room.wake(is_absent, now_s)
+        ousted, granted = room.review(self._masters.is_idle, now_s)
         for run in ousted:
-            self._masters.set_aside(run, self._tasks.now_s)
+            if not self._is_new(run) and (status := self._masters.status(run, brief=True)):
+                room.rest(run, False, Rest(frozenset(status.waiting_for), now_s + _REST_S, status.notes))
+        for run, suppliers in self.suppliers.items() if room.is_short else ():
+            if (absent := frozenset(filter(is_absent, suppliers))) and self._masters.is_idle(run):
+                room.rest(run, self._is_new(run), Rest(absent))
+                ousted.append(run)
+        for run in dict.fromkeys(ousted):
+            self._masters.set_aside(run, now_s)
             self._let_go(run)
-        self._look_at(granted)
+        self._look_at(granted + ousted)  # the latter may have been cancelled just now
+
+    def epoch_if_placeless(self, run: str) -> int | None:
+        """Of a run that waits for room, and whose log names no copy."""
+        claim = self.room.waiting.get(run)
+        return self.epochs[run] if claim and claim.is_new else None
 
     def saved(self, run: str, index: int) -> None:
         if run in self.inherited_steps and self._logs.last_mark(run, Kind.ROWS) > self.inherited_steps[run]:
@@ -261,19 +277,30 @@ class Held:
         elif not self._has_room(run):
             if self._directory.cancellation(run):
                 self._end_unled(run, "cancelled", None)
-        elif (job := _decode_job(first_record)).shared:
+        elif absent := self._in_vain(job := _decode_job(first_record)):
+            self.room.rest(run, True, Rest(absent))
+        elif job.shared:
             self._awaiting[term] = []
             self._tasks.spawn(self._await_tables(job, term))
         else:
             self._lead(job)
 
+    def _is_new(self, run: str) -> bool:
+        return all(self._logs.last_mark(run, kind) < 0 for kind in (Kind.ROWS, Kind.PLACES))
+
     def _has_room(self, run: str) -> bool:
-        (batch, slot), is_new = self._directory.slot(run), self._logs.last_mark(run, Kind.ROWS) < 0
-        rank = is_new, -batch.priority, batch.submitted_at, batch.id, split(run)[1] or 0
+        batch, slot = self._directory.slot(run)
+        rank = self._is_new(run), -batch.priority, batch.submitted_at, batch.id, split(run)[1] or 0
         if not self.room.ask(Claim(*rank, run, slot.memory_bytes), self._tasks.now_s):
             return False
         self._slice_bytes += slot.memory_bytes
         return True
+
+    def _in_vain(self, job: Job) -> frozenset[str]:
+        """The absent suppliers of a new run, if others wait. When those return, runs under way go first."""
+        if not self.room.waiting or not self._is_new(job.id) or self._directory.cancellation(job.id):
+            return frozenset()
+        return frozenset(filter(self._cluster.is_absent, {group.supplier for group in job.plan.groups}))
 
     def _lead(self, job: Job) -> None:
         run = job.id
@@ -420,7 +447,11 @@ class Held:
         if (served_step := self.reader.last_served_step(run)) is None:
             return None  # its log is being repaired
         status.confirmed_step = served_step if served_step < status.saved_step else None
-        status.notes.append(f"It waits for {claim.size_bytes / 1e6:,.0f} MB of memory on {self._name}.")
+        if rest := self.room.rests.get(run):
+            status.state, status.waiting_for = "stalled", sorted(rest.suppliers)
+            status.notes += [*rest.notes, f"Meanwhile it leaves its memory on {self._name} to other runs."]
+        else:
+            status.notes.append(f"It waits for {claim.size_bytes / 1e6:,.0f} MB of memory on {self._name}.")
         if brief:
             status.units = {}
         return status

@@ -1,11 +1,11 @@
 """Which of the runs that a broker is the master of it has the memory for. The others stay in their logs.
 
 Runs get room by rank. One that only waits for hosts or seats gives up its room to a batch that has less,
-so no batch can keep the others out while it does nothing.
+so no batch can keep the others out while it does nothing. One that could not use any room rests.
 """
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from heapq import heappop, heappush
 from typing import NamedTuple
 
@@ -19,7 +19,7 @@ _MOST_VAIN_SEARCHES = 64  # in one review, for runs to oust
 class Claim(NamedTuple):
     """What a run needs. Claims sort by rank."""
 
-    is_new: bool  # or else it has saved rows, and its hosts are waiting
+    is_new: bool  # or else its log names copies, which hold their places while it waits
     negated_priority: int
     submitted_at: float
     batch: str
@@ -28,11 +28,20 @@ class Claim(NamedTuple):
     size_bytes: int
 
 
+class Rest(NamedTuple):
+    """Why a run that waits does not ask for room yet."""
+
+    suppliers: frozenset[str]  # that it waits for
+    until_s: float | None = None  # None: until one of them is heard
+    notes: Sequence[str] = ()  # of its last status
+
+
 class Room:
     """One broker's budget for runs."""
 
     def __init__(self) -> None:
         self.waiting: dict[str, Claim] = {}
+        self.rests: dict[str, Rest] = {}  # of some of those, which are in no queue
         self._queues: dict[str, list[Claim]] = {}  # a heap for each batch, with some that have left
         self._held: dict[str, tuple[Claim, float]] = {}  # and since when
         self._batch_bytes: Counter[str] = Counter()
@@ -49,8 +58,38 @@ class Room:
                 self._queue(claim)
         return claim.run in self._held
 
+    @property
+    def is_short(self) -> bool:
+        """Whether any run asks for room."""
+        return len(self.waiting) > len(self.rests)
+
+    @property
+    def spare_bytes(self) -> int:
+        """For runs under way that another broker would hand over."""
+        return int(_UNDER_WAY_SHARE * BUDGET_BYTES) - self.held_bytes
+
+    def claim(self, run: str) -> Claim:
+        return self.waiting.get(run) or self._held[run][0]
+
+    def crowded_out(self) -> list[str]:
+        """The runs under way that lack nothing but room."""
+        return [run for run, claim in self.waiting.items() if not claim.is_new and run not in self.rests]
+
+    def rest(self, run: str, is_new: bool, rest: Rest) -> None:
+        claim = self.claim(run)._replace(is_new=is_new)
+        self.leave(run)
+        self.waiting[run], self.rests[run] = claim, rest
+
+    def wake(self, is_absent: Callable[[str], bool], now_s: float) -> None:
+        """Queues the runs whose rest is over. `is_absent` is asked of suppliers."""
+        for run, rest in list(self.rests.items()):
+            if not all(map(is_absent, rest.suppliers)) if rest.until_s is None else now_s >= rest.until_s:
+                del self.rests[run]
+                self._queue(self.waiting[run])
+
     def leave(self, run: str) -> None:
         self.waiting.pop(run, None)
+        self.rests.pop(run, None)
         if run in self._held:
             claim, _ = self._held.pop(run)
             self.held_bytes -= claim.size_bytes

@@ -43,6 +43,7 @@ class Masters:
     def __init__(self, name: str, send: Callable[[str, Message], None], seed: int) -> None:
         self.hosts = Hosts(seed)
         self.is_over: Callable[[str], bool] = lambda run_id: False
+        self.epoch_if_placeless: Callable[[str], int | None] = lambda run_id: None
         self.on_pulse: Callable[[], None] = lambda: None
         self.on_bug: Callable[[Exception], None] = _raise
         self._around = Surroundings(name, send, self.hosts)
@@ -170,6 +171,8 @@ class Masters:
                 self._runs[run_id].roster.release_stray(copy, host)
             elif self.is_over(run_id):
                 self._around.send(host.name, Release(copy, _AFTER_EVERY_EPOCH, True))
+            elif (epoch := self.epoch_if_placeless(run_id)) is not None:
+                self._around.send(host.name, Release(copy, epoch, False))
 
     def lead(self, job: Job, epoch: int, log: RunLog, now_s: float) -> None:
         earlier_epoch, numbers = self._numbers.get(job.id, (None, None))
@@ -196,9 +199,9 @@ class Masters:
             self._guard(run_id, run.roster.detach_all)
 
     def is_idle(self, run_id: str) -> bool:
-        """Whether it has not begun, and only waits for places."""
+        """Whether it only waits for places or hosts, and all that it has written is saved."""
         run = self._runs.get(run_id)
-        if not (run and run.opening and run.opening.is_queued and run.exact.saved_step < 0):
+        if not (run and run.is_idle):
             return False
         return self._tenures[run_id].is_saved and not self._tenures[run_id].has_end
 

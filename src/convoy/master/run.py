@@ -41,6 +41,7 @@ from convoy.wire.stepping import (
     Scouted,
 )
 
+_IDLE_S = 8.0  # a run that has saved nothing for so long, and lacks a host, is in no passing recovery
 _DISAGREED = "a scout once disagreed with its real unit, so the loop was rebuilt and goes on without"
 
 
@@ -84,6 +85,14 @@ class Run:
 
     def status(self, brief: bool = False) -> RunStatus:
         return self._report.summary(self.opening) if brief else self._report.status(self.opening)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether it has not begun and waits for places, or has been stalled for a while."""
+        if self.opening and self.opening.is_queued and self.exact.saved_step < 0:
+            return True
+        is_still = self._around.clock.now_s - self._saver.saved_s >= _IDLE_S
+        return is_still and bool((self.opening or self._crew).lacking())
 
     def _begin(self, exchange: ExchangeRecord) -> None:
         """Go on from the saved step, with every group initialised."""

@@ -38,6 +38,7 @@ class Beat(Part):
     removal_delay: str = ""  # from the directory's master: why the leaving brokers are not forgotten yet
     brokers: dict[str, str] = {}  # the addresses of those in its directory
     lacks_room: bool = False  # its disk is full, as opposed to hanging or giving errors
+    spare_memory_bytes: int = 0  # of its budget for runs under way
 
 
 class NewRun(Struct, array_like=True):
