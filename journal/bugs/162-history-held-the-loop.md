@@ -10,6 +10,6 @@ Rows that are only compared need no history.
 On a fleet, a run with 240 MB of history saved again within 2.6 s of its master's death, and never showed `stalled`.
 A broker loads for one run at a time.
 
-**Limits.** A run with a check that ends it, and whose signal is outside its limit at the takeover, still has that stay read back in one go.
+A stop's stay outside its limit is read back in slices too: see [205](205-a-takeover-froze-on-a-stop.md).
 
 **Test.** `test_a_long_delays_history_is_loaded_in_slices` in `tests/master/test_long_work.py`.

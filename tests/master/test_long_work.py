@@ -7,10 +7,12 @@ import pytest
 from support import front, toys
 from support.stepping import Host, World
 
-from convoy.master.exact import sheet
+from convoy.master.exact import hindsight, sheet
 from convoy.master.placement import host as placed
 from convoy.scenario.definition import Scenario, Unit, Wire
+from convoy.scenario.rules import Check
 from convoy.wire import stepping
+from convoy.wire.records import Kind
 
 SUPPLIERS = ["ash", "birch"]
 
@@ -74,6 +76,30 @@ def test_a_long_delays_history_is_loaded_in_slices(fault, monkeypatch):
     assert max(rows.values()) < 450
     world.finish()
     assert log.rows() == toys.lockstep(scenario)
+
+
+@pytest.mark.parametrize(("start", "delay_steps"), [(0, 1), (437, 1), (1150, 900)])
+def test_a_long_stay_outside_a_stops_limit_is_read_back_in_slices(start, delay_steps, monkeypatch):
+    for module, name in (sheet, "_SLICE_BYTES"), (hindsight, "_SLICE_BYTES"), (hindsight, "_FIRST_BYTES"):
+        monkeypatch.setattr(module, name, 1000)
+    world, scenario = world_of(), wired(toys.ring(SUPPLIERS, 1500), Wire("u0.x", "u1.b", delay_steps))
+    stop = Check(signal="u0.switch", min=2, start=start, longer_than=1400 - start)
+    log = world.submit(msgspec.structs.replace(scenario, stops={"low": stop}), scouts=False)
+    world.until(lambda: log.status().saved_step > 1200)
+    reads, read = Counter(), type(log).read
+
+    def counted(self, kind, *arguments):
+        records = read(self, kind, *arguments)
+        if kind == Kind.ROWS:
+            reads[world.now_s, world.traffic.total()] += len(records)
+        return records
+
+    monkeypatch.setattr(type(log), "read", counted)
+    world.fail_over()
+    world.until(lambda: log.status() is not None)
+    assert max(reads.values()) < 20 and reads.total() > 80
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)[:1401]
 
 
 def test_the_search_for_a_packing_lets_heartbeats_through(monkeypatch):

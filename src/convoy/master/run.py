@@ -65,7 +65,7 @@ class Run:
         if places and exchange:
             self._record = msgspec.msgpack.decode(places[1], type=PlacesRecord)
         saved_step = rows[0] if rows else -1
-        self.exact = ExactRun(job.plan, log, saved_step, self._record.unconfirmed, tenure.take_sheet())
+        self.exact = ExactRun(job.plan, log, saved_step, self._record.unconfirmed, *tenure.take_loaded())
         self._differences = Differences(job.id, self.exact, self._record)
         self.roster = Roster(job, tenure.epoch, log, self.exact, around, routes, tenure.numbers)
         self._feeder = Feeder(self.exact, around.send, around.clock)

@@ -11,6 +11,7 @@ from itertools import count
 import msgspec
 
 from convoy.master import report
+from convoy.master.exact.hindsight import Hindsight
 from convoy.master.exact.sheet import Sheet
 from convoy.master.runlog import RunLog, confirmed_step
 from convoy.master.surroundings import Surroundings
@@ -33,7 +34,7 @@ class Tenure:
         self.cancelled = False
         self.has_end = False  # which may not be saved yet
         self.is_loading = False
-        self._sheet: Sheet | None = None
+        self._loaded: tuple[Sheet, Hindsight] | None = None
         self._log = log
         self._around = around
         self._written_index = self._saved_index = 0
@@ -55,16 +56,18 @@ class Tenure:
         return self._log.read(kind, from_mark, limit_bytes)
 
     def prefill(self) -> bool:
-        """Loads a slice of the saved rows that long delays read. True once a `Run` may be built."""
+        """Loads a slice of the saved rows that delays and stops need. True once a `Run` may be built."""
         self.is_loading = False  # should the log be unreadable
-        if self._sheet is None and (rows := self.last(Kind.ROWS)):
-            self._sheet = Sheet(self.job.plan, rows[0])
-        self.is_loading = self._sheet is not None and not self._sheet.prefill(self)
+        if self._loaded is None and (rows := self.last(Kind.ROWS)):
+            self._loaded = Sheet(self.job.plan, rows[0]), Hindsight(self.job.plan, rows[0])
+        if self._loaded:
+            sheet, hindsight = self._loaded
+            self.is_loading = not (hindsight.advance(self) and sheet.prefill(self))
         return not self.is_loading
 
-    def take_sheet(self) -> Sheet | None:
-        sheet, self._sheet = self._sheet, None
-        return sheet
+    def take_loaded(self) -> tuple[Sheet, Hindsight] | tuple[None, None]:
+        loaded, self._loaded = self._loaded, None
+        return loaded or (None, None)
 
     def note_saved(self, index: int) -> None:
         self._saved_index = index
@@ -75,7 +78,7 @@ class Tenure:
 
     def note_fault(self, error: Exception, host: str | None) -> None:
         """`host` sent the message that was in hand."""
-        self._sheet = None
+        self._loaded = None
         self._faults, self._faults_in_place = self._faults + 1, self._faults_in_place + 1
         self._last_fault = type(error).__name__ + (f", on a message from {host}" if host else "")
         modules = (frame.f_globals["__name__"] for frame, _ in traceback.walk_tb(error.__traceback__))
@@ -97,7 +100,7 @@ class Tenure:
 
     def end(self) -> None:
         """Cancels or fails it, by its saved log alone. Raises Unreadable."""
-        self.is_loading, self._sheet = False, None
+        self.is_loading, self._loaded = False, None
         broker, rows = self._around.broker, self.last(Kind.ROWS)
         status = report.outline(self.job, broker)
         status.state, status.ended_at = "cancelled", self._around.clock.unix_s

@@ -12,15 +12,14 @@ Releases up to 0.4.0 saved unconfirmed rows. A run that they began saves no more
 from typing import Literal, NamedTuple
 
 from convoy.master.exact import marks as marking
+from convoy.master.exact.hindsight import Hindsight
 from convoy.master.exact.marks import UNLIMITED, Marks, Stage
 from convoy.master.exact.sheet import Past, Sheet
 from convoy.master.runlog import RunLog
 from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.lookout import Lookout, Stop
+from convoy.scenario.lookout import Stop
 from convoy.scenario.plan import Plan
 from convoy.wire.stepping import digest
-
-_LOOK_BYTES = 1 << 20
 
 
 class Failure(NamedTuple):
@@ -57,6 +56,7 @@ class ExactRun:
         saved_step: int,
         unconfirmed: dict[int, int],
         sheet: Sheet | None = None,
+        hindsight: Hindsight | None = None,
     ) -> None:
         """Raises Unreadable if the log cannot be read yet. `unconfirmed` is as it was last saved."""
         self.plan = plan
@@ -71,24 +71,11 @@ class ExactRun:
         for index, step in unconfirmed.items():
             if step < saved_step:
                 self.groups[index].confirmed = step
-        self._lookout = Lookout(plan)
-        if plan.endings and saved_step >= 0:
-            self._look_back(log)
-
-    def _look_back(self, log: RunLog) -> None:
-        """An earlier master may have saved the last row and no more, or a part of a stay outside a limit."""
-        plan, saved_step = self.plan, self.saved_step
-        earliest = max(saved_step - max(each.allowed_steps for each in plan.endings), 0)
-        back_steps = piece_steps = _LOOK_BYTES // max(plan.row_cells * CELL_BYTES, 1) + 1
-        while True:
-            first, past = max(saved_step - back_steps, earliest), Past(plan, log)
-            self._lookout = Lookout(plan, first)
-            for step in range(first, saved_step + 1, piece_steps):
-                last = min(step + piece_steps - 1, saved_step)
-                self._look(past.sheet(step, last), last)
-            if first == earliest or self.stop or self._lookout.is_certain:
-                return
-            back_steps *= 4
+        hindsight = hindsight or Hindsight(plan, saved_step)
+        while not hindsight.advance(log):
+            pass
+        self._lookout = hindsight.lookout
+        self.end_step = self._end()
 
     @property
     def stop(self) -> Stop | None:
