@@ -225,7 +225,8 @@ class Broker:
             self.held.promised_bytes, self.held.counted_batches, self._balancer.rehoming.settled_version,
             self._masters.lag_s, hosts.heard, heard, self._clock.own_unix_s(),
             moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
-            brokers=self.addresses.own(), lacks_room=lacks_room, spare_memory_bytes=self.held.room.spare_bytes,
+            brokers=self.addresses.own(), lacks_room=lacks_room,
+            spare_memory_bytes=self.held.room.spare_bytes,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)
