@@ -53,6 +53,17 @@ def test_scouts_prove_many_steps_a_round_trip():
     assert log.status().loops[0].scouts_off is None
 
 
+@pytest.mark.parametrize("scouts", [True, False])
+def test_a_loop_keeps_its_figures_while_the_run_is_computed_again(scouts):
+    """With no seat to spare, the working copies are gone by then."""
+    world = world_of(seats=1)
+    log = world.submit(toys.ring(SUPPLIERS, 300), scouts=scouts)
+    world.finish()
+    (loop,) = log.status().loops
+    assert loop.round_trips_s == pytest.approx(dict.fromkeys(SUPPLIERS, 0.06), rel=0.1)
+    assert loop.steps_per_round_trip > 0.5
+
+
 def test_scouts_that_gain_nothing_are_switched_off():
     paces = []
     for scouts in (True, False):

@@ -74,6 +74,7 @@ class Scouting:
         self._round_s, self._round_front = clock.now_s, stage.released  # of the last round
         self._extended_s = float("-inf")  # when its window's end last moved on
         self._round_scout_steps, self._failed_windows = 0.0, 0
+        self._last_trips_s: dict[str, float] = {}
 
     @property
     def active(self) -> bool:
@@ -102,9 +103,6 @@ class Scouting:
             member.marks.confirmed != UNLIMITED or (member.slot.working and member.slot.working.from_snapshot)
             for member in self._all
         )
-
-    def _longest_trip_s(self) -> float:
-        return max([member.round_trip_s for member in self._all])
 
     # Events
 
@@ -307,6 +305,7 @@ class Scouting:
     def tick(self) -> None:
         for member in self._all:
             member.note_trip()
+        self._last_trips_s = self._trips_s()
         now_s, front, copies, progress = self._clock.now_s, self._front(), self._copies(), self._progress
         if now_s <= progress.tick_s or len(copies) < len(self._all):
             return
@@ -335,14 +334,19 @@ class Scouting:
             self._clock.lag_s >= SHORT_LAG_S or any(host.short_of_cpu for host in shared)
         )
 
+    def _trips_s(self) -> dict[str, float]:
+        """By supplier. Those last known stay, as working copies end before a run's second computation."""
+        return self._last_trips_s | {copy.host.supplier: copy.host.round_trip_s for copy in self._copies()}
+
     def status(self, lately: bool) -> LoopStatus:
-        stage, members, copies, progress = self._stage, self._all, self._copies(), self._progress
+        stage, members, progress = self._stage, self._all, self._progress
         steps = max(stage.released - progress.first_step, 1)
         pace = progress.steps_per_s if lately else progress.mean_steps_per_s(self._front(), self._clock.now_s)
+        trips_s = self._trips_s()
         return LoopStatus(
             stage.units,
-            {copy.host.supplier: round(copy.host.round_trip_s, 4) for copy in copies},
-            round(pace * self._longest_trip_s(), 2),
+            {supplier: round(trip_s, 4) for supplier, trip_s in trips_s.items()},
+            round(pace * max(trips_s.values(), default=0.0), 2),
             self._window_steps(),
             round(sum(member.steps for member in members) / len(members) / steps, 2),
             round(sum(member.cpu_s for member in members), 3),
