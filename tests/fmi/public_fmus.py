@@ -8,6 +8,7 @@ It prints the tables of journal/figures/public-fmus.md, which describes the meth
 """
 
 import argparse
+import math
 import multiprocessing
 import os
 import pickle
@@ -212,7 +213,10 @@ def with_partner(fmu: Path, model, step_cost_s: float, folder: Path) -> System:
         delay_steps = round(MOST_STEPS * ROUND_TRIP_S / KILLED_RUN_S)
         links = [Link("p.y", "q.u", delay_steps), Link("q.y", "p.u", delay_steps)]
         units = own | {"p": f"a/{PARTNER}", "q": f"b/{PARTNER}"}
-        return System(units, links, min(step_s, stop_s / 2 / MOST_STEPS), MOST_STEPS, paced=True)
+        step_s = min(step_s, stop_s / 2 / MOST_STEPS)
+        if own_s := model.timing.internal_step_s:  # a step that does not divide it is refused
+            step_s = own_s / math.ceil(own_s / step_s)
+        return System(units, links, step_s, MOST_STEPS, paced=True)
     (folder / "models" / "a").mkdir(parents=True)
     shutil.copy(fmu, folder / "models" / "a")
     open_loop = by_fmpy(System(own, [], step_s, 20), folder) or {}
