@@ -187,3 +187,9 @@ def test_runs_are_ranked_by_how_far_they_moved():
     found = [compared([X], [[1], [100]], [[1], [end]], name, absolute=1) for name, end in ends.items()]
     assert [each.name for each in ranked(found)] == ["far", "further than allowed", "near", "same"]
     assert found[2].furthest.moved == 0.5
+
+
+@pytest.mark.xfail(strict=True, reason="bug 297: a frequency may be a rate of turning")
+def test_a_tolerance_in_rpm_passes_over_a_frequency_in_hertz():  # bug 297
+    general = Tolerances(absolute=[("*", 0.01), ("a.*", "5 rpm")])
+    assert general.of("a.f_pwm", Variable("f_pwm", unit="Hz"), 0.1).absolute == 0.01

@@ -1,0 +1,10 @@
+# 296: Everyday titles and gears were refused
+
+**How it showed.** `# Copyright (C) ACME`, `Soak time [h],12` or `Abtastzeit [ms],10` above a header was refused, and so
+was an MDF gear with Reverse = 14. Found by a tester (a model) of the readers, `compare` and the dashboard.
+
+**Cause.** The fixes of 211, 213 and 220 refuse what may be a unit or a code for no value, and knew too few exceptions.
+
+**Open.** No fix has been tried.
+
+**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.
