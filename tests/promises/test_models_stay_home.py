@@ -107,3 +107,12 @@ def test_a_listening_socket_is_found():
     with socket.create_server(("127.0.0.1", 0)) as server:
         (found,) = set(machines.listening(lambda: [os.getpid()]).findings) - set(before)
         assert found.endswith(f":{server.getsockname()[1]:04X}")
+
+
+def test_a_socket_whose_name_has_a_line_break_is_found_too():
+    before = machines.listening(lambda: [os.getpid()]).findings
+    with socket.socket(socket.AF_UNIX) as server:
+        server.bind(f"\0two-{os.getpid()}\nlines")
+        server.listen()
+        (found,) = set(machines.listening(lambda: [os.getpid()]).findings) - set(before)
+        assert found.endswith(f"@two-{os.getpid()}")

@@ -186,9 +186,9 @@ def listening(find: Callable[[], Iterable[int]]) -> Inspection:
 
 def _socket_table(name: str) -> list[list[str]]:
     path = Path("/proc/net", name)  # absent without IPv6
-    return (
-        [line.split() for line in path.read_text(errors="replace").splitlines()[1:]] if path.exists() else []
-    )
+    lines = path.read_text(errors="replace").splitlines() if path.exists() else []
+    # A Unix socket's name may hold line breaks.
+    return [line.split() for line in lines if re.match(r" *[0-9a-f]+:( +[0-9A-F:]+){5} ", line)]
 
 
 def logged_bugs(logs: Iterable[Path]) -> Inspection:

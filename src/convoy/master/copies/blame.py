@@ -160,6 +160,7 @@ class Blame:
     def _strike(self, copy: Copy, mishap: Mishap) -> None:
         """Once the run is to fail, the next copy is fed only the steps before that one."""
         slot, next_step = copy.slot, copy.slot.marks.real + 1
+        self._repeats.give_way(slot)
         if mishap.unit >= 0:
             if losses.strike(slot, mishap, mishap.step):
                 self._fail(slot, mishap)

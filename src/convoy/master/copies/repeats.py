@@ -30,8 +30,8 @@ _EARLY_TRIES = 3
 _TRAIL_STEPS = 64  # so that no pause finds both copies at the same step
 _WINDOW_BYTES = 8 << 20  # of saved rows, in memory for each replay or cohort
 _GATHER_S = 2.0  # a cohort waits so long for copies that are still starting
-_MAKE_ROOM_S = 1.0  # the working copy is ended once the second has its place, or has waited so long...
-_ELSEWHERE_S = 5.0  # ...and after this another host is asked
+_MAKE_ROOM_S = 1.0  # a second copy that has no place elsewhere by then takes the working copy's
+_ELSEWHERE_S = 5.0  # if that is gone, another host is asked after this
 _LONGEST_RETRY_S = 5.0
 _TROUBLE_FROM_LOSSES = 3
 
@@ -176,13 +176,15 @@ class Repeats:
             if host.steady and wanted_bytes <= _EARLY_MEMORY_SHARE * host.offer.memory_bytes:
                 yield host
 
-    def _reserve(self, slot: Slot, candidates: list[Host]) -> None:
+    def _reserve(self, slot: Slot, candidates: list[Host], urgent: bool = False) -> None:
         if candidates:
             # The working copy's host comes after the others, since it may be what is wrong.
             shunned = slot.repeating.lost_on + Counter(h for h in candidates if h.name == slot.last_host)
             host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, orphan=True)
-            self._roster.reserve(slot, host, Role.SECOND, urgent=False).is_queued = True
-            slot.repeating.queued_s = slot.repeating.queued_s or self._clock.now_s
+            copy = self._roster.reserve(slot, host, Role.SECOND, urgent)
+            copy.is_queued, slot.repeating.queued_s = True, slot.repeating.queued_s or self._clock.now_s
+            if urgent:
+                self.note_granted(copy, snapshots=False)
 
     def note_granted(self, copy: Copy, snapshots: bool) -> None:
         """It takes no `snapshots` unless it comes to stand in."""
@@ -208,10 +210,17 @@ class Repeats:
     def _tend_queued(self, copy: Copy) -> None:
         slot, waited_s = copy.slot, self._clock.now_s - copy.placed_s
         unseated = self._seating.lacks_seats(copy.host.supplier, copy.name)
-        if not copy.is_connected or (copy.host.answered_s - copy.placed_s >= _ELSEWHERE_S and not unseated):
+        in_line = unseated or copy.host.name == slot.last_host  # for the very place that its run gives up
+        if not copy.is_connected or (copy.host.answered_s - copy.placed_s >= _ELSEWHERE_S and not in_line):
             self._replace(copy)
-        elif unseated or waited_s >= _MAKE_ROOM_S:
+        elif in_line:
             self._make_room(slot)
+        elif waited_s >= _MAKE_ROOM_S and self._exact.is_complete and (working := slot.working):
+            if working.host.reachable and working.host.runs(slot.marks.group):
+                self._roster.release(copy)
+                self._reserve(slot, [working.host])
+            else:
+                self._make_room(slot)
 
     def _make_room(self, slot: Slot) -> None:
         """The working copy may hold the only seat or licence, and is of no more use."""
@@ -235,6 +244,8 @@ class Repeats:
             state.losses = max(state.losses, _EARLY_TRIES)  # the model may brook no second instance
         elif state.losses >= _TROUBLE_FROM_LOSSES and self._exact.is_complete:
             state.trouble = failure.not_repeated(slot.marks, state.losses, copy.host.name, mishap)
+        elif mishap.event is Event.LOST and self.is_owed(slot):  # at once, or a queued run would get its seat
+            self._reserve(slot, self._candidates(slot), urgent=True)
 
     def _form_cohort(self) -> None:
         seconds = [slot.second for slot in self._roster.slots if slot.second]
