@@ -19,3 +19,4 @@ Seed 13 of the operations halted again after the override, as a merge that had w
 them and then left; or if the restored brokers' processes restart before they have heard any survivor.
 
 **Test.** `tests/broker/test_probation.py`: `test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it`.
+`test_the_restore_of_a_runs_machines_shows_though_the_other_brokers_restart_together` shows the limit, and is expected to fail.

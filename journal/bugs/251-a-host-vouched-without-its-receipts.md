@@ -17,3 +17,4 @@ So a host whose file was deleted still vouches, like one that has been away sinc
 
 **Tests.** `test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore` in `tests/promises/test_restores.py`, and
 `test_hosts_that_have_lost_their_receipts_do_not_vouch_however_often_they_dial` in `tests/broker/test_probation.py`.
+`test_hosts_whose_files_of_receipts_were_deleted_do_not_vouch`, beside the second, is expected to fail.

@@ -1,10 +1,12 @@
 """Brokers that may have been restored or written off serve no customer until an outsider has vouched."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 from support.front import OPERATOR, Cluster, ring
 
-from convoy.host.receipts import KeptReceipts
+from convoy.host.receipts import KeptReceipts, ReceiptFile
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
 from convoy.wire.receipts import Receipts
@@ -321,6 +323,37 @@ def test_hosts_that_have_lost_their_receipts_do_not_vouch_however_often_they_dia
     assert cluster.status([run.id])[0].state == "finished", "with new receipts they vouch again"
 
 
+@pytest.mark.parametrize(
+    "flaw",
+    [
+        "damaged",
+        pytest.param(
+            "deleted",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 251: they look new"),
+        ),
+    ],
+)
+def test_hosts_whose_files_of_receipts_were_deleted_do_not_vouch(tmp_path, monkeypatch, flaw):
+    """A damaged file is the control."""
+    monkeypatch.setattr("convoy.wire.receipt_file.path_of", lambda name: tmp_path / name)
+    cluster, _ = with_known_hosts()
+    backups = back_up(cluster)
+    (later,) = cluster.finish(cluster.submit([ring(2)]))
+    cut(cluster, cluster.hosts)
+    for name, host in cluster.hosts.items():
+        ReceiptFile(host.agent.receipts, name, tmp_path)._write(host.agent.receipts.all())
+        if flaw == "deleted":
+            (tmp_path / name).unlink()
+        else:
+            (tmp_path / name).write_bytes((tmp_path / name).read_bytes()[:-9])
+        host.agent.receipts = KeptReceipts()
+        asyncio.run(ReceiptFile(host.agent.receipts, name, tmp_path).load())
+    reboot(cluster, list(backups), backups)
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    assert_waits(cluster, rq.GetStatus([later.id]), "")
+
+
 def pause_without_hosts(cluster, paused, meanwhile=lambda: None):
     """Has b1 and b2 lose touch with b3 and the hosts, and pauses these for 8 s."""
     cut(cluster, cluster.hosts)
@@ -406,6 +439,29 @@ def test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it
         assert {status.state for status in cluster.status(runs)} == {"finished"}
     else:
         assert_waits(cluster, rq.GetStatus(runs[:1], current=True), "came back with empty or old data")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 236: claims are kept in memory only")
+def test_the_restore_of_a_runs_machines_shows_though_the_other_brokers_restart_together():
+    cluster, _ = with_known_hosts(brokers=5)
+    names, others = ["b3", "b4", "b5"], ["b1", "b2"]
+    cut(cluster, cluster.hosts)
+    runs = cluster.submit([ring(2)] * 20)
+    cluster.run(2)
+    backups = back_up(cluster)
+    cut(cluster, cluster.hosts, False)
+    cluster.finish(runs)
+    cluster.run(2)
+    for name in names + others:
+        cluster[name].kill()
+    for name in others:
+        cluster[name].boot()
+    cluster.run(10)  # the hosts vouch for these two
+    cut(cluster, cluster.hosts)
+    reboot(cluster, names, backups)
+    cluster.run(10)
+    reply = cluster.ask(rq.GetStatus(runs, current=True), "b1")
+    assert isinstance(reply, rq.Failure) or {status.state for status in reply.runs} == {"finished"}
 
 
 def restored_to_before_the_revocation_of(leaver):

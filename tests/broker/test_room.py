@@ -155,6 +155,21 @@ def test_a_run_under_way_goes_from_a_full_heir_to_one_with_room(cluster):
     assert cluster.rows(runs[0]) == toys.lockstep(ring(1500))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 206: it waits for another run's end")
+def test_every_run_under_way_gets_on_though_no_surviving_broker_has_room_for_it(cluster, monkeypatch):
+    monkeypatch.setattr(resolving, "footprint_bytes", lambda *_: 2 * RUN_BYTES // 3)
+    runs = cluster.submit([ring(100_000)] * 9)
+    cluster.run(4)
+    cluster["b1"].kill()
+    cluster.run(10)
+    before = cluster.status(runs)
+    cluster.run(10)
+    after = cluster.status(runs)
+    assert not [
+        now.notes for then, now in zip(before, after, strict=True) if now.saved_step == then.saved_step
+    ]
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_any_runs_stay_within_the_budget_and_get_their_turn(seed):
     random, budget, held = Random(seed), Room(), set()

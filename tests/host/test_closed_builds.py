@@ -121,6 +121,32 @@ def test_the_upgrade_opens_no_build_whose_file_is_gone(tmp_path, file):
         pin(library, old)
         await settle(library)
         assert allows(library, old, "korvath") and allows(library, old, "rival") == (file == "unchanged")
+        assert interface(library, old).customers == (OPEN if file == "unchanged" else NARROW).customers
+
+    asyncio.run(main())
+
+
+LOST_TERMS = pytest.mark.xfail(strict=True, reason="bug 175: a pinned build takes its successor's parameters")
+
+
+@pytest.mark.parametrize(
+    "opens", ["never", *(pytest.param(when, marks=LOST_TERMS) for when in ("before", "afterwards"))]
+)
+def test_a_build_that_is_pinned_after_the_upgrade_stays_narrow(tmp_path, opens):
+    config = host_config(tmp_path, defaults=NARROW, models_in_vault=False)
+    old = put(config, "old")
+
+    async def main():
+        (await opened(config)).close()
+        put(config, "new")
+        index = [{"name": old[0], "sha256": old[1], "stamp": None, "needed_at": 1.0}]
+        shelf.write(config.data / "models" / "index", index)
+        config.defaults = OPEN if opens == "before" else NARROW
+        library = await opened(config)
+        pin(library, old)
+        await settle(library)
+        await change(library, config, NARROW if opens == "never" else OPEN)
+        assert is_narrow(library, old)
 
     asyncio.run(main())
 
