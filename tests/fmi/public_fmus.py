@@ -46,8 +46,8 @@ KEEN = {"scouts": True, "exact_state": True, "recovery_target_s": 0.001}
 DEAR_REPLAYS = """
 import sys
 if "host" in sys.orig_argv:
-    from convoy.host import snapshotting
-    snapshotting._BROKER_S *= 1e4
+    from convoy.host import recovery_cost
+    recovery_cost._BROKER_S *= 1e4
 """
 
 
