@@ -1,6 +1,6 @@
 # Figures: public FMUs
 
-A record up to release 0.3.0, which is not kept current. Scripts are named as they are today. [Today's figures](../../docs/performance.md).
+A record up to release 0.3.0, with [one later rerun](#rerun-with-confined-models). It is not kept current. Scripts are named as they are today. [Today's figures](../../docs/performance.md).
 
 118 FMUs were offered to real fleets, with scouts on and with hosts killed, and the results compared with plain FMPy.
 Some are versions of one model.
@@ -184,6 +184,35 @@ Each message also says what to do.
 | FMI 1.0 | identity |
 | An input clock that the importer must tick | periodic_clock |
 | The library is not named after the `modelIdentifier` | rollback-test, singlewatertank-20sim, threewatertank1, threewatertank2, watertankcontroller-c |
+
+## Rerun with confined models
+
+At `bc8a82f`, the loader's flags had changed, instances were confined, many had a process of their own, and every run was computed twice.
+All 118 FMUs were offered again, on three cores of a busy machine, so no speeds are recorded. None had other bits than FMPy, and none was
+newly refused.
+
+| As | FMUs | Ran and recovered | FMPy's bits | Not compared | From a snapshot, in further runs |
+| --- | --- | --- | --- | --- | --- |
+| root | 118 | 99 | 89 | 8 without outputs, 2 built from sources | 12 |
+| an ordinary user | 30 | 30 | 28 | 2 built from sources | 4 |
+| the same, with `unshare` refused | 30 | 30 | 28 | 2 built from sources | 4 |
+
+The same 17 were refused. All 14 coupled systems gave FMPy's bits, before and after their hosts were killed, and recovered by replay.
+
+The coupled systems and six single FMUs went through `fmi.public_fmus`. To save time, the others shared fleets, up to twelve at once, with
+that script's wiring and comparison: one broker, and one host for each supplier, which was killed and started again. An FMU in a loop took
+200 steps with scouts, and then 500 without them, with the kill. The others took 200,000 steps, with the kill. The sample has models of
+every named exporter. Only some of the 30 FMUs that can recover from a snapshot were made to.
+
+| FMU | What it does | At `86f7b32` |
+| --- | --- | --- |
+| fmi3functiontest | It fails while initialising. Its run stalls with that reason while hosts are tried, as for a busy licence server. | The same |
+| PythonSlaveWithException | Its run fails at step 1, as in FMPy. | The same |
+| SignalGenerator | It runs with its own fixed step of 0.1 s. With shorter ones, its run fails at step 2: it "lost track of the time". | The same |
+| PythonSlaveWithDep | Its loop reaches a NaN at step 265, in FMPy too. With a tenth of the step it has FMPy's bits. | Not run |
+
+The rerun found [bug 260](../bugs/260-a-finished-loop-showed-no-pace.md), in the status only. It also found two faults in the script, both
+older than `86f7b32` and now mended: it chose steps that models with a fixed inner step refuse, and it no longer made hosts take snapshots.
 
 ## SSP systems, against other tools
 
