@@ -3,9 +3,11 @@
 import pytest
 from msgspec.structs import replace
 from support import toys
-from support.stepping import World
+from support.stepping import Worker, World
 
 from convoy.host.config import Policy
+from convoy.host.pipe import Create
+from convoy.master.copies import repeats
 from convoy.scenario.definition import Unit, Wire
 from convoy.wire.records import Kind
 
@@ -226,3 +228,30 @@ def test_early_copies_give_up_their_licences_before_another_units_error_is_belie
         "finished",
         toys.lockstep(scenario),
     )
+
+
+def test_second_copies_that_start_one_by_one_never_hold_several_windows_of_whole_rows(monkeypatch):
+    monkeypatch.setattr(repeats, "_WINDOW_BYTES", 200)
+    monkeypatch.setattr(repeats, "_EARLY_FROM_S", 1e9)
+    world, most = World(), 0
+    for number in range(4):
+        world.supplier(f"s{number}", hosts=1)
+    log = world.submit(toys.ring([f"s{number}" for number in range(4)], 300), scouts=False)
+    slots = world.masters._runs[log.job.id].roster.slots
+    world.until(lambda: log.status().saved_step > 200)
+    for number, host in enumerate(world.hosts.values()):
+        host.worker_type = type("Slow", (host.worker_type,), {"send": late_first(2.5 * number)})
+    while not log.last(Kind.END):
+        world.run(0.05)
+        pasts = {slot.second.stream.past for slot in slots if slot.second}
+        most = max(most, sum(isinstance(past, repeats._Cohort) for past in pasts))
+    assert (log.status().state, most) == ("finished", 1)
+
+
+def late_first(delay_s):
+    """A worker's `send` that makes it start so late."""
+
+    def send(worker, message):
+        worker.host.after(delay_s * isinstance(message, Create), Worker.send, worker, message)
+
+    return send

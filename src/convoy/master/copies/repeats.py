@@ -29,7 +29,7 @@ _EARLY_MEMORY_SHARE = 0.5  # early copies leave the rest of a host to recoveries
 _EARLY_TRIES = 3
 _TRAIL_STEPS = 64  # so that no pause finds both copies at the same step
 _WINDOW_BYTES = 8 << 20  # of saved rows, in memory for each replay or cohort
-_GATHER_S = 2.0  # a cohort waits so long for copies that are still starting
+_GATHER_S = 2.0  # a cohort waits for copies that are still starting until none has come for so long
 _MAKE_ROOM_S = 1.0  # a second copy that has no place elsewhere by then takes the working copy's
 _ELSEWHERE_S = 5.0  # if that is gone, another host is asked after this
 _LONGEST_RETRY_S = 5.0
@@ -76,6 +76,8 @@ class Repeats:
         self._exchange = exchange
         self._differences = differences
         self._row_bytes = max(exact.plan.row_cells * CELL_BYTES, 1)
+        self._cohort: _Cohort | None = None  # at most one, as it holds whole rows. Latecomers read alone.
+        self._gathered_s = float("-inf")  # when a copy last came to wait for one
         self._step, self.moved_s = self.step, self._clock.now_s  # when that last changed
 
     @property
@@ -149,11 +151,11 @@ class Repeats:
                 self._reserve(slot, self._candidates(slot))
             elif not self._exact.is_complete and self.would_keep(slot) and _is_level(slot):
                 self._reserve(slot, list(self._roomy(slot)))
-        if self._exact.is_complete:
+        if self._cohort and self._cohort.members:
+            self._cohort.review()  # its slowest member may have left
+        elif self._exact.is_complete:
+            self._cohort = None
             self._form_cohort()
-            for past in {slot.second.stream.past for slot in self._roster.slots if slot.second}:
-                if isinstance(past, _Cohort):
-                    past.review()  # its slowest member may have left
         for slot in self._roster.slots:
             if slot.second:
                 self.feed(slot.second)
@@ -249,21 +251,22 @@ class Repeats:
 
     def _form_cohort(self) -> None:
         seconds = [slot.second for slot in self._roster.slots if slot.second]
-        if not any(not c.stream.attached and self._clock.now_s - c.placed_s < _GATHER_S for c in seconds):
-            members = [copy for copy in seconds if copy.stream.attached and self._awaits_cohort(copy)]
-            cohort = _Cohort(self._exact, self._log, members)
+        starting_s = [max(copy.placed_s, self._gathered_s) for copy in seconds if not copy.stream.attached]
+        members = [copy for copy in seconds if copy.stream.attached and self._awaits_cohort(copy)]
+        if members and all(self._clock.now_s - since_s >= _GATHER_S for since_s in starting_s):
+            self._cohort = _Cohort(self._exact, self._log, members)
             for copy in members:
-                copy.stream.past = cohort
+                copy.stream.past = self._cohort
 
     def _awaits_cohort(self, copy: Copy) -> bool:
-        stream = copy.stream
-        return self._exact.is_complete and stream.sent == 0 and not isinstance(stream.past, _Cohort)
+        return self._cohort is None and copy.stream.sent == 0 and self._exact.is_complete
 
     def note_repeated(self, copy: Copy) -> None:
         state, past = copy.slot.repeating, copy.stream.past
         if copy.stream.done > state.lost_at_step:
             state.trouble = None
         if waited := self._awaits_cohort(copy):
+            self._gathered_s = self._clock.now_s
             self._form_cohort()
             past = copy.stream.past
         for member in past.members if isinstance(past, _Cohort) and (past.review() or waited) else [copy]:
