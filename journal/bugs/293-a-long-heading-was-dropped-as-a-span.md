@@ -5,6 +5,9 @@ readers, `compare` and the dashboard.
 
 **Cause.** The fix of 211 took the cell for a key with its value, however many figures followed.
 
-**Open.** No fix has been tried.
+**Fix.** A span's key counts as a possible heading of its column if two figures follow it, or an empty cell and a
+figure. The sheet is then refused until the time's unit is stated.
+
+**Cost.** `Duration [min],,30` above a time column with no unit is refused too.
 
 **Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.

@@ -5,6 +5,9 @@ has no definition. Found by a tester (a model) of the readers, `compare` and the
 
 **Cause.** The fix of 221 writes the usual name of the connector's unit.
 
-**Open.** No fix has been tried.
+**Fix.** A unit that is not a usual one keeps the connector's own name.
+
+**Cost.** If the model has another unit than such a connector, the submission is refused, and the import must be
+repeated without `--offline`.
 
 **Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.

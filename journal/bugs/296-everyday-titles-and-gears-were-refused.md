@@ -5,6 +5,10 @@ was an MDF gear with Reverse = 14. Found by a tester (a model) of the readers, `
 
 **Cause.** The fixes of 211, 213 and 220 refuse what may be a unit or a code for no value, and knew too few exceptions.
 
-**Open.** No fix has been tried.
+**Fix.** `Copyright (C)` is no unit. `Soak`, `Abtastzeit`, `Zykluszeit` and `Raster` name spans. `Reverse` is a state
+whatever its code.
+
+**Cost.** `Test time`, `Total time`, `Run time` and `Operating hours` still need the time's unit stated: each may as
+well head the time column.
 
 **Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.

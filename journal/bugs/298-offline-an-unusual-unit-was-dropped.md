@@ -5,6 +5,9 @@ dashboard.
 
 **Cause.** The fix of 221 wrote a plain number where the unit has no usual name.
 
-**Open.** No fix has been tried.
+**Fix.** That of 295: the value keeps the connector's own name for the unit, so the submission takes it in that unit or
+refuses it.
+
+**Cost.** Offline, a connector's unit such as `cells` is refused at submission if the model declares none.
 
 **Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.

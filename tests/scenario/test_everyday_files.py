@@ -82,54 +82,69 @@ def imported(folder, parts, *models, connections="", offline=False):
         ([800, 254, 900], {0: "Off", 254: "Error"}, [800, 900]),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="bug 291: the unit is not known")
 def test_a_code_for_no_value_is_no_engine_speed_in_turns_a_minute(tmp_path, raw, names, values):  # bug 291
     with suppress(Refused):
         assert channel(tmp_path, raw, names, "1/min") == values
 
 
-@pytest.mark.parametrize(("name", "units"), [("t_oil", ""), ("t1", ""), ("t_oil", "s,-,degC,\n")])
-@pytest.mark.xfail(strict=True, reason="bug 292: its heading starts with t")
+@pytest.mark.parametrize(
+    ("name", "units"), [("t_oil", ""), ("tCoolant", ""), ("t1", "s,-,degC,\n"), ("t_oil", "s,-,degC,\n")]
+)
 def test_a_rising_temperature_is_no_second_time_column(tmp_path, name, units):  # bug 292
     table = sheet(tmp_path, f"time,gear,{name},speed\n{units}0,1,20,0\n10,1,25,20\n")
     assert (floats(table.times_s), floats(table.values)) == ([0, 10], [0, 20])
 
 
-@pytest.mark.parametrize("title", ["Sample time [ms],1,2", "Messdauer [ms],1,2"])
-@pytest.mark.xfail(strict=True, reason="bug 293: it is taken for a key")
+@pytest.mark.parametrize("title", ["Sample time [ms],1,2", "Messdauer [ms],1,2", "Time offset [ms],,4711"])
 def test_a_time_columns_long_heading_is_not_dropped_as_a_span(tmp_path, title):  # bug 293
     with suppress(Refused):
         assert floats(sheet(tmp_path, f"{title}\nt,speed,gear\n0,0,1\n20000,40,1\n").times_s) == [0, 20]
 
 
 @pytest.mark.parametrize("heading", ["Elapsed time [s]", "Route time [s]"])
-@pytest.mark.xfail(strict=True, reason="bug 294: only a heading's start counts")
 def test_a_second_tables_times_need_not_start_with_the_word_time(tmp_path, heading):  # bug 294
     csv = f"time [s],speed,,{heading},grade\n0,0,,0,0\n10,5,,100,10\n"
     with suppress(Refused):
         assert floats(sheet(tmp_path, csv, "grade").times_s) == [0, 100]
 
 
+@pytest.mark.parametrize("name", ["t1", "t_gps"])
+def test_a_rising_t_that_may_be_a_time_is_refused(tmp_path, name):  # bug 292
+    with pytest.raises(Refused, match="may hold the times"):
+        sheet(tmp_path, f"time,gear,{name},speed\n0,1,20,0\n10,1,25,20\n")
+
+
+@pytest.mark.parametrize(
+    ("own", "other", "column", "end_s"), [("Elapsed", "time", "v", 10), ("time", "Elapsed", "w", 100)]
+)
+def test_a_named_time_column_serves_only_its_own_table(tmp_path, own, other, column, end_s):  # bug 294
+    csv = "Elapsed [s],v,,time [s],w\n0,0,,0,0\n10,5,,100,10\n"
+    assert floats(sheet(tmp_path, csv, column, options=f'time = "{own}"').times_s) == [0, end_s]
+    with pytest.raises(Refused, match="may hold the times"):
+        sheet(tmp_path, csv, column, options=f'time = "{other}"')
+
+
+def test_a_fault_in_an_unknown_unit_is_no_state(tmp_path):  # bug 291
+    with pytest.raises(Refused, match="neither surely a value"):
+        channel(tmp_path, [800, 254, 900], {0: "Off", 254: "Error"}, "mg/Hub")
+
+
 @pytest.mark.parametrize("own", ["1/min", "C"])
-@pytest.mark.xfail(strict=True, reason="bug 295: the unit is renamed")
 def test_offline_a_value_in_its_models_own_unit_is_taken(tmp_path, own):  # bug 295
     plan = imported(tmp_path, part("a", "p", "parameter", own, 80), model("a", own), offline=True)
     assert unit(plan, "a").parameters == {"p": 80}
 
 
 @pytest.mark.parametrize("title", ["# Copyright (C) ACME GmbH", "Soak time [h],12", "Abtastzeit [ms],10"])
-@pytest.mark.xfail(strict=True, reason="bug 296: it may be a unit or a gap")
 def test_a_copyright_or_a_duration_above_the_header_is_no_columns_unit(tmp_path, title):  # bug 296
     table = sheet(tmp_path, f"{title}\ntime,ambient\n0,290\n20,290\n", "ambient", "K")
     assert (floats(table.times_s), floats(table.values)) == ([0, 20], [290, 290])
 
 
-@pytest.mark.xfail(strict=True, reason="bug 296: it may be a unit or a gap")
 def test_reverse_may_have_a_high_code_beside_unnamed_gears(tmp_path):  # bug 296
     assert channel(tmp_path, [0, 1, 2, 14], {0: "Neutral", 14: "Reverse"}) == [0, 1, 2, 14]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 298: the unit has no usual name")
 def test_offline_a_connectors_unusual_unit_is_not_lost(tmp_path):  # bug 298
     with suppress(Refused):
         plan = imported(tmp_path, part("a", "p", "parameter", "daN", 80), model("a", "N"), offline=True)

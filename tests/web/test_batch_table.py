@@ -30,7 +30,6 @@ def car(lab, name, p, slow=0, top=TOP):
 
 
 @pytest.mark.xdist_group("web-batch-table")
-@pytest.mark.xfail(strict=True, reason="bug 299: the table is not whole")
 def test_a_run_that_is_cancelled_and_deleted_leaves_the_dashboards_counts(lab):  # bug 299
     client, page = lab.client, lab.page
     batch = client.submit([car(lab, "good", 5), car(lab, "wrong", 9, slow=1)]).batch

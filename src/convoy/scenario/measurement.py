@@ -29,6 +29,8 @@ _GAP_WORDS = re.compile(  # of which the name of a gap among measured values is 
     r"|sensor|signal|value|wert|indicator|\bor\b|[\W\d_]"
 )
 _NO_UNIT = re.compile(r"(?i)|-|1|bool(ean)?|enum(eration)?|bits?|flag|state|status|none")
+_TURNS = re.compile(r"(?i)[1u]? ?/ ?min|min\^?-1|upm")  # physical, though too vague to convert
+_REVERSE = re.compile(r"(?i)r|rev(erse)?([ _]?gear)?|r(ü|ue)ckw(ä|ae)rts(gang)?")  # often has a high code
 _CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
 _STATE_CODES = 128  # a list of states names some code below this
 _FAR_CODE = 14  # codes for no value lie at the end of a field of four bits or more
@@ -137,7 +139,7 @@ def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[
     names = {code: each for code, each in meanings if isinstance(each, bytes) and each.strip(b"\0 ")}
     default = (conversion.referenced_blocks or {}).get("default_addr")
     unitless = bool(_NO_UNIT.fullmatch(unit or ""))
-    has_quantity = not unitless and unit_words.quantity(unit or "") is not None
+    has_quantity = not unitless and bool(unit_words.quantity(unit or "") or _TURNS.fullmatch(unit or ""))
     measured = has_quantity or (numbers != codes).any() or _scales(default)
     zero_is_zero = all(each.convert(np.zeros(1))[0] == 0 for each in _conversions(default))
     states = set() if measured else _states(conversion, codes)
@@ -154,7 +156,13 @@ def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[
             is_flag = code in (0, 1)  # as in a channel that says whether another is valid
             is_gap = not is_flag and bool(_MISSING.fullmatch(text))
             stands_apart = abs(code) >= _FAR_CODE and (abs(code) > greatest or states == {code})
-            is_state = bool(states) and not stands_apart and not _MISSING.search(_CAMEL.sub(" ", text))
+            # A unit that is not known may be a physical one, and then a fault's code is no value.
+            may_be_gap = _MISSING.search(_CAMEL.sub(" ", text)) or (
+                not unitless and not is_flag and _may_be_gap(text)
+            )
+            is_state = (
+                bool(states) and not may_be_gap and (not stands_apart or bool(_REVERSE.fullmatch(text)))
+            )
             is_value = is_state or (is_flag and (unitless or not unnamed))
         if is_gap:
             left_out.append(code)

@@ -24,6 +24,11 @@ from convoy.scenario.workbook import Clock, Stored
 
 _TIME_NAMES = ("time", "time_s", "zeit", "t")
 _LIKE_TIME = re.compile(r"((?i:time(stamp)?|zeit)|t)(?![a-z])")
+_HAS_TIME = re.compile(r"(?i)time|zeit|elapsed")
+_TEMPERATURE = re.compile(
+    r"(?i)t[ _.]?(oil|öl|oel|cool(ant)?|water|wasser|air|luft|amb(ient)?|exh(aust)?|cell|batt?|battery)"
+    r"(?![a-z])"
+)
 _CLOCK = re.compile(r"(\d{1,6}):([0-5]\d):([0-5]\d(?:[.,]\d+)?)", re.ASCII)
 _CLOCK_FIELDS = re.compile(r"(?i)(?<![a-z])(d+|h+|m+|min|s+)(?::[a-z]{1,3})+(?![a-z])")  # as in mm:ss
 _MDF_SUFFIXES = (".mf4", ".mdf")
@@ -99,8 +104,7 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         sheet = sheet._replace(rows=rows)
         mark = entry.decimal or numerals.decimal_mark(sheet, places)
         times_s = _times(sheet, places[0], units[0], entry.time_unit, mark, said[places[0]])
-        if not entry.time:
-            _refuse_other_times(sheet, places, mark)
+        _refuse_other_times(sheet, places, mark, unit_row, is_named=bool(entry.time))
         values = array("d", (_value(sheet, row, place, mark) for row in rows for place in places[1:]))
     return Series(
         columns,
@@ -153,12 +157,32 @@ def _refuse_earlier_header(sheet: Sheet, is_heading: Callable[[str], bool]) -> N
             )
 
 
-def _refuse_other_times(sheet: Sheet, places: list[int], mark: Mark) -> None:
+def _may_hold_times(heading: str, below: str, starts_table: bool) -> bool:
+    """`below` is the column's cell in a row of units. A table starts at the edge or after a spacer."""
+    unit = spreadsheet.split_unit(heading)[1] or measures.bare(below)
+    if measures.spelled_as(unit, headings.SECONDS):
+        return starts_table or bool(_LIKE_TIME.match(heading))
+    if unit_words.quantity(unit) == unit_words.quantity("K") or _TEMPERATURE.match(heading):
+        return False
+    return bool(_LIKE_TIME.match(heading) or (starts_table and _HAS_TIME.search(heading)))
+
+
+def _refuse_other_times(
+    sheet: Sheet, places: list[int], mark: Mark, unit_row: Row | None, is_named: bool
+) -> None:
     """A second table beside the first has times of its own. `places` starts with the time column."""
     cells, chosen = sheet.header.cells, places[0]
-    timed = {p for p, cell in enumerate(cells) if _LIKE_TIME.match(cell) and p not in places[1:]}
+    below = dict(enumerate(unit_row.cells if unit_row else ()))
+    timed = {
+        p for p, cell in enumerate(cells) if _may_hold_times(cell, below.get(p, ""), not (p and cells[p - 1]))
+    }
+    timed = (timed - {*places}) | {chosen}
+    # A time column that the scenario names is beyond doubt as far as the nearest spacers.
+    parts = list(itertools.accumulate(not cell for cell in cells))
+    doubtful = [place for place in places[1:] if not is_named or parts[place] != parts[chosen]]
     # Times that stand together, such as a clock's beside the elapsed ones, belong to one table.
-    rivals = {max((p for p in timed if p < place), default=chosen) for place in places[1:]}
+    rivals = {max((p for p in timed if p < place), default=chosen) for place in doubtful}
+    rivals = {p for p in rivals if not is_named or parts[p] != parts[chosen]}
     for rival in sorted(p for p in rivals if not timed.issuperset(range(min(p, chosen), max(p, chosen)))):
         own, other = ([_instant(row.cells[p], mark) for row in sheet.rows] for p in (chosen, rival))
         given = [each for each in other if each is not None]
@@ -168,6 +192,8 @@ def _refuse_other_times(sheet: Sheet, places: list[int], mark: Mark) -> None:
             raise Refused(
                 f"line {sheet.header.line}: both {quoted(cells[chosen])} and {quoted(cells[rival])} may hold "
                 'the times; name one with time = "HEADING", in a [tables] entry for each table of the sheet'
+                + is_named
+                * "; if it is one table, remove its empty columns"
             )
 
 

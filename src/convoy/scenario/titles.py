@@ -37,6 +37,7 @@ _DATE = re.compile(  # a year alone is one too, except as the value of a key suc
 )
 _SPAN = re.compile(  # a key whose value is a length of time
     r"(?i)\w*(dauer|intervall?)|duration|length|period|sampl\w+|step|timestep|dt|delay|offset|resolution"
+    r"|soak|abtastzeit|zykluszeit|raster"
 )
 _DEGREES = {"C": "°C", "F": "°F", "oC": "°C", "oF": "°F"}
 _PER_COLUMN = 20  # different units; a real title has a few
@@ -160,7 +161,7 @@ def mentions(
             raise Refused(f"line {mention.line}: titles and comments name over {_PER_COLUMN} units")
 
     for row in whole_rows:
-        for place, unit in _spread(row, names):
+        for place, unit in itertools.chain(_spread(row, names), _spans_as_headings(row, found)):
             if place in found:
                 add(place, Mention(unit, row.line))
     for row in rows:
@@ -183,6 +184,18 @@ def mentions(
                 if not is_figures_own or place in wary or place in owners:
                     add(place, Mention(unit, row.line, owners == {place} and not has_figure))
     return {place: tuple(each.values()) for place, each in found.items()}
+
+
+def _spans_as_headings(row: Row, places: Iterable[int]) -> Iterator[tuple[int, str]]:
+    """A key has one value, right beside it. So "Sample time [ms],1,2" may be a row of headings."""
+    for place in places:
+        if spans := [
+            unit for unit, *_, is_span in _units_in("".join(row.cells[place : place + 1])) if is_span
+        ]:
+            after = row.cells[place + 1 :]
+            figures = list(itertools.takewhile(_FIGURE.fullmatch, filter(None, after)))
+            if figures and figures != after[:1]:
+                yield place, spans[0]
 
 
 def _spread(row: Row, names: list[str]) -> Iterator[tuple[int, str]]:
@@ -296,6 +309,7 @@ def _unit_at(tokens: list[str], place: int) -> tuple[str | None, int]:
         is_announced = True
     if token in _DEGREES:
         is_copyright = tokens[place + 1] == ")" and not tokens[place - 2] and tokens[place + 2].isalnum()
+        is_copyright |= [word.casefold() for word in tokens[place - 2 : place]] == ["copyright", "("]
         is_unit = len(token) > 1 or (is_announced and not is_copyright)
         return _DEGREES[token] if is_unit else None, place + 1
     if unit_words.quantity(token) is None or token in ("1", "-", "US"):

@@ -231,7 +231,7 @@ class _Draft:
                 raise _needs_unit(end, blind)
             unit = last and last.unit
         elif not variable and self._is_unchecked(end) and isinstance(given[0], float):
-            unit = values.usual_name(end.unit)  # the model may have another one than its connector
+            unit = _connectors_unit(end, hops[-1])  # the model may have another one than its connector
         shifts = not variable and isinstance(bound.values[0], float) and values.shifts_zero(bound.unit, hops)
         if shifts:
             given, unit = bound.values, values.usual_name(bound.unit)
@@ -299,6 +299,18 @@ def _require_shape(bound: Bound, name: str, shape: tuple[int, ...]) -> None:
     if min(len(given), len(wanted)) > 1 and given != wanted and math.prod(given) == math.prod(wanted):
         sizes = [" x ".join(map(str, each)) for each in (bound.shape, shape)]
         raise Refused(f"{bound.hop.node}: has {sizes[0]} values, but {quoted(name)} has {sizes[1]}")
+
+
+def _connectors_unit(end: End, hop: Hop) -> str:
+    """Its own name, which its model most likely shares, unless a scenario means another unit by that."""
+    own = end.unit.unit if end.unit else None
+    name = values.usual_name(end.unit) if measures.usual(own or "") else own
+    if not name:
+        raise Refused(
+            f"{hop.node}: the unit {quoted(own)} of {quoted(str(end))} is not defined as usual; "
+            "import without --offline, once the model is on offer"
+        )
+    return name
 
 
 def _needs_unit(end: End, hop: Hop) -> Refused:

@@ -233,7 +233,8 @@ function batchPage(view, signal, batch, given, picker) {
   /** Judging can take long, so it holds up nothing else. */
   async function judge() {
     await loaded.promise;
-    if (night.runs.every(isEnded) && sheet.ended === night.runs.length) return;
+    const hasSameRuns = Object.keys(sheet.runs).length === night.runs.length; // one may have been deleted
+    if (hasSameRuns && night.runs.every(isEnded) && sheet.ended === night.runs.length) return;
     sheet = await get("verdicts", { id: batch }, signal);
     drawRuns();
   }
