@@ -5,6 +5,7 @@ import json
 import shutil
 import tomllib
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -211,3 +212,12 @@ def test_up_keeps_off_other_peoples_files_and_other_clusters_data(tmp_path):
     provision_only(path, tmp_path / "fleet")
     with pytest.raises(Refused, match="belongs to 3 brokers, not 5"):
         Fleet.up(describe(tmp_path, "[brokers]\ncount = 5"), tmp_path / "fleet")
+
+
+def test_a_report_from_before_the_models_were_ready_does_not_make_their_folder_empty(lab, monkeypatch):
+    lab.fmu("m", [Y])
+    lab.up()
+    monkeypatch.setattr("convoy.host.report.read", lambda _: SimpleNamespace(models=[], problems={}))
+    assert Fleet(lab.dir).model_problems() == []
+    (lab.folder / "models/s/m.fmu").unlink()
+    assert Fleet(lab.dir).model_problems()[0].endswith("holds no .fmu file")

@@ -162,7 +162,7 @@ class Fleet:
             with suppress(Unavailable):
                 now = report.read(settings)
                 problems += [f"{settings.models / name}.fmu: {why}" for name, why in now.problems.items()]
-                if not (now.models or now.problems):
+                if not (now.models or now.problems or any(settings.models.glob("*.fmu"))):
                     problems.append(f"{settings.models}: holds no .fmu file")
         return problems
 
