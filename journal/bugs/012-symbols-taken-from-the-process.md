@@ -15,7 +15,6 @@ Found by the directed tests of 0.4.0.
 | A model that defines `malloc` would free libc's blocks with its own `free` | Those definitions are removed from the instance's copy. |
 | So would any model under a preloaded allocator | It is left out of `LD_PRELOAD` for processes that run models. |
 | The flag is not inherited by what a model loads later | Its `dlopen` is rebound to one that adds it. |
-| A PythonFMU model loads a library through `ctypes` | The `dlopen` of `_ctypes` is rebound too. |
 | A constructor calls `dlopen` before that can be rebound | libc's own entries for `dlopen` are edited in memory, so the loader binds it to a function that adds the flag for a model's code or files. |
 
 gcc also folds `y1(3)` into the Bessel function's value, so sources are built with `-fno-builtin-` for such names.
@@ -25,10 +24,11 @@ gcc also folds `y1(3)` into the Bessel function's value, so sources are built wi
 | `-Wl,-Bsymbolic`, or that flag set in a binary | It misses what one of a model's libraries takes from another, and splits C++ singletons that they share. |
 | For constructors: renaming the import in the instance's copy | A program that the model starts could no longer load that library. |
 | For constructors: a shim that defines `dlopen` and needs the model | It misses the constructors of libraries that are loaded later. |
+| For `ctypes`: rebinding the `dlopen` of `_ctypes` | Built, and taken out again: it crashed models that had worked ([303](303-deep-binding-broke-ctypes.md)). |
 | `dlmopen` for every unit | glibc has about ten namespaces, and PythonFMU needs the worker's interpreter. |
 
 **Cost.** A preloaded library no longer replaces what a model calls. FMPy still gives such a model the process's symbols, so the two can
-differ. Python's extension modules are still bound the plain way, as is what `ctypes` loads where it is built into the interpreter.
+differ. Python's extension modules, and a library that a PythonFMU model loads through `ctypes`, are still bound the plain way.
 The 96 public FMUs that load gave the same rows before and after, in up to 500 steps. They were not run again after the change for constructors.
 
-**Test.** `tests/fmi/test_own_symbols.py`.
+**Test.** `tests/fmi/test_own_symbols.py`, where the case of `ctypes` is expected to fail.

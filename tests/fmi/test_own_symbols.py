@@ -89,6 +89,7 @@ def test_and_one_that_the_constructor_of_a_loaded_library_loads(lab):
     assert by_reference(lab) == {6}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 12: ctypes binds a library the plain way")
 @pytest.mark.parametrize("part", PARTS)
 def test_and_one_that_a_python_model_loads(lab, part):
     content = fmus.content_of(fmus.build("python", lab.folder))

@@ -117,3 +117,8 @@ def test_a_probe_leaves_the_solver_of_a_run_alone(lab, port):
     with addresses.claim([f"port {port}"]):
         found = probed(lab, f"on_port({port}, R[3]);", timeout_s=5)
     assert found.addresses == (f"port {port}",) and "another instance" in found.problem
+
+
+def test_a_locks_name_is_plain_text(port):
+    with addresses.lock(f"port {port}") as held:
+        assert held.getsockname().removeprefix(b"\0convoy/").isalnum()

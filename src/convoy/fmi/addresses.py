@@ -37,7 +37,7 @@ def lock(address: str) -> socket.socket | None:
     """None if another has it. An abstract socket is seen wherever a port is, and ends with its holders."""
     held = socket.socket(socket.AF_UNIX)
     try:
-        held.bind(b"\0convoy/" + hashlib.sha256(address.encode()).digest())
+        held.bind("\0convoy/" + hashlib.sha256(address.encode()).hexdigest())  # /proc/net/unix prints it raw
     except OSError as error:
         held.close()
         if error.errno == errno.EADDRINUSE:

@@ -3,7 +3,7 @@
  *
  * - `environ`. An executable such as Debian's Python has its own, and libc's then stays NULL.
  * - Python's functions. A model that links libpython must use this interpreter, as extension modules do.
- * - `dlopen`, so that what a model loads later uses its own symbols too. A Python model calls that of `ctypes`.
+ * - `dlopen`, so that what a model loads later uses its own symbols too.
  *
  * Constructors run before an import can be put right, and may load libraries. So libc's symbol table is edited as
  * well, and the loader itself binds `dlopen` to a function here.
@@ -39,8 +39,6 @@ static bool lies_in_a_model(const char *path) { return path && !fnmatch("*/unit-
 static bool is_brought(const struct link_map *map) {
     return *map->l_name && (*map->l_name != '/' || lies_in_a_model(map->l_name));
 }
-
-static bool is_ctypes(const struct link_map *map) { return strstr(map->l_name, "/_ctypes."); }
 
 /* For the constructors of what is about to be loaded, which run before any import can be put right. */
 static void fill_libcs_environ(void) {
@@ -88,13 +86,13 @@ typedef struct {
     uintptr_t base, frozen_start, frozen_end; /* the loader has made those pages read-only */
     const Elf64_Sym *symbols;
     const char *names;
-    bool loads_for_models;
+    bool is_brought;
 } Object;
 
 static void *wanted(const Object *object, const char *name) {
     if (!strcmp(name + strspn(name, "_"), "environ")) return &environ;
     if (!strncmp(name + (*name == '_'), "Py", 2)) return dlsym(RTLD_DEFAULT, name);
-    return object->loads_for_models && !strcmp(name, "dlopen") ? deep_dlopen : NULL;
+    return object->is_brought && !strcmp(name, "dlopen") ? deep_dlopen : NULL;
 }
 
 static void rebind(const Object *object, const Elf64_Rela *relocations, size_t size) {
@@ -113,7 +111,7 @@ static void rebind(const Object *object, const Elf64_Rela *relocations, size_t s
 }
 
 static void rebind_object(const struct link_map *map, const struct dl_phdr_info *info) {
-    Object object = {map->l_addr, .loads_for_models = is_brought(map) || is_ctypes(map)};
+    Object object = {map->l_addr, .is_brought = is_brought(map)};
     for (const Elf64_Phdr *part = info->dlpi_phdr; part < info->dlpi_phdr + info->dlpi_phnum; part++)
         if (part->p_type == PT_GNU_RELRO)
             object.frozen_end = (object.frozen_start = object.base + part->p_vaddr) + part->p_memsz;
@@ -141,22 +139,13 @@ static void rebind_from(void *library) {
     if (!dlinfo(library, RTLD_DI_LINKMAP, &next)) dl_iterate_phdr(rebind_if_next, &next);
 }
 
-static int rebind_if_ctypes(struct dl_phdr_info *info, size_t size, void *argument) {
-    for (const struct link_map *map = _r_debug.r_map; map; map = map->l_next)
-        if (map->l_name == info->dlpi_name && is_ctypes(map)) rebind_object(map, info);
-    return 0;
-}
-
 /* From its own folder, as FMPy loads it: some libraries name those that they bring by a relative path. */
 void *loader_load(const char *library) {
     char folder[PATH_MAX];
     snprintf(folder, sizeof folder, "%s", library);
     int before = open(".", O_PATH | O_DIRECTORY | O_CLOEXEC);
     bool moved = before >= 0 && !chdir(dirname(folder));
-    if (!plain_dlopen) {
-        divert_dlopen();
-        dl_iterate_phdr(rebind_if_ctypes, NULL);
-    }
+    if (!plain_dlopen) divert_dlopen();
     fill_libcs_environ();
     void *loaded = plain_dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
     if (moved && fchdir(before)) abort();
