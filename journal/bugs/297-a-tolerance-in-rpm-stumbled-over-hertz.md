@@ -5,6 +5,9 @@ in Hz. Found by a tester (a model) of the readers, `compare` and the dashboard.
 
 **Cause.** Since the fix of 218, a frequency that a pattern picks may be a rate of turning.
 
-**Open.** No fix has been tried.
+**Fix.** Such a signal is compared by its bits, and the doubt is raised only if they differ.
+
+**Cost.** The refusal comes after the rows are read. The tester's test asked that the general tolerance count for the
+signal in Hz; that would be wrong for a speed in Hz, so it was replaced by one of a whole comparison.
 
 **Test.** In `tests/client/test_tolerances.py`, by this bug's number.

@@ -189,7 +189,13 @@ def test_runs_are_ranked_by_how_far_they_moved():
     assert found[2].furthest.moved == 0.5
 
 
-@pytest.mark.xfail(strict=True, reason="bug 297: a frequency may be a rate of turning")
-def test_a_tolerance_in_rpm_passes_over_a_frequency_in_hertz():  # bug 297
-    general = Tolerances(absolute=[("*", 0.01), ("a.*", "5 rpm")])
-    assert general.of("a.f_pwm", Variable("f_pwm", unit="Hz"), 0.1).absolute == 0.01
+def test_a_tolerance_in_rpm_passes_over_a_frequency_only_if_that_is_unchanged():  # bug 297
+    def drive(hertz):
+        outputs = [variable("n", unit="rpm"), variable("f_pwm", unit="Hz")]
+        return compared(
+            outputs, [[900, 50]] * 2, [[903, hertz]] * 2, absolute=by_pattern(["0.01", "u.*=5 rpm"])
+        )
+
+    assert drive(50).verdict == "within tolerance"
+    with pytest.raises(Refused, match=r"cannot be applied to u\.f_pwm"):
+        drive(50.001)

@@ -124,11 +124,19 @@ def compare(
     found.redefined = sorted(set(shared).difference(common))
     found.changes += [Change(f"signal {n}", _meaning(was[n]), _meaning(now[n])) for n in found.redefined]
     tolerances = tolerances or Tolerances()
-    allowed = {name: tolerances.of(name, was[name], old.plan.step_s) for name in shared}
+    allowed, doubts = dict.fromkeys(shared), {}
+    for name in shared:
+        try:
+            allowed[name] = tolerances.of(name, was[name], old.plan.step_s)
+        except Refused as doubt:  # which matters only if the signal's bits differ
+            doubts[name] = doubt
     if old.plan.step_s != new.plan.step_s or not shared:
         return found
     found.rows = min(len(old.steps), len(new.steps))
     found.differences = [] if same_rows else differences(old, new, {name: allowed[name] for name in common})
+    for each in found.differences:
+        if each.signal in doubts:
+            raise doubts[each.signal]
     whole = before.state == after.state == "finished" and old.steps == new.steps and common == names
     if found.redefined or any(each.rows_outside for each in found.differences):
         found.verdict = "different"
