@@ -1,11 +1,14 @@
 """No instance talks to the solver of another, though all of them share their machine's network."""
 
+import contextlib
 import itertools
 import os
 import socket
+import time
 
+import psutil
 import pytest
-from support.lab import GAIN, Y
+from support.lab import GAIN, U, Y, var
 
 from convoy.fmi import addresses
 from convoy.fmi.describe import unpack
@@ -122,3 +125,133 @@ def test_a_probe_leaves_the_solver_of_a_run_alone(lab, port):
 def test_a_locks_name_is_plain_text(port):
     with addresses.lock(f"port {port}") as held:
         assert held.getsockname().removeprefix(b"\0convoy/").isalnum()
+
+
+# For models that listen and ask in ways of their own.
+PARTS = """#include <arpa/inet.h>
+static struct sockaddr_in at;
+static int listener(int port) {
+    int l = socket(AF_INET, SOCK_STREAM, 0), one = 1;
+    setsockopt(l, SOL_SOCKET, SO_REUSEADDR, &one, sizeof one);
+    at = (struct sockaddr_in){AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+    return !bind(l, &at, sizeof at) && !listen(l, 9) ? l : (close(l), -1);
+}
+static int ask(double *x) {
+    int c = socket(AF_INET, SOCK_STREAM, 0), ok = !connect(c, &at, sizeof at) && read(c, x, 8) == 8;
+    return close(c), ok;
+}"""
+
+
+def until(holds, seconds=120):
+    deadline_s = time.monotonic() + seconds
+    while not holds():
+        if time.monotonic() > deadline_s:
+            raise TimeoutError
+        time.sleep(0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 301: a probe's programs outlive its host")
+def test_no_run_talks_to_the_solver_of_a_killed_probe(lab, port):
+    gate, seen = lab.write("gate", ""), lab.folder / "seen"
+    start = f"""int l = listener({port});
+        if (l >= 0 && !fork()) {{
+            daemon(1, 0), dup2(l, 3), closefrom(4), alarm(120);
+            FILE *f = fopen("{seen}", "w"); fprintf(f, "%d", getpid()), fclose(f);
+            for (int c; !access("{lab.folder}/fleet.toml", F_OK); close(c))
+                write(c = accept(3, 0, 0), &R[3], 8);
+            _exit(0);
+        }}
+        close(l);
+        while (!access("{gate}", F_OK)) usleep(9999);"""
+    lab.fmu("other", [Y])
+    lab.shares_folder = True
+    lab.up()
+    lab.fmu("m", [Y, GAIN], top=PARTS, leave=start, step="if (!ask(&R[2])) return 3;")
+    until(lambda: seen.exists() and seen.read_text())
+    solver = psutil.Process(int(seen.read_text()))
+    try:
+        lab.fleet("kill", "s-1")
+        gate.unlink()
+        lab.fleet("start", "s-1")
+        until(lambda: not lab.convoy("models", "s/m").returncode)
+        assert set(lab.run({"a": ("m", "parameters.gain = 7")})["a.y"][1:]) == {7}
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            solver.kill()
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 302: an optional port counts as needed")
+def test_a_run_of_two_models_with_one_optional_port_is_refused_or_finishes(lab, port):
+    for name in "mn":
+        lab.fmu(name, [U, Y], top=PARTS, leave=f"listener({port});", step="R[2] += h;")
+    lab.up(more="cores = 4")
+    done = lab.convoy("submit", lab.scenario("run", {"a": "m", "b": "n"}, [("a.y", "b.u")]))
+    assert done.returncode == 2 or lab.wait("run", seconds=40)["state"] == "finished"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 304: a probe's connect is not held back")
+def test_the_probe_of_a_new_build_leaves_the_solver_of_a_run_alone(lab, port):
+    gate, probed = lab.write("gate", ""), lab.folder / "probed"
+    start = f"""if (!fork()) {{
+            int l = listener({port}), c;
+            for (double sum = 0; l >= 0; sum += R[3]) write(c = accept(l, 0, 0), &sum, 8), close(c);
+            _exit(1);
+        }}
+        at = (struct sockaddr_in){{AF_INET, htons({port}), {{htonl(INADDR_LOOPBACK)}}}};
+        for (int tries = 0; !ask(&R[2]); usleep(20000)) if (++tries > 150) return 3;"""
+    step = f"""if (!ask(&R[2])) return 3;
+        while (R[3] == 2 && m->s.k == 5 && !access("{gate}", F_OK)) usleep(9999);"""
+    lab.fmu("m", [Y, GAIN], top=PARTS, leave=start, step=step)
+    lab.up()
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}))
+    lab.wait(run, lambda status: status["state"] == "running" and status["saved_step"] >= 0)
+    start += f'fclose(fopen("{probed}", "w"));'
+    lab.fmu("m", [Y, GAIN, var("new", 4, "parameter", 0)], top=PARTS, leave=start, step=step)
+    with contextlib.suppress(TimeoutError):  # a probe may rightly wait for the run
+        until(probed.exists, 20)
+    gate.unlink()
+    assert lab.columns(run)["a.y"] == list(range(0, 22, 2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 305: the lock ends before the solver")
+def test_a_solver_that_outlives_its_worker_by_a_moment_answers_no_other_run(lab, port):
+    gate, pid = lab.write("gate", ""), lab.folder / "pid"
+    start = f"""int l = listener({port});
+        if (l >= 0 && !fork()) {{
+            dup2(l, 3), closefrom(4);
+            for (int c;; close(c)) write(c = accept(3, 0, 0), &R[3], 8);
+        }}
+        close(l);
+        if (R[3] == 2) {{ FILE *f = fopen("{pid}", "w"); fprintf(f, "%d", getpid()), fclose(f); }}"""
+    step = f'if (!ask(&R[2])) return 3; while (R[3] == 2 && t > 0.5 && !access("{gate}", F_OK)) usleep(9999);'
+    lab.fmu("m", [Y, GAIN], top=PARTS, leave=start, step=step)
+    lab.up(hosts=2, more="cores = 4")
+    first = lab.submit(lab.scenario("a", {"a": ("m", "parameters.gain = 2")}))
+    lab.wait(first, lambda status: status["state"] == "running" and status["saved_step"] >= 0)
+    worker = psutil.Process(int(pid.read_text()))
+    nursery = worker.parent()
+    nursery.suspend()  # as if it were slow
+    try:
+        worker.kill()
+        second = lab.submit(lab.scenario("b", {"a": ("m", "parameters.gain = 7")}))
+        with contextlib.suppress(AssertionError):  # it may rightly wait
+            lab.wait(second, seconds=15)
+    finally:
+        nursery.resume()
+    gate.unlink()
+    assert set(lab.columns(second)["a.y"][1:]) == {7}
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 306: the refused trial has the whole timeout"
+)
+def test_the_probe_of_a_model_that_waits_for_its_solver_is_shorter_than_a_hang(lab, port):
+    start = f"""int l = listener({port});
+        if (l >= 0 && !fork()) for (int c;; close(c)) write(c = accept(l, 0, 0), &R[3], 8);
+        for (close(l); !ask(&R[2]);) usleep(20000);"""
+    model = unpack(lab.fmu("m", [Y, GAIN], top=PARTS, leave=start), lab.folder / "unpacked")
+    began_s = time.monotonic()
+    assert probe(model, timeout_s=40).addresses == (f"port {port}",)
+    assert time.monotonic() - began_s < 40

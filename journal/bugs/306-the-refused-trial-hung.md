@@ -1,0 +1,9 @@
+# 306: a model that waits for its solver hung in the probe's refused trial
+
+**How it showed.** The model tries to connect until its solver answers. `fleet up` took 71 s with one host and 130 s with three, where it had taken 8 s. Found by a tester (a model) of the fix of [241](241-fixed-ports.md).
+
+**Cause.** The trial whose `bind` is refused had all of `hang_timeout_s`.
+
+**Open.** No fix was tried.
+
+**Test.** `test_the_probe_of_a_model_that_waits_for_its_solver_is_shorter_than_a_hang` in `tests/host/test_fixed_ports.py`, expected to fail.
