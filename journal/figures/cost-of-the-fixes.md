@@ -1,0 +1,83 @@
+# Figures: what the fixes of 0.5.0 cost
+
+`86f7b32`, from before the fixes, against `ecf05cf`, on seeds never used before. Every result equalled `convoy reference`, bit for bit, and no run is left out.
+Cells list the three turns in order. [The docs](../../docs/performance.md#what-the-fixes-cost) have the medians and ratios. Later fixes were not timed,
+among them `e900098` and `881084f`, which change the brokers' memory budget and how second copies are fed.
+
+The machine was virtual, with 32 AMD EPYC cores (family 25), and ran nothing else. Each commit was built by `make install`, and ran its own `python -m bench`.
+They took turns, the older first, with no warm-up. A turn ran the four batches one after another, and then both recoveries at once, each on 16 cores of its own.
+
+The physical machine had other tenants. Over a whole turn the cores waited 64, 78 and 256 s for real ones under `86f7b32`, and 77, 517 and 701 s under `ecf05cf`.
+So the later commit's last two turns were disturbed, which may overstate its times. In the first turn, where the waits were alike, `night` took 1.14 times
+as long, the chain 1.20, and the recoveries' batches 1.07.
+
+## Every run
+
+Workers' CPU includes their scouts'. CPU is printed in whole seconds, which is too coarse for the chain. Each recovery has 16 `delayed` runs, and kills a host
+with 8 units of 4 of them, near step 60,000. Those units take up to 8 µs a step.
+
+| `night --runs 48 --steps 20000 --seed 961201` | `86f7b32` | `ecf05cf` |
+| --- | --- | --- |
+| The batch, s | 37.6; 39.7; 42.7 | 42.7; 42.9; 47.3 |
+| Workers' CPU, s | 633; 646; 688 | 792; 783; 810 |
+| Brokers' CPU, s | 53; 55; 61 | 68; 64; 69 |
+| Agents' CPU, s | 43; 50; 62 | 60; 56; 63 |
+| The whole machine's CPU, s | 743; 765; 814 | 936; 916; 955 |
+| Suppliers' links, GB | 0.78; 0.78; 0.78 | 0.86; 0.87; 0.86 |
+| Units moved | 4; 7; 7 | 0; 0; 0 |
+
+| `night --example hard --runs 16 --steps 5000 --seed 961202` | `86f7b32` | `ecf05cf` |
+| --- | --- | --- |
+| The batch, s | 13.4; 12.9; 11.3 | 12.6; 13.5; 13.8 |
+| Workers' CPU, s | 66; 67; 71 | 88; 81; 84 |
+| Brokers' CPU, s | 11; 11; 11 | 14; 13; 13 |
+| Agents' CPU, s | 13; 13; 14 | 17; 16; 16 |
+| The whole machine's CPU, s | 95; 97; 101 | 125; 115; 119 |
+| Suppliers' links, GB | 0.15; 0.16; 0.16 | 0.17; 0.17; 0.17 |
+
+| `night --example costly --runs 15 --steps 2000 --seed 961203` | `86f7b32` | `ecf05cf` |
+| --- | --- | --- |
+| The batch, s | 88.1; 85.9; 91.9 | 91.1; 41.2; 33.4 |
+| Workers' CPU, s | 135; 126; 113 | 133; 145; 136 |
+| Brokers' CPU, s | 27; 25; 29 | 28; 17; 16 |
+| Agents' CPU, s | 39; 38; 43 | 40; 22; 20 |
+| The whole machine's CPU, s | 220; 208; 205 | 221; 195; 181 |
+| Suppliers' links, GB | 0.09; 0.09; 0.09 | 0.10; 0.09; 0.09 |
+
+| `night --example chain --seed 961204` | `86f7b32` | `ecf05cf` |
+| --- | --- | --- |
+| The batch, s | 4.1; 4.3; 4.3 | 4.9; 5.0; 5.8 |
+| Workers' CPU, s | 1; 1; 1 | 2; 3; 3 |
+| Brokers' CPU, s | 1; 1; 1 | 1; 1; 2 |
+| Agents' CPU, s | 2; 3; 2 | 2; 3; 4 |
+| The whole machine's CPU, s | 5; 7; 5 | 7; 8; 12 |
+
+| `recovery host --no-scouts --steps 72000 --seed 961205` | `86f7b32` | `ecf05cf` |
+| --- | --- | --- |
+| The median pause, s | 4.81; 4.79; 4.89 | 4.99; 5.14; 5.64 |
+| The longest pause, s | 5.11; 5.06; 5.04 | 5.05; 5.21; 5.71 |
+| The batch, to its end, s | 45; 45; 45 | 48; 53; 53 |
+| Steps replayed, median | 60,824; 60,424; 60,679 | 60,549; 61,399; 6,100 |
+
+| `recovery host --no-scouts --steps 72000 --seed 961205 --replay` | `86f7b32` | `ecf05cf` |
+| --- | --- | --- |
+| The median pause, s | 4.76; 4.85; 4.86 | 4.96; 5.11; 5.08 |
+| The longest pause, s | 4.82; 5.02; 5.01 | 5.02; 5.39; 5.17 |
+| The batch, to its end, s | 45; 45; 45 | 48; 53; 53 |
+| Steps replayed, median | 60,899; 61,349; 60,674 | 60,504; 61,349; 60,624 |
+
+## An earlier night
+
+`night --runs 48 --steps 20000 --seed 950101`, part of the way through the fixes.
+
+| | `86f7b32` | `ad29394` |
+| --- | --- | --- |
+| The batch, s | 40.2; 36.2; 49.5 | 44.0; 54.7; 52.0 |
+| CPU, s | 754 to 836 | 1,002 to 1,063 |
+
+## What these do not show
+
+- **That `costly` is faster.** Four batches took 86 to 92 s, and two of the later commit's took 33 and 41 s. The cause was not traced.
+- **What a restore costs.** The recoveries were cut from 180,000 steps to 72,000. With snapshots on, the median unit still replayed from step 0 in five turns of six.
+  The one turn that restored, the last of `ecf05cf`, had the longest pause, and has nothing to be compared with.
+- **What a costly model's recovery costs.** These units replay in half a second, so a pause is mostly the 4 s that a silent host is given. `bench recovery heavy` was not run.
