@@ -255,3 +255,15 @@ def late_first(delay_s):
         worker.host.after(delay_s * isinstance(message, Create), Worker.send, worker, message)
 
     return send
+
+
+def test_a_finished_run_shows_all_its_steps_repeated_though_a_link_broke_at_the_end():
+    world = world_of()
+    log = world.submit(SHORT, scouts=False)
+    roster = world.masters._runs[log.job.id].roster
+    while not all(slot.marks.repeated == 100 for slot in roster.slots):
+        world.run(0.001)
+    roster.attach(next(slot.second for slot in roster.slots if slot.second))  # as on a new link
+    assert log.status().repeated_step == 100
+    world.finish()
+    assert log.status().repeated_step == 100

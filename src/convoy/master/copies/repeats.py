@@ -83,7 +83,9 @@ class Repeats:
     @property
     def step(self) -> int:
         """The last step that every group has given twice."""
-        return max(min(self._exact.end_step, *map(reached_step, self._roster.slots)), 0)
+        end_step = self._exact.end_step
+        unfinished = (slot for slot in self._roster.slots if slot.marks.repeated < end_step)
+        return max(min([end_step, *map(reached_step, unfinished)]), 0)
 
     def is_owed(self, slot: Slot) -> bool:
         """Whether the run has all its rows, and waits for this group's to be given again."""
