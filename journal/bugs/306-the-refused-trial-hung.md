@@ -4,6 +4,8 @@
 
 **Cause.** The trial whose `bind` is refused had all of `hang_timeout_s`.
 
-**Open.** No fix was tried.
+**Fix.** That trial counts as hung after 5 s plus three times the slowest trial so far. A hang there only means that the model is limited.
 
-**Test.** `test_the_probe_of_a_model_that_waits_for_its_solver_is_shorter_than_a_hang` in `tests/host/test_fixed_ports.py`, expected to fail.
+**Cost.** A model that tries its port for longer than that, and only then takes another, is limited too.
+
+**Test.** `test_the_probe_of_a_model_that_waits_for_its_solver_is_shorter_than_a_hang` in `tests/host/test_fixed_ports.py`.

@@ -243,10 +243,6 @@ def test_a_solver_that_outlives_its_worker_by_a_moment_answers_no_other_run(lab,
     assert set(lab.columns(second)["a.y"][1:]) == {7}
 
 
-@pytest.mark.heavy
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 306: the refused trial has the whole timeout"
-)
 def test_the_probe_of_a_model_that_waits_for_its_solver_is_shorter_than_a_hang(lab, port):
     start = f"""int l = listener({port});
         if (l >= 0 && !fork()) for (int c;; close(c)) write(c = accept(l, 0, 0), &R[3], 8);

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -22,6 +23,7 @@ from convoy.fmi.trial import OUTCOME, PASS, PROGRESS, Outcome, Pass, Task
 
 SLOW_S = 1.0  # in one call of the model
 _LOOK_S = 0.25
+_REFUSED_S, _REFUSED_TIMES = 5.0, 3  # a refused trial may stand still so long, plus so many of the slowest
 _MEMORY_SHARE = 0.5  # of what is free, that spares may take
 
 
@@ -34,6 +36,7 @@ class Processes:
         self.moved = False  # the last process was refused one, and then bound another
         self._folder = folder
         self._timeout_s = timeout_s
+        self._slowest_s = 0.0  # of its trials
         self._allowed = self._wanted = spares
         self._spares: list[_Child] = []
 
@@ -65,10 +68,14 @@ class Processes:
             child.give(one)
         else:
             child = _Child(replace(task, one=one), self._folder)
+        began_s, timeout_s = time.monotonic(), self._timeout_s
+        if one.refused:  # it may wait for ever for a solver that could not start
+            timeout_s = min(timeout_s, _REFUSED_S + _REFUSED_TIMES * self._slowest_s)
         try:
-            ending = child.wait(self._timeout_s, lambda size_bytes: self._add_spares(task, size_bytes))
+            ending = child.wait(timeout_s, lambda size_bytes: self._add_spares(task, size_bytes))
         finally:
             child.end()
+        self._slowest_s = max(self._slowest_s, time.monotonic() - began_s)
         self.hung, self.moved = child.hung, child.binds.has_bound_another
         self.bound.update(child.binds.fixed)
         if child.hung and child.binds.awaited:
