@@ -26,7 +26,7 @@ A run that needs one port twice on one machine, through two models or two agents
 for all of `hang_timeout_s` records that as the model's problem, so the model is offered without snapshots.
 
 **What remains.** Nothing is seen of an address that is bound only with other parameters or after the probe's steps, nor where seccomp's notifications
-are refused. A model that first tries to connect, and starts its solver only if nobody answers, is missed if another instance runs during its probe.
+are refused. Bugs 301, 302 and 304 to 306 were found in this fix.
 `convoy reference` has no probe, so it keeps no instances apart.
 
 **Tests.** `tests/host/test_fixed_ports.py`, where the case of a port that depends on a parameter is expected to fail.

@@ -5,6 +5,13 @@ saved wrong rows and failed. With a solver that is slow to listen, the build was
 
 **Cause.** The probe holds back only `bind`, which is in the solver's process. The model goes on, and connects.
 
-**Open.** No fix was tried.
+**Fix.** The probe sees `connect` too. One to a loopback port or abstract socket whose lock another instance holds waits for that lock, as a `bind` does.
+This also covers a model that connects before it starts its solver, and `convoy host check` beside a run.
 
-**Test.** `test_the_probe_of_a_new_build_leaves_the_solver_of_a_run_alone` in `tests/host/test_fixed_ports.py`, expected to fail.
+The other option was for a new build to inherit its predecessor's addresses. That misses other models and other agents, and limits a build that has given up its port.
+
+**Cost.** Each `connect` of a trial goes through its parent. The probe of such a build waits for the run, for up to `hang_timeout_s`.
+
+**What remains.** A `sendto` is not seen, and a `connect` to one of the machine's other addresses is not held back.
+
+**Test.** `test_the_probe_of_a_new_build_leaves_the_solver_of_a_run_alone` in `tests/host/test_fixed_ports.py`.

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import select
 import socket
 import time
 
@@ -190,7 +191,7 @@ def test_a_run_of_two_models_with_one_optional_port_is_refused_or_finishes(lab, 
     assert done.returncode == 2 or lab.wait("run", seconds=40)["state"] == "finished"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 304: a probe's connect is not held back")
+@pytest.mark.heavy
 def test_the_probe_of_a_new_build_leaves_the_solver_of_a_run_alone(lab, port):
     gate, probed = lab.write("gate", ""), lab.folder / "probed"
     start = f"""if (!fork()) {{
@@ -251,3 +252,15 @@ def test_the_probe_of_a_model_that_waits_for_its_solver_is_shorter_than_a_hang(l
     began_s = time.monotonic()
     assert probe(model, timeout_s=40).addresses == (f"port {port}",)
     assert time.monotonic() - began_s < 40
+
+
+@pytest.mark.parametrize("is_a_runs", [True, False])
+def test_a_probe_connects_to_any_server_but_the_solver_of_a_run(lab, port, is_a_runs):
+    start = f"""at = (struct sockaddr_in){{AF_INET, htons({port}), {{htonl(INADDR_LOOPBACK)}}}};
+        if (connect(socket(AF_INET, SOCK_STREAM, 0), &at, sizeof at)) return 3;"""
+    unpacked = unpack(lab.fmu("m", [Y], top=PARTS, leave=start), lab.folder / "unpacked")
+    held = (f"port {port}",) * is_a_runs
+    with socket.create_server(("127.0.0.1", port)) as server, addresses.claim(held):
+        found = probe(unpacked, timeout_s=5 if is_a_runs else 60)
+        was_reached = bool(select.select([server], [], [], 0)[0])
+    assert (found.addresses, was_reached, not found.problem) == (held, not is_a_runs, not is_a_runs)

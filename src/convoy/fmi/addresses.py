@@ -6,6 +6,7 @@ port taken would talk to the solver of another instance. See journal/bugs/241-fi
 
 import errno
 import hashlib
+import ipaddress
 import socket
 import struct
 import time
@@ -25,7 +26,7 @@ class Taken(ValueError):
 
 def fixed(sockaddr: bytes) -> str | None:
     """Its name, such as "port 5000". None if the kernel picks it, or it is a file, and so the instance's."""
-    family, rest = struct.unpack_from("H", sockaddr.ljust(2))[0], sockaddr[2:]
+    family, rest = _split(sockaddr)
     if family in (socket.AF_INET, socket.AF_INET6) and (port := int.from_bytes(rest[:2], "big")):
         return f"port {port}"
     if family == socket.AF_UNIX and rest.startswith(b"\0"):
@@ -33,11 +34,27 @@ def fixed(sockaddr: bytes) -> str | None:
     return None
 
 
+def is_here(sockaddr: bytes) -> bool:
+    """Whether a fixed address is surely this machine's."""
+    family, rest = _split(sockaddr.ljust(24))
+    if family == socket.AF_UNIX:
+        return True
+    host = ipaddress.ip_address(rest[2:6] if family == socket.AF_INET else rest[6:22])
+    host = getattr(host, "ipv4_mapped", None) or host
+    return host.is_loopback or host.is_unspecified
+
+
+def is_locked(address: str) -> bool:
+    """It does not take the lock, so those who only ask never see each other."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as asking:
+        return not asking.connect_ex(_lock_name(address))
+
+
 def lock(address: str) -> socket.socket | None:
     """None if another has it. An abstract socket is seen wherever a port is, and ends with its holders."""
-    held = socket.socket(socket.AF_UNIX)
+    held = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
     try:
-        held.bind("\0convoy/" + hashlib.sha256(address.encode()).hexdigest())  # /proc/net/unix prints it raw
+        held.bind(_lock_name(address))
     except OSError as error:
         held.close()
         if error.errno == errno.EADDRINUSE:
@@ -58,3 +75,11 @@ def claim(addresses: Iterable[str]) -> ExitStack:
                 time.sleep(LOOK_S)
             stack.enter_context(held)
         return stack.pop_all()
+
+
+def _lock_name(address: str) -> str:
+    return "\0convoy/" + hashlib.sha256(address.encode()).hexdigest()  # /proc/net/unix prints it raw
+
+
+def _split(sockaddr: bytes) -> tuple[int, bytes]:
+    return struct.unpack_from("H", sockaddr.ljust(2))[0], sockaddr[2:]

@@ -1,5 +1,6 @@
-"""Sees each address that a trial, or any program that it starts, tries to bind. See seccomp_unotify(2).
+"""Sees each address that a trial, or any program that it starts, tries to bind or connect to.
 
+See seccomp_unotify(2).
 A list of listening sockets would not do: it lacks the very address that another instance has taken.
 """
 
@@ -21,21 +22,23 @@ from convoy.fmi.namespaces import call
 
 T = TypeVar("T")
 
-_ARCHITECTURE, _SECCOMP, _BIND = {"x86_64": (0xC000003E, 317, 49), "aarch64": (0xC00000B7, 277, 200)}[
-    os.uname().machine
-]
+_ARCHITECTURE, _SECCOMP, _BIND, _CONNECT = {
+    "x86_64": (0xC000003E, 317, 49, 42),
+    "aarch64": (0xC00000B7, 277, 200, 203),
+}[os.uname().machine]
 _NO_NEW_PRIVILEGES, _SET_FILTER, _NEW_LISTENER = 38, 1, 8
 _LOAD, _SKIP_UNLESS, _RETURN, _NOTIFY, _ALLOW = 0x20, 0x15, 0x06, 0x7FC00000, 0x7FFF0000
 _RULES = (
     (_LOAD, 0, 0, 4),
-    (_SKIP_UNLESS, 0, 3, _ARCHITECTURE),
+    (_SKIP_UNLESS, 0, 4, _ARCHITECTURE),
     (_LOAD, 0, 0, 0),
-    (_SKIP_UNLESS, 0, 1, _BIND),
+    (_SKIP_UNLESS, 1, 0, _BIND),  # if it is, it skips the next
+    (_SKIP_UNLESS, 0, 1, _CONNECT),
     (_RETURN, 0, 0, _NOTIFY),
     (_RETURN, 0, 0, _ALLOW),
 )
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
-_NOTICE = struct.Struct("<QI28xQI28x")  # id, thread, and the address and size of bind's sockaddr
+_NOTICE = struct.Struct("<QI4xi20xQI28x")  # id, thread, call, and the address and size of its sockaddr
 _RESPONSE = struct.Struct("<Q8xiI")  # id, negated errno, flags
 _SOCKADDR_BYTES = 128
 
@@ -87,26 +90,36 @@ class Binds:
             if events & select.POLLIN:
                 with suppress(OSError):  # its caller has ended, or a signal makes it call again
                     fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
-                    number, *where = _NOTICE.unpack(notice)
-                    answer = (0, _CONTINUE) if self._allows(_read(*where)) else (-errno.EADDRINUSE, 0)
+                    number, thread, called, *where = _NOTICE.unpack(notice)
+                    allows = self._allows_bind if called == _BIND else self._allows_connect
+                    answer = (0, _CONTINUE) if allows(_read(thread, *where)) else (-errno.EADDRINUSE, 0)
                     fcntl.ioctl(listener, _SEND, _RESPONSE.pack(number, *answer))
             elif events:  # no process is left
                 break
         os.close(listener)
 
-    def _allows(self, sockaddr: bytes) -> bool:
-        if address := addresses.fixed(sockaddr):
-            self.fixed.add(address)
-            while address not in self._locks:
-                if self._has_turn and (held := addresses.lock(address)):
-                    self._locks[address], self.awaited = held, None
-                else:
-                    self.awaited = address
-                    if self._closed.wait(addresses.LOOK_S):
-                        return False
-        if address in self._refused:
+    def _allows_bind(self, sockaddr: bytes) -> bool:
+        if (address := addresses.fixed(sockaddr)) and (not self._take(address) or address in self._refused):
             return False
         self.has_bound_another |= not self.fixed.isdisjoint(self._refused)
+        return True
+
+    def _allows_connect(self, sockaddr: bytes) -> bool:
+        """Where another instance has the address, it is that one's solver which would answer."""
+        if (address := addresses.fixed(sockaddr)) and addresses.is_here(sockaddr):
+            return not addresses.is_locked(address) or self._take(address)
+        return True
+
+    def _take(self, address: str) -> bool:
+        """Waits for its lock. False if the trial ends first."""
+        self.fixed.add(address)
+        while address not in self._locks:
+            if self._has_turn and (held := addresses.lock(address)):
+                self._locks[address], self.awaited = held, None
+            else:
+                self.awaited = address
+                if self._closed.wait(addresses.LOOK_S):
+                    return False
         return True
 
 
