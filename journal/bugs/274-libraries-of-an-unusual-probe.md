@@ -4,6 +4,10 @@
 
 **Cause.** `qualify.probe` dropped the loaded libraries together with the rows, unless the probe went as usual.
 
-**Open.** No fix has been tried.
+**Fix.** Loaded libraries are a part of the platform by themselves, before the rows. It is there whenever two passes reach step 4 with the same
+libraries, whatever start or inputs they needed.
+
+**What remains.** A model that cannot take four steps with its default parameters; that case is an expected failure. Counting what a failed probe
+had loaded was rejected: a refused licence stops a model half way through its libraries, and would set its host apart.
 
 **Test.** `tests/host/test_platform_changes_fleet.py`.

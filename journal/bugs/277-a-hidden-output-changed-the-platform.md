@@ -4,6 +4,11 @@
 
 **Cause.** The platform's last part digests all outputs of the probe's first rows, also those that no run can read.
 
-**Open.** No fix has been tried.
+**Fix.** The probe keeps a checksum for each output. If a new probe differs from the last only in outputs that the host hides, the host goes on
+offering the earlier platform (`shelf.Kept`), until one of them is published. A digest of the published outputs alone was rejected: each change of
+policy would strand runs.
+
+**What remains.** A first probe has nothing to compare with: on another host, after the loss of the shelf, an upgrade or a change of `text_bytes`.
+There a hidden output still makes another platform. That case is an expected failure.
 
 **Test.** `tests/host/test_platform_changes_fleet.py`.

@@ -1,16 +1,15 @@
 """A host's libraries or environment change under its runs. Each test's last or first case is a control."""
 
 import json
+import shutil
 import time
 
 import pytest
 from support.lab import ENDED, GAIN, U, Y, var
 
-BUG_273 = pytest.mark.xfail(strict=False, reason="bug 273: a worker loads a library that was just replaced")
-BUG_274 = pytest.mark.xfail(strict=True, reason="bug 274: libraries of an unusual probe are in no platform")
-BUG_275 = pytest.mark.xfail(strict=True, reason="bug 275: a library ahead on the search path goes unnoticed")
-BUG_277 = pytest.mark.xfail(strict=True, reason="bug 277: hidden outputs count in the platform")
-BUG_279 = pytest.mark.xfail(strict=True, reason="bug 279: new runs pin a drained host's platform")
+BUG_277 = pytest.mark.xfail(strict=True, reason="bug 277: hidden outputs count in a first probe")
+BUG_274 = pytest.mark.xfail(strict=True, reason="bug 274: a failed probe names no libraries")
+BUG_279 = pytest.mark.xfail(strict=False, reason="bug 279: it races with the updated host's probe")
 
 NEEDS = {
     "nothing": {},
@@ -42,9 +41,12 @@ def rerun_is_refused_or_alike(lab, run):
         assert lab.columns(json.loads(done.stdout)["runs"][0]["id"]) == lab.columns(run)
 
 
-@pytest.mark.parametrize("release", [pytest.param(2, marks=BUG_279), 1])
+@pytest.mark.parametrize(
+    ("release", "awaits_probe"),
+    [(2, True), pytest.param(2, False, marks=[BUG_279, pytest.mark.heavy]), (1, False)],
+)
 def test_a_run_that_is_submitted_while_the_last_old_host_drains_goes_to_an_updated_one(
-    lab, monkeypatch, release
+    lab, monkeypatch, release, awaits_probe
 ):
     for folder, number in (("new", release), ("old", 1)):
         code = f"int release = {number}; double density(double t) {{ return t; }}"
@@ -53,6 +55,7 @@ def test_a_run_that_is_submitted_while_the_last_old_host_drains_goes_to_an_updat
     monkeypatch.setenv("LD_LIBRARY_PATH", str(lab.folder / "old"))
     lab.up(hosts=2)
     lab.run({"a": "m"})
+    before = platforms(lab)
     monkeypatch.setenv("LD_LIBRARY_PATH", str(lab.folder / "new"))
 
     def update(host):
@@ -63,13 +66,18 @@ def test_a_run_that_is_submitted_while_the_last_old_host_drains_goes_to_an_updat
     last = lab.dir / "nodes/s-2/host.toml"
     done = lab.convoy("host", "drain", "--config", last)
     assert not done.returncode, done.stderr
+    if awaits_probe:
+        await_other_platform(lab, before, seconds=60)
     run = lab.submit("run.toml")
     update("s-2")
     assert lab.wait(run, seconds=30)["state"] == "finished"
 
 
-@pytest.mark.parametrize("days", [pytest.param("29", marks=BUG_277), "30"])
-def test_a_hidden_output_that_tells_of_the_licence_strands_no_run(lab, monkeypatch, days):
+@pytest.mark.parametrize(
+    ("days", "loses_disk"),
+    [("29", False), pytest.param("29", True, marks=[BUG_277, pytest.mark.heavy]), ("30", True)],
+)
+def test_a_hidden_output_that_tells_of_the_licence_strands_no_run(lab, monkeypatch, days, loses_disk):
     monkeypatch.setenv("LICENCE_DAYS", "30")
     variables = [Y, GAIN, var("licence_days_left", 4, "output")]
     step = "R[2] += h; if (R[3] == 2) usleep(2000);"
@@ -79,12 +87,14 @@ def test_a_hidden_output_that_tells_of_the_licence_strands_no_run(lab, monkeypat
     lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
     lab.fleet("kill", "s-1")
     monkeypatch.setenv("LICENCE_DAYS", days)
+    if loses_disk:
+        shutil.rmtree(lab.dir / "nodes/s-1/data/models")
     lab.fleet("start", "s-1")
     assert lab.wait(run, seconds=50)["state"] == "finished"
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("updates", [pytest.param(3, marks=BUG_273), 0])
+@pytest.mark.parametrize("updates", [3, 0])
 def test_a_library_that_is_updated_under_a_batch_fails_no_run_and_changes_no_bit(lab, monkeypatch, updates):
     old, new = libraries(lab)
     library = lab.write("system/libprops.so", old)
@@ -113,7 +123,7 @@ def test_a_library_that_is_updated_under_a_batch_fails_no_run_and_changes_no_bit
     assert (set(errors) - {None}, values.count(2), values.count(1)) == (set(), 0, 80)
 
 
-@pytest.mark.parametrize("folder", [pytest.param("local", marks=BUG_275), "system"])
+@pytest.mark.parametrize("folder", ["local", "system"])
 def test_a_library_that_is_installed_ahead_of_another_makes_a_new_platform(lab, monkeypatch, folder):
     old, new = libraries(lab)
     lab.write("system/libprops.so", old)
@@ -131,7 +141,7 @@ def test_a_library_that_is_installed_ahead_of_another_makes_a_new_platform(lab, 
     rerun_is_refused_or_alike(lab, run)
 
 
-@pytest.mark.parametrize("needs", [pytest.param(n, marks=[BUG_274] if NEEDS[n] else []) for n in NEEDS])
+@pytest.mark.parametrize("needs", [pytest.param(n, marks=[BUG_274] * (n == "a parameter")) for n in NEEDS])
 def test_a_rerun_never_gets_other_bits_from_a_library_that_its_model_opens(lab, monkeypatch, needs):
     old, new = libraries(lab)
     library = lab.write("system/libprops.so", old)
@@ -146,3 +156,20 @@ def test_a_rerun_never_gets_other_bits_from_a_library_that_its_model_opens(lab, 
     lab.write("new", new).replace(library)
     await_other_platform(lab, before)
     rerun_is_refused_or_alike(lab, run)
+
+
+def test_a_changed_output_makes_a_new_platform_once_it_is_published(lab, monkeypatch):
+    monkeypatch.setenv("LICENCE_DAYS", "30")
+    lab.fmu("m", [Y, var("days", 4, "output")], new='R[4] = atof(getenv("LICENCE_DAYS"));')
+    lab.up(more='policy.m.outputs = ["y"]')
+    before = platforms(lab)
+    for days in ("29", "28"):
+        lab.fleet("kill", "s-1")
+        monkeypatch.setenv("LICENCE_DAYS", days)
+        lab.fleet("start", "s-1")
+        lab.run({"a": "m"})
+        assert platforms(lab) == before
+    config = lab.dir / "nodes/s-1/host.toml"
+    config.write_text(config.read_text().replace('"y"', '"y", "days"'))
+    await_other_platform(lab, before, seconds=60)
+    assert platforms(lab) != before

@@ -39,6 +39,10 @@ def _entry(offered: Offered) -> _Entry:
     return offered.interface.model, msgspec.msgpack.encode(offered.interface), offered.current
 
 
+def _build(version: Version) -> str:
+    return msgspec.msgpack.decode(version, type=Interface).sha256
+
+
 class Catalogue:
     """The models that this broker knows of, and which of them a customer may use."""
 
@@ -50,6 +54,8 @@ class Catalogue:
         self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
+        self._draining: set[str] = set()  # hosts
+        self._drained: Counter[Version] = Counter()  # how many of those call a version current
         self._withdrawn: set[Version] = set()  # by a host that is up, while the directory has them
         self._pending: dict[str, tuple[Version, ...]] = {}  # until the directory has the model
 
@@ -97,12 +103,23 @@ class Catalogue:
         """Replace what a host offers. A lost host offers nothing."""
         self._replace(host, [_entry(offered) for offered in models])
 
+    def note_draining(self, host: str, draining: bool) -> None:
+        if draining != (host in self._draining):
+            self._draining ^= {host}
+            self._count_drained()
+
+    def _count_drained(self) -> None:
+        offers = (entry for host in self._draining for entry in self._offers.get(host, ()))
+        self._drained = Counter(version for _, version, current in offers if current)
+
     def _replace(self, host: str, entries: list[_Entry]) -> None:
         self._baskets.pop(host, None)
         self._count(self._offers.pop(host, []), -1)
         if entries:
             self._offers[host] = entries
             self._count(entries, +1)
+        if host in self._draining:
+            self._count_drained()
         unrecorded = (self._pending.keys() | self._current.keys()) - self._directory.models.keys()
         self._pending = dict(quota.fitting(self._offered_first(unrecorded)))
         kept = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
@@ -133,13 +150,18 @@ class Catalogue:
         """The current version, then those that a scenario can pin.
 
         The known current version stays so while any host calls it current, so that hosts that disagree
-        (in the middle of a roll-out, or on two platforms) do not make it flap.
+        (in the middle of a roll-out, or on two platforms) do not make it flap. If all those hosts
+        are draining, it yields to the same build on a host that would take a run.
         """
         known = self._directory.models.get(model, ())
         votes = self._current.get(model)
         if not votes:
             return self._known.get(model, ())
         current = known[0] if known and known[0] in votes else max(votes, key=lambda v: (votes[v], v))
+        if votes[current] == self._drained[current]:
+            serving = {v: count - self._drained[v] for v, count in votes.items() if count > self._drained[v]}
+            alike = [version for version in serving if _build(version) == _build(current)]
+            current = max(alike, key=lambda v: (serving[v], v), default=current)
         return (current, *sorted(version for version in self._offered[model] if version != current))
 
     def news(self) -> Iterator[ModelKnown]:

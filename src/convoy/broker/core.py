@@ -37,7 +37,7 @@ from convoy.log.model import DIRECTORY
 from convoy.master.masters import Masters
 from convoy.wire import peers as peer_wire
 from convoy.wire import requests as rq
-from convoy.wire.hosting import Offer, OfferPart
+from convoy.wire.hosting import Load, Offer, OfferPart
 from convoy.wire.identity import PEOPLE, Identity
 from convoy.wire.peers import Beat, PeerMessage, Question, State
 from convoy.wire.receipts import Receipts
@@ -364,6 +364,7 @@ class Broker:
     def host_lost(self, host: str, now_s: float) -> None:
         self.cluster.catalogue.statements.part(self._hosts.pop(host, ""), host)
         self.cluster.catalogue.offer(host, [])
+        self.cluster.catalogue.note_draining(host, False)
         self._masters.host_lost(host, now_s)
 
     def from_host(self, host: Identity, message: FromHost, now_s: float) -> None:
@@ -378,6 +379,8 @@ class Broker:
             return
         if type(message) is Offer:
             message = self.cluster.catalogue.hear(host.company, host.name, message)
+        elif type(message) is Load:
+            self.cluster.catalogue.note_draining(host.name, message.draining)
         self._masters.receive(host.name, message, now_s)
 
     async def _record_terms(self) -> None:

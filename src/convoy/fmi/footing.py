@@ -6,15 +6,16 @@ import re
 import subprocess
 import sysconfig
 import zlib
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from msgspec import Struct
 
 import convoy
-from convoy.fmi import elf, pristine
-from convoy.fmi.model import Model
+from convoy.fmi import elf, layout, pristine
+from convoy.fmi.model import Model, Stamp
+from convoy.scenario.interface import CELL_BYTES
 
 COMPARED_STEPS = 4  # that every probe takes, however slow its model
 
@@ -28,18 +29,17 @@ _FLEETING = re.compile(
     r"_|(OLD)?PWD|SHLVL|TERM|INVOCATION_ID|JOURNAL_STREAM|(SYSTEMD|WATCHDOG|SSH|SUDO|XDG_SESSION)_\w+"
 )
 _READS_ENVIRONMENT = b"getenv"
-
-Stamp = tuple[int, int, int] | None  # of a file, if it is there
+_LOADERS_LIST = "/etc/ld.so.cache"
 
 
 class Conduct(Struct, frozen=True):
     """A model's first steps in a probe."""
 
-    rows: tuple[int, ...]  # their checksums
+    rows: tuple[int, ...]  # their checksums; none if another probe might find others
     libraries: dict[str, int]  # the checksums of those that it had loaded by then, by path
 
-    def is_like(self, other: "Conduct") -> bool:
-        return self.rows == other.rows and sorted(self.libraries.values()) == sorted(other.libraries.values())
+    def loads_like(self, other: "Conduct") -> bool:
+        return sorted(self.libraries.values()) == sorted(other.libraries.values())
 
 
 class Footing(Struct, frozen=True):
@@ -51,21 +51,51 @@ class Footing(Struct, frozen=True):
 
     def holds(self, setting: str) -> bool:
         """Raises OSError."""
-        unchanged = all(_stamp(path) == stamp for path, stamp in self.libraries.items())
-        return unchanged and self.setting in (None, setting)
+        return not _changed(self.libraries) and self.setting in (None, setting)
+
+
+@contextmanager
+def loading(models: Iterable[Model]) -> Iterator[None]:
+    """Raises pristine.Damaged if the models that are loaded within may not be on their platforms."""
+    stamps = {path: stamp for model in models for path, stamp in model.host_libraries.items()}
+    _require_none(_changed(stamps))
+    try:
+        yield
+    finally:  # also after a failure to load. Confinement may have hidden some of the files.
+        _require_none(list(filter(os.path.exists, _changed(stamps))))
+
+
+def _require_none(changed: list[str]) -> None:
+    if changed:
+        raise pristine.Damaged(f"{changed[0]} has changed since a model that depends on it was probed")
+
+
+def _changed(stamps: dict[str, Stamp]) -> list[str]:
+    return [path for path, stamp in stamps.items() if _stamp(path) != stamp]
+
+
+def _rivals(path: str) -> list[str]:
+    """The files whose coming or change may make the loader take another library in place of this one."""
+    names = [Path(path).name]
+    while shorter := re.fullmatch(r"(.+\.so(\.\d+)*)\.\d+", names[-1]):  # a model may ask for any of these
+        names.append(shorter[1])
+    folders = filter(os.path.isabs, os.environ.get("LD_LIBRARY_PATH", "").split(":"))
+    return [_LOADERS_LIST, *(os.path.join(folder, name) for folder in folders for name in names)]
 
 
 def find(model: Model, machine: str, setting: str, conduct: Conduct | None) -> Footing:
     """`machine` is the host's `platform_id`. Raises OSError."""
     linked, lacks_one = _linked(model)
     later = {path: each for path, each in conduct.libraries.items() if path not in linked} if conduct else {}
-    stamps = {path: _stamp(path) for path in (*linked.values(), *later)}
+    stamps = {path: _stamp(path) for each in (*linked.values(), *later) for path in (each, *_rivals(each))}
     # Customers lack the archive, so they cannot try guesses at hidden outputs against a digest.
     secret = pristine.checksum(model.stock.archive)
     parts = [machine, _digest(secret, sorted(map(pristine.checksum, linked.values())))]
-    if conduct:
-        parts.append(_digest(secret, conduct.rows, sorted(later.values())))
-    elif lacks_one:  # runs that are accepted now must find the host once its owner has installed that
+    if later:
+        parts.append(_digest(secret, sorted(later.values())))
+    if conduct and conduct.rows:
+        parts.append(_digest(secret, conduct.rows))
+    elif lacks_one and not later:  # runs accepted now must find the host once its owner has installed that
         parts.pop()
     symbols = elf.symbols(Path(model.folder, model.binary.path).read_bytes())
     is_open = model.own_process or any(each.name == _READS_ENVIRONMENT for each in symbols)
@@ -75,6 +105,15 @@ def find(model: Model, machine: str, setting: str, conduct: Conduct | None) -> F
 def row_checksum(row: bytes) -> int:
     """Without zeros, so that the room that a host gives to texts changes no platform."""
     return zlib.crc32(row.replace(b"\0", b""))
+
+
+def output_checksums(model: Model, rows: list[bytes]) -> dict[str, int]:
+    """By name, from rows that hold all the model's outputs."""
+    found = {}
+    for variable, cell in layout.place(model.outputs, 0)[0]:
+        part = slice(cell * CELL_BYTES, (cell + variable.cells) * CELL_BYTES)
+        found[variable.name] = zlib.crc32(b"".join(row[part] for row in rows))
+    return found
 
 
 def mapped() -> set[str]:
@@ -115,7 +154,7 @@ def _linked(model: Model) -> tuple[dict[str, str], bool]:
 def _stamp(path: str) -> Stamp:
     try:
         found = os.stat(path)
-    except FileNotFoundError:
+    except (FileNotFoundError, NotADirectoryError, PermissionError):  # the loader passes over these too
         return None
     return found.st_ino, found.st_size, found.st_mtime_ns
 
@@ -123,7 +162,7 @@ def _stamp(path: str) -> Stamp:
 def present_setting() -> str:
     """Digests the environment, and the state of the loader's list of libraries."""
     variables = sorted(each for each in os.environ.items() if not _FLEETING.fullmatch(each[0]))
-    return _digest(variables, _stamp("/etc/ld.so.cache"))
+    return _digest(variables, _stamp(_LOADERS_LIST))
 
 
 def _digest(*values: object) -> str:

@@ -7,6 +7,8 @@ from msgspec import Struct, field
 
 from convoy.scenario.interface import Timing, Variable
 
+Stamp = tuple[int, int, int] | None  # of a file, if it is there
+
 
 class Binary(Struct, frozen=True, omit_defaults=True):
     """A model's library, and what it would share with the other units of a process."""
@@ -64,6 +66,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     structural: tuple[str, ...] = ()  # the parameters that are set in configuration mode
     guarded_text: tuple[str, ...] = ()  # the String inputs that may not name a path
     shared_paths: tuple[str, ...] = ()  # outside their own folders, where its instances may write
+    host_libraries: dict[str, Stamp] = {}  # by path, as they were when its platform was found
     default_step_s: float = 0.01
     timing: Timing = field(default_factory=Timing)
     time_unit_s: float = 1.0  # of the times in its calls

@@ -39,6 +39,7 @@ class Probe(Struct, frozen=True):
     start: ProbedStart = ""
     first_step_fails: bool = False
     conduct: Conduct | None = None  # only what any probe on a like host would find
+    output_checksums: dict[str, int] = {}  # of each output in those rows
     addresses: tuple[str, ...] = ()  # see Model
 
 
@@ -91,8 +92,10 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         verdict = replace(_verdict(first, second, problem or cut_short), addresses=trials.addresses(first))
         # A passing trouble may have been what changed its inputs or its start.
         usual = start == "plain" and trials.varies == bool(model.inputs)
-        if usual and first.conduct and second.conduct and first.conduct.is_like(second.conduct):
-            verdict = replace(verdict, conduct=first.conduct)
+        if first.conduct and second.conduct and first.conduct.loads_like(second.conduct):
+            rows = first.conduct.rows if usual and first.conduct.rows == second.conduct.rows else ()
+            conduct = replace(first.conduct, rows=rows)
+            verdict = replace(verdict, conduct=conduct, output_checksums=first.output_checksums)
         return replace(verdict, start=start, first_step_fails=bool(first.problem) and len(first.rows) == 1)
 
 

@@ -70,6 +70,7 @@ class Outcome(Struct):
     scouts_off: str | None = None
     values: list[list[float]] = []  # the Float64 outputs of each step from 1 on
     conduct: footing.Conduct | None = None
+    output_checksums: dict[str, int] = {}  # of each output in the conduct's rows
 
 
 def main() -> None:
@@ -160,6 +161,7 @@ class _Life:
                 own = self._states.parent, self._model.folder
                 loaded = footing.checksums(footing.mapped() - self._mapped_before, own)
                 outcome.conduct = footing.Conduct(tuple(map(footing.row_checksum, self._first_rows)), loaded)
+                outcome.output_checksums = footing.output_checksums(self._model, self._first_rows)
         later_s = sorted(costs_s[len(costs_s) // 4 :])
         usual_s = later_s[: len(later_s) - len(later_s) // 20]  # without the machine's interruptions
         outcome.step_cost_s = sum(usual_s) / max(len(usual_s), 1)

@@ -115,7 +115,8 @@ class Library:
 
     def model(self, name: str, sha256: str, customer: str | None = None) -> Model:
         """For a unit of a spec that `refusal` has just let through."""
-        model = self._prepared[name, sha256].model
+        prepared = self._prepared[name, sha256]
+        model = structs.replace(prepared.model, host_libraries=prepared.footing.libraries)
         rules = self._rules(name, [sha256], customer)
         texts = tuple(variable.name for variable in inlets(model) if policy.guarded(variable, rules))
         return structs.replace(model, guarded_text=texts, shared_paths=self._shared_paths(name))
@@ -387,6 +388,7 @@ class Library:
         bounds = self.hang_timeout_s(name), least(rules.seats, rules.host_seats)
         order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds, version.sha256)
         order.shared_paths, order.setting = self._shared_paths(name), where.setting
+        order.outputs = self._config.terms_of(name).outputs
         try:
             answer = await self._workshop.prepare(order)
             load = partial(where.load, answer.sha256, text_bytes)
@@ -491,6 +493,8 @@ class Library:
             one_a_host=bool(model.addresses),
         )
         interface = narrowed(interface, rules.terms)
+        if prepared.kept and prepared.kept.holds_for(each.name for each in interface.outputs):
+            interface = structs.replace(interface, platform=prepared.kept.platform)
         shared_seats = least(rules.seats, rules.instances)
         seats = least(shared_seats, rules.host_seats)
         costs = prepared.step_cost_s, prepared.memory_bytes

@@ -6,7 +6,7 @@ DATA/models/SHA256/prepared-N      written last, after all else is on the disk
 """
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -23,6 +23,17 @@ from convoy.scenario.interface import ProbedStart
 T = TypeVar("T")
 
 _CHECKSUM_BYTES = 8
+
+
+class Kept(Struct, frozen=True):
+    """An earlier probe's platform, from which the present one differs only in outputs that were hidden."""
+
+    platform: str
+    output_checksums: dict[str, int]  # of that probe
+    changed: frozenset[str]
+
+    def holds_for(self, published: Iterable[str]) -> bool:
+        return self.changed.isdisjoint(published)
 
 
 class Prepared(Struct):
@@ -42,6 +53,8 @@ class Prepared(Struct):
     start: ProbedStart
     first_step_fails: bool = False
     conduct: Conduct | None = None
+    output_checksums: dict[str, int] = {}
+    kept: Kept | None = None
     fmu_checksum: int = 0
 
 
@@ -57,6 +70,7 @@ class Order(Struct):
     sha256: str = ""  # if it is known, a file with another is not loaded
     shared_paths: tuple[str, ...] = ()
     setting: str = ""  # the agent's, which its workers inherit
+    outputs: tuple[str, ...] = ("*",)  # the patterns of those that are published
 
 
 class Answer(Struct):

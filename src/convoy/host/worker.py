@@ -13,7 +13,7 @@ from pathlib import Path
 
 import msgspec
 
-from convoy.fmi import confinement, isolate, pristine, progress
+from convoy.fmi import confinement, footing, isolate, pristine, progress
 from convoy.fmi.apart import Household
 from convoy.fmi.ensemble import Ensemble
 from convoy.fmi.group import Group
@@ -80,12 +80,13 @@ def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
 def _group(message: Create, folder: Path, progress_fd: int, household: Household) -> Group | Ensemble:
     models, care = message.models, (message.start.beginning or message.start).care or Care()
     transit = [folder.parent.with_name(TRANSIT)]
-    with progress.noting_full_disk(progress_fd):
-        if len(models) > 1 and any(model.own_process for model in models):
-            household.settle(folder, models, transit)
-            return Ensemble(message.spec, models, folder, progress_fd, care, household)
-        confinement.confine(folder, models, transit)
-    return Group(message.spec, models, folder, progress_fd, care)
+    with footing.loading(models):
+        with progress.noting_full_disk(progress_fd):
+            if len(models) > 1 and any(model.own_process for model in models):
+                household.settle(folder, models, transit)
+                return Ensemble(message.spec, models, folder, progress_fd, care, household)
+            confinement.confine(folder, models, transit)
+        return Group(message.spec, models, folder, progress_fd, care)
 
 
 def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:

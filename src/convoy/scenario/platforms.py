@@ -1,7 +1,7 @@
 """Which platforms may stand in for each other.
 
-A platform is MACHINE/LIBRARIES/CONDUCT, and may stop short of either digest: releases before 0.5.0 and the
-reference name only the machine, and a probe that failed shows no conduct.
+A platform is MACHINE/LINKED[/LOADED]/ROWS, and may stop short of any digest: releases before 0.5.0 and the
+reference name only the machine, and a probe that failed shows no rows.
 """
 
 
