@@ -5,6 +5,12 @@ finished with the probe's 1.0 in every row. Found by a tester (a model) of the f
 
 **Cause.** A trial's programs are a family of their own (`fmi/offspring.py`), which only the trial and its parent end, and those die together. The port's lock dies with them.
 
-**Open.** No fix was tried.
+**Fix.** A killed probe leaves its trials' folders, which name their families. An agent ends those when it starts, as do `fleet kill` and `fleet down`
+(`host/leftovers.py`). A probe that still lives holds its model's lock, and is left alone.
 
-**Test.** `test_no_run_talks_to_the_solver_of_a_killed_probe` in `tests/host/test_fixed_ports.py`, expected to fail.
+**Cost.** One look at the shelf at each start.
+
+**What remains.** Between the death of a host outside a fleet and its next start, another agent on that machine can reach the solver.
+Nothing ends what a killed `convoy qualify` or `convoy host check` leaves.
+
+**Test.** `test_no_run_talks_to_the_solver_of_a_killed_probe` in `tests/host/test_fixed_ports.py`.

@@ -151,8 +151,22 @@ def until(holds, seconds=120):
         time.sleep(0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 301: a probe's programs outlive its host")
-def test_no_run_talks_to_the_solver_of_a_killed_probe(lab, port):
+def kill_host(lab, but):
+    """As a service manager that knows nothing of a daemon would."""
+    config = str(next(lab.dir.glob("*/s-1/host.toml")))
+    agents = [each for each in psutil.process_iter(["cmdline"]) if config in (each.info["cmdline"] or ())]
+    doomed = {each for agent in agents for each in (agent, *agent.children(recursive=True))} - {but}
+    assert doomed
+    for act in (psutil.Process.suspend, psutil.Process.kill):
+        for each in doomed:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                act(each)
+    psutil.wait_procs(doomed, 5)
+    assert but.is_running()
+
+
+@pytest.mark.parametrize("by_the_fleet", [True, False])
+def test_no_run_talks_to_the_solver_of_a_killed_probe(lab, port, by_the_fleet):
     gate, seen = lab.write("gate", ""), lab.folder / "seen"
     start = f"""int l = listener({port});
         if (l >= 0 && !fork()) {{
@@ -171,7 +185,10 @@ def test_no_run_talks_to_the_solver_of_a_killed_probe(lab, port):
     until(lambda: seen.exists() and seen.read_text())
     solver = psutil.Process(int(seen.read_text()))
     try:
-        lab.fleet("kill", "s-1")
+        if by_the_fleet:
+            lab.fleet("kill", "s-1")
+        else:
+            kill_host(lab, but=solver)
         gate.unlink()
         lab.fleet("start", "s-1")
         until(lambda: not lab.convoy("models", "s/m").returncode)

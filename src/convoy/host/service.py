@@ -26,7 +26,7 @@ from convoy.host.agent import TICK_S, Agent
 from convoy.host.audit import Audit
 from convoy.host.brokers import BrokerBook, BrokerFile
 from convoy.host.config import HostConfig
-from convoy.host.leftovers import WORK
+from convoy.host.leftovers import WORK, end_of_probes
 from convoy.host.library import Library
 from convoy.host.pipe import TRANSIT
 from convoy.host.processes import Nursery, Process
@@ -68,6 +68,7 @@ class Service:
         self._audit = Audit(config)
         self._nursery = Nursery(config.data / WORK, self._audit.written)
         self._snapshots = Snapshots(config)
+        end_of_probes(config.data)
         self._library = Library(config, lambda: self._rulebook.offer())
         self._agent = Agent(config, self._library, self)
         self._agent.on_room = partial(self._loop.call_soon, self._agent.review)
