@@ -145,5 +145,9 @@ def lost_runs_are_not_ended(patch):
     patch.setattr(Logs, "revive", lambda logs, log: None)
 
 
+def a_retention_outlives_an_override(patch):
+    patch.setattr("convoy.broker.directory.Directory.retention_in_force", lambda self, _: self.retention_days)
+
+
 def one_clock_decides_the_retention(patch):
     patch.setattr(Clock, "passed_unix_s", Clock.own_unix_s)

@@ -24,6 +24,8 @@ class Clients:
         self.unanswered = 0  # of the requests that are repeated until they are answered
         self.late = 0  # copies that are still held back
         self.retention_days = None  # as the operator last set it
+        self.set_before_override = True  # that setting was answered before any override was sent
+        self._has_overridden = False
         self._setting = False
 
     def _ask(self, request, then, who=CUSTOMER):
@@ -192,6 +194,7 @@ class Clients:
 
         def done():
             self.retention_days, self._setting = days, False
+            self.set_before_override = not self._has_overridden
 
         if not self._setting:
             days, self._setting = self._random.uniform(1, 100), True
@@ -224,6 +227,6 @@ class Clients:
                 self.unanswered -= 1
                 answered(reply)
 
-        replies = []
+        replies, self._has_overridden = [], True
         self.unanswered += 1
         attempt()

@@ -427,8 +427,10 @@ class Story(Faults):
         require(
             self.checker.started_runs <= set(self.clients.runs), "a run that was not accepted has started"
         )
-        brokers = self.cluster.ask(rq.GetBrokers(), self.random.choice(self.staying()))
-        overridden = any(self.brokers[name].logs.overrides for name in self.staying())
+        brokers = self.cluster.ask(rq.GetBrokers(), asked := self.random.choice(self.staying()))
+        overridden = self.brokers[asked].logs.overrides
+        if overridden and self.clients.set_before_override:
+            require(brokers.retention_days is None, "an override left the retention in force")
         days = brokers.retention_days or (brokers.suspended_retention_days if overridden else None)
         require(
             brokers.stale or days == self.clients.retention_days, "an earlier retention setting came back"

@@ -77,6 +77,15 @@ def pausing_brokers(story):
     story.broker_faults, story.broker_gap_s = [story.pause], 1.0
 
 
+def losing_a_broker(story):
+    story.broker_faults, story.broker_gap_s = [story.lose_for_good], 1.0
+
+
+def test_a_retention_that_outlives_an_override_is_caught(monkeypatch):
+    plants.a_retention_outlives_an_override(monkeypatch)
+    assert "left the retention in force" in next(violations(20, losing_a_broker))
+
+
 @pytest.mark.parametrize(
     ("plant", "aim"),
     [
