@@ -6,11 +6,9 @@ import signal
 import pytest
 from support.lab import GAIN, U, Y
 
-OPEN = pytest.mark.xfail(strict=True, reason="bug 280: a host asks only whether the worker is stopped")
-
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("names", [pytest.param("ab", marks=OPEN), "a"])
+@pytest.mark.parametrize("names", ["ab", "a"])
 def test_a_stopped_unit_with_a_process_of_its_own_stalls_its_run(lab, names):
     note = f'FILE *f = fopen("{lab.folder}/pids", "a"); fprintf(f, "%d ", getpid()); fclose(f);'
     lab.fmu("m", [U, Y, GAIN], leave=f"if (R[3] == 2) {{ {note} }}", step="if (R[3] == 2) usleep(1000);")
@@ -22,6 +20,10 @@ def test_a_stopped_unit_with_a_process_of_its_own_stalls_its_run(lab, names):
     pid = int((lab.folder / "pids").read_text().split()[-1])
     os.kill(pid, signal.SIGSTOP)
     try:
-        assert lab.wait(run, lambda status: status["state"] == "stalled", seconds=20)["state"] == "stalled"
+        stalled = lab.wait(run, lambda status: "has been stopped" in " ".join(status["notes"]))
+        assert stalled["state"] == "stalled"
     finally:
         os.kill(pid, signal.SIGCONT)
+    lab.wait(
+        run, lambda status: status["state"] == "running" and status["saved_step"] > stalled["saved_step"]
+    )

@@ -85,6 +85,7 @@ class Remote:
         self.folder = folder  # both processes can write here
         self.failure: ModelError | None = None
         self.has_ended = False
+        self._progress_fd = -1  # until `create`
         folder.mkdir()
         self._socket, theirs = socket.socketpair()
         parent = os.getpid()
@@ -95,6 +96,7 @@ class Remote:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, _LOOK_EVERY)
 
     def create(self, spec: GroupSpec, progress_fd: int, care: Care, index: int) -> None:
+        self._progress_fd = progress_fd
         with suppress(ConnectionError):
             socket.send_fds(self._socket, [b"\0"], [progress_fd])
         self._call("create", spec, care, index)
@@ -138,7 +140,11 @@ class Remote:
                     yield chunk
                     continue
             except BlockingIOError:
-                if not os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                change = os.waitid(os.P_PID, self.pid, os.WEXITED | os.WSTOPPED | os.WNOHANG | os.WNOWAIT)
+                if not change:
+                    continue
+                if change.si_code == os.CLD_STOPPED:
+                    progress.sign(self._progress_fd, self.pid)  # it cannot, and the host looks at the signer
                     continue
             except ConnectionError:
                 pass
