@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from convoy.log.election import Elections
 from convoy.log.messages import NotFound, Search
-from convoy.log.model import DIRECTORY, START, Members, Position
+from convoy.log.model import DIRECTORY, START, Members, Position, era
 from convoy.log.replica import Replica
 from convoy.log.replication import Replication
 from convoy.log.state import LogState
@@ -103,6 +103,8 @@ class Losses:
             return
         if state.needs_rescue(replica):
             return  # it goes on from the best copy; the search was only to make a holder stand
+        if era(replica.position[0]) > era(search.position[0]):
+            return  # it has gone on since the search began, by an override that gave this record up
         if replica.head.waived:
             replica.head.known = search.best
             replica.store()
