@@ -21,7 +21,7 @@ gain 7 finished with the other's 2 in 200 of 201 rows. Both of its computations 
 | Listing the trial's listening sockets | It sees nothing just when the port is taken, as when two agents probe at once. |
 | Watching every worker, and giving each `bind` a port of its own | It would need no probe and no seat. But `connect`, `sendto` and `sendmsg` must be redirected too, by a supervisor that lives as long as the worker. Not built. |
 
-**Cost.** One more trial for such a model. It runs one instance a host, even if its port is only for a debugger, or could be set by a parameter.
+**Cost.** One more trial for such a model. It runs one instance a host, even if its port could be set by a parameter.
 A run that needs one port twice on one machine, through two models or two agents, waits for ever and says why. A probe that finds the port in use
 for all of `hang_timeout_s` records that as the model's problem, so the model is offered without snapshots.
 

@@ -5,6 +5,11 @@ Four units of one were refused on two hosts. Both had been accepted before the f
 
 **Cause.** The probe frees a model only if it binds another address when refused.
 
-**Open.** No fix was tried.
+**Fix.** A model is not limited if it gives the same rows when refused, never connects to the address in any trial, has no problem in its first trial, and
+has no other process at the end of that. The last keeps the limit for a solver that starts early and is asked only after the probe's steps.
 
-**Test.** `test_a_run_of_two_models_with_one_optional_port_is_refused_or_finishes` in `tests/host/test_fixed_ports.py`, expected to fail.
+**Cost.** A model whose solver is a thread of its own, and is first asked after the probe's steps, is no longer limited.
+
+**What remains.** A run of two models that do need one port, on one machine, is still accepted and waits for ever.
+
+**Test.** `test_a_run_of_two_models_with_one_optional_port_finishes` in `tests/host/test_fixed_ports.py`.

@@ -198,14 +198,29 @@ def test_no_run_talks_to_the_solver_of_a_killed_probe(lab, port, by_the_fleet):
             solver.kill()
 
 
-@pytest.mark.heavy
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 302: an optional port counts as needed")
-def test_a_run_of_two_models_with_one_optional_port_is_refused_or_finishes(lab, port):
+def test_a_run_of_two_models_with_one_optional_port_finishes(lab, port):
     for name in "mn":
         lab.fmu(name, [U, Y], top=PARTS, leave=f"listener({port});", step="R[2] += h;")
     lab.up(more="cores = 4")
-    done = lab.convoy("submit", lab.scenario("run", {"a": "m", "b": "n"}, [("a.y", "b.u")]))
-    assert done.returncode == 2 or lab.wait("run", seconds=40)["state"] == "finished"
+    run = lab.submit(lab.scenario("run", {"a": "m", "b": "n"}, [("a.y", "b.u")]))
+    assert lab.wait(run, seconds=40)["state"] == "finished"
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "on_port(PORT, R[3]);",
+        "if (!fork()) on_port(PORT, R[3]), _exit(0); wait(0);",
+        "int l = socket(AF_INET, SOCK_STREAM, 0), one = 1; setsockopt(l, SOL_SOCKET, SO_REUSEADDR, &one, 4);"
+        "at.in = (struct sockaddr_in){AF_INET, htons(PORT), {htonl(INADDR_LOOPBACK)}}, size = sizeof at.in;"
+        "bind(l, &at.any, size), listen(l, 9), connect(socket(AF_INET, SOCK_STREAM, 0), &at.any, size);",
+    ],
+    ids=["a program", "a detached one", "a connection"],
+)
+def test_a_solver_that_the_probes_rows_do_not_depend_on_still_counts(lab, port, start):
+    fmu = lab.fmu("m", [Y, GAIN], top=SOLVER, leave=start.replace("PORT", str(port)))
+    found = probe(unpack(fmu, lab.folder / "unpacked"))
+    assert (found.addresses, found.problem) == ((f"port {port}",), None)
 
 
 @pytest.mark.heavy

@@ -48,6 +48,7 @@ class Binds:
 
     def __init__(self) -> None:
         self.fixed: set[str] = set()
+        self.dialled: set[str] = set()  # that it has connected to, on any machine
         self.has_bound_another = False  # than those that are `refused`
         self.awaited: str | None = None
         self._refused: Collection[str] = ()
@@ -106,8 +107,10 @@ class Binds:
 
     def _allows_connect(self, sockaddr: bytes) -> bool:
         """Where another instance has the address, it is that one's solver which would answer."""
-        if (address := addresses.fixed(sockaddr)) and addresses.is_here(sockaddr):
-            return not addresses.is_locked(address) or self._take(address)
+        if address := addresses.fixed(sockaddr):
+            self.dialled.add(address)
+            if addresses.is_here(sockaddr) and addresses.is_locked(address):
+                return self._take(address)
         return True
 
     def _take(self, address: str) -> bool:

@@ -42,6 +42,11 @@ def end(family: int, members: Collection[int] | None = None) -> None:
         killed |= found
 
 
+def has_others(family: int) -> bool:
+    """Than this process."""
+    return bool(_marked(family, None) - {os.getpid()})
+
+
 def _marked(family: int, members: Collection[int] | None) -> set[int]:
     found: set[int] = set()
     with suppress(OSError):  # with no file to spare, its caller must still go on

@@ -175,11 +175,13 @@ class _Trials:
         return plain
 
     def addresses(self, first: Outcome) -> tuple[str, ...]:
-        """The ports and abstract sockets that it asks for each time, unless it can do with others."""
+        """The ports and abstract sockets that it asks for each time, unless it can do without them."""
         found = tuple(sorted(each for each, count in self._processes.bound.items() if count > 1))
         if found and first.rows:
             (refused,) = self.run(Pass(max(first.rows), refused=found))
-            if self._processes.moved and refused.rows == first.rows:
+            # A program of its own may be a solver that it asks only later, or past the point where it failed.
+            may_use = first.has_programs or first.problem or not self._processes.dialled.isdisjoint(found)
+            if refused.rows == first.rows and (self._processes.moved or not may_use):
                 return ()
         return found
 

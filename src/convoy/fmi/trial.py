@@ -69,6 +69,7 @@ class Outcome(Struct):
     memory_bytes: int = 0
     scouts_off: str | None = None
     values: list[list[float]] = []  # the Float64 outputs of each step from 1 on
+    has_programs: bool = False  # a process that it started was still there at the end
     conduct: footing.Conduct | None = None
     output_checksums: dict[str, int] = {}  # of each output in the conduct's rows
 
@@ -89,6 +90,7 @@ def main() -> None:
         _Life(task, folder, outcome, progress_fd).run(task.one or _awaited_pass(folder, parent))
     except ConvoyError as error:
         outcome.problem = str(error)
+    outcome.has_programs = offspring.has_others(family)
     offspring.end(family)  # its parent would too, but may be gone
     for own in folder.glob("unit-*"):  # as on another host, should a saved state hold a path
         shutil.rmtree(own, ignore_errors=True)

@@ -33,6 +33,7 @@ class Processes:
     def __init__(self, folder: Path, timeout_s: float, spares: int) -> None:
         self.hung = False  # the last process did
         self.bound: Counter[str] = Counter()  # how many processes asked for each port or abstract socket
+        self.dialled: set[str] = set()  # those that any process connected to
         self.moved = False  # the last process was refused one, and then bound another
         self._folder = folder
         self._timeout_s = timeout_s
@@ -78,6 +79,7 @@ class Processes:
         self._slowest_s = max(self._slowest_s, time.monotonic() - began_s)
         self.hung, self.moved = child.hung, child.binds.has_bound_another
         self.bound.update(child.binds.fixed)
+        self.dialled |= child.binds.dialled
         if child.hung and child.binds.awaited:
             self.bound.update([child.binds.awaited])  # as has the instance that it waited for
             ending = str(addresses.Taken(child.binds.awaited))
