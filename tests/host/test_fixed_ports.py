@@ -11,6 +11,8 @@ import psutil
 import pytest
 from support.lab import GAIN, U, Y, var
 
+from convoy.fleet import startup
+from convoy.fleet.layout import Node
 from convoy.fmi import addresses
 from convoy.fmi.describe import unpack
 from convoy.fmi.qualify import probe
@@ -190,7 +192,7 @@ def test_no_run_talks_to_the_solver_of_a_killed_probe(lab, port, by_the_fleet):
         else:
             kill_host(lab, but=solver)
         gate.unlink()
-        lab.fleet("start", "s-1")
+        startup.start(lab.dir, Node("s-1", "host", "s"))  # `fleet start` would end what is left by itself
         until(lambda: not lab.convoy("models", "s/m").returncode)
         assert set(lab.run({"a": ("m", "parameters.gain = 7")})["a.y"][1:]) == {7}
     finally:
