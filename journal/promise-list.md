@@ -2,35 +2,35 @@
 
 Every promise of the brief and the manual as they stood at 0.4.0, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The latest check was made by a tester (a model) who wrote none of the code. Of 99 promises, 55 held, 33 are broken in some part, and 11 were not checked.
+The latest check was made by a tester (a model) who wrote none of the code. Of 99 promises, 55 held, 34 are broken in some part, and 10 were not checked.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to D | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`. |
+| A to F | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | script N | A short script makes the fault of bug N on a fleet, through the commands. Each ran once. For a pass, only its last line was read, which does not always prove that its fault struck. |
-| test N | Bug N's test that is expected to fail did fail, at C, or at D where that is given. Some of these use a simulator, and no fleet. |
+| test N | Bug N's test that is expected to fail did fail, at C unless another commit is given. Some of these use a simulator, and no fleet. |
 | in part | The rest of the promise was not checked. |
 
-Neither the independent checker nor the scripts are part of the project.
+Nothing after F was checked. Neither the independent checker nor the scripts are part of the project.
 
 ## The brief
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| B1 | Step k counts as saved only once every unit has finished it on the outputs of step k-1. | held | records (A, B, C); scripts 7 (A, B) |
-| B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A, B, C); chaos (C) |
-| B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A, B, C); scripts 1 to 9 (A, B, C). A restore is no crash: see G1 |
-| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 241, 273 to 275 | tests 273 to 275 (D): a library that changes on a host. Test 241: a port that only some parameters make a model bind. Held in records (A, B, C) and scripts 12 to 22 (A, B) |
-| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24 | test 24: a scout that first differs after the probe. Held in records (A, B, C) and scripts 7 and 24 (B) |
-| B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A, B, C); chaos (C). A stopped unit inside a loop still shows `running` (280) |
-| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | **broken**: 147, 136, 291 to 298 | tests 291, 293, 294 and 298 (D), and those of 213, 217 and 221. Tests 147 and 136: input is misread with no word. Held in records, and scripts 19 and 21 (A, B) |
-| B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A, B, C) and chaos (C): brokers' disks were searched, but not customers' or the wire |
+| B1 | Step k counts as saved only once every unit has finished it on the outputs of step k-1. | held | records (A to F); scripts 7 (A, B) |
+| B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A to F); chaos (C, D, E) |
+| B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A to F); scripts 1 to 9 (A, B, C). A restore is no crash: see G1 |
+| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 12, 241, 274, 305 | tests 12 (E): a library that Python's `ctypes` loads; 241 and 305 (E): another run's solver; 274 (F): a library that changes. Held in records (A to F) and scripts 12 to 22 (A, B) |
+| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24 | test 24: a scout that first differs after the probe. Held in records (A to F) and scripts 7 and 24 (B) |
+| B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to F); chaos (C, D, E) |
+| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | **broken**: 136, 147, 213, 217, 221 | tests 147 (C), and 136, 213, 217 and 221 (E): input is misread with no word. Held in records, and scripts 19 and 21 (A, B) |
+| B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to F) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire |
 | B9 | No state snapshot or other internal state reaches a broker's or a customer's machine. | held in part | as B8. Brokers do get [linear models](../docs/security.md) of scouted units |
-| B10 | No connection is ever opened into a supplier's host, and no host listens. | held | records (B, C) and chaos (C): no host listened; script 81 (A). A join still greets each address of its invitation (234) |
+| B10 | No connection is ever opened into a supplier's host, and no host listens. | held | records (B to F) and chaos (C, D, E): no host listened; scripts 81 (A) and 234 (D). A join still greets each address of its invitation |
 | B11 | A host that dies late in a run does not force the run to restart from zero. | **broken**: 113 | test 113: with seats, or if the second copy's host dies. Record `flawed` (B): 3 runs stood while an audit replayed from step 0. Script 113 passes (A) |
-| B12 | Pipelining and batching of steps change no result. | held | records (A, B, C) |
+| B12 | Pipelining and batching of steps change no result. | held | records (A to F) |
 | B13 | Snapshots do not swamp a supplier's link. | not checked | It held at `86f7b32` |
 | B14 | One crowded host does not stay the straggler of every run that uses it. | not checked | It held at `86f7b32` |
 
@@ -38,78 +38,78 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | **broken**: 181, 236, 251 | tests 236 and 251 (D): restores that nothing shows. Test 181: an override hides a restore before it. Held in records (A, B, C), chaos (C) and script 8 (B) |
-| G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A, B, C); script 117 (B) |
-| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20, 241 | The manual admits that a model that does not repeat itself may leave wrong rows in a partial result; see also B4. Held in records (A, B, C) |
-| G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | **broken**: 181, 236, 251 | as G1. Held in records (A, B, C), in which no saved row was withheld |
-| G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | **broken**: 181, 236, 251 | as G1. Held in records (A, B, C) |
-| G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | held | records (A, B, C); chaos (C) |
-| G7 | A refused request (submit, cancel, delete, setting) never takes effect, then or later. | held | records (A, B, C); chaos (C) |
-| G8 | Once a change is granted, no broker denies it: a batch exists, a deleted run is gone, a cancelled run ends. | **broken**: 181, 236, 251 | as G1. Held in records (A, B, C) and scripts 6 (B, C) |
+| G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | **broken**: 181, 236, 251 | tests 236 and 251 (D): restores that nothing shows. Test 181: an override hides a restore before it. Held in records (A to F), chaos (C, D, E) and script 8 (B) |
+| G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A to F); script 117 (B) |
+| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20, 305 | test 305 (E): rows from another run's solver are saved. The manual admits wrong saved rows from a model that does not repeat itself. Held in records (A to F) |
+| G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | **broken**: 181, 236, 251 | as G1. Held in records (A to F), in which no saved row was withheld |
+| G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | **broken**: 181, 236, 251 | as G1. Held in records (A to F) |
+| G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | held | records (A to F); chaos (C, D, E) |
+| G7 | A refused request (submit, cancel, delete, setting) never takes effect, then or later. | held | records (A to F); chaos (C, D, E) |
+| G8 | Once a change is granted, no broker denies it: a batch exists, a deleted run is gone, a cancelled run ends. | **broken**: 181, 236, 251 | as G1. Held in records (A to F) and scripts 6 (B, C) |
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held in part | record `endings` (B), with requests that were overtaken; not for settings |
-| G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A, B, C); script 7 (A) |
-| G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158 | test 158: a busy licence fails a model's very first run. Held in records (A, B, C) and scripts 7, 107 and 108 (A, B) |
-| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | held | records (A, B, C); scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt, which were not tried |
-| G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A, B, C) |
-| G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A, B, C); scripts 6 and 58 (B) |
-| G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A, B, C); script 232 (C) |
-| G16 | `rerun` pins the same builds, and so gives the same bits. | **broken**: 274, 275 | tests 274 and 275 (D): a rerun gives other bits after a library's update. Held in records (A, B, C); script 53 (B) |
+| G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to F); script 7 (A) |
+| G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158, 305 | test 158: a busy licence fails a model's very first run. Test 305 (E). Held in records (A to F), and scripts 7, 107, 108, 158 and 242 (A to D) |
+| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | held | records (A to F); scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt, which were not tried |
+| G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to F) |
+| G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to F); scripts 6 and 58 (B) |
+| G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to F); script 232 (C) |
+| G16 | `rerun` pins the same builds, and so gives the same bits. | **broken**: 274 | test 274 (F): a rerun gives other bits after a library's update. Held in records (A to F) and script 53 (B) |
 | G17 | Retention deletes a batch only that many days after its last run ended, and never once it is off. | **broken**: 4 | test 4: a lone broker's clock. Script 4 passes with three brokers (C) |
-| G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | held in part | the exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (280), which is fixed |
-| G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | held in part | records (A, B, C): no other error was raised. The time limits were not measured |
-| G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C) |
+| G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | held in part | the exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (283), which is fixed |
+| G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | held in part | records (A to F): no other error was raised. The time limits were not measured |
+| G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C, D, E) |
 
 ## Faults
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 245, 241, 276, 277, 279, 281 | tests 276, 277, 279 and 281 (D): stalls for ever. A model that will not overwrite its report stalls for ever; so does a run that needs one port twice on a machine, by its journal entry. Every run ended in every record; scripts 97 and 98 pass (A, B) |
-| F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 239, 118, 206 | test 206 (D): no surviving broker has room. Tests 239 and 118: a pause beside a dead broker, and a takeover beside a stalled disk. Held in records (A, B, C) |
-| F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A, B, C); chaos (C) |
+| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 245, 276, 277, 279, 281 | Stalls for ever: script 245 (D); tests 276 and 281 (D), 277 and 279 (F). Every run ended in every record; scripts 97, 98, 153, 204 and 244 pass (A to D) |
+| F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 239, 118, 206 | Script 239 fails (C): a pause beside a dead broker. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to F), and scripts 152 and 206 (C) |
+| F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to F); chaos (C, D, E) |
 | F4 | After all brokers lose power and return, runs go on with nothing lost. | held | record `power` (C); script 85 (A). With only two of three back, runs wait: script 117 fails (B) |
 | F5 | A broker that returns with an empty, old or damaged disk is refilled, and gives no wrong answer meanwhile. | held | records `five` (A) and `members` (B); script 104 (A) |
-| F6 | If a majority returns with empty or old disks and anything shows a loss, the brokers halt rather than answer wrongly. | **broken**: 181, 236, 251 | tests 236 and 251 (D). Test 181. Scripts 8 and 85 pass (A, B) |
+| F6 | If a majority returns with empty or old disks and anything shows a loss, the brokers halt rather than answer wrongly. | **broken**: 181, 236, 251 | tests 181 (C), 236 and 251 (D). Scripts 8, 85, 151, 155 and 236 pass (A, B, C) |
 | F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | held | record `write-off` (C); scripts 3, 85 and 98 (A, B) |
 | F8 | A broker whose disk is full, fails or hangs passes for dead, and catches up by itself afterwards. | held in part | scripts 5 and 104 (A, B): read errors, and a damaged store on a half-full disk |
 | F9 | `delete` works on full disks, also on the runs that they stalled; a batch that would not fit is refused. | not checked | It held at `86f7b32` |
 | F10 | If only the master is cut off from a supplier, its runs name that supplier and have another master within 10 s. | not checked | It held at `86f7b32`, and in part at `dfa2ec7` |
 | F11 | One-way and partial cuts cost time only. | not checked | It held in an earlier tester's record, between `9a7504e` and `dfa2ec7` |
-| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | **broken**: 277 | test 277 (D): a restart changes the host's platform. Held in records (A, B, C); script 99 (B) |
+| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | **broken**: 277 | test 277 (F): a host that loses its disk comes back with another platform. Held in records (A to F), and scripts 99 and 246 (B, D) |
 | F13 | A stopped worker or a hung model is rebuilt after `hang_timeout_s`; only a second hang in that step fails the run. | not checked | No stop lasted for `hang_timeout_s` |
 | F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 111, 118 | Record `slow` (B): 7 runs stood while their own slow model started. Record `heavy` (B): 7 stood for over 5 s on cores that were overloaded. Test 118 |
 | F15 | A model that cannot be instantiated or replayed for a while, as with a busy licence server, stalls its run with the reason and does not fail it. | **broken**: 158 | test 158. Held in records `seats` and `slow` (B), and script 107 (B) |
 | F16 | A model that is slow to start runs, and faults during its start cost time only. | held | record `slow` (B); scripts 111 (A, C) |
 | F17 | A vault that is down, emptied or damaged costs a longer replay only. | held in part | records (A, B), with folder vaults only |
-| F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | held | record `members` (B); scripts 1, 2 and 84 (B) |
+| F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | held | records `members` (B, F); scripts 1, 2, 84 (B) and 153 (C) |
 | F19 | A broker that gets SIGTERM hands its runs over, and no unit is rebuilt. | held | records (A, B) |
-| F20 | A drained host's units move with no change of result, and it takes no new ones. | **broken**: 279 | test 279 (D): new runs pin a drained host's platform. Held in records (A, B) |
+| F20 | A drained host's units move with no change of result, and it takes no new ones. | **broken**: 279 | test 279 (F): a new run can pin a drained host's platform. Held in records (A, B) |
 | F21 | A changed round trip costs time only: no promise depends on clocks or timing. | **broken**: 4 | test 4: a lone broker's clock. Held for round trips in records, and for clocks in scripts 4, 74 and 103 (A, B, C) |
-| F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | held | records (A, B, C); chaos (C); scripts 5, 89 and 100 (A, B) |
+| F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | held | records (A to F); chaos (C, D, E); scripts 5, 89 and 100 (A, B) |
 | F23 | A damaged record is never shown, and is repaired from a peer; damaged model files are unpacked again. | held | records (A, B) |
 | F24 | After an override, parties that have heard of it refuse the written-off brokers for good. | held | record `write-off` (C); scripts 9 and 231 (C) |
 | F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | **broken**: 233 | test 233: after a restore of whole machines, a revoked operator can vouch. Scripts 8 and 74 pass (B) |
-| F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 273 to 275 | tests 273 to 275 (D). Held in records that replaced builds (A, B), and scripts 10 and 26 (B) |
+| F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 274 | test 274 (F). Held in records that replaced builds (A, B), and scripts 10 and 26 (B) |
 
 ## What a run means
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | held | records (A, B, C) |
+| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | held | records (A to F) |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | record `endings` (B) |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held in part | scripts 47 to 49 (A, B), for `convert` and enumerations |
-| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | **broken**: 147, 291, 293, 294 | tests 291, 293 and 294 (D). Test 147, for a sheet of cases. Held in records (B, C) and scripts 36 to 45 (A, B, C) |
+| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | **broken**: 147, 213 | tests 147 (C), for a sheet of cases, and 213 (E), for MDF. Held in records (B, C) and scripts 36 to 45 (A, B, C) |
 | R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | held | records (B); scripts 27 and 35 (A) |
 | R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B) |
 | R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 276 | test 276 (D): a start that can never pass stalls, and does not fail. Held in records (B), and scripts 28 and 97 (A) |
 | R8 | A model that starts with difficulty gets the same start every time: a passing trouble changes no result. | held | script 21 (B) |
 | R9 | Units that share a process or a host do not see each other's globals or files. | **broken**: 241 | test 241, for a solver that units share. Scripts 13, 16 and 17 pass (A, B) |
 | R10 | A model that does not repeat itself is refused, or fails its run; it never gives a finished run with other bits. | held | scripts 18 to 20 (A, B). Under 20 faults, all 112 runs whose last two rows were random failed, and all 224 sound ones finished (B) |
-| R11 | A manifest tells the truth about rows, `partial`, `stopped_by` and builds; its digest is the same whatever failed. | held | records (A, B, C) |
-| R12 | Without `--partial` an unfinished run is refused; a file is written whole or not at all, with the same values in each format. | held in part | records (A, B, C); scripts 11, 59 and 60 (A, B). The formats were not compared |
+| R11 | A manifest tells the truth about rows, `partial`, `stopped_by` and builds; its digest is the same whatever failed. | held | records (A to F) |
+| R12 | Without `--partial` an unfinished run is refused; a file is written whole or not at all, with the same values in each format. | held in part | records (A to F); scripts 11, 59 and 60 (A, B). The formats were not compared |
 | R13 | Checks and figures are exact over every row, whichever broker answers and whatever failed. | **broken**: 136 | test 136: a unit in a constant's name. Held in records (B, C) and script 29 (A) |
 | R14 | `passed` is given only to a finished run whose every check passed; `report` and `--wait` exit with 1 otherwise. | **broken**: 136 | as R13, since such a check can pass. Held in records (B, C) and script 6 (B) |
 | R15 | `report --checks` judges the saved rows as exactly, and notes are only a cache: lost or stale ones change no verdict. | held | records (B, C); script 30 (B) |
-| R16 | `compare` says `identical` only for equal bits, and `--exit-code` follows the tolerances. | held | scripts 31 to 34 (A). One sound tolerance is refused (297) |
+| R16 | `compare` says `identical` only for equal bits, and `--exit-code` follows the tolerances. | held | scripts 31 to 34 (A) |
 | R17 | What a host or the brokers cannot run as written (limits, units, wiring) is refused, and `check` refuses what `submit` does. | **broken**: 114 | test 114: accepted, and fails in step 1. Scripts 50 and 114 pass (A, B) |
 
 ## Scouts, snapshots and seats
@@ -117,14 +117,14 @@ Neither the independent checker nor the scripts are part of the project.
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
 | S1 | Scouts change no bit, and a scout that dies, hangs or gives NaN never fails or stops a run. | **broken**: 118 | test 118: a fork that is kept waiting holds up real steps. No bit changed in records, or in scripts 15 and 94 (A, B) |
-| S2 | With `--no-scouts`, or without the owner's leave, no model code sees a guess. | held in part | records and chaos (C), by status only |
+| S2 | With `--no-scouts`, or without the owner's leave, no model code sees a guess. | held in part | records and chaos (C, D, E), by status only |
 | S3 | A scout can change nothing outside its own memory. | held in part | script 15 (B), for signals only |
 | S4 | Rows after a restore are withheld until a replay from step 0 confirms them, and the run does not finish before. | held | record `flawed` (B), with 6 restores; scripts 7 (A, B). Such rows now count as saved only once confirmed |
 | S5 | A snapshot that restores wrongly never yields a served row, a verdict or an end that differs from a run with no fault. | held | scripts 7 (A, B); record `flawed` (B), in which no run finished in time |
-| S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | held in part | records (A, B, C): no restore without `exact_state`. The deletion was not checked |
-| S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | tests 109: probes, and a host that is cut off. Held in record `seats` (B), chaos (C) and script 109 (B) |
-| S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | held | record `seats` (B); scripts 110 (B) |
-| S9 | Places go by priority and then by time of submission. | held | chaos (C) |
+| S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | held in part | records (A to F): no restore without `exact_state`. The deletion was not checked |
+| S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | tests 109: probes, and a host that is cut off. Held in records `seats` (B, D), chaos (C) and script 109 (B) |
+| S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | held | records `seats` (B, D); scripts 110 (B) and 204 (C) |
+| S9 | Places go by priority and then by time of submission. | held | chaos (C, D, E) |
 
 ## Who sees and may do what
 
@@ -140,32 +140,32 @@ Neither the independent checker nor the scripts are part of the project.
 | T8 | A revocation closes the party's connections and lasts; an invitation works only as often and as long as it says. | **broken**: 74, 233 | tests 74 and 233. Scripts 6 and 74 pass (A, B) |
 | T9 | No message makes a host give out a file, a binary or a state, or run code that its owner did not install. | held in part | script 73 (B) only |
 | T10 | No model is loaded for a run before its audit entry is on the disk. | not checked | It held at `86f7b32` |
-| T11 | A malformed or oversized message closes only its own connection. | **broken**: 302, 83 | Script 95 fails (B): a run within the limits takes its master gigabytes. Test 83. Most other scripts of 88 to 96 pass: see below |
+| T11 | A malformed or oversized message closes only its own connection. | **broken**: 83 | test 83: a request takes many times its size once decoded. For the scripts of 88 to 96, see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | not checked | It held at `86f7b32` |
 
 ## Upgrades
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | not checked |  |
+| U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **broken**: 177 | Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. A sound run beside it went on, and script 237 passes (D) |
 
 ## What this check found
 
 | Bug | What happens | Cause |
 | --- | --- | --- |
-| [280](bugs/280-a-line-break-in-a-sockets-name.md), fixed | While a model with a fixed port ran, `convoy fleet chaos` on that machine ended in an `IndexError`, for 59% of all ports (A, B). | The port's lock is an abstract socket whose name has raw bytes. The checker took some of them for line breaks in `/proc/net/unix`. |
-| 302, open | With no fault, the second computation of a chain of 200 units took its master from 191 MB to 3,808 MB (B). With the same row from 10 units it took 205 MB. | By reading: each copy that attaches after the first 2 s forms a cohort of its own, which holds whole rows. |
+| 283, fixed | While a model with a fixed port ran, `convoy fleet chaos` on that machine ended in an `IndexError`, for 59% of all ports (A, B). It passes at D. | The port's lock was an abstract socket whose name had raw bytes. The checker took some of them for line breaks in `/proc/net/unix`. |
+| 282, fixed | With no fault, the second computation of a chain of 200 units took its master from 191 MB to 3,808 MB (B). With the same row from 10 units it took 205 MB. At E it takes 218 MB. | By reading: each copy that attached after the first 2 s formed a cohort of its own, which held whole rows. |
 
 One finished run of record `members` showed `repeated_step` 0, just after one of its hosts got SIGTERM. Its rows were right, and 336 directed runs did not repeat it.
-By reading, the status takes a new second copy's step in place of the step that was reached. That is not proven.
+It is bug 284, whose cause was found by reading. That plan's record at F, after the fix, was clean.
 
 ## The records
 
-All were made on five to nine cores that other fleets kept overloaded, so they are short and have few faults.
+Nearly all were made on five to nine cores that other fleets kept overloaded, so they are short and have few faults.
 
 | Record | Seed | Commit | Faults | Rows compared | Rules broken |
 | --- | --- | --- | --- | --- | --- |
-| `five`: five replicas | 77101 | A | 28 | 675,288 | None, but bug 280 spoilt some looks at sockets |
+| `five`: five replicas | 77101 | A | 28 | 675,288 | None, but bug 283 spoilt some looks at sockets |
 | `no-witness` | 77102 | A | 7 | 178,407 | The same |
 | `storm` | 77103 | A | 15 | 469,740 | The same |
 | `heavy`: costly models | 77104 | B | 20 | 470,660 | Others go on, 7 times |
@@ -176,9 +176,27 @@ All were made on five to nine cores that other fleets kept overloaded, so they a
 | `endings`: stops and errors | 77109 | B | 14 | 396,078 | None |
 | `write-off`: overrides | 77110 | C | 3 | 212,399 | None |
 | `power`: power cuts | 77111 | C | 9 | 212,634 | None |
+| `seats` | 77112 | D | 20 | 303,889 | None |
+| `storm` | 77113 | E | 29 | 641,792 | None |
+| `members` | 77114 | F | 15 | 537,486 | None |
 | chaos, 5 brokers, 6 seats | 77202 | C | 13 | 416,778 | None |
-| chaos, `production` | 77201 | A | | | No verdict: bug 280 |
+| chaos, `production` | 77201 | A | | | No verdict: bug 283 |
+| chaos, `production` | 77203 | D | 15 | 271,673 | None |
+| chaos | 77204 | E | 13 | 176,812 | None |
 
 ## The scripts
 
-They are still being run.
+All 159 scripts of bugs 1 to 118 were run at A, B or C, and 149 passed at once. Models were given `shared_paths` for their marker files. These did not pass:
+
+| Bug | What was seen | At fault |
+| --- | --- | --- |
+| 95, a wide run's recovery | A broker passed 2 GB, with no fault too (B). At E it needed more than its 120 s. With more time it passes at F, in 257 MB. | Convoy: bug 282 |
+| 115 | `check` says nothing of scouts that a model loses later (B). | Convoy: open |
+| 117 | Two whole brokers of three wait for the third (B). | Convoy: open |
+| 111, a slow start | It counted the second computation as another start. Allowing that one, it passes (C). | The script |
+| 101 | Its first run fills the host's one core, so the next is queued, as at `86f7b32`. With four cores it passes (C). | The script |
+| 93 | The run had ended before the fault. It passes with a longer run (C). | The script |
+| 87 | It waits for 1,120 MB of rows that have run ahead, and got under 1,080 (B, D). Waiting for 840 MB, it passes (E). | The script |
+| 6, 95 (600 runs), 96 (4,000 runs) | Out of time on overloaded cores. Each passes with more time (C, D); in one try of three, the 4,000 runs' submission got no answer. | Time limits |
+
+Of the scripts of later bugs, 26 were run at C or D. Those of 177, 239 and 245 fail, as their entries admit. That of 173 ran out of time while its run was being computed again.
