@@ -1,4 +1,4 @@
-# 280: a line break in any socket's name crashed the chaos's search for listeners
+# 283: a line break in any socket's name crashed the chaos's search for listeners
 
 **How it showed.** Twenty tests failed at once with an IndexError, on a short line in `/proc/net/unix`. Found by the test suite, and by a tester (a model) too.
 
