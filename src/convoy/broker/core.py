@@ -1,63 +1,49 @@
 """One broker, without I/O: events come in through its methods, and sends go out through a `Shell`."""
 
 import logging
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from random import Random
-from typing import Any, Protocol, TypeVar
+from typing import Protocol
 
-import msgspec
-
-from convoy.broker import batches, census, entries, freshness, halt, members, pins
+from convoy.broker import batches, census, entries, halt, members, pins
 from convoy.broker.addresses import Addresses
 from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
 from convoy.broker.catalogue import Catalogue
 from convoy.broker.clock import Clock
 from convoy.broker.cluster import Cluster
-from convoy.broker.customers import CustomerRequests, customer_of
 from convoy.broker.departures import Departures
+from convoy.broker.desk import Desk
 from convoy.broker.directory import Directory
 from convoy.broker.directory_log import DirectoryLog
 from convoy.broker.entries import Effect, Site
 from convoy.broker.held import Held
 from convoy.broker.host_lists import PROVE_S, HostLists
-from convoy.broker.operators import OperatorRequests
 from convoy.broker.peers import Peers
 from convoy.broker.placement import fill
 from convoy.broker.probation import REVIEW_S, Probation
 from convoy.broker.receipts import Notary, ReceiptBook
 from convoy.broker.resolving import Order
-from convoy.broker.submission import Gone, Resolution, Submissions
+from convoy.broker.submission import Resolution
 from convoy.broker.tasks import Future, Tasks
-from convoy.broker.tickets import Overtaken, Tickets
 from convoy.broker.verdicts import FOLLOW_S, Verdicts
-from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.errors import Refused
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY
 from convoy.master.masters import Masters
 from convoy.wire import peers as peer_wire
-from convoy.wire import requests as rq
 from convoy.wire.hosting import Load, Offer, OfferPart
-from convoy.wire.identity import PEOPLE, Identity
+from convoy.wire.identity import Identity
 from convoy.wire.peers import Beat, PeerMessage, Question, State
 from convoy.wire.receipts import Receipts
-from convoy.wire.revocation import Holder
 from convoy.wire.stepping import FromHost
 
 logger = logging.getLogger(__name__)
-
-T = TypeVar("T")
 
 TICK_S = 0.05
 _TICKS_A_BEAT = 5
 _STOPPING_S = 5.0
 _JUST_NOW_S = 1.5  # less than stalls a run, so that a supplier's death is not taken for a cut
-_REDEEMING_S = 3.0  # a handshake has only a little longer
-_WHILE_HALTED = (rq.GetStatus, rq.GetBrokers, rq.GetTicket, rq.Override)
-
-
-def _asks_why(request: rq.AnyRequest) -> bool:
-    return isinstance(request, rq.GetStatus) and freshness.bears_doubt(request)
 
 
 class Shell(Notary, Protocol):
@@ -104,7 +90,6 @@ class Broker:
         self._logs = logs
         self._shell = shell
         self._ticks = 0
-        self._stopping = False
         machines = {founder: site.machine for founder, site in founders.items()}
         self._first_members = fill([], sorted(machines), machines, replicas)
         self._founding = f"replicas = {replicas}, founded by {', '.join(self._first_members)}"
@@ -131,12 +116,9 @@ class Broker:
         self._balancer = Balancer(cluster, held)
         self.addresses = Addresses(directory)
         self._departures = Departures(cluster)
-        self._submissions = Submissions(cluster, random, shell.resolve)
-        self._tickets = Tickets(cluster, random)
-        self._customers = CustomerRequests(cluster)
         self.verdicts = Verdicts(cluster)
-        self._operators = OperatorRequests(cluster, self._tickets, self._probation)
-        self.membership = self._operators.membership
+        self._desk = desk = Desk(cluster, probation, held, self.verdicts, random, shell.resolve)
+        self.ask, self.redeem, self.membership = desk.ask, desk.redeem, desk.operators.membership
         masters.is_over, masters.epoch_if_placeless = held.is_over, held.epoch_if_placeless
         masters.on_bug = shell.crashed
         masters.on_pulse = self.receipts.send  # so that the two share a frame
@@ -156,7 +138,7 @@ class Broker:
         self._tasks.repeat(0.25, self.held.share_room)
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
         self._tasks.repeat(30.0, self._when_sure(self.held.sweep))
-        self._tasks.repeat(10.0, self._when_sure(self._customers.expire))
+        self._tasks.repeat(10.0, self._when_sure(self._desk.customers.expire))
         self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
         self._tasks.repeat(PROVE_S, self._host_lists.prove)
@@ -172,7 +154,7 @@ class Broker:
 
     def stop(self) -> Future[None]:
         """Hand every log over to another broker. Done when it is safe to exit without delaying a run."""
-        self._stopping = True
+        self._desk.stopping = True
         self._beat()
 
         async def hand_over() -> None:
@@ -211,7 +193,7 @@ class Broker:
     def _beat(self) -> None:
         free_bytes, failing, lacks_room = self._shell.disk_state()
         state: State = "up" if self._logs.caught_up() else "starting"
-        if failing or self._stopping:
+        if failing or self._desk.stopping:
             state = "disk failed" if failing else "stopping"
         if self._logs.losses:
             if self.name not in self._peers.beats or self.state != "data lost":
@@ -347,7 +329,7 @@ class Broker:
             case peer_wire.Vouch():
                 return self._probation.footing
             case peer_wire.AtRisk():
-                return self._operators.at_risk(question)
+                return self._desk.operators.at_risk(question)
 
     # Hosts
 
@@ -392,113 +374,3 @@ class Broker:
             await self._record_terms()
             for entry in list(self.cluster.catalogue.news()):
                 await self._directory_log.propose(entry)
-
-    # Customers and operators
-
-    def ask(self, who: Identity, request: rq.AnyRequest, gone: Gone = lambda: False) -> Future[rq.Reply]:
-        """`gone` says whether the caller has hung up, so that long work for it can stop."""
-
-        def replied(reply: rq.Reply | ConvoyError) -> None:
-            if isinstance(reply, Overtaken):
-                reply = rq.Void()
-            elif isinstance(reply, ConvoyError):
-                reply = rq.Failure(str(reply), refused=isinstance(reply, Refused))
-            result.set(msgspec.structs.replace(reply, id=request.id))
-
-        result: Future[rq.Reply] = Future()
-        self._attempt(self._serve(who, request, gone)).then(replied)
-        return result
-
-    def redeem(
-        self, token_sha256: str, name: str, key_sha256: str, enforced: Iterable[str] = ()
-    ) -> Future[Holder | ConvoyError]:
-        async def redeem() -> Holder:
-            await self._probation.require_no_doubt(_REDEEMING_S)
-            return await self.membership.redeem(token_sha256, name, key_sha256, enforced)
-
-        return self._attempt(redeem())
-
-    def _attempt(self, work: Coroutine[Any, Any, T]) -> Future[T | ConvoyError]:
-        async def attempt() -> T | ConvoyError:
-            try:
-                return await work
-            except ConvoyError as error:
-                return error
-            except Exception as error:
-                self._shell.crashed(error)
-                return ConvoyError(f"an internal error; the log of {self.name} has the details")
-
-        return self._tasks.spawn(attempt())
-
-    async def _require_standing(self, who: Identity, request: rq.AnyRequest) -> str | None:
-        """Raises Unavailable while the brokers may have lost data, but for what shows or ends that state.
-
-        Gives the doubt that such a request meets.
-        """
-        operating = who.role == "operator" and self._operators.is_served_in_doubt(request)
-        if operating or isinstance(request, rq.GetBrokers) or _asks_why(request):
-            await self._probation.settle()
-        else:
-            await self._probation.require_no_doubt()
-        if self._logs.losses and not isinstance(request, _WHILE_HALTED):
-            raise Unavailable(halt.explanation(self._logs))
-        return self._probation.doubt()
-
-    async def _serve(self, who: Identity, request: rq.AnyRequest, gone: Gone) -> rq.Reply:
-        if who.role not in PEOPLE:
-            raise Refused(f"{who} may make no requests")
-        if who.role == "viewer" and isinstance(request, rq.Change):
-            raise Refused(f"a viewer can change nothing, and these are the credentials of {who}")
-        if self._stopping and isinstance(request, rq.Submit):
-            raise Unavailable("it is stopping")
-        probation = await self._require_standing(who, request)
-        if isinstance(request, rq.Submit | rq.Check | rq.GetModels | rq.GetHosts):
-            await self.cluster.catalogue.apply_terms(self._tasks)
-        doubt = await freshness.establish(self._directory_log, request, gone)
-        if doubt is None and not isinstance(request, rq.Override):
-            await self._probation.find_shown_entries()
-        # The majority may have come back meanwhile.
-        probation = await self._require_standing(who, request) or probation
-        customer, customers, tickets = customer_of(who), self._customers, self._tickets
-        match request:
-            case rq.GetTicket():
-                return tickets.issue(request)
-            case rq.Submit():
-                await tickets.decide(who, request, lambda: self._submissions.prepare(who, request, gone))
-                return self._submissions.accepted(who.company, request.key)
-            case rq.Check():
-                return await self._submissions.check(who.company, request, gone)
-            case rq.GetStatus():
-                return await customers.status(who, request, doubt, probation)
-            case rq.GetRows():
-                return await customers.rows(customer, request)
-            case rq.GetJob():
-                return await customers.job(customer, request)
-            case rq.GetVerdicts():
-                customers.require_runs(customer, request.last_steps)
-                return await self.verdicts.answer(request)
-            case rq.GetTable():
-                customers.require_runs(customer, [request.run])
-                return rq.SharedTable(
-                    await self.held.tables.numbers(batches.split(request.run)[0], request.number)
-                )
-            case rq.GetRunIds():
-                return customers.run_ids(customer, request)
-            case rq.GetBatches():
-                return customers.batches(customer, request)
-            case rq.GetModels():
-                return customers.models(customer, request)
-            case rq.GetHosts():
-                return customers.hosts(customer)
-            case rq.GetBrokers():
-                return self._operators.brokers(current=doubt is None)
-            case rq.Cancel():
-                await tickets.decide(who, request, lambda: customers.prepare_cancel(who, request))
-                return await customers.cancelled(customer, request)
-            case rq.Delete():
-                return rq.Done(
-                    await tickets.decide(who, request, lambda: customers.prepare_delete(who, request))
-                )
-        if who.role != "operator":
-            raise Refused(f"only an operator may do that, and these are the credentials of {who}")
-        return await self._operators.administer(who, request)
