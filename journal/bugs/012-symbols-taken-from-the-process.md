@@ -10,12 +10,13 @@ Found by the directed tests of 0.4.0.
 
 | Trap | Answer |
 | --- | --- |
-| Debian's Python has its own `environ`, by a copy relocation, and libc's stays NULL | Imports of it are rebound after loading; libc's is filled in for constructors. |
+| Debian's Python has its own `environ`, by a copy relocation, and libc's stays NULL | libc's own entries for it are edited in memory, so the loader binds the executable's. |
 | A model that links libpython would get a second interpreter | Imports of `Py...` are rebound to the process's. |
 | A model that defines `malloc` would free libc's blocks with its own `free` | Those definitions are removed from the instance's copy. |
 | So would any model under a preloaded allocator | It is left out of `LD_PRELOAD` for processes that run models. |
 | The flag is not inherited by what a model loads later | Its `dlopen` is rebound to one that adds it. |
 | A constructor calls `dlopen` before that can be rebound | libc's own entries for `dlopen` are edited in memory, so the loader binds it to a function that adds the flag for a model's code or files. |
+| Python loads extension modules and `ctypes` libraries without the flag | An audit hook loads them first, with it, but only those that define a name of the process's, or need one that does (`fmi/python_models.py`). |
 
 gcc also folds `y1(3)` into the Bessel function's value, so sources are built with `-fno-builtin-` for such names.
 
@@ -25,10 +26,13 @@ gcc also folds `y1(3)` into the Bessel function's value, so sources are built wi
 | For constructors: renaming the import in the instance's copy | A program that the model starts could no longer load that library. |
 | For constructors: a shim that defines `dlopen` and needs the model | It misses the constructors of libraries that are loaded later. |
 | For `ctypes`: rebinding the `dlopen` of `_ctypes` | Built, and taken out again: it crashed models that had worked ([303](303-deep-binding-broke-ctypes.md)). |
+| For `ctypes`: marking the clashing definitions protected | It misses imports from a sibling library, and splits a variable that two of them share. |
+| For `ctypes`: rebinding after the load | A constructor has by then used the wrong function, or written to the wrong variable. |
 | `dlmopen` for every unit | glibc has about ten namespaces, and PythonFMU needs the worker's interpreter. |
 
 **Cost.** A preloaded library no longer replaces what a model calls. FMPy still gives such a model the process's symbols, so the two can
-differ. Python's extension modules, and a library that a PythonFMU model loads through `ctypes`, are still bound the plain way.
+differ. A Python model's libraries are read at each start: 0.3 to 0.6 s for copies of NumPy, pandas and PyArrow, none of whose 107 libraries clashes.
+A library that both clashes and is overridden through `RTLD_GLOBAL` is refused, as neither way of binding gives what its author meant.
 The 96 public FMUs that load gave the same rows before and after, in up to 500 steps. They were not run again after the change for constructors.
 
-**Test.** `tests/fmi/test_own_symbols.py`, where the case of `ctypes` is expected to fail.
+**Test.** `tests/fmi/test_own_symbols.py` and `test_ctypes.py`. A first version asked only `dlsym` what the process defines, and missed libc's obsolete `step`.

@@ -13,10 +13,10 @@ that had given 6.0 no longer did. Found by a tester (a model) of that fix, befor
 **Cause.** `environ` and `Py...` are rebound only once the FMI call has returned, and allocators are dropped only from files in `binaries/`.
 The last row is what the flag means, so no repair would cure it.
 
-**Fix.** The change was undone.
+**Fix.** The change was undone. Bug 12's later fix gives the flag only to a library whose names clash with the process's, and has each row's answer:
+`environ` is bound rightly from the start, `Py...` is rebound as the library is loaded, allocators are dropped, and the last row is refused.
+That also mended a C model that calls `dlopen`, then `setenv`, and then a plugin that reads `environ`, all in one FMI call.
 
-**Cost.** That part of bug 12 is open again: such a library needs `-Wl,-Bsymbolic`.
+**Cost.** See bug 12.
 
-**What remains.** A C model that calls `dlopen`, then `setenv`, and then a plugin that reads `environ`, all in one FMI call, crashes under Debian's Python. It has no test.
-
-**Tests.** `tests/fmi/test_ctypes.py`.
+**Tests.** `tests/fmi/test_ctypes.py`, each with and without a clash, and the last of `tests/fmi/test_own_symbols.py`.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from support import fmus
-from support.fmi import floats, pack, started, take, unit
+from support.fmi import started, take, unit
 from support.lab import Lab, U, Y
 
 from convoy.fmi import state
@@ -113,14 +113,3 @@ def test_a_unit_keeps_the_state_that_it_gave_to_initstate(bench, tmp_path):
     group = started(bench.group(unit(model)))
     assert take(group, [0.0] * 5) == [0] * 5
     group.close()
-
-
-def test_a_snapshot_of_release_0_4_is_restored(bench, tmp_path):
-    """It had another first line, and no part for the generators."""
-    first, second = bench.lag("random"), bench.lag("random")
-    take(first, [1.0] * 7)
-    first.save(path := tmp_path / "state")
-    last_part_bytes = 16 + len(b"\x91\x92\xc4\x00\xc0")
-    path.write_bytes(b"convoy-state-1\0\0" + path.read_bytes()[16:-last_part_bytes])
-    second.restore(path)
-    assert floats(second.advance(pack([2.0] * 9), 9, 60)[1]) == take(first, [2.0] * 9)

@@ -1,4 +1,4 @@
-"""What a Python model loads by ctypes works as it does in a plain interpreter."""
+"""What a Python model loads uses its own symbols, and otherwise works as it does in a plain interpreter."""
 
 import os
 import re
@@ -9,6 +9,7 @@ import sysconfig
 import pytest
 from support import fmus
 from support.lab import Lab
+from support.snippets import CLASHES
 
 ALLOCATOR = """#include <string.h>
 static char heap[1 << 20]; static size_t used;
@@ -17,39 +18,88 @@ void free(void *p) { if (p && (size_t)((char *)p - heap) >= sizeof heap) __built
 int use(void) { return free(strdup("libc's")), 6; }"""
 ENVIRON = """extern char **environ;
 int use(void) { int n = 0; for (char **e = environ; *e; e++) n += !strncmp(*e, "SOLVER_", 7); return n; }"""
+# Python.h would declare libm's names. A module's definition is 13 words, and the sixth is its name.
+EXTENSION = """void *PyModule_Create2(void *, int); double use(double);
+int PyModule_AddIntConstant(void *, const char *, long); static void *module[13] = {(void *)1, [5] = "a"};
+void *PyInit_a(void) {
+    void *a = PyModule_Create2(module, 3); return PyModule_AddIntConstant(a, "six", use(3)), a; }"""
+SIX = 'six = ctypes.CDLL(here + "/a.so").six()'
+B_FIRST = f'ctypes.CDLL(here + "/b.so", ctypes.RTLD_GLOBAL); {SIX}'
+WEAK_HOOK = "__attribute__((weak)) int hook(void) { return 0; } int six(void) { return hook(); }"
+NEEDS_B = ["-L.", "-Wl,--no-as-needed", "-l:b.so", "-Wl,-rpath,$ORIGIN"]
 
 
 @pytest.fixture
 def lab(tmp_path):
-    return Lab(tmp_path)
+    yield (lab := Lab(tmp_path))
+    lab.down()
 
 
 def build(lab, top, **libraries):
-    """`top` must set `six`."""
+    """`top` must set `six`. A library is its source, or that and its options."""
     content = fmus.content_of(fmus.build("python", lab.folder))
     code = re.sub(r"self\.y \+= .*", "self.y = six", content["resources/python_lag.py"].decode())
     top = f"import ctypes, os\nhere = os.path.dirname(__file__)\n{top}\n"
     content["resources/python_lag.py"] = top + code
-    for name, text in libraries.items():
-        content[f"resources/{name}.so"] = lab.compile(text, f"{name}.so", "-O0", "-fno-builtin")
+    for name, parts in libraries.items():
+        text, *options = [parts] if isinstance(parts, str) else parts
+        content[f"resources/{name}.so"] = lab.compile(text, f"{name}.so", "-O0", "-fno-builtin", *options)
     fmus.pack(lab.write("models/s/m.fmu", ""), content)
     lab.scenario("run", {"a": "m"})
 
 
-def test_a_library_that_brings_an_allocator_can_free_what_libc_gives(lab):
-    build(lab, 'six = ctypes.CDLL(here + "/a.so").use()', a=ALLOCATOR)
+@pytest.mark.parametrize("part", CLASHES)
+@pytest.mark.parametrize("where", ["by ctypes", "by a relative path", "needed", "an extension"])
+def test_a_library_uses_its_own_symbols(lab, part, where):
+    caller = "int six(void) { double use(double); return use(3); }"
+    top, libraries = {
+        "by ctypes": (SIX, {"a": CLASHES[part] + caller}),
+        "by a relative path": (SIX.replace("(here", "(os.path.relpath(here)"), {"a": CLASHES[part] + caller}),
+        "needed": (SIX, {"b": CLASHES[part], "a": [caller, *NEEDS_B]}),
+        "an extension": ("from a import six", {"a": EXTENSION + CLASHES[part]}),
+    }[where]
+    build(lab, top, **libraries)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_and_those_of_another_that_it_needs_on_a_fleet(lab):
+    caller = ["double step(double); int six(void) { return step(3); }", *NEEDS_B]
+    build(lab, SIX, b=CLASHES["a function of libc"], a=caller)
+    assert lab.run({"a": "m"})["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("clash", ["", "double gamma;"])
+def test_a_library_that_brings_an_allocator_can_free_what_libc_gives(lab, clash):
+    build(lab, 'six = ctypes.CDLL(here + "/a.so").use()', a=ALLOCATOR + clash)
     assert lab.reference()["a.y"][-1] == 6
 
 
 def test_a_library_that_was_loaded_globally_overrides_a_weak_default(lab):
-    top = 'ctypes.CDLL(here + "/b.so", ctypes.RTLD_GLOBAL); six = ctypes.CDLL(here + "/a.so").use()'
-    solver = "__attribute__((weak)) int hook(void) { return 0; } int use(void) { return hook(); }"
-    build(lab, top, a=solver, b="int hook(void) { return 6; }")
+    build(lab, B_FIRST, a=WEAK_HOOK, b="int hook(void) { return 6; }")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_library_that_needs_both_ways_of_binding_is_refused(lab):
+    build(lab, B_FIRST, a=WEAK_HOOK + "double gamma;", b="int hook(void) { return 6; }")
+    done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv")
+    assert done.returncode and "RTLD_GLOBAL" in done.stderr
+
+
+def test_a_library_may_be_loaded_globally_before_the_one_that_needs_it(lab):
+    caller = ["double use(double); int six(void) { return use(3); }", *NEEDS_B]
+    build(lab, B_FIRST, b=CLASHES["a function of libm"], a=caller)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_library_that_links_another_libpython_uses_the_workers(lab):
+    caller = "double gamma; int Py_IsInitialized(void); int six(void) { return 6 * Py_IsInitialized(); }"
+    build(lab, SIX, b="int Py_IsInitialized(void) { return 0; }", a=[caller, *NEEDS_B])
     assert lab.reference()["a.y"][-1] == 6
 
 
 @pytest.mark.skipif(not sysconfig.get_config_var("Py_ENABLE_SHARED"), reason="this Python has no library")
-def test_a_library_sees_the_environment_under_a_python_that_has_its_own_environ(lab):
+@pytest.mark.parametrize("clash", ["", "double gamma;"])
+def test_a_library_sees_the_environment_under_a_python_that_has_its_own_environ(lab, clash):
     """Debian's has, by a copy relocation."""
     folder, name = (sysconfig.get_config_var(each) for each in ("LIBDIR", "LDLIBRARY"))
     main = """int Py_BytesMain(int, char **); extern char **environ;
@@ -60,7 +110,7 @@ def test_a_library_sees_the_environment_under_a_python_that_has_its_own_environ(
     top = """library = ctypes.CDLL(here + "/a.so")
 os.environ.update({f"SOLVER_{n}": "1" for n in range(6)})
 six = library.use()"""
-    build(lab, top, a=ENVIRON)
+    build(lab, top, a=ENVIRON + clash)
     paths = {"PYTHONHOME": sys.base_prefix, "PYTHONPATH": os.pathsep.join(sys.path)}
     command = [python, "-m", "convoy", "reference", "run.toml", "--models", "models", "-o", "out.csv"]
     done = subprocess.run(command, cwd=lab.folder, env=os.environ | paths, capture_output=True, text=True)

@@ -1,27 +1,19 @@
 """A model uses its own functions and variables, whatever its process has of the same names."""
 
 import os
-import re
 import subprocess
 import sys
 import sysconfig
 
 import pytest
-from support import fmus, snippets
+from support import snippets
 from support.fmi import started, take, unit
 from support.lab import Lab as FleetLab
 from support.lab import Y, source
+from support.snippets import CLASHES
 
 from convoy.fmi.describe import unpack
 
-# Each makes `use(3)` give 6. Only the process's other libraries have these names; ISO C reserves none.
-PARTS = {
-    "a variable of libm": "double gamma = 2; double use(double x) { return gamma * x; }",
-    "a function of libm": "double y1(double x) { return 2 * x; } double use(double x) { return y1(x); }",
-    "a function of libc": "double step(double x) { return 2 * x; } double use(double x) { return step(x); }",
-    "a constructor's": "double gamma, two; double use(double x) { return two * x; }"
-    "__attribute__((constructor)) static void fill(void) { two = gamma = 2; }",
-}
 HELPER = ["-L.", "-lhelper", "-Wl,-rpath,$ORIGIN"]
 ALLOCATOR = """#include <stddef.h>
 static char heap[1 << 28]; static size_t used = 16;
@@ -49,12 +41,12 @@ def build(lab, **parts):
     return snippets.build(lab.folder / "models/s/m.fmu", **parts)
 
 
-@pytest.mark.parametrize("part", PARTS)
+@pytest.mark.parametrize("part", CLASHES)
 @pytest.mark.parametrize("where", ["its library", "one that it needs", "one that it loads"])
 def test_each_unit_uses_its_own_symbols(lab, part, where):
-    helper, late = {"libhelper.so": PARTS[part]}, 'use = dlsym(dlopen("libhelper.so", RTLD_LAZY), "use");'
+    helper, late = {"libhelper.so": CLASHES[part]}, 'use = dlsym(dlopen("libhelper.so", RTLD_LAZY), "use");'
     parts = {
-        "its library": {"top": PARTS[part]},
+        "its library": {"top": CLASHES[part]},
         "one that it needs": {"top": "double use(double);", "libraries": helper, "link": HELPER},
         "one that it loads": {
             "top": "#include <dlfcn.h>\ndouble (*use)(double);",
@@ -67,13 +59,13 @@ def test_each_unit_uses_its_own_symbols(lab, part, where):
     assert by_reference(lab, units=3) == {6}
 
 
-@pytest.mark.parametrize("part", PARTS)
+@pytest.mark.parametrize("part", CLASHES)
 def test_so_does_a_library_that_a_constructor_loads(lab, part):
     top = """#include <dlfcn.h>
         double (*use)(double), at_once;
         __attribute__((constructor)) static void load(void) {
             use = dlsym(dlopen("libhelper.so", RTLD_LAZY), "use"); at_once = use(3); }"""
-    helper = {"libhelper.so": PARTS[part]}
+    helper = {"libhelper.so": CLASHES[part]}
     build(lab, top=top, step="y = use(3) + at_once;", libraries=helper, link=HELPER[2:])
     assert by_reference(lab) == {12} == {lab.run({"a": "m"})["a.y"][-1]}
 
@@ -83,25 +75,10 @@ def test_and_one_that_the_constructor_of_a_loaded_library_loads(lab):
         double six;
         __attribute__((constructor)) static void load(void) {
             six = ((double (*)(double))dlsym(dlopen("$ORIGIN/libhelper.so", RTLD_NOW), "use"))(3); }"""
-    libraries = {"libhelper.so": PARTS["a function of libm"], "libmiddle.so": middle}
+    libraries = {"libhelper.so": CLASHES["a function of libm"], "libmiddle.so": middle}
     step = 'y = *(double *)dlsym(dlopen("libmiddle.so", RTLD_NOW), "six");'
     build(lab, top="#include <dlfcn.h>", step=step, libraries=libraries, link=HELPER[2:])
     assert by_reference(lab) == {6}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 12: ctypes binds a library the plain way")
-@pytest.mark.parametrize("part", PARTS)
-def test_and_one_that_a_python_model_loads(lab, part):
-    content = fmus.content_of(fmus.build("python", lab.folder))
-    top = """import ctypes, os
-use = ctypes.CDLL(os.path.dirname(__file__) + "/libhelper.so").use
-use.argtypes, use.restype = [ctypes.c_double], ctypes.c_double
-"""
-    code = re.sub(r"self\.y \+= .*", "self.y = use(3)", content["resources/python_lag.py"].decode())
-    helper = lab.compile(PARTS[part], "libhelper.so", "-O0", "-fno-builtin")
-    content |= {"resources/python_lag.py": top + code, "resources/libhelper.so": helper}
-    fmus.pack(lab.write("models/s/m.fmu", ""), content)
-    assert lab.run({"a": "m"})["a.y"][-1] == lab.reference()["a.y"][-1] == 6
 
 
 def test_a_fleet_runs_a_model_from_sources_with_its_own_symbols(lab):
@@ -146,18 +123,27 @@ def test_a_model_that_links_another_libpython_uses_the_workers(bench, tmp_path):
     assert take(started(bench.group(unit(unpack(fmu, tmp_path / "m")))), [0.0]) == [1]
 
 
+COUNT = """extern char **environ; int count(void) { int n = 0; while (environ[n]) n++; return n; }
+    int loaded; __attribute__((constructor)) static void note(void) { loaded = count(); }"""
+PLUGIN = 'void *plugin = dlopen("libhelper.so", RTLD_NOW); int (*count)(void) = dlsym(plugin, "count");'
+SET_26 = 'for (char name[] = "NEW_A"; name[4] <= 90; name[4]++) setenv(name, "", 1);'
+
+
 @pytest.mark.skipif(not sysconfig.get_config_var("Py_ENABLE_SHARED"), reason="this Python has no library")
-def test_a_model_sees_the_environment_under_a_python_that_has_its_own_environ(tmp_path):
-    """Debian's has, by a copy relocation."""
+@pytest.mark.parametrize("reader", ["its library", "a plugin"])
+def test_a_model_sees_the_environment_under_a_python_that_has_its_own_environ(tmp_path, reader):
+    """Debian's has, by a copy relocation. Bug 303: a plugin read a freed one in the call that loaded it."""
     folder, name = (sysconfig.get_config_var(each) for each in ("LIBDIR", "LDLIBRARY"))
     main = "int main(int n, char **words) { return !environ + Py_BytesMain(n, words); }"
     command = ["cc", "-w", "-no-pie", "-fno-pic", "-o", "python", "-xc", "-", "-xnone", f"{folder}/{name}"]
     main = f"int Py_BytesMain(int, char **); extern char **environ; {main}"
     subprocess.run([*command, f"-Wl,-rpath,{folder}"], input=main, text=True, check=True)
-    top = """static int count(void) { int n = 0; while (environ[n]) n++; return n; }
-        int loaded; __attribute__((constructor)) static void note(void) { loaded = count(); }"""
-    step = 'for (char name[] = "NEW_A"; name[4] <= 90; name[4]++) setenv(name, "", 1); y = count() - loaded;'
-    snippets.build(tmp_path / "m.fmu", top, step=step)
+    if reader == "its library":
+        snippets.build(tmp_path / "m.fmu", COUNT, step=f"{SET_26} y = count() - loaded;")
+    else:
+        step = f'{PLUGIN} {SET_26} y = count() - *(int *)dlsym(plugin, "loaded");'
+        helper = {"libhelper.so": COUNT}
+        snippets.build(tmp_path / "m.fmu", "#include <dlfcn.h>", step=step, libraries=helper, link=HELPER[2:])
     script = """
 from pathlib import Path
 from support.fmi import Bench, started, take, unit

@@ -1,4 +1,4 @@
-"""PythonFMU models that share a process do not share their modules."""
+"""PythonFMU units do not share their modules."""
 
 import pytest
 from support import fmus

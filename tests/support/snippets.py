@@ -37,6 +37,15 @@ _DESCRIPTION = """<fmiModelDescription fmiVersion="2.0" modelName="model" guid="
 <ScalarVariable name="gain" valueReference="2" causality="parameter" variability="fixed"><Real start="1"/>
 </ScalarVariable></ModelVariables><ModelStructure/></fmiModelDescription>"""
 
+# Each makes `use(3)` give 6. Only the process's other libraries have these names; ISO C reserves none.
+CLASHES = {
+    "a variable of libm": "double gamma = 2; double use(double x) { return gamma * x; }",
+    "a function of libm": "double y1(double x) { return 2 * x; } double use(double x) { return y1(x); }",
+    "a function of libc": "double step(double x) { return 2 * x; } double use(double x) { return step(x); }",
+    "a constructor's": "double gamma, two; double use(double x) { return two * x; }"
+    "__attribute__((constructor)) static void fill(void) { two = gamma = 2; }",
+}
+
 
 def build(fmu: Path, top="", start="", step="", files=None, libraries=None, link=()) -> Path:
     """`libraries` has the C source of each library that it brings, by file name."""

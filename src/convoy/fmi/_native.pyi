@@ -111,5 +111,8 @@ class Line:
     def close(self) -> None: ...
 
 def follow_units() -> None: ...
+def load_library(path: bytes, /) -> None:
+    """As a model's is loaded, and for good. A failure is left for whoever loads it next to report."""
+
 def maths_features() -> str:
     """The CPU features in effect that change the maths library's results, with spaces between."""

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from convoy.fmi import layout, python_modules, ranges
+from convoy.fmi import layout, python_models, ranges
 from convoy.fmi._native import Loop
 from convoy.fmi.isolate import quarters
 from convoy.fmi.layout import Placed
@@ -21,8 +21,8 @@ from convoy.scenario.plan import GroupSpec, UnitSpec
 
 def assemble(
     spec: GroupSpec, models: Sequence[Model], work_dir: Path, progress_fd: int, care: Care, first_index: int
-) -> tuple[Loop, list[Member], list[python_modules.Modules | None]]:
-    """The group's loop, with every unit in initialisation mode, and each Python unit's modules."""
+) -> tuple[Loop, list[Member]]:
+    """The group's loop, with every unit in initialisation mode."""
     if [unit.sha256 for unit in spec.units] != [model.sha256 for model in models]:
         raise ValueError("its units do not match the models given")
     pairs = [
@@ -39,12 +39,11 @@ def assemble(
     loop = Loop(spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd, first_index)
     for member in members:
         _add_feeds(loop, member.unit, member.model, member.fed())
-    modules = []
     for index, member in enumerate(members):
         unit, model = member.unit, member.model
         pace = _pace(member, spec.step_s, care, index in care.told_stop)
         with noting_full_disk(progress_fd):
-            modules.append(_instantiate(loop, unit, model, work_dir, pace))
+            _instantiate(loop, unit, model, work_dir, pace)
         _set_parameters(loop, index, unit, model)
         _add_inputs(loop, index, model, member.inputs)
         for batch in _output_batches(model, member.kept, member.others):
@@ -53,7 +52,7 @@ def assemble(
     loop.initialise()
     for index, (unit, model, *_) in enumerate(members):  # FMI 2.0 allows these no earlier
         _assign(loop, index, unit, model, [each for each in model.inputs if each.name in unit.parameters])
-    return loop, members, modules
+    return loop, members
 
 
 def _pace(member: Member, step_s: float, care: Care, told_stop: bool) -> Pace:
@@ -141,21 +140,18 @@ def _add_feeds(loop: Loop, unit: UnitSpec, model: Model, inputs: list[Placed]) -
         )  # fmt: skip
 
 
-def _instantiate(
-    loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, pace: Pace
-) -> python_modules.Modules | None:
+def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, pace: Pace) -> None:
     own = quarters(model, work_dir)
     folder = own.resources
     resources: str | None = folder.as_uri()
     if model.major_version == 3:
         resources = f"{folder}/" if folder.is_dir() else None
-    modules = python_modules.prepare(folder)
+    python_models.prepare(folder)
     loop.add_unit(
         os.fsencode(own.folder), os.fsencode(own.library),
         model.binary.prefix, model.major_version, unit.instance_name,
         model.guid, resources, model.uses_events, pace,
     )  # fmt: skip
-    return modules
 
 
 def _set_parameters(loop: Loop, index: int, unit: UnitSpec, model: Model) -> None:

@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from convoy.fmi import elf, sources
+from convoy.fmi import elf, library_copies, sources
 from convoy.fmi.description import Description
 from convoy.fmi.model import Binary
 
@@ -57,6 +57,6 @@ def _inspect(folder: Path, path: Path) -> Binary:
 
 
 def _has_allocator(file: Path) -> bool:
-    if not (file.is_file() and _runs_here(file)) or file.name.startswith(("libc.so", "ld-")):
+    if not (library_copies.is_own_library(file) and _runs_here(file)):
         return False
     return any(each.name == b"malloc" for each in elf.definitions(file.read_bytes()))

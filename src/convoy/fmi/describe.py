@@ -12,7 +12,7 @@ from convoy.errors import Refused
 from convoy.fmi import archive, binary, pristine, sharing, variables
 from convoy.fmi.description import Declared, Description
 from convoy.fmi.model import Model
-from convoy.fmi.python_modules import is_python_model
+from convoy.fmi.python_models import is_python_model
 from convoy.scenario import measures
 from convoy.scenario.interface import BaseUnit, Timing, Variable
 

@@ -9,6 +9,7 @@ from convoy.errors import ConvoyError, Refused
 from convoy.fmi import _native, addresses, state
 from convoy.fmi.assemble import assemble
 from convoy.fmi.model import Model
+from convoy.fmi.python_models import is_python_model
 from convoy.fmi.scout_process import ScoutProcess, Window
 from convoy.fmi.scouts import Answer, Scouts, thread_ids
 from convoy.fmi.waking import Waking
@@ -56,12 +57,13 @@ class Group:
         self.failure: ModelError | None = None
         self._spec = spec
         self._reading: bytes | None = None
+        self._in_python = any(is_python_model(Path(model.folder, "resources")) for model in models)
         self._input_bytes = spec.input_cells * CELL_BYTES
         other_threads, care = thread_ids(), care or Care()
         try:
             self._addresses = addresses.claim(each for model in models for each in model.addresses)
             with self._naming_failures():
-                self._loop, members, self._modules = assemble(
+                self._loop, members = assemble(
                     spec, models, work_dir, -1 if progress_fd is None else progress_fd, care, first_index
                 )
                 self._waking = Waking(self._loop, members, care.asleep)
@@ -161,7 +163,7 @@ class Group:
     def save(self, path: Path) -> int:
         """Gives the file's size in bytes. It disturbs no unit, even if it raises state.Unsaved or OSError."""
         with self._naming_failures():
-            state.save(self._loop, self._spec, self._modules, path)
+            state.save(self._loop, self._spec, self._in_python, path)
         return path.stat().st_size
 
     def restore(self, path: Path) -> None:
@@ -171,7 +173,7 @@ class Group:
         """
         self._scouts.drop()
         with self._naming_failures():
-            state.restore(self._loop, self._spec, self._modules, path)
+            state.restore(self._loop, self._spec, path)
 
     def close(self) -> None:
         """Terminates, frees and unloads the units. A model may block here."""

@@ -5,9 +5,7 @@ from pathlib import Path
 
 from convoy.fmi import elf
 
-_ALLOCATOR = re.compile(
-    rb"(m|c|re|v|pv|aligned_)alloc|(posix_)?memalign|free|reallocarray|malloc_usable_size"
-)
+ALLOCATOR = re.compile(rb"(m|c|re|v|pv|aligned_)alloc|(posix_)?memalign|free|reallocarray|malloc_usable_size")
 
 
 def set_apart(library: Path) -> None:
@@ -19,10 +17,18 @@ def set_apart(library: Path) -> None:
     library.write_bytes(edited)
 
 
+def is_own_library(file: Path) -> bool:
+    """A copy of libc, which a model may bring for its programs, is none."""
+    if not file.is_file() or file.name.startswith(("libc.so", "ld-")):
+        return False
+    with file.open("rb") as opened:
+        return elf.machine(opened.read(20)) is not None
+
+
 def drop_allocator(library: Path) -> None:
     """Makes it use libc's `malloc`. Its own `free` could not take what libc's `strdup` or `getline` give."""
     edited = bytearray(content := library.read_bytes())
     for symbol in elf.definitions(content):
-        if _ALLOCATOR.fullmatch(symbol.name):
+        if ALLOCATOR.fullmatch(symbol.name):
             elf.undefine(edited, symbol)
     library.write_bytes(edited)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from convoy.fmi import elf
 from convoy.fmi.model import Model
-from convoy.fmi.python_modules import is_python_model
+from convoy.fmi.python_models import is_python_model
 
 _SYSTEM_LIBRARIES = re.compile(r"(lib(c|m|mvec|dl|rt|pthread|gcc_s|stdc\+\+)|ld-linux[\w-]*)\.so\.\d+")
 

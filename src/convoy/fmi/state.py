@@ -1,7 +1,9 @@
 """A group's state in a file: a header, then the loop's parts and each unit's, with sizes and checksums."""
 
+import importlib
 import os
 import struct
+import sys
 import zlib
 from collections.abc import Sequence
 from pathlib import Path
@@ -11,23 +13,24 @@ import msgspec
 
 from convoy.errors import ConvoyError, Refused
 from convoy.fmi._native import Loop
-from convoy.fmi.python_modules import Modules, RandomState
 from convoy.scenario.plan import GroupSpec
 
 _MAGIC = b"convoy-state-2\0\0"
-_MAGIC_WITHOUT_GENERATORS = b"convoy-state-1\0\0"  # up to release 0.4.0
 _MAGIC_OF_PARTS = b"convoy-parts-1\0\0"
 _PART = struct.Struct("<QI4x")  # size, CRC-32
 
-_Generators = list[tuple[bytes, RandomState | None]]  # each unit's drand48, and its Python `random`
+_RandomState = tuple[int, tuple[int, ...], float | None]
+_Generators = list[tuple[bytes, _RandomState | None]]  # each unit's drand48, and its Python `random`
 
 
 class Unsaved(ConvoyError):
     """A unit did not give its state. The message may quote its log, so it is for the model's owner alone."""
 
 
-def save(loop: Loop, spec: GroupSpec, modules: Sequence[Modules | None], path: Path) -> None:
-    generators = [(loop.get_random48(at), own and own.random_state()) for at, own in enumerate(modules)]
+def save(loop: Loop, spec: GroupSpec, in_python: bool, path: Path) -> None:
+    """A unit that runs `in_python` is alone in its process, so the `random` module is its own."""
+    random = sys.modules.get("random") if in_python else None
+    generators = [(loop.get_random48(at), random and random.getstate()) for at in range(len(spec.units))]
     with path.open("wb") as file:
         file.write(_MAGIC)
         _write(file, _identity(spec))
@@ -40,12 +43,12 @@ def save(loop: Loop, spec: GroupSpec, modules: Sequence[Modules | None], path: P
         _write(file, msgspec.msgpack.encode(generators))
 
 
-def restore(loop: Loop, spec: GroupSpec, modules: Sequence[Modules | None], path: Path) -> None:
+def restore(loop: Loop, spec: GroupSpec, path: Path) -> None:
     """Checks the whole file before any model sees a byte of it."""
     with path.open("rb") as file:
-        magic = _read_header(file, path, spec, _MAGIC, _MAGIC_WITHOUT_GENERATORS)
+        _read_header(file, path, spec, _MAGIC)
         own, *units = (_read(file, path) for _ in range(1 + len(spec.units)))
-        generators = msgspec.msgpack.decode(_read(file, path), type=_Generators) if magic == _MAGIC else []
+        generators = msgspec.msgpack.decode(_read(file, path), type=_Generators)
     if len(own) != len(loop.get_state()):
         raise Refused(f"{path}: this state was saved by a release that kept less of it")
     for index, state in enumerate(units):
@@ -53,8 +56,8 @@ def restore(loop: Loop, spec: GroupSpec, modules: Sequence[Modules | None], path
     loop.set_state(own)
     for index, (random48, random) in enumerate(generators):
         loop.set_random48(index, random48)
-        if random and (python := modules[index]):
-            python.set_random_state(random)
+        if random:
+            importlib.import_module("random").setstate(random)
 
 
 def save_parts(spec: GroupSpec, parts: Sequence[bytes], path: Path) -> None:
@@ -71,11 +74,9 @@ def load_parts(spec: GroupSpec, count: int, path: Path) -> list[bytes]:
         return [_read(file, path) for _ in range(count)]
 
 
-def _read_header(file: BinaryIO, path: Path, spec: GroupSpec, *magics: bytes) -> bytes:
-    magic = file.read(len(_MAGIC))
-    if magic not in magics or _read(file, path) != _identity(spec):
+def _read_header(file: BinaryIO, path: Path, spec: GroupSpec, magic: bytes) -> None:
+    if file.read(len(magic)) != magic or _read(file, path) != _identity(spec):
         raise Refused(f"{path}: this is not a saved state of this group")
-    return magic
 
 
 def _identity(spec: GroupSpec) -> bytes:

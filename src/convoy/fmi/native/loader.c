@@ -1,12 +1,12 @@
 /* A plain dlopen looks in the process first, so a model's own `gamma` or `crc32` would be libm's or zlib's.
- * RTLD_DEEPBIND looks in the model and the libraries that it needs first. Three kinds of import are then put right:
+ * RTLD_DEEPBIND looks in the model and the libraries that it needs first. Three kinds of import must not follow that:
  *
  * - `environ`. An executable such as Debian's Python has its own, and libc's then stays NULL.
- * - Python's functions. A model that links libpython must use this interpreter, as extension modules do.
  * - `dlopen`, so that what a model loads later uses its own symbols too.
+ * - Python's functions. A model that links libpython must use this interpreter, as extension modules do.
  *
- * Constructors run before an import can be put right, and may load libraries. So libc's symbol table is edited as
- * well, and the loader itself binds `dlopen` to a function here.
+ * For the first two, libc's symbol table is edited, so that the loader itself binds them before any constructor runs.
+ * Python's are put right after loading, and so is the `dlopen` of a model's code, whose tail calls hide the caller.
  */
 #define _GNU_SOURCE
 #include "loader.h"
@@ -40,16 +40,8 @@ static bool is_brought(const struct link_map *map) {
     return *map->l_name && (*map->l_name != '/' || lies_in_a_model(map->l_name));
 }
 
-/* For the constructors of what is about to be loaded, which run before any import can be put right. */
-static void fill_libcs_environ(void) {
-    static char ***libcs;
-    if (!libcs) libcs = dlsym(plain_dlopen(LIBC_SO, RTLD_NOW | RTLD_NOLOAD), "environ");
-    *libcs = environ;
-}
-
 /* It must end in a tail call: dlopen searches the folders of the library that its return address lies in. */
 static void *deep_dlopen(const char *file, int mode) {
-    fill_libcs_environ();
     has_loaded_more = true;
     return plain_dlopen(file, file && strstr(file, "libpython") ? mode : mode | RTLD_DEEPBIND);
 }
@@ -67,18 +59,23 @@ static void *discerning_dlopen(const char *file, int mode) {
     return plain_dlopen(file, mode);
 }
 
-/* libc lists `dlopen` once for each of its versions. An entry that is edited is no longer found at that address. */
-static void divert_dlopen(void) {
-    plain_dlopen = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlopen");
+/* libc lists an address once for each of its names and versions. An entry that is edited is no longer found there. */
+static void divert(void *from, void *to) {
     size_t page_bytes = (size_t)getpagesize();
     Dl_info info;
     Elf64_Sym *entry;
-    while (dladdr1(plain_dlopen, &info, (void **)&entry, RTLD_DL_SYMENT) && info.dli_saddr == plain_dlopen) {
+    while (from != to && dladdr1(from, &info, (void **)&entry, RTLD_DL_SYMENT) && info.dli_saddr == from) {
         void *page = (void *)((uintptr_t)&entry->st_value & -page_bytes);
         if (mprotect(page, page_bytes, PROT_READ | PROT_WRITE)) abort();
-        entry->st_value += (uintptr_t)discerning_dlopen - (uintptr_t)plain_dlopen;
+        entry->st_value += (uintptr_t)to - (uintptr_t)from;
         mprotect(page, page_bytes, PROT_READ);
     }
+}
+
+static void divert_libc(void) {
+    divert(dlsym(dlopen(LIBC_SO, RTLD_NOW), "environ"), &environ);
+    plain_dlopen = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlopen");
+    divert(plain_dlopen, discerning_dlopen);
 }
 
 /* One loaded library. */
@@ -90,7 +87,6 @@ typedef struct {
 } Object;
 
 static void *wanted(const Object *object, const char *name) {
-    if (!strcmp(name + strspn(name, "_"), "environ")) return &environ;
     if (!strncmp(name + (*name == '_'), "Py", 2)) return dlsym(RTLD_DEFAULT, name);
     return object->is_brought && !strcmp(name, "dlopen") ? deep_dlopen : NULL;
 }
@@ -145,8 +141,7 @@ void *loader_load(const char *library) {
     snprintf(folder, sizeof folder, "%s", library);
     int before = open(".", O_PATH | O_DIRECTORY | O_CLOEXEC);
     bool moved = before >= 0 && !chdir(dirname(folder));
-    if (!plain_dlopen) divert_dlopen();
-    fill_libcs_environ();
+    if (!plain_dlopen) divert_libc();
     void *loaded = plain_dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
     if (moved && fchdir(before)) abort();
     if (before >= 0) close(before);

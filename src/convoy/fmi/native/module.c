@@ -1,5 +1,6 @@
 /* The Python type Loop; see _native.pyi. */
 #include "line.h"
+#include "loader.h"
 
 static PyObject *FailureError;
 
@@ -251,7 +252,15 @@ static PyObject *follow_units(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+static PyObject *load_library(PyObject *module, PyObject *path) {
+    const char *file = PyBytes_AsString(path);
+    if (!file) return NULL;
+    loader_load(file);
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef FUNCTIONS[] = {
+    METHOD("load_library", load_library, METH_O),
     METHOD("maths_features", maths_features, METH_NOARGS), METHOD("follow_units", follow_units, METH_NOARGS), {NULL}};
 
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.fmi._native", .m_size = -1,
