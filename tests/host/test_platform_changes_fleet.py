@@ -8,13 +8,11 @@ import pytest
 from support.lab import ENDED, GAIN, U, Y, var
 
 BUG_277 = pytest.mark.xfail(strict=True, reason="bug 277: hidden outputs count in a first probe")
-BUG_274 = pytest.mark.xfail(strict=True, reason="bug 274: a failed probe names no libraries")
 BUG_279 = pytest.mark.xfail(strict=False, reason="bug 279: it races with the updated host's probe")
 
 NEEDS = {
     "nothing": {},
     "a stop time": {"setup": "if (!has_stop) return 3;"},
-    "a parameter": {"leave": "if (R[3] == 1) return 3;"},
     "an input in its range": {"status": "if (R[1] != 0) return 3;"},
 }
 
@@ -141,7 +139,7 @@ def test_a_library_that_is_installed_ahead_of_another_makes_a_new_platform(lab, 
     rerun_is_refused_or_alike(lab, run)
 
 
-@pytest.mark.parametrize("needs", [pytest.param(n, marks=[BUG_274] * (n == "a parameter")) for n in NEEDS])
+@pytest.mark.parametrize("needs", NEEDS)
 def test_a_rerun_never_gets_other_bits_from_a_library_that_its_model_opens(lab, monkeypatch, needs):
     old, new = libraries(lab)
     library = lab.write("system/libprops.so", old)

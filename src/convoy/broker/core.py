@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from random import Random
 from typing import Protocol
 
-from convoy.broker import batches, census, entries, halt, members, pins
+from convoy.broker import batches, census, entries, halt, members, pins, reruns
 from convoy.broker.addresses import Addresses
 from convoy.broker.balance import PERIOD_S, Balancer
 from convoy.broker.batches import Batch
@@ -136,6 +136,7 @@ class Broker:
         self._tasks.repeat(PERIOD_S, self._departures.settle)
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(0.25, self.held.share_room)
+        self._tasks.repeat(reruns.PERIOD_S, reruns.Reruns(self.cluster).review)
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
         self._tasks.repeat(30.0, self._when_sure(self.held.sweep))
         self._tasks.repeat(10.0, self._when_sure(self._desk.customers.expire))

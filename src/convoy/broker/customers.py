@@ -16,6 +16,7 @@ from convoy.broker import batches
 from convoy.broker.batches import Batch
 from convoy.broker.cluster import Cluster
 from convoy.broker.entries import Cancelled, Deleted
+from convoy.broker.reading import ask_replicas, members_of
 from convoy.broker.status import PAGE_BYTES, RIDE_OUT_S, Surveyor, outline
 from convoy.broker.tickets import Proposal
 from convoy.errors import Refused, Unavailable
@@ -30,7 +31,6 @@ from convoy.wire.status import ENDED, RunStatus
 
 LISTED_RUNS = 5000  # by a status without targets, unless the newest batch alone has more
 _MAX_STATUS_RUNS = 5 * limits.SCENARIOS
-_READ_S = 5.0
 _RETRY_S = 0.1
 _DAY_S = 86_400
 
@@ -235,13 +235,9 @@ class CustomerRequests:
         cluster, run = self._cluster, question.run
         deadline_s = cluster.tasks.now_s + RIDE_OUT_S
         while self._existing(customer, run) == [run] and batches.split(run)[1] is not None:
-            holds = cluster.logs.holds(run)
-            members = cluster.logs.members(run) if holds else self._directory.slot(run)[1].members
-            own = [cluster.name] if holds and here_first else []
-            # Any other broker may hold it by now, if a replica has been replaced.
-            for peer in dict.fromkeys([*own, *members, *cluster.peers.beats]):
-                if (answer := await cluster.peers.ask(peer, question, answer_type, _READ_S)) is not None:
-                    return answer
+            members = members_of(cluster, run)
+            if (answer := await ask_replicas(cluster, question, answer_type, here_first)) is not None:
+                return answer
             if cluster.tasks.now_s >= deadline_s:
                 down = [name for name in members if name not in cluster.peers.ready()]
                 raise Unavailable(f"run {run} cannot be read now; waiting for {', '.join(down or members)}")

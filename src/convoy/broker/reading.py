@@ -2,7 +2,9 @@
 
 import hashlib
 from collections.abc import Container
+from typing import Any
 
+from convoy.broker.cluster import Cluster
 from convoy.broker.directory_log import confirmed
 from convoy.broker.run_log import OneLog
 from convoy.broker.tasks import Tasks
@@ -15,6 +17,24 @@ from convoy.wire.records import Kind
 from convoy.wire.requests import MAX_DIGEST_BYTES, Rows
 
 _DIGEST_BYTES_A_SLICE = 128 << 10  # packed
+_READ_S = 5.0
+
+
+def members_of(cluster: Cluster, run: str) -> tuple[str, ...]:
+    """Of a committed run."""
+    return cluster.logs.members(run) if cluster.logs.holds(run) else cluster.directory.slot(run)[1].members
+
+
+async def ask_replicas(
+    cluster: Cluster, question: ReadJob | ReadRows, answer_type: Any, here_first: bool = True
+) -> Any:
+    """Asks each in turn about a committed run. None if none of them answers."""
+    own = [cluster.name] if cluster.logs.holds(question.run) and here_first else []
+    # Any other broker may hold it by now, if a replica has been replaced.
+    for peer in dict.fromkeys([*own, *members_of(cluster, question.run), *cluster.peers.beats]):
+        if (answer := await cluster.peers.ask(peer, question, answer_type, _READ_S)) is not None:
+            return answer
+    return None
 
 
 class Reader:

@@ -152,7 +152,7 @@ def _digest(parcel: Parcel) -> bytes:
 def _encode(order: Order, index: int, scenario: Scenario, plan: Plan, shared: dict[str, int]) -> Resolved:
     run_id = order.batch and batches.run_id(order.batch, index)
     job = Job(run_id, order.batch, order.customer, plan, order.submitted_at, order.priority, order.scouts)
-    job = msgspec.structs.replace(job, keeps_edition=not plan.edition)
+    job = msgspec.structs.replace(job, keeps_edition=not plan.edition, original=scenario.original)
     data = msgspec.msgpack.encode(without_shared(job, shared))
     if len(data) > MAX_RECORD_BYTES:
         with at(scenario.origin):

@@ -14,7 +14,7 @@ from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
-from convoy.master.tenure import Tenure
+from convoy.master.tenure import Comparison, Tenure
 from convoy.wire.hosting import Load, Message, Offer
 from convoy.wire.records import Job
 from convoy.wire.seating import Ledger
@@ -226,6 +226,15 @@ class Masters:
             tenure.cancelled = True
         if run := self._runs.get(run_id):
             self._guard(run_id, partial(run.end, "cancelled"))
+
+    def uncompared(self) -> list[tuple[Job, int]]:
+        """The reruns that have all their rows and wait for `note_compared`, each with its last step."""
+        runs = (self._runs.get(run_id) for run_id, tenure in self._tenures.items() if not tenure.comparison)
+        return [(run.job, run.exact.end_step) for run in runs if run and run.exact.is_complete]
+
+    def note_compared(self, run_id: str, comparison: Comparison) -> None:
+        if tenure := self._tenures.get(run_id):
+            tenure.comparison = comparison
 
     def is_initialising(self, run_id: str) -> bool:
         """Another master would have to begin its search for treatments afresh."""

@@ -15,6 +15,7 @@ from convoy.master.opening import Opening
 from convoy.master.runlog import PlacesRecord
 from convoy.master.saver import Saver
 from convoy.master.surroundings import Surroundings
+from convoy.scenario.wording import quoted
 from convoy.wire.records import Job
 from convoy.wire.status import RunStatus, State, UnitStatus
 
@@ -160,7 +161,11 @@ class Report:
         if opening:
             yield from opening.waits(stalled=bool(lacking))
         elif not lacking and self._exact.is_complete:
-            yield self._hold_up_of_repeat(min(self._slots, key=reached_step))
+            slowest, original = min(self._slots, key=reached_step), self._job.original
+            if original and reached_step(slowest) >= self._exact.end_step:
+                yield f"All its rows are saved, and are being compared with those of {quoted(original.run)}."
+            else:
+                yield self._hold_up_of_repeat(slowest)
         elif not lacking and (still_s := self._still_s()) >= _STANDSTILL_S:
             yield f"It has saved nothing for {still_s:.0f} s: {self._hold_up()}."
         for slot in self._slots:

@@ -273,12 +273,16 @@ class Run:
         if isinstance(outcome, Failure):
             if not self._blame.doubts(outcome):
                 self.end("failed", outcome.sentence)
-        elif outcome:
-            self.end(outcome)
+        elif outcome and (comparison := self._log.comparison):
+            if comparison.fails:
+                self.end("failed", comparison.sentence)
+            else:
+                self.end(outcome, note=comparison.sentence)
 
-    def end(self, state: State, error: str | None = None) -> None:
+    def end(self, state: State, error: str | None = None, note: str | None = None) -> None:
         if self._end_index is None:
             status = self._report.final_status(self.opening, state, error)
+            status.notes += [note] if note else []
             self._end_index = self._log.append(Kind.END, 0, msgspec.msgpack.encode(status))
 
     def note_saved(self, index: int) -> None:

@@ -7,6 +7,7 @@ built from the log, as after a change of master. If that keeps happening the run
 import traceback
 from collections.abc import Iterator
 from itertools import count
+from typing import NamedTuple
 
 import msgspec
 
@@ -22,6 +23,13 @@ _MOST_FAULTS = 10
 _MOST_FAULTS_IN_PLACE = 3  # with no rows written between them
 
 
+class Comparison(NamedTuple):
+    """What came of comparing a rerun's rows with its original's."""
+
+    sentence: str | None = None  # None if they have the same bits
+    fails: bool = False
+
+
 class Tenure:
     """It is the log that its `Run` sees, so it knows what that has written."""
 
@@ -31,6 +39,7 @@ class Tenure:
         # Of copies and turns. No two masters of a run share one.
         self.numbers: Iterator[int] = count((epoch << 24) + 1)
         self.scouts_off: str | None = None
+        self.comparison = None if job.original else Comparison()  # None until its broker has made it
         self.cancelled = False
         self.has_end = False  # which may not be saved yet
         self.is_loading = False

@@ -86,6 +86,14 @@ class Series(Struct, frozen=True):
     lengths: tuple[int, ...] = ()  # if each column has its own times; see `plan.Table`
 
 
+class Original(Struct, frozen=True):
+    """The run whose bits a rerun must have, as it stood when that was submitted."""
+
+    run: str
+    state: str
+    last_step: int  # of its rows
+
+
 class Scenario(Struct, frozen=True, omit_defaults=True):
     """One run's units, connections, tables and times."""
 
@@ -103,6 +111,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     labels: dict[str, str] = {}  # what describes the case and sets nothing, by heading
     seeming_labels: tuple[str, ...] = ()  # the headings that nobody declared to be labels
     earlier: Stated | None = None  # of the plan of edition 0 that this repeats, by that edition's rules
+    original: Original | None = None
 
 
 @contextmanager

@@ -7,6 +7,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
+from convoy.scenario.definition import Original
 from convoy.scenario.plan import Plan
 
 
@@ -34,3 +35,4 @@ class Job(Struct, frozen=True):
     shared: dict[str, int] = {}  # the tables whose numbers lie elsewhere: see `shared_tables`
     first_hosts: tuple[str, ...] = ()  # for each group, or for none: see `placement.dealing`
     keeps_edition: bool = False  # its plan is of edition 0 only because it repeats a run that had one
+    original: Original | None = None  # of a rerun

@@ -8,11 +8,14 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from msgspec.structs import replace
+
 from convoy.client.api.following import Following, Target
 from convoy.errors import Refused, Unavailable
-from convoy.scenario.definition import Scenario
+from convoy.scenario.definition import Original, Scenario
 from convoy.wire import packing, requests
-from convoy.wire.status import RunStatus
+from convoy.wire.records import Job
+from convoy.wire.status import ENDED, RunStatus
 
 if TYPE_CHECKING:
     from convoy.client.forecast import Forecast
@@ -80,13 +83,27 @@ class Submitting(Following):
     ) -> requests.Submitted:
         """Submit the target's runs again, on the same model builds and platforms, which gives the same bits.
 
-        With `current_models` they run on what the suppliers offer today.
+        One that gives others fails. With `current_models` they run on what the suppliers offer today.
         """
         from convoy.scenario.render import pinned
 
-        jobs = self.jobs(self.status(target) if isinstance(target, Target) else target)
+        runs = self.status(target) if isinstance(target, Target) else target
+        jobs = self.jobs(runs)
         scenarios = [pinned(job.plan, current_models=current_models) for job in jobs]
+        if not current_models:
+            scenarios = [
+                replace(scenario, original=self._original(run, job))
+                for scenario, run, job in zip(scenarios, runs, jobs, strict=True)
+            ]
         return self.submit(scenarios, priority=priority, scouts=scouts and all(job.scouts for job in jobs))
+
+    def _original(self, run: RunStatus, job: Job) -> Original:
+        """An unfinished rerun hands on its own, or the next would pass with the same wrong bits."""
+        if job.original and run.state != "finished":
+            return job.original
+        if run.served_step is None and run.state not in ENDED:
+            raise Unavailable(f"{run.name} cannot be repeated now: it waits for {', '.join(run.waiting_for)}")
+        return Original(run.id, run.state, -1 if run.served_step is None else run.served_step)
 
     def explain(self, target: Target, *, delay_steps: int | None = None) -> "Forecast":
         """When the target's runs will finish, what limits them, and what a declared delay would save."""
