@@ -8,7 +8,8 @@ run without checks.
 
 **Fix.** The page also asks again while its verdicts are of another number of runs than its list.
 
-**Open.** The parameters of a run without checks. No fix has been tried: they come with a full judgement, which the
-dashboard avoids for such runs.
+It asks for full judgements, and only once for a run without checks, whose settings never change.
 
-**Test.** In `tests/web/test_batch_table.py`, by this bug's number.
+**Cost.** A judge reads the plan of each such run once, as it does for `convoy report`.
+
+**Test.** In `tests/web/test_batch_table.py` and `tests/web/test_verdicts.py`, by this bug's number.

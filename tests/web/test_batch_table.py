@@ -46,7 +46,6 @@ def test_a_run_that_is_cancelled_and_deleted_leaves_the_dashboards_counts(lab): 
 
 
 @pytest.mark.xdist_group("web-batch-table")
-@pytest.mark.xfail(strict=True, reason="bug 299: the table is not whole")
 def test_the_dashboard_shows_the_parameters_of_a_run_without_checks(lab):  # bug 299
     runs = lab.client.submit([car(lab, "checked", 5.5), car(lab, "unchecked", 4.5, top="")])
     lab.page.goto(f"{lab.page.origin}#/batch/{lab.client.wait(runs)[0].batch}")

@@ -18,7 +18,7 @@ def shown(monkeypatch, *turns):
     cache, found = verdicts.Verdicts(), []
     for minute, (status, answer) in enumerate(turns):
         monkeypatch.setattr(verdicts, "time", SimpleNamespace(monotonic=lambda at=minute: 60.0 * at))
-        client = SimpleNamespace(judge=lambda runs, brief, answer=answer: {run.id: answer for run in runs})
+        client = SimpleNamespace(judge=lambda runs, answer=answer: {run.id: answer for run in runs})
         found.append(cache.report(client, [status]).runs[0].verdict)
     return found
 
@@ -32,3 +32,8 @@ def test_an_error_does_not_stick_to_an_ended_run_but_a_verdict_does(monkeypatch)
 def test_rows_that_are_confirmed_later_are_judged(monkeypatch):
     turns = (status_of(state="running", confirmed_step=500), judged(True)), (status_of(), judged(False))
     assert shown(monkeypatch, *turns) == ["did not finish", "broke a limit"]
+
+
+def test_a_run_without_checks_is_asked_for_only_once(monkeypatch):  # bug 299
+    turns = (status_of(state="running", confirmed_step=500), Judgement(0.1)), (status_of(), judged(False))
+    assert shown(monkeypatch, *turns) == ["did not finish", "passed"]

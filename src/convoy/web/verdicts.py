@@ -57,6 +57,7 @@ class _Judged(NamedTuple):
     good_until_s: float  # though more rows are saved
     data: bytes
     is_error: bool  # which may pass, as when the broker that was asked had not yet heard of the run
+    reads_rows: bool  # otherwise it has only the run's settings, which never change
 
 
 class Verdicts:
@@ -71,12 +72,13 @@ class Verdicts:
         known = {run.id: each for run in runs if (each := self._judgements.get(run.id))}
         began_s = time.monotonic()
         due = {run.id: run for run in runs if _is_due(run, known.get(run.id), began_s)}
-        fresh = client.judge(list(due.values()), brief=True)
+        fresh = client.judge(list(due.values()))
         now_s = time.monotonic()
         until_s = now_s + min(max(_REST * (now_s - began_s), _LEAST_REST_S), _MOST_REST_S)
         for id, judgement in fresh.items():
             data = msgspec.msgpack.encode(judgement)
-            known[id] = _Judged(due[id].served_step, until_s, data, bool(judgement.error))
+            reads_rows = bool(judgement.checks or judgement.figures or judgement.error)
+            known[id] = _Judged(due[id].served_step, until_s, data, bool(judgement.error), reads_rows)
             self._judgements.put(id, known[id], len(known[id].data))
         return assemble(
             runs, {id: msgspec.msgpack.decode(e.data, type=Judgement) for id, e in known.items()}.get
@@ -141,6 +143,8 @@ class Verdicts:
 def _is_due(run: RunStatus, judged: _Judged | None, now_s: float) -> bool:
     if judged and judged.is_error and judged.good_until_s < now_s:
         return True
+    if judged and not judged.reads_rows:
+        return False
     if run.state in ENDED:
         return judged is None or judged.step != run.served_step
     if run.saved_step is None or run.saved_step < 0:
