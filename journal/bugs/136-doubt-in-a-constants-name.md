@@ -8,9 +8,15 @@ Found by a tester (a model) of the clients.
 **Fix.** `headings.hints_at_unit` also knows the units that cannot be converted, and those that are joined to a word.
 Only units of the signal's quantity count.
 
-**Cost.** Such a constant needs its unit in its value. Two small letters count as a unit after a quantity or a qualifier, as in `Pminhp`.
-At the end of an unknown word, as in `floorft`, they still count as part of it if words end so, since `shaft` and `pumps` would otherwise be refused.
-That case of the test is expected to fail.
+`hp` counts at the end of a word in any letter case, and `ft` after a consonant, where no English word has it.
+
+**Cost.** Such a constant needs its unit in its value.
+
+**Open, with no fix.** A name in which the unit is also an ordinary part of a name. `T_c_derate = 60` may be in Celsius,
+but `T_c` is the usual symbol for a coolant's or a cell's temperature, and for that user the same line is right in
+kelvin. `aft` and `lift` are no feet. Only refusing every plain constant for an input with a unit would cover them, and
+those are ordinary and right today. The manual states the rule: a plain number is in its input's unit.
 
 **Test.** `test_a_word_that_may_be_a_unit_neither_scales_a_check_nor_is_ignored` in
-`tests/scenario/test_column_units.py`.
+`tests/scenario/test_column_units.py`, and in `tests/scenario/test_everyday_files.py` by this bug's number, where one
+case is expected to fail.

@@ -8,8 +8,15 @@ Found by a tester (a model) of the clients.
 **Fix.** A later column of names, with a setting after it, is refused if it repeats the first one's heading or follows a
 column without one. If it repeats the names too, the rows are the same cases, and are read.
 
-**Cost.** A second table whose names have another heading than `name`, `case` or `run`, or that has none, cannot be told
-from more columns after a spacer, and is still read as such.
+Under any other heading, such as `Variante`, the names are now known by their structure: the column follows an empty one,
+lies between settings, and gives each row a new text of its own. That also holds if the first table has no `name`.
 
-**Test.** `test_two_tables_of_cases_side_by_side_are_not_merged` in `tests/scenario/test_nothing_dropped.py`.
-The test after it shows what remains, and is expected to fail.
+**Cost.** A label in just that place, with no text twice, needs `labels = [...]`, as the message says.
+
+**Open, with no fix.** A second table without names: `name,pack.T0,,pack.soc0`. Byte for byte, this is also one table
+whose author set two groups of settings apart, and that is read rightly today. A second table that is longer is refused,
+as its last rows have no name. A shorter one equals cells left empty to keep the vehicle's value. The manual states the
+rule: a row is one case across the whole sheet.
+
+**Test.** `test_two_tables_of_cases_side_by_side_are_not_merged` in `tests/scenario/test_nothing_dropped.py`, and those
+after it. The last shows what remains, and is expected to fail.

@@ -11,8 +11,18 @@ unknown name proved a list of states.
 that there is no value. A name of a fault also needs some sample that is a plain number. `No fault` is no fault. A named
 code of 14 or more is no state if it lies beyond the unnamed ones, or is the only state. What is left is refused.
 
+A code below 14 then still passed under any unknown name, as 7 for `Out of range` among 4 and 5. Now every code above 1
+is refused if it is the only state, or lies beyond the unnamed samples. Exempt are a list in which most lower codes have
+names too, and a gear selector's positions. That list of words only allows, so a word that it lacks gives a refusal.
+
 **Cost.** `Error` in an unscaled channel with an unknown unit is refused, and so is `Initial position` among measured
-values. A code below 14 with an unknown name is still taken for a state.
+values, or `Crawler` = 9 beside unnamed gears.
+
+**Open.** A code 0 or 1 with an unknown name, such as `No target`, is fed as that number. So is a code in a recording
+that has no unnamed sample, if its table names other states. The file cannot show that this is wrong: a model that was
+written against the bus signal expects exactly that 0 for "no target", and a model that wants a distance does not. In
+structure it equals `Standstill` or `Pedal released` at 0, which are ordinary, and right today in any language.
 
 **Test.** `test_no_sample_is_fed_or_dropped_on_a_guess` and `test_a_code_for_no_value_is_left_out_and_a_state_is_kept`
-in `tests/scenario/test_workbooks.py`.
+in `tests/scenario/test_workbooks.py`, and in `tests/scenario/test_everyday_files.py` by this bug's number, where one is
+expected to fail.

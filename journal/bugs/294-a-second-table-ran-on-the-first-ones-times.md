@@ -8,7 +8,15 @@ tester (a model) of the readers, `compare` and the dashboard.
 **Fix.** The first column after an empty one is a rival if it has a unit of time, or `time`, `Zeit` or `elapsed` in its
 heading. `time = ...` settles the doubt only up to the nearest empty columns.
 
-**Cost.** One table with an empty column before a rising duration is refused. With no empty column between two tables,
-only a heading that starts like a time's is noticed.
+With no empty column between the tables, a column whose heading or unit shows a time is now a rival by its values: it
+starts with the first table's times, rises in every row, and parts from them by over half a row. A logger's durations
+start elsewhere, pause, or keep pace. Tables of different lengths were always refused, for their empty cells.
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.
+**Cost.** One table with an empty column before a rising duration is refused. So is a log with a second clock that
+drifts by over half a row, until `time = ...` names one.
+
+**Open, with no fix.** Second times under a heading that shows no time, as in `time [s],speed,x,grade`: the same bytes
+are one log with a distance `x`, which is read rightly today. Likewise second times that start elsewhere, under a heading
+such as `GPS time [s]`, with no empty column before it. The manual states the rule.
+
+**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number. One shows what remains, and is expected to fail.

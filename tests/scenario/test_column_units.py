@@ -106,9 +106,6 @@ def table(folder, heading):
     return '[tables.c]\nfile = "c.csv"\n'
 
 
-UNKNOWN_WORD = pytest.mark.xfail(strict=True, reason="bug 136: the unit is joined to an unknown word")
-
-
 @pytest.mark.parametrize("output", ["q", "p_atm"])
 @pytest.mark.parametrize(
     ("name", "unit"),
@@ -116,7 +113,7 @@ UNKNOWN_WORD = pytest.mark.xfail(strict=True, reason="bug 136: the unit is joine
      ("cm_height", "m"), ("Pmin_hp", "W"), ("PminkW", "W"), ("rated_kilowatts", "W"), ("kWPower", "W"),
      ("Pminhp", "W"), ("v_km_h_cruise", "m/s"), ("T_deg_c_preheat", "K"), ("tq_min_lb_ft", "N.m"),
      ("n_rev_min_idle", "rad/s"), ("idlerpm", "rad/s"), ("xmaxft", "m"), ("floorhp", "W"),
-     pytest.param("floorft", "m", marks=UNKNOWN_WORD)],
+     ("floorft", "m")],
 )  # fmt: skip
 def test_a_word_that_may_be_a_unit_neither_scales_a_check_nor_is_ignored(tmp_path, name, unit, output):
     with pytest.raises(Refused, match="state its unit"):

@@ -1,16 +1,19 @@
 """Ordinary files are read rightly or refused, and refused only for a reason."""
 
+import itertools
 from contextlib import suppress
 
 import numpy as np
 import pytest
 from asammdf import MDF, Signal
+from support.lab import U, Y, var
 from support.scenario import floats, interface, unit, wire
 
 from convoy.errors import Refused
 from convoy.scenario.file import load
 from convoy.scenario.interface import Variable
-from convoy.scenario.resolve import resolve_all
+from convoy.scenario.render import pinned
+from convoy.scenario.resolve import resolve, resolve_all
 from convoy.scenario.ssp.importer import import_ssp
 
 UNITS = {
@@ -151,29 +154,136 @@ def test_offline_a_connectors_unusual_unit_is_not_lost(tmp_path):  # bug 298
         assert unit(plan, "a").parameters == {"p": 800}
 
 
-@pytest.mark.parametrize(("name", "unit"), [("T_c_derate", "K"), ("RATEDHP", "W")])
-@pytest.mark.xfail(strict=True, reason="bug 136: the name is not known to hold a unit")
-def test_a_constant_whose_name_may_hold_a_unit_is_not_taken_as_si(tmp_path, name, unit):
-    with pytest.raises(Refused):
+NAMED_LIKE_ANY = pytest.mark.xfail(strict=True, reason="bug 136: the c may as well be a coolant's")
+
+
+@pytest.mark.parametrize(
+    ("name", "unit"),
+    [("RATEDHP", "W"), ("FLOORFT", "m"), pytest.param("T_c_derate", "K", marks=NAMED_LIKE_ANY)],
+)
+def test_a_constant_whose_name_may_hold_a_unit_is_not_taken_as_si(tmp_path, name, unit):  # bug 136
+    with pytest.raises(Refused, match="write the constant with its unit"):
         fed(tmp_path, f"constants.{name}", f"[constants]\n{name} = 60", unit)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 213: a code below 14 is taken for a state")
-def test_a_low_code_with_an_unknown_name_is_not_taken_for_a_state(tmp_path):
+@pytest.mark.parametrize(
+    ("raw", "names"),
+    [([4, 7, 5], {7: "Out of range"}), ([4, 11, 0], {0: "Empty", 11: "Saturé"}), ([7, 7], {7: "Overflow"}),
+     ([0, 3, 0], {3: "Not supported"})],
+)  # fmt: skip
+def test_a_low_code_with_an_unknown_name_is_not_taken_for_a_state(tmp_path, raw, names):  # bug 213
+    with pytest.raises(Refused, match="neither surely a value"):
+        channel(tmp_path, raw, names)
+
+
+@pytest.mark.parametrize(
+    ("raw", "names"),
+    [([0, 1, 3], {1: "Eco", 2: "Comfort", 3: "Sport"}), ([13, 0, 1, 6], {0: "N", 13: "Park"}),
+     ([0, 8, 4], {4: "Left", 8: "Right"}), ([0, 2], {0: "Init", 1: "Error", 2: "Running"}),
+     ([0, 2, 3], {0: "Off", 1: "Low", 3: "High"})],
+)  # fmt: skip
+def test_states_need_not_all_have_names(tmp_path, raw, names):  # bug 213
+    assert channel(tmp_path, raw, names) == raw
+
+
+@pytest.mark.xfail(strict=True, reason="bug 213: a code 0 is a value unless its name is known to deny that")
+def test_a_zero_with_an_unknown_name_is_not_taken_for_a_value(tmp_path):
     with suppress(Refused):
-        assert channel(tmp_path, [4, 7, 5], {7: "Out of range"}) == [4, 5]
+        assert channel(tmp_path, [4, 0, 5], {0: "No target"}) == [4, 5]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 221: the connection stays plain")
-def test_offline_one_unit_on_both_connectors_counts_though_only_one_model_has_a_unit(tmp_path):
-    parts = part("a", "y", "output", "degC") + part("b", "u", "input", "degC")
-    joined = '<Connection startElement="a" startConnector="y" endElement="b" endConnector="u"/>'
-    with suppress(Refused):
-        plan = imported(tmp_path, parts, model("a", "K"), model("b"), connections=joined, offline=True)
-        assert plan.connections[0].conversion == (1, -273.15)
+@pytest.mark.parametrize("heading", ["Elapsed time [s]", "Dauer [ms]", "Route time", "Sekunden"])
+def test_a_second_tables_times_need_no_empty_column_before_them(tmp_path, heading):  # bug 294
+    csv = f"time [s],speed,{heading},grade\n0,0,0,0\n10,5,100,10\n20,5,300,10\n"
+    with pytest.raises(Refused, match="may hold the times"):
+        sheet(tmp_path, csv, "grade")
+    assert floats(sheet(tmp_path, csv, "grade", options='time = "time"').times_s) == [0, 10, 20]
+    assert floats(sheet(tmp_path, csv).times_s) == [0, 10, 20]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 217: the model's unit wins")
-def test_a_connector_of_another_quantity_than_its_model_is_refused(tmp_path):
+@pytest.mark.parametrize(
+    ("heading", "cells"),
+    [("Engine run time [s]", (0, 0, 7)), ("GPS time [s]", (900, 910, 920)),
+     ("ECU time [ms]", (0, 10020, 19990)),
+     ("Lap time [s]", (0, 10, 3)), ("distance [m]", (0, 100, 300)), ("speed_ms", (0, 1, 3))],
+)  # fmt: skip
+def test_a_duration_among_a_loggers_signals_starts_no_table(tmp_path, heading, cells):  # bug 294
+    rows = "".join(f"{10 * number},1,{cell},2\n" for number, cell in enumerate(cells))
+    assert floats(sheet(tmp_path, f"time [s],gear,{heading},grade\n{rows}", "grade").times_s) == [0, 10, 20]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 294: it looks like one more signal of the first table")
+def test_a_second_table_whose_first_heading_shows_no_time_is_refused(tmp_path):
     with pytest.raises(Refused):
-        imported(tmp_path, part("a", "p", "parameter", "degC", 20), model("a", "V"))
+        sheet(tmp_path, "time [s],speed,x,grade\n0,0,0,0\n10,5,100,10\n", "grade")
+
+
+def joined(folder, connectors, models, way=">", offline=False):
+    """The plan for two components whose connectors and models are in these units."""
+    parts = part("a", "y", "output", connectors[0]) + part("b", "u", "input", connectors[1])
+    ends = 'startElement="a" startConnector="y" endElement="b" endConnector="u"'
+    both = model("a", models[0] or None), model("b", models[1] or None)
+    plan = imported(
+        folder, parts, *both, connections=f"<Connection {ends} {way}</Connection>", offline=offline
+    )
+    assert resolve(pinned(plan), both) == plan
+    return plan.connections[0].conversion or (1, 0)
+
+
+@pytest.mark.parametrize(
+    ("connectors", "models", "conversion"),
+    [(("degC", "degC"), ("K", ""), (1, -273.15)), (("degC", "degC"), ("", ""), (1, 0)),
+     (("km/h", "m/s"), ("m/s", "m/s"), (1, 0)), (("daN", "N"), ("daN", ""), (10, 0)),
+     (("-", "-"), ("V", ""), (1, 0))],
+)  # fmt: skip
+def test_offline_the_units_of_both_connectors_count(tmp_path, connectors, models, conversion):  # bug 221
+    assert joined(tmp_path, connectors, models, offline=True) == conversion
+
+
+@pytest.mark.parametrize(
+    "way", [">", '><LinearTransformation factor="2"/>', 'suppressUnitConversion="true">']
+)
+@pytest.mark.parametrize("units", [("", "K", "degC"), ("", "N", "daN"), ("", "1", "%")])
+def test_offline_a_connection_gives_what_it_would_with_the_models_or_is_refused(
+    tmp_path, units, way
+):  # bug 221
+    for ends in itertools.product(units, repeat=4):
+        with suppress(Refused):
+            offline = joined(tmp_path, ends[:2], ends[2:], way, offline=True)
+            try:
+                assert offline == pytest.approx(joined(tmp_path, ends[:2], ends[2:], way)), ends
+            except Refused as error:
+                pytest.fail(f"{ends}: {error}")
+
+
+@pytest.mark.parametrize(("name", "kind"), [("p", "parameter"), ("u", "input")])
+def test_offline_a_ratio_is_not_taken_for_a_percentage(tmp_path, name, kind):  # bug 221
+    assert imported(tmp_path, part("a", name, kind, "1", 0.5), model("a"), offline=True)
+    with pytest.raises(Refused, match='in "%"'):
+        imported(tmp_path, part("a", name, kind, "1", 0.5), model("a", "%"), offline=True)
+
+
+@pytest.mark.parametrize("written", ["Real", "Integer"])
+@pytest.mark.parametrize(("stated", "own"), [("degC", "V"), ("hp", "W"), ("degC", "K")])
+def test_a_plain_number_on_a_connector_in_another_unit_is_refused(tmp_path, stated, own, written):  # bug 217
+    valued = part("a", "p", "parameter", stated, 20).replace("Real value", f"{written} value")
+    with pytest.raises(Refused, match="depends on which counts"):
+        imported(tmp_path, valued, model("a", own))
+
+
+@pytest.mark.parametrize(("stated", "own"), [("N*m", "N.m"), ("-", "V"), ("rpm", "1/min"), ("KM/H", "km/h")])
+def test_a_connector_may_spell_its_models_unit_otherwise(tmp_path, stated, own):  # bug 217
+    plan = imported(tmp_path, part("a", "p", "parameter", stated, 20), model("a", own))
+    assert unit(plan, "a").parameters == {"p": 20}
+
+
+def test_a_connectors_odd_unit_does_no_harm_between_two_known_ones(tmp_path):  # bug 217
+    assert joined(tmp_path, ("hp", "hp"), ("kW", "W")) == (1000, 0)
+
+
+def test_a_broker_holds_an_offline_import_against_its_models(lab):  # bug 221
+    lab.fmu("a", [var("y", 2, "output", attrs='unit="N"')], get="R[2] = 80;", supplier="acme")
+    lab.fmu("b", [U, Y], get="R[2] = R[1];", supplier="acme")
+    lab.up()
+    joined(lab.folder, ("daN", "daN"), ("N", ""), offline=True)
+    assert lab.columns(lab.submit("car.toml"))["b.y"][-1] == 8

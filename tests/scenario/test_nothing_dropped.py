@@ -256,6 +256,23 @@ def test_two_tables_of_cases_side_by_side_are_not_merged(tmp_path, header):
     assert len(plans(tmp_path, swept(tmp_path, csv.replace("low", "cold").replace("high", "hot")))) == 2
 
 
+@pytest.mark.parametrize(
+    "header", ["name,pack.T0,,Variante", "Fall,pack.T0,,Fall", "Fall,pack.T0,,name", "ID,pack.T0,,ID"]
+)
+def test_nor_is_one_whose_names_have_any_other_heading(tmp_path, header):  # bug 147
+    csv = f"{header},pack.soc0\ncold,250,,low,0.2\nhot,310,,high,0.8"
+    assert "put all cases under one header" in refusal(tmp_path, swept(tmp_path, csv))
+    assert len(plans(tmp_path, swept(tmp_path, csv.replace("low", "cold").replace("high", "hot")))) == 2
+
+
+def test_a_label_may_follow_a_spacer(tmp_path):  # bug 147
+    csv = "name,pack.T0,,driver,pack.soc0\ncold,250,,calm,0.2\nhot,310,,brisk,0.8"
+    assert 'add labels = ["driver"]' in refusal(tmp_path, swept(tmp_path, csv))
+    assert plans(tmp_path, swept(tmp_path, csv) + '\nlabels = ["driver"]')
+    for old, new in ("brisk", "calm"), ("driver", "notes"), (",,", ","):
+        assert plans(tmp_path, swept(tmp_path, csv.replace(old, new)))
+
+
 @pytest.mark.xfail(strict=True, reason="bug 147: without names it looks like more columns after a spacer")
 def test_nor_is_a_second_table_that_has_no_column_of_names(tmp_path):
     assert refusal(tmp_path, swept(tmp_path, "name,pack.T0,,pack.soc0\ncold,250,,0.2\nhot,310,,0.8"))

@@ -660,8 +660,8 @@ OFFLINE = {"models": [], "mapping": {"cells": "voltcell/cells"}, "supplier": "dr
 
 def test_offline_a_connectors_unit_is_not_lost(tmp_path):
     parts = pack() + part("drive", "inverter", port("demand", "input", "celsius"))
-    with pytest.raises(Refused, match="convert"):
-        plan_of(tmp_path, system(parts, connection("pack.T", "drive.demand")), **OFFLINE)
+    plan = plan_of(tmp_path, system(parts, connection("pack.T", "drive.demand")), **OFFLINE)
+    assert feed(plan, "drive.demand").conversion == (1, -273.15)
     valued = system(part("pack", "cells", port("T0", "parameter", "celsius") + bound({"T0": real(20)})))
     assert unit(plan_of(tmp_path, valued, **OFFLINE), "pack").parameters == {"T0": 293.15}
 

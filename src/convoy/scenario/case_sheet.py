@@ -53,18 +53,40 @@ def _is_prose(row: Row, place: int, following: Row | None) -> bool:
     )
 
 
-def refuse_second_table(sheet: Sheet, name_place: int, places: Collection[int]) -> None:
+def refuse_second_table(
+    sheet: Sheet, name_place: int | None, places: Collection[int], seeming_labels: Collection[str]
+) -> None:
     """Beside the first, its cases would lose their names, and their settings would join the first's."""
     cells = [cell.lower() for cell in sheet.header.cells]
-    for place in range(name_place + 1, max(places, default=0)):
-        starts_anew = cells[place] == cells[name_place] or (
-            cells[place] in NAME_HEADINGS and not cells[place - 1]
-        )
-        if starts_anew and any(row.cells[place] != row.cells[name_place] for row in sheet.rows):
+    advice = (
+        "put all cases under one header, with one column of names, and leave a cell empty to keep the "
+        "vehicle's value"
+    )
+
+    def column(place: int) -> tuple[str, ...]:
+        return tuple(row.cells[place] for row in sheet.rows)
+
+    def has_new_names(place: int) -> bool:
+        """Whatever its heading, a table starts with a column in which each row has a text of its own."""
+        return column(place) not in first_names and len({*column(place)} - {""}) == len(sheet.rows) > 1
+
+    firsts = {cell: place for place, cell in reversed([*enumerate(cells)])}
+    first_setting = min(places, default=0)
+    first_names = set(map(column, range(first_setting)))
+    for place in (each for each in range(1, max(places, default=0)) if cells[each] and each not in places):
+        heading, first, after_spacer = sheet.header.cells[place], firsts[cells[place]], not cells[place - 1]
+        if after_spacer and cells[place] in NAME_HEADINGS and name_place is not None:
+            first = name_place
+        may_name = place == name_place or split(heading)[0] in seeming_labels
+        if first != place and cells[place] not in labels.REMARKS and column(first) != column(place):
+            if first == name_place or (after_spacer and first < first_setting):
+                raise Refused(
+                    f"line {sheet.header.line}: columns {first + 1} and {place + 1} both name cases; {advice}"
+                )
+        elif after_spacer and place > first_setting and may_name and has_new_names(place):
             raise Refused(
-                f"line {sheet.header.line}: columns {name_place + 1} and {place + 1} both name cases; put "
-                "all cases under one header, with one column of names, and leave a cell empty to keep the "
-                "vehicle's value"
+                f"line {sheet.header.line}: column {place + 1} may name the cases of a second table; "
+                f"{advice}.{labels.advice(heading) * (place != name_place)}"
             )
 
 

@@ -9,8 +9,8 @@ from msgspec import Struct, field
 
 from convoy.errors import Refused
 from convoy.scenario.interface import Value
+from convoy.scenario.plan import ConnectorUnit, Stated
 from convoy.scenario.plan import Mention as Mention
-from convoy.scenario.plan import Stated
 from convoy.scenario.rules import Check, Rules
 from convoy.scenario.wording import printable
 
@@ -65,6 +65,12 @@ class Wire(Struct, frozen=True, omit_defaults=True):
     # a real bus rounds the signal, or `convoy explain` suggests it. See journal/resolutions.md.
     resolution: float | None = None
     map: tuple[tuple[Value, Value], ...] = ()  # an output's value, and what the input gets for it
+    from_unit: ConnectorUnit | None = None  # what an import had to assume, without the models
+    to_unit: ConnectorUnit | None = None
+
+    @property
+    def connectors(self) -> tuple[ConnectorUnit | None, ConnectorUnit | None]:
+        return self.from_unit, self.to_unit
 
     @property
     def has_factor(self) -> bool:

@@ -51,6 +51,7 @@ _QUALIFIERS = _set(
     "a b d q l r x y z"
 )
 _ENDS_WORDS = re.compile(r"(?i)(amp|ton|min|sec|bar|day|mile|knot|hour|gram)s?|inch|feet|mach|rev|psi[ag]")
+_ENDS_NO_WORD = re.compile(r"(?i).(hp|cm|mv)|[^aeiouyäöü]ft")
 
 
 def unit(heading: str, target: Variable, mentions: Sequence[Mention] = ()) -> str | None:
@@ -102,7 +103,7 @@ def hints_at_unit(text: str, target: Variable) -> bool:
 def _may_part(head: str, tail: str) -> bool:
     """Whether a word may be a name and a unit, as `Pminhp` and `idlerpm` may, but not `clamp` or `EPS`."""
     changes_case = not (head[-1] + tail).islower() and not (head[-1] + tail).isupper()
-    ends_no_word = tail[0] in "kK" or (len(head) > 2 and tail in ("hp", "cm", "mv"))
+    ends_no_word = tail[0] in "kK" or (len(head) > 2 and bool(_ENDS_NO_WORD.fullmatch(head[-1] + tail)))
     is_distinct = not _ENDS_WORDS.fullmatch(tail) if len(tail) > 2 else ends_no_word
     return _ends_in_a_word(head) or is_distinct or (changes_case and not tail.islower())
 

@@ -30,7 +30,10 @@ _GAP_WORDS = re.compile(  # of which the name of a gap among measured values is 
 )
 _NO_UNIT = re.compile(r"(?i)|-|1|bool(ean)?|enum(eration)?|bits?|flag|state|status|none")
 _TURNS = re.compile(r"(?i)[1u]? ?/ ?min|min\^?-1|upm")  # physical, though too vague to convert
-_REVERSE = re.compile(r"(?i)r|rev(erse)?([ _]?gear)?|r(ü|ue)ckw(ä|ae)rts(gang)?")  # often has a high code
+_SELECTOR = re.compile(  # these often have a code beyond those of the numbered gears
+    r"(?i)(gear[ _]?)?([prnd]|rev(erse)?|r(ü|ue)ckw(ä|ae)rts|park(ing|en)?|neutral|leerlauf|drive)"
+    r"([ _]?(gear|gang))?"
+)
 _CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
 _STATE_CODES = 128  # a list of states names some code below this
 _FAR_CODE = 14  # codes for no value lie at the end of a field of four bits or more
@@ -143,8 +146,7 @@ def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[
     measured = has_quantity or (numbers != codes).any() or _scales(default)
     zero_is_zero = all(each.convert(np.zeros(1))[0] == 0 for each in _conversions(default))
     states = set() if measured else _states(conversion, codes)
-    unnamed = [abs(code) for code in codes.tolist() if code not in names]
-    greatest = max(unnamed, default=np.inf)
+    unnamed = [code for code in codes.tolist() if code not in names]
     left_out = []
     for code, name in names.items():
         text = _text(name)
@@ -155,13 +157,13 @@ def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[
         else:
             is_flag = code in (0, 1)  # as in a channel that says whether another is valid
             is_gap = not is_flag and bool(_MISSING.fullmatch(text))
-            stands_apart = abs(code) >= _FAR_CODE and (abs(code) > greatest or states == {code})
+            stands_apart = not is_flag and _stands_apart(code, states, unnamed)
             # A unit that is not known may be a physical one, and then a fault's code is no value.
             may_be_gap = _MISSING.search(_CAMEL.sub(" ", text)) or (
                 not unitless and not is_flag and _may_be_gap(text)
             )
             is_state = (
-                bool(states) and not may_be_gap and (not stands_apart or bool(_REVERSE.fullmatch(text)))
+                bool(states) and not may_be_gap and (not stands_apart or bool(_SELECTOR.fullmatch(text)))
             )
             is_value = is_state or (is_flag and (unitless or not unnamed))
         if is_gap:
@@ -172,6 +174,19 @@ def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[
                 "mean that there is none; save the channel with those samples marked invalid, or as numbers"
             )
     return numbers[places], ~np.isin(raw.samples, left_out)
+
+
+def _stands_apart(code: float, states: set[float], unnamed: list[float]) -> bool:
+    """Whether a named code lies beyond the plain numbers of its channel, as one for no value would.
+
+    `unnamed` is sorted. A list of states often has no name for 0, and may lack one for a few other codes.
+    """
+    if abs(code) >= _FAR_CODE:
+        return states == {code} or abs(code) > max(map(abs, unnamed), default=np.inf)
+    if states == {code}:
+        return bool(unnamed) or code > 2
+    is_listed = sum(0 <= each <= code for each in states) > max(code / 2, 2)
+    return any(unnamed) and not is_listed and not min(0, unnamed[0]) <= code <= unnamed[-1]
 
 
 def _text(name: bytes) -> str:

@@ -21,15 +21,15 @@ _SPACED_QUANTITY = re.compile(QUANTITY.pattern.replace(r"\S+", ".+"), re.ASCII) 
 def typed(value: Value, variable: Variable) -> Value:
     """The value as the model takes it. An array becomes a flat list, row-major."""
     if not variable.shape:
-        if variable.type not in ("String", "Binary"):
-            value = _without_dash(value, variable)
-        return scalar(value, variable)
-    return [scalar(element, variable) for element in _elements(value, variable.shape)]
+        return scalar(_without_dash(value, variable), variable)
+    return [scalar(_without_dash(each, variable), variable) for each in _elements(value, variable.shape)]
 
 
 def _without_dash(value: Value, variable: Variable) -> Value:
     """A sheet's unit `-` may mean a fraction, or that no unit is given. That matters only to a percentage."""
     if not (isinstance(value, str) and (quantity := QUANTITY.fullmatch(value)) and quantity[2] == "-"):
+        return value
+    if variable.type in ("String", "Binary"):
         return value
     base = measures.likely(variable)
     if base and not any(base.exponents) and base.factor != 1:

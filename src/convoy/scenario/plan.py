@@ -4,9 +4,9 @@ Plans are stored in run logs, so a field may be added, with a default, but never
 A GroupSpec must also keep its encoding, by which a snapshot names its group: see `fmi.state`.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import UNSET, Struct, UnsetType, field
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from convoy.scenario.interface import Value, Variable, VariableType
 from convoy.scenario.rules import Check, Rules
@@ -178,6 +178,18 @@ class Heading(Struct, frozen=True, omit_defaults=True):
     scaled: tuple[tuple[Variable, float, float], ...] = ()  # those of the others, with factor and offset
 
 
+class DefinedUnit(Struct, frozen=True, omit_defaults=True):
+    """A unit whose name does not say what it means: see `interface.BaseUnit`."""
+
+    name: str
+    exponents: Annotated[tuple[int, ...], Meta(min_length=8, max_length=8)]
+    factor: float = 1.0
+    offset: float = 0.0
+
+
+ConnectorUnit = str | DefinedUnit
+
+
 class Stated(Struct, frozen=True, omit_defaults=True):
     """What people wrote, and no host needs. A rerun resolves it afresh."""
 
@@ -194,6 +206,7 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     headings: dict[str, Heading] = {}  # by TABLE.COLUMN
     maps: dict[str, tuple[tuple[Value, Value], ...]] = {}  # those that name items, by UNIT.INPUT
     keep: tuple[str, ...] | None = None
+    connectors: dict[str, tuple[ConnectorUnit | None, ConnectorUnit | None]] = {}  # by UNIT.INPUT
 
 
 class Plan(Struct, frozen=True):

@@ -69,6 +69,7 @@ def _series(table: Table, plan: Plan) -> Series:
 
 def _wire(connection: Connection, convert: bool, stated: Stated) -> Wire:
     factor, offset = (None, None) if convert else connection.conversion or (None, None)
+    from_unit, to_unit = stated.connectors.get(connection.target, (None, None))
     return Wire(
         connection.source,
         connection.target,
@@ -79,4 +80,6 @@ def _wire(connection: Connection, convert: bool, stated: Stated) -> Wire:
         offset=offset,
         resolution=connection.resolution,
         map=stated.maps.get(connection.target, connection.map),
+        from_unit=from_unit,
+        to_unit=to_unit,
     )

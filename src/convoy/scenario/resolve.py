@@ -207,6 +207,9 @@ def _stated(
         headings={signal: heading for signal, heading in headings.items() if heading != Heading()},
         maps={target: each.wire.map for target, each in couplings.items() if each.wire.map != each.map},
         keep=scenario.keep,
+        connectors={
+            name: each.wire.connectors for name, each in couplings.items() if any(each.wire.connectors)
+        },
     )
 
 

@@ -233,8 +233,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
             name_place, columns, label_places, seeming = _columns(sheet, keys, entry.labels, path)
         case_sheet.refuse_other_headers(sheet, columns, keys.find)
         case_sheet.refuse_split_numbers(sheet, columns, label_places)
-        if name_place is not None:
-            case_sheet.refuse_second_table(sheet, name_place, columns)
+        case_sheet.refuse_second_table(sheet, name_place, columns, seeming)
         unit_rows = []
         beside, prose = titles.rows_of_units(sheet.above, sheet.above[-1:], sheet.header, columns)
         if name_place is not None and len(sheet.rows) > 1 and _is_units(sheet.rows[0], name_place, columns):

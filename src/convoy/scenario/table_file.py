@@ -4,7 +4,7 @@ import itertools
 import re
 import unicodedata
 from array import array
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -104,7 +104,7 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         sheet = sheet._replace(rows=rows)
         mark = entry.decimal or numerals.decimal_mark(sheet, places)
         times_s = _times(sheet, places[0], units[0], entry.time_unit, mark, said[places[0]])
-        _refuse_other_times(sheet, places, mark, unit_row, is_named=bool(entry.time))
+        _refuse_other_times(sheet, places, mark, unit_row, times_s, is_named=bool(entry.time))
         values = array("d", (_value(sheet, row, place, mark) for row in rows for place in places[1:]))
     return Series(
         columns,
@@ -167,8 +167,40 @@ def _may_hold_times(heading: str, below: str, starts_table: bool) -> bool:
     return bool(_LIKE_TIME.match(heading) or (starts_table and _HAS_TIME.search(heading)))
 
 
+def _runs_another_clock(sheet: Sheet, place: int, unit: str, mark: Mark, times_s: Sequence[float]) -> bool:
+    """Whether a column of times starts with the table's own and rises in every row, but parts from them.
+
+    A duration among a logger's signals starts elsewhere, pauses, or keeps pace with the table's times.
+    """
+    heading = sheet.header.cells[place]
+    unit = spreadsheet.split_unit(heading)[1] or measures.bare(unit)
+    name = measures.spelled_as(unit or heading, headings.SECONDS)
+    if not name and not unit and _HAS_TIME.search(heading):
+        name = "s"
+        with suppress(Refused):
+            name = headings.time_unit(heading)
+    if not name:
+        return False
+    other_s: list[float] = []
+    for row in sheet.rows:
+        if (time_s := _clock_s(row.cells[place])) is None:
+            if (value := numerals.number(row.cells[place], mark)) is None:
+                return False
+            time_s = value * measures.COMMON[name].factor
+        if (time_s <= other_s[-1]) if other_s else (time_s != times_s[0]):
+            return False
+        other_s.append(time_s)
+    apart_s = max(abs(other - own) for other, own in zip(other_s, times_s, strict=True))
+    return apart_s * 2 * (len(times_s) - 1) > times_s[-1] - times_s[0]  # by over half a row
+
+
 def _refuse_other_times(
-    sheet: Sheet, places: list[int], mark: Mark, unit_row: Row | None, is_named: bool
+    sheet: Sheet,
+    places: list[int],
+    mark: Mark,
+    unit_row: Row | None,
+    times_s: Sequence[float],
+    is_named: bool,
 ) -> None:
     """A second table beside the first has times of its own. `places` starts with the time column."""
     cells, chosen = sheet.header.cells, places[0]
@@ -176,6 +208,8 @@ def _refuse_other_times(
     timed = {
         p for p, cell in enumerate(cells) if _may_hold_times(cell, below.get(p, ""), not (p and cells[p - 1]))
     }
+    others = set(range(max(places))) - timed - {*places}
+    timed |= {p for p in others if _runs_another_clock(sheet, p, below.get(p, ""), mark, times_s)}
     timed = (timed - {*places}) | {chosen}
     # A time column that the scenario names is beyond doubt as far as the nearest spacers.
     parts = list(itertools.accumulate(not cell for cell in cells))

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import elements, enumerations, limits, measures, parameters, table_columns
+from convoy.scenario import connectors, elements, enumerations, limits, measures, parameters, table_columns
 from convoy.scenario.catalogue import Entry
 from convoy.scenario.definition import Scenario, Wire, at, placed
 from convoy.scenario.elements import Part
@@ -137,6 +137,8 @@ def _couple(
     fed = entries[consumer].part(consumer, "input", input_name)
     target = fed.variable
     if producer in tables:
+        if wire.from_unit:
+            raise Refused("from_unit: a column or a constant states its own unit; remove the key")
         # A column has no type of its own: it takes that of the input, if numbers can be of that type.
         kind = "Float64" if target.type in ("String", "Binary") else target.type
         heading = tables[producer][output_name]
@@ -159,6 +161,8 @@ def _couple(
             "pair them with map, or add factor = 1 if their numbers mean the same"
         )
     conversion = _stated_conversion(wire, target) if as_stated else _conversion(wire, source, target)
+    if conversion and wire.has_factor and any(wire.connectors):
+        connectors.require_fit(conversion, source, target, wire.connectors)
     return Coupling(wire, producer, read, consumer, fed, conversion, (*pairs.items(),))
 
 
@@ -219,9 +223,15 @@ def _stated_conversion(wire: Wire, target: Variable) -> tuple[float, float] | No
 
 
 def _conversion(wire: Wire, source: Variable, target: Variable) -> tuple[float, float] | None:
+    source, target = (
+        connectors.completed(source, wire.from_unit, target),
+        connectors.completed(target, wire.to_unit, source),
+    )
     if wire.convert and not (source.unit and target.unit):
         bare = wire.target if source.unit else wire.source
         raise Refused(f"convert = true, but {bare} declares no unit; remove it, or give factor and offset")
+    if any(wire.connectors) and not (source.unit and target.unit):
+        connectors.require_fit(connectors.IDENTITY, source, target, wire.connectors)
     try:
         needed = measures.conversion(source, target)
     except Refused as reason:

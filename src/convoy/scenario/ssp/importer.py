@@ -5,11 +5,12 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import msgspec
 import tomli_w
-from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import elements, form, measures
+from convoy.scenario import connectors, elements, form, measures
+from convoy.scenario.connectors import IDENTITY, NO_UNITS
 from convoy.scenario.definition import CONSTANTS, at
 from convoy.scenario.elements import Index
 from convoy.scenario.interface import Interface, Value, Variable
@@ -17,7 +18,7 @@ from convoy.scenario.ssp import counting, matching, values
 from convoy.scenario.ssp.documents import Documents, XmlNode, on_disk
 from convoy.scenario.ssp.matching import Match
 from convoy.scenario.ssp.structure import Element, End, Structure, Way
-from convoy.scenario.ssp.values import IDENTITY, Bound, Hop
+from convoy.scenario.ssp.values import Bound, Hop
 from convoy.scenario.wiring import mixes_enumeration
 from convoy.scenario.wording import listed, printable, quoted
 
@@ -86,9 +87,15 @@ def import_ssp(
         tomli_w.dumps(times),
         *(tomli_w.dumps({"units": {name: unit}}) for name, unit in draft.units.items()),
         *([tomli_w.dumps({CONSTANTS: draft.constants})] if draft.constants else []),
-        *("[[connections]]\n" + tomli_w.dumps(connection) for connection in draft.connections),
+        *map(_connection_block, draft.connections),
     ]
     return Imported("\n".join(blocks), notes)
+
+
+def _connection_block(connection: dict[str, Any]) -> str:
+    """A unit's definition becomes a table within the connection."""
+    text = tomli_w.dumps({"connections": connection})
+    return text.replace("[connections]", "[[connections]]", 1)
 
 
 class _Draft:
@@ -146,9 +153,7 @@ class _Draft:
         variable = self._published(end)[1]
         if not variable or not (variable.unit or end.unit):
             return end.unit
-        if end.unit and variable.unit in (None, end.unit.unit) and not variable.base_unit:
-            return replace(variable, unit=end.unit.unit, base_unit=end.unit.base_unit)
-        return variable
+        return connectors.in_unit(variable, end.unit) if end.unit else variable
 
     def _feed(self, end: End, way: Way) -> None:
         index, chain = way
@@ -207,14 +212,15 @@ class _Draft:
     def _is_unchecked(self, end: End) -> bool:
         """Whether the connector states a unit, and no model is known to have one."""
         variable = self._published(end)[1]
-        return bool(end.unit and end.unit.unit not in ("1", "-") and not (variable and variable.unit))
+        return bool(end.unit and end.unit.unit not in NO_UNITS and not (variable and variable.unit))
 
     def _set(self, end: End, index: Index, offer: _Offer, is_wired: bool) -> None:
         """The value of a wired input is its first guess."""
         _, bound, hops = offer
         (kind, variable), name = self._published(end), self._name(end, index)
         given = values.delivered(bound, hops)
-        if isinstance(given[0], float):
+        is_measure = type(given[0]) in (int, float)
+        if is_measure:
             values.require_one_reading((bound.unit, None), hops, end.unit)
         own_shape = variable.shape if variable and not variable.sized_by else None
         _require_shape(bound, name, (own_shape or end.element.shapes.get(end.connector, ()))[len(index) :])
@@ -225,18 +231,21 @@ class _Draft:
         is_number = not is_array and isinstance(given[0], int | float)
         # With neither the model nor a connector to say which unit it needs, `check` must convert it later.
         unit = None
-        if self._lacks_unit(end) and isinstance(given[0], float):
+        if self._lacks_unit(end) and is_measure:
             last, blind = values.last_unit(bound, hops)
             if blind:
                 raise _needs_unit(end, blind)
             unit = last and last.unit
-        elif not variable and self._is_unchecked(end) and isinstance(given[0], float):
+        elif not variable and self._is_unchecked(end) and is_measure:
             unit = _connectors_unit(end, hops[-1])  # the model may have another one than its connector
         shifts = not variable and isinstance(bound.values[0], float) and values.shifts_zero(bound.unit, hops)
         if shifts:
             given, unit = bound.values, values.usual_name(bound.unit)
             if not (unit and values.only_converts(hops)):
                 raise _may_be_a_difference(end, hops)
+        may_be_ratio = not (variable or unit) and is_measure and end.unit  # and its model's a percentage
+        if may_be_ratio and not (kind == "input" and is_number and not is_wired):
+            unit = "-"
         if unit:
             given = [f"{element!r} {unit}" for element in given]
         value = given if is_array else given[0]
@@ -248,6 +257,8 @@ class _Draft:
             self.connections.append({"from": f"{CONSTANTS}.{name}", "to": name})
             if shifts:
                 self.connections[-1]["convert"] = True
+            elif may_be_ratio:
+                self.connections[-1] |= {"factor": 1, "to_unit": "1"}
         else:
             self.note("values that the model does not let a scenario set are left out", name)
 
@@ -263,20 +274,27 @@ class _Draft:
         values.require_one_reading((self._unit(source), source.unit), hops, target.unit)
         needed = _needed(self._published(source)[1], self._published(target)[1])
         connection: dict[str, Any] = {"from": self._name(source, read), "to": self._name(target, fed)}
-        if not (variable and self._published(source)[1]) and values.shifts_zero(self._unit(source), hops):
+        is_offline = not (variable and self._published(source)[1])
+        ends = {"from_unit": self._unit(source), "to_unit": self._unit(target)}
+        assumed = {key: each for key, each in ends.items() if is_offline and each and each.unit}
+        if is_offline and values.shifts_zero(self._unit(source), hops):
             if not values.only_converts(hops):
                 raise _may_be_a_difference(target, hops)
             connection["convert"] = True  # by the models' own units, once they are known
+            assumed = {}
         elif blind := self._unconvertible(source, target, hops, change):
             if not values.only_converts(hops):
                 raise _needs_unit(*blind)
             connection["convert"] = True
             problem = "if these need a unit that a model lacks, import again without --offline"
             self.note(problem, connection["to"])
-        elif change != needed:
+        elif len(assumed) == 2 and values.only_converts(hops):
+            connection["convert"] = True
+        elif change != needed or (assumed and not values.only_converts(hops)):
             connection["factor"], connection["offset"] = change
         elif change != IDENTITY:
             connection["convert"] = True
+        connection |= {key: msgspec.to_builtins(connectors.written(each)) for key, each in assumed.items()}
         if pairs := values.mapped(hops):
             connection["map"] = [list(pair) for pair in pairs.items()]
         self.connections.append(connection)

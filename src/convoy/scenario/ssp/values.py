@@ -9,7 +9,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import measures
+from convoy.scenario import connectors, measures
+from convoy.scenario.connectors import IDENTITY
 from convoy.scenario.definition import at
 from convoy.scenario.interface import BaseUnit, Value, Variable
 from convoy.scenario.ssp.documents import Documents, XmlNode
@@ -18,10 +19,6 @@ from convoy.scenario.wording import listed, quoted
 _REALS = ("Real", "Float64", "Float32")
 _INTEGERS = ("Integer", *(f"{sign}Int{bits}" for sign in ("", "U") for bits in (8, 16, 32, 64)))
 _TEXTS = ("String", "Enumeration", "Binary")
-
-_ROUNDING = 1e-4  # of the factor in a unit's definition
-
-IDENTITY = (1.0, 0.0)
 
 
 class Hop(NamedTuple):
@@ -123,35 +120,36 @@ def require_one_reading(
     `source` has the unit of the way's start, and that of its connector. The last hop has the model's unit.
     """
     unit, first = source
-    before, after = _between(unit, first), _between(connector, hops[-1].unit)
-    if not (before or after):
-        return
-    by_connectors = [*hops[:-1], hops[-1]._replace(unit=_like(connector, hops[-1].unit))] if after else hops
-    factor, offset = before or IDENTITY
-    for scale, shift in linear(_like(first, unit) if before else unit, by_connectors), after or IDENTITY:
-        factor, offset = scale * factor, scale * offset + shift
-    pairs = zip((factor, offset), linear(unit, hops), strict=True)
-    if not all(math.isclose(*pair, rel_tol=_ROUNDING, abs_tol=1e-9) for pair in pairs):
-        stated, own = (connector, hops[-1].unit) if after else (first, unit)
-        assert stated and own
-        raise Refused(
-            f"{hops[-1].node}: the connector of {quoted(own.name)} is in {quoted(stated.unit)}, but the "
-            f"model's variable in {quoted(own.unit)}, and the value depends on which counts; give the "
-            "connector the model's unit, and state the value's own unit or adapt the transformation"
-        )
+    own = hops[-1].unit
+    # Between two known units, a way that only converts gives the same whatever its connectors say.
+    is_settled = only_converts(hops) and sum(map(bool, (unit, *(hop.unit for hop in hops)))) > 1
+    changes = []
+    for pair, stated, variable in ((unit, first), first, unit), ((connector, own), connector, own):
+        try:
+            changes.append(connectors.between(*pair))
+        except Refused:
+            if not is_settled:
+                raise _two_readings(hops[-1], stated, variable) from None
+            changes.append(None)
+    before, after = changes
+    if before or after:
+        by_connectors = [*hops[:-1], hops[-1]._replace(unit=_like(connector, own))] if after else hops
+        way = linear(_like(first, unit) if before else unit, by_connectors)
+        if not connectors.is_same([before, way, after], linear(unit, hops)):
+            raise _two_readings(hops[-1], *((connector, own) if after else (first, unit)))
+
+
+def _two_readings(hop: Hop, stated: Variable | None, own: Variable | None) -> Refused:
+    assert stated and own
+    return Refused(
+        f"{hop.node}: the connector of {quoted(own.name)} is in {quoted(stated.unit)}, but the "
+        f"model's variable in {quoted(own.unit)}, and the value depends on which counts; give the "
+        "connector the model's unit, and state the value's own unit or adapt the transformation"
+    )
 
 
 def _like(unit: Variable | None, other: Variable | None) -> Variable | None:
     return unit and replace(unit, relative=bool(other and other.relative))
-
-
-def _between(first: Variable | None, second: Variable | None) -> tuple[float, float] | None:
-    """The conversion between a connector and its variable, in either order, if they are known to differ."""
-    if first and second and first.unit != second.unit:
-        relative = first.relative or second.relative
-        with suppress(Refused):
-            return measures.conversion(replace(first, relative=relative), replace(second, relative=relative))
-    return None
 
 
 def shifts_zero(unit: Variable | None, hops: Sequence[Hop]) -> bool:
