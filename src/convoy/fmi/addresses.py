@@ -1,17 +1,19 @@
-"""Keeps a fixed port or abstract socket to one instance at a time, among all Convoy's processes here.
-
-Instances share their machine's network, as they must reach licence servers. So a model whose solver finds its
-port taken would talk to the solver of another instance. See journal/bugs/241-fixed-ports.md.
-"""
+"""Names fixed ports and abstract sockets, and keeps each to one instance of all on this machine."""
 
 import errno
 import hashlib
 import ipaddress
+import os
 import socket
 import struct
 import time
 from collections.abc import Iterable
 from contextlib import ExitStack
+from functools import lru_cache
+
+import psutil
+
+from convoy.fmi import offspring
 
 LOOK_S = 0.02
 _PATIENCE_S = 2.0  # for an instance that is ending
@@ -20,8 +22,9 @@ _PATIENCE_S = 2.0  # for an instance that is ending
 class Taken(ValueError):
     """Another instance has an address."""
 
-    def __init__(self, address: str) -> None:
-        super().__init__(f"it needs {address}, which another instance on this machine is using")
+    def __init__(self, address: str, by: str = "another instance") -> None:
+        super().__init__(f"it needs {address}, which {by} is using on this machine")
+        self.address = address
 
 
 def fixed(sockaddr: bytes) -> str | None:
@@ -30,18 +33,43 @@ def fixed(sockaddr: bytes) -> str | None:
     if family in (socket.AF_INET, socket.AF_INET6) and (port := int.from_bytes(rest[:2], "big")):
         return f"port {port}"
     if family == socket.AF_UNIX and rest.startswith(b"\0"):
-        return "the abstract socket " + repr(rest.strip(b"\0")).removeprefix("b")
+        return abstract(rest)
     return None
 
 
 def is_here(sockaddr: bytes) -> bool:
-    """Whether a fixed address is surely this machine's."""
-    family, rest = _split(sockaddr.ljust(24))
+    """Whether what is sent to a fixed address can arrive on this machine."""
+    family, rest = _split(sockaddr.ljust(28, b"\0"))
     if family == socket.AF_UNIX:
         return True
     host = ipaddress.ip_address(rest[2:6] if family == socket.AF_INET else rest[6:22])
     host = getattr(host, "ipv4_mapped", None) or host
-    return host.is_loopback or host.is_unspecified
+    if host.is_loopback or host.is_unspecified or host.is_multicast:
+        return True
+    scope = struct.unpack_from("I", rest, 22) if host.version == 6 else ()
+    return _can_bind(str(host), scope, int(time.monotonic()))
+
+
+@lru_cache(256)
+def _can_bind(host: str, scope: tuple[int, ...], _second: int) -> bool:
+    with socket.socket(socket.AF_INET6 if scope else socket.AF_INET, socket.SOCK_DGRAM) as trying:
+        try:
+            trying.bind((host, 0, 0, *scope) if scope else (host, 0))
+        except OSError:
+            return False
+    return True
+
+
+def listeners() -> dict[str, int | None]:
+    """The addresses that are served on this machine, and by which process if that can be seen."""
+    found: dict[str, int | None] = {}
+    for each in psutil.net_connections("all"):
+        if isinstance(name := each.laddr, str):
+            if name.startswith("@"):
+                found[abstract(os.fsencode(name))] = each.pid
+        elif name and not each.raddr:
+            found[f"port {name.port}"] = each.pid
+    return found
 
 
 def is_locked(address: str) -> bool:
@@ -60,21 +88,43 @@ def lock(address: str) -> socket.socket | None:
         if error.errno == errno.EADDRINUSE:
             return None
         raise
-    held.set_inheritable(True)  # a solver may outlive its instance by a moment
     return held
 
 
-def claim(addresses: Iterable[str]) -> ExitStack:
-    """Holds them until the result is closed. Raises Taken."""
-    deadline_s = time.monotonic() + _PATIENCE_S
+def take(address: str) -> socket.socket | None:
+    """Its lock. None if it is a server's that no model started, which all may ask. Raises Taken."""
+    if not is_locked(address):
+        served = listeners()
+        if (pid := served.get(address)) and offspring.is_marked(pid):  # whoever held its lock was killed
+            raise Taken(address, f"process {pid}, which a model has started,")
+        if address not in served and (held := lock(address)):
+            return held
+        if address in served and not is_locked(address):
+            return None
+    raise Taken(address)
+
+
+def claim(addresses: Iterable[str]) -> dict[str, socket.socket]:
+    """Takes them all, or raises Taken."""
+    deadline_s, locks = time.monotonic() + _PATIENCE_S, {}
+    left = sorted(set(addresses))
     with ExitStack() as stack:
-        for address in sorted(addresses):
-            while not (held := lock(address)):
+        while left:
+            try:
+                if held := take(left[0]):
+                    locks[left[0]] = stack.enter_context(held)
+                del left[0]
+            except Taken:
                 if time.monotonic() > deadline_s:
-                    raise Taken(address)
+                    raise
                 time.sleep(LOOK_S)
-            stack.enter_context(held)
-        return stack.pop_all()
+        stack.pop_all()
+    return locks
+
+
+def abstract(name: bytes) -> str:
+    """Spelt as /proc/net/unix does, without its padding."""
+    return "the abstract socket " + repr(name.replace(b"\0", b"@").strip(b"@")).removeprefix("b")
 
 
 def _lock_name(address: str) -> str:

@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from convoy.errors import ConvoyError
-from convoy.fmi import confinement, isolate, namespaces, progress
+from convoy.fmi import confinement, isolate, namespaces, progress, switchboard
 from convoy.fmi.group import Group, ModelError, Rows
 from convoy.fmi.model import Model
 from convoy.scenario.initialisation import Care, Gaps
@@ -179,7 +179,7 @@ def _become_child(channel: socket.socket, parent: int, folder: Path, model: Mode
     try:
         _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         for name in os.listdir("/proc/self/fd"):
-            if int(name) > 2 and int(name) != channel.fileno():
+            if int(name) > 2 and int(name) not in (channel.fileno(), switchboard.line):
                 with suppress(OSError):  # the listing's own
                     os.close(int(name))
         if os.getppid() == parent:

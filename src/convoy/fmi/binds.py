@@ -1,142 +1,214 @@
-"""Sees each address that a trial, or any program that it starts, tries to bind or connect to.
+"""Answers the calls by which one instance, and the programs that it starts, bind and dial fixed addresses.
 
-See seccomp_unotify(2).
-A list of listening sockets would not do: it lacks the very address that another instance has taken.
+Instances share their machine's network, as they must reach licence servers. So a model whose solver finds its
+port taken would talk to the solver of another instance. See journal/private-ports.md.
 """
 
-import ctypes
 import errno
-import fcntl
 import os
-import select
 import socket
-import struct
-import threading
-from collections.abc import Callable, Collection
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Collection
 from contextlib import suppress
-from typing import TypeVar
 
-from convoy.fmi import addresses
-from convoy.fmi.namespaces import call
+from convoy.fmi import addresses, calls
+from convoy.fmi.calls import Call
+from convoy.fmi.namespaces import call as libc
+from convoy.fmi.stand_ins import StandIns
 
-T = TypeVar("T")
-
-_ARCHITECTURE, _SECCOMP, _BIND, _CONNECT = {
-    "x86_64": (0xC000003E, 317, 49, 42),
-    "aarch64": (0xC00000B7, 277, 200, 203),
-}[os.uname().machine]
-_NO_NEW_PRIVILEGES, _SET_FILTER, _NEW_LISTENER = 38, 1, 8
-_LOAD, _SKIP_UNLESS, _RETURN, _NOTIFY, _ALLOW = 0x20, 0x15, 0x06, 0x7FC00000, 0x7FFF0000
-_RULES = (
-    (_LOAD, 0, 0, 4),
-    (_SKIP_UNLESS, 0, 4, _ARCHITECTURE),
-    (_LOAD, 0, 0, 0),
-    (_SKIP_UNLESS, 1, 0, _BIND),  # if it is, it skips the next
-    (_SKIP_UNLESS, 0, 1, _CONNECT),
-    (_RETURN, 0, 0, _NOTIFY),
-    (_RETURN, 0, 0, _ALLOW),
-)
-_RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
-_NOTICE = struct.Struct("<QI4xi20xQI28x")  # id, thread, call, and the address and size of its sockaddr
-_RESPONSE = struct.Struct("<Q8xiI")  # id, negated errno, flags
-_SOCKADDR_BYTES = 128
+_MOST_REMEMBERED = 1024
 
 
-class Binds:
-    """One trial's. It gets a fixed address only in its turn, and once no other instance has it."""
+class Later(Exception):
+    """The call cannot be answered yet."""
+
+
+class Unprobed(Exception):
+    """A model binds a fixed address, and only a probe can tell whether a stand-in will do."""
+
+
+class Notes:
+    """What a trial has done with fixed addresses, and what it may do."""
 
     def __init__(self) -> None:
-        self.fixed: set[str] = set()
-        self.dialled: set[str] = set()  # that it has connected to, on any machine
+        self.stood_in: set[str] = set()  # that it has bound, and got a stand-in for
+        self.fixed: set[str] = set()  # the real ones that it has asked for
+        self.dialled: set[str] = set()  # on any machine
         self.has_bound_another = False  # than those that are `refused`
-        self.awaited: str | None = None
-        self._refused: Collection[str] = ()
-        self._has_turn = False
-        self._locks: dict[str, socket.socket] = {}
-        self._closed = threading.Event()
-        self._thread: threading.Thread | None = None
-
-    def watch(self, start: Callable[[], T]) -> T:
-        """`start` starts the process. It runs in a new thread, whose filter only its children inherit."""
-
-        def filtered() -> T:
-            with suppress(OSError):  # this kernel or container tells of no calls, so nothing is seen
-                self._thread = threading.Thread(target=self._serve, args=(_install_filter(),))
-            return start()
-
-        with ThreadPoolExecutor(1) as pool:
-            started = pool.submit(filtered).result()
-        if self._thread:
-            self._thread.start()
-        return started
+        self.awaited: addresses.Taken | None = None
+        self.refused: Collection[str] = ()
+        self.has_turn = False  # until then it gets no real address
 
     def give_turn(self, refused: Collection[str]) -> None:
         """It will be told that the `refused` addresses are in use."""
-        self._refused, self._has_turn = refused, True
+        self.refused, self.has_turn = refused, True
+
+
+class Private:
+    """The instance never has a fixed address. It gets a stand-in, to which its own calls are led."""
+
+    def __init__(self, notes: Notes | None, is_probed: bool) -> None:
+        self._notes = notes
+        self._is_probed = is_probed
+        self._stand_ins = StandIns()
+        self._connected: dict[tuple[int, int], bytes] = {}  # to no stand-in, by thread and descriptor
+
+    def answer(self, call: Call) -> None:
+        """Raises Later, Unprobed, or the OSError that the call is to fail with."""
+        messages = call.messages()
+        named = {each.sockaddr: name for each in messages if (name := addresses.fixed(each.sockaddr))}
+        if call.kind == calls.BIND:
+            is_answered = bool(named) and self._bind(call, *named.popitem())
+        else:
+            is_answered = self._dial(call, messages, named)
+        if not is_answered:
+            call.let_go_on()
 
     def close(self) -> None:
-        """Call it once the trial's processes have been ended."""
-        self._closed.set()
-        if self._thread:
-            self._thread.join()
-        for held in self._locks.values():
-            held.close()
+        self._stand_ins.close()
 
-    def _serve(self, listener: int) -> None:
-        ready = select.poll()
-        ready.register(listener, select.POLLIN)
-        while not self._closed.is_set():
-            events = sum(each for _, each in ready.poll(1000 * addresses.LOOK_S))
-            if events & select.POLLIN:
-                with suppress(OSError):  # its caller has ended, or a signal makes it call again
-                    fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
-                    number, thread, called, *where = _NOTICE.unpack(notice)
-                    allows = self._allows_bind if called == _BIND else self._allows_connect
-                    answer = (0, _CONTINUE) if allows(_read(thread, *where)) else (-errno.EADDRINUSE, 0)
-                    fcntl.ioctl(listener, _SEND, _RESPONSE.pack(number, *answer))
-            elif events:  # no process is left
-                break
-        os.close(listener)
+    def _dial(self, call: Call, messages: list[calls.Message], named: dict[bytes, str]) -> bool:
+        if self._notes:
+            self._notes.dialled.update(named.values())
+        here = [name for sockaddr, name in named.items() if addresses.is_here(sockaddr)]
+        others = [name for name in here if name not in self._stand_ins and self._is_anothers(name)]
+        if others or any(name in self._stand_ins for name in here):
+            with calls.borrowed(call.thread, call.fd) as theirs:
+                call.check()
+                for name in others:  # its own solver may be yet to bind
+                    self._stand_ins.add(name, theirs)
+                targets = [self._stand_ins.translated(each.sockaddr, theirs) for each in messages]
+                if targets != [each.sockaddr for each in messages]:
+                    if call.kind == calls.CONNECT:
+                        _connect(call, theirs, targets[0])
+                    else:
+                        _send(call, theirs, messages, targets)
+                    return True
+        if here and call.kind == calls.CONNECT:
+            self._connected[call.thread, call.fd] = messages[0].sockaddr
+            if len(self._connected) > _MOST_REMEMBERED:
+                del self._connected[next(iter(self._connected))]
+        return False
 
-    def _allows_bind(self, sockaddr: bytes) -> bool:
-        if (address := addresses.fixed(sockaddr)) and (not self._take(address) or address in self._refused):
-            return False
-        self.has_bound_another |= not self.fixed.isdisjoint(self._refused)
+    def _is_anothers(self, address: str) -> bool:
+        return addresses.is_locked(address) and not self._stand_ins.is_one(address)
+
+    def _bind(self, call: Call, sockaddr: bytes, address: str) -> bool:
+        if not self._is_probed:
+            raise Unprobed
+        if self._notes:
+            self._notes.stood_in.add(address)
+        with calls.borrowed(call.thread, call.fd) as theirs:
+            call.check()
+            self._stand_ins.add(address, theirs)
+            target = self._stand_ins.translated(sockaddr, theirs)
+            libc("bind", theirs.fileno(), target, len(target))
+            if theirs.type == socket.SOCK_DGRAM:
+                self._connect_again(address)
+        call.answer()
         return True
 
-    def _allows_connect(self, sockaddr: bytes) -> bool:
+    def _connect_again(self, address: str) -> None:
+        """A socket for datagrams can be connected before anyone is there."""
+        for place, sockaddr in self._connected.items():
+            if addresses.fixed(sockaddr) == address:
+                with suppress(OSError), calls.borrowed(*place) as theirs:
+                    if theirs.type == socket.SOCK_DGRAM and f"port {theirs.getpeername()[1]}" == address:
+                        target = self._stand_ins.translated(sockaddr, theirs)
+                        libc("connect", theirs.fileno(), target, len(target))
+
+
+def _connect(call: Call, theirs: socket.socket, sockaddr: bytes) -> None:
+    """This process must not wait, so for a socket that blocks it asks again until there is an outcome."""
+    fd = theirs.fileno()
+    blocks = os.get_blocking(fd)
+    os.set_blocking(fd, False)
+    try:
+        try:
+            libc("connect", fd, sockaddr, len(sockaddr))
+        except BlockingIOError:
+            if not blocks:
+                raise
+            libc("connect", fd, sockaddr, len(sockaddr))  # on one machine, it is mostly known by now
+    except BlockingIOError as error:
+        raise (Later() if blocks else error) from None
+    finally:
+        os.set_blocking(fd, blocks)
+    call.answer()
+
+
+def _send(call: Call, theirs: socket.socket, messages: list[calls.Message], targets: list[bytes]) -> None:
+    sizes: list[int] = []
+    try:
+        for message, target in zip(messages, targets, strict=True):
+            sizes.append(call.send(theirs, message, target))
+    except OSError as error:
+        if not sizes:
+            blocks = os.get_blocking(theirs.fileno()) and not call.flags & socket.MSG_DONTWAIT
+            raise (Later() if blocks and isinstance(error, BlockingIOError) else error) from None
+    call.answer_sent(sizes)
+
+
+class Real:
+    """The instance has the very addresses that it binds, and a lock on each."""
+
+    def __init__(self, notes: Notes | None, locks: dict[str, socket.socket]) -> None:
+        self._notes = notes
+        self._locks = locks
+        self._denied: dict[str, addresses.Taken] = {}
+
+    def answer(self, call: Call) -> None:
+        """Raises as `Private.answer` does, or Taken if the instance must not go on."""
+        for message in call.messages():
+            address = addresses.fixed(message.sockaddr)
+            if call.kind == calls.BIND:
+                self._bind(address)
+            elif address:
+                self._dial(message.sockaddr, address)
+        call.let_go_on()
+
+    def close(self) -> None:
+        while self._locks:
+            self._locks.popitem()[1].close()
+
+    def _bind(self, address: str | None) -> None:
+        notes = self._notes
+        if address and (not self._take(address) or (notes and address in notes.refused)):
+            raise OSError(errno.EADDRINUSE, "it may do without")
+        if notes:
+            notes.has_bound_another |= not notes.fixed.isdisjoint(notes.refused)
+
+    def _dial(self, sockaddr: bytes, address: str) -> None:
         """Where another instance has the address, it is that one's solver which would answer."""
-        if address := addresses.fixed(sockaddr):
-            self.dialled.add(address)
-            if addresses.is_here(sockaddr) and addresses.is_locked(address):
-                return self._take(address)
-        return True
+        if self._notes:
+            self._notes.dialled.add(address)
+        if address not in self._locks and addresses.is_here(sockaddr):
+            if address not in self._denied and addresses.is_locked(address):
+                self._take(address)
+            if address in self._denied:
+                raise self._denied[address]
 
     def _take(self, address: str) -> bool:
-        """Waits for its lock. False if the trial ends first."""
-        self.fixed.add(address)
-        while address not in self._locks:
-            if self._has_turn and (held := addresses.lock(address)):
-                self._locks[address], self.awaited = held, None
-            else:
-                self.awaited = address
-                if self._closed.wait(addresses.LOOK_S):
-                    return False
+        """False if it is denied. A trial waits instead."""
+        if notes := self._notes:
+            notes.fixed.add(address)
+        try:
+            if notes and not notes.has_turn:
+                raise addresses.Taken(address)
+            if address not in self._locks and (held := addresses.take(address)):
+                if len(self._locks) >= _MOST_REMEMBERED:
+                    self._let_go_of_unused()
+                self._locks[address] = held
+        except addresses.Taken as taken:
+            if notes:
+                notes.awaited = taken
+                raise Later from None
+            self._denied[address] = taken
+            return False
+        if notes:
+            notes.awaited = None
+        self._denied.pop(address, None)
         return True
 
-
-def _install_filter() -> int:
-    rules = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in _RULES))
-    program = struct.pack("HP", len(_RULES), ctypes.addressof(rules))
-    call("prctl", _NO_NEW_PRIVILEGES, 1, 0, 0, 0)
-    return call("syscall", _SECCOMP, _SET_FILTER, _NEW_LISTENER, program)
-
-
-def _read(thread: int, start: int, size_bytes: int) -> bytes:
-    """Nothing, if the pointer is bad or the program forbids a look."""
-    try:
-        with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
-            return os.pread(memory.fileno(), min(size_bytes, _SOCKADDR_BYTES), start)
-    except (OSError, OverflowError):
-        return b""
+    def _let_go_of_unused(self) -> None:
+        for address in self._locks.keys() - addresses.listeners().keys():
+            self._locks.pop(address).close()

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi import _native, addresses, state
+from convoy.fmi import _native, state, switchboard
 from convoy.fmi.assemble import assemble
 from convoy.fmi.model import Model
 from convoy.fmi.python_models import is_python_model
@@ -61,7 +61,7 @@ class Group:
         self._input_bytes = spec.input_cells * CELL_BYTES
         other_threads, care = thread_ids(), care or Care()
         try:
-            self._addresses = addresses.claim(each for model in models for each in model.addresses)
+            switchboard.join(models)
             with self._naming_failures():
                 self._loop, members = assemble(
                     spec, models, work_dir, -1 if progress_fd is None else progress_fd, care, first_index
@@ -179,7 +179,6 @@ class Group:
         """Terminates, frees and unloads the units. A model may block here."""
         self._scouts.close()
         self._loop.close()
-        self._addresses.close()
 
     def _first_rows(self, inputs: Rows, count: int) -> bytes:
         size = count * self._input_bytes

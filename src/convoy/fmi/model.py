@@ -74,7 +74,8 @@ class Model(Struct, frozen=True, omit_defaults=True):
     can_serialize: bool = False  # as declared; see qualify
     needs_tool: bool = False
     own_process: str | None = None  # why no other unit may be in the process of one of its units
-    addresses: tuple[str, ...] = ()  # fixed ports and abstract sockets, which one instance has at a time
+    real_ports: bool = False  # something outside it must find it at the very ports that it binds
+    addresses: tuple[str, ...] = ()  # real ports and abstract sockets, which one instance has at a time
     uses_events: bool = False
     discrete: tuple[str, ...] = ()  # set only when they change, and then in event mode if it uses that
     version: str = ""

@@ -14,7 +14,9 @@ from pathlib import Path
 
 import xxhash
 
-_RLIMIT_LOCKS = 10
+from convoy.fmi.namespaces import call
+
+_RLIMIT_LOCKS, _SET_CHILD_SUBREAPER = 10, 36
 _PID_BITS, _FAMILY_BITS = 22, 40
 
 
@@ -32,19 +34,47 @@ def join(family: int) -> None:
         resource.setrlimit(_RLIMIT_LOCKS, (family << _PID_BITS | os.getpid(), most))
 
 
-def end(family: int, members: Collection[int] | None = None) -> None:
-    """Kills the processes with these pids, or all the family's, and whatever they started."""
+def adopt_orphans(does: bool = True) -> None:
+    """Where Yama is on, as in Ubuntu, a process can look only into its descendants. This keeps daemons so."""
+    call("prctl", _SET_CHILD_SUBREAPER, int(does), 0, 0, 0)
+
+
+def end(family: int, members: Collection[int] | None = None) -> set[int]:
+    """Kills the processes with these pids, or all the family's, and whatever they started. Gives them all."""
     killed = {os.getpid()}
     while found := _marked(family, members) - killed:  # one may have forked meanwhile
         for pid in found:
             with suppress(ProcessLookupError, PermissionError):
                 os.kill(pid, signal.SIGKILL)
         killed |= found
+    return killed - {os.getpid()}
+
+
+def bury(family: int) -> None:
+    """Ends it, and waits for those that this process has adopted. Wait for its own child first."""
+    left = end(family)
+    while waited := set(filter(_wait_for, left)):  # each may hand its own children on
+        left -= waited
+
+
+def _wait_for(pid: int) -> bool:
+    try:
+        return bool(os.waitpid(pid, 0))
+    except ChildProcessError:
+        return False
 
 
 def has_others(family: int) -> bool:
     """Than this process."""
     return bool(_marked(family, None) - {os.getpid()})
+
+
+def is_marked(pid: int) -> bool:
+    """As of any family."""
+    try:
+        return resource.prlimit(pid, _RLIMIT_LOCKS)[0] >> _PID_BITS + _FAMILY_BITS == 1
+    except (ProcessLookupError, PermissionError):
+        return False
 
 
 def _marked(family: int, members: Collection[int] | None) -> set[int]:

@@ -40,6 +40,7 @@ class Probe(Struct, frozen=True):
     first_step_fails: bool = False
     conduct: Conduct | None = None  # only what any probe on a like host would find
     output_checksums: dict[str, int] = {}  # of each output in those rows
+    real_ports: bool = False  # see Model
     addresses: tuple[str, ...] = ()  # see Model
 
 
@@ -75,7 +76,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
         first, *saving = trials.baseline(Pass(PROBED_STEPS, budget_s=0.02), *saves)
         if not first.rows:
-            return replace(_verdict(first, first, first.problem), addresses=trials.addresses(first))
+            return trials.with_ports(_verdict(first, first, first.problem), first)
         plain = Pass(max(first.rows), scouts=True)
         saved = saving[0].saved if saving else {}
         second, *restored = trials.run_later(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
@@ -89,7 +90,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         if second.scouts_off not in (None, SCOUT_DIFFERS):  # a busy machine can make a model seem so once
             second.scouts_off = trials.run(plain)[0].scouts_off
         start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"
-        verdict = replace(_verdict(first, second, problem or cut_short), addresses=trials.addresses(first))
+        verdict = trials.with_ports(_verdict(first, second, problem or cut_short), first)
         # A passing trouble may have been what changed its inputs or its start.
         usual = start == "plain" and trials.varies == bool(model.inputs)
         if first.conduct and second.conduct and first.conduct.loads_like(second.conduct):
@@ -120,6 +121,13 @@ def evidence(
         growth = trials.growth(steps) if verdict.repeatable and not scouts_off else ()
         needs = bool(trials.stop_step), trials.late
         return Evidence(verdict, steps, step_s, trials.varies, tuple(restores), scouts_off, growth, *needs)
+
+
+def needs_real_ports(model: Model, timeout_s: float) -> bool:
+    """As `probe` finds it."""
+    with _trials(model, model.default_step_s, timeout_s, 0) as trials:
+        trials.baseline(Pass(PROBED_STEPS, budget_s=0.02))
+        return trials.real_ports
 
 
 def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Probe:
@@ -158,10 +166,35 @@ class _Trials:
         self._step_s = step_s
         self._processes = processes
         self.varies = bool(model.inputs)
-        self.sweeps = self.late = False
+        self.sweeps = self.late = self.real_ports = False
         self.stop_step = 0
 
     def baseline(self, *passes: Pass) -> list[Outcome]:
+        """With ports of its own, unless it does better with the real ones: something outside may call it."""
+        processes, given = self._processes, self._manner
+        own = self._started(passes)
+        first, found = own[0], self._manner
+        is_enough = not first.problem and self.varies == given[1] and processes.stood_in <= processes.dialled
+        if is_enough or not processes.stood_in:
+            return own
+        self._manner, self.real_ports = given, True
+        (real,) = self._started(passes[:1])
+        differs = any(first.rows.get(step, row) != row for step, row in real.rows.items())
+        if differs or (first.problem and (len(real.rows) > len(first.rows) or processes.was_kept_waiting)):
+            return self.run(*passes) if real.rows and passes[1:] else [real] * len(passes)
+        self._manner, self.real_ports = found, False
+        processes.bound.clear()
+        return own
+
+    @property
+    def _manner(self) -> tuple[bool, bool, int, bool]:
+        return self.sweeps, self.varies, self.stop_step, self.late
+
+    @_manner.setter
+    def _manner(self, manner: tuple[bool, bool, int, bool]) -> None:
+        self.sweeps, self.varies, self.stop_step, self.late = manner
+
+    def _started(self, passes: Sequence[Pass]) -> list[Outcome]:
         """With the first initialisation that the model passes, as a run would find it."""
         sweeps, varies, stop_step = self.sweeps, self.varies, passes[0].steps or 0
         plain = self._tolerated(passes)
@@ -174,8 +207,11 @@ class _Trials:
         self.stop_step, self.late = 0, False
         return plain
 
-    def addresses(self, first: Outcome) -> tuple[str, ...]:
-        """The ports and abstract sockets that it asks for each time, unless it can do without them."""
+    def with_ports(self, verdict: Probe, first: Outcome) -> Probe:
+        return replace(verdict, real_ports=self.real_ports, addresses=self._addresses(first))
+
+    def _addresses(self, first: Outcome) -> tuple[str, ...]:
+        """The real addresses that it asks for each time, unless it can do without them."""
         found = tuple(sorted(each for each, count in self._processes.bound.items() if count > 1))
         if found and first.rows:
             (refused,) = self.run(Pass(max(first.rows), refused=found))
@@ -230,7 +266,8 @@ class _Trials:
 
     def run(self, *passes: Pass) -> list[Outcome]:
         """The passes, one after another, each in a new process."""
-        task = Task(self._model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
+        model = replace(self._model, real_ports=self.real_ports)
+        task = Task(model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
         return self._processes.run(task, passes)
 
 

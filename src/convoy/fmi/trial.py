@@ -1,6 +1,7 @@
 """The child process of a qualification: it runs one instance of a model, and reports how that went.
 
-Run as `python -m convoy.fmi.trial`, in a folder that holds the file `task`. Saved states lie beside that.
+Run as `python -m convoy.fmi.trial LINE`, in a folder that holds the file `task`. Saved states lie beside
+that. LINE is the descriptor that leads to its switchboard.
 """
 
 import math
@@ -8,6 +9,7 @@ import os
 import random
 import resource
 import shutil
+import sys
 import time
 import zlib
 from pathlib import Path
@@ -17,7 +19,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi import confinement, footing, isolate, layout, offspring, progress
+from convoy.fmi import confinement, footing, isolate, layout, offspring, progress, switchboard
 from convoy.fmi.group import Group
 from convoy.fmi.model import Model
 from convoy.scenario.initialisation import Care
@@ -78,6 +80,7 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     folder, parent = Path.cwd(), os.getppid()
     task = msgspec.msgpack.decode((folder / "task").read_bytes(), type=Task)
+    switchboard.plug_in(int(sys.argv[1]))
     offspring.join(family := offspring.family_of(folder))
     folder.with_name(_STATES).mkdir(exist_ok=True)
     confinement.confine(folder, [task.model], [folder.with_name(_STATES)])

@@ -9,16 +9,16 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
-from contextlib import suppress
-from functools import partial
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
 import psutil
 from msgspec.structs import replace
 
-from convoy.fmi import addresses, environment, offspring, progress
-from convoy.fmi.binds import Binds
+from convoy.fmi import environment, offspring, progress
+from convoy.fmi.binds import Notes
+from convoy.fmi.switchboard import Switchboard
 from convoy.fmi.trial import OUTCOME, PASS, PROGRESS, Outcome, Pass, Task
 
 SLOW_S = 1.0  # in one call of the model
@@ -32,8 +32,10 @@ class Processes:
 
     def __init__(self, folder: Path, timeout_s: float, spares: int) -> None:
         self.hung = False  # the last process did
-        self.bound: Counter[str] = Counter()  # how many processes asked for each port or abstract socket
-        self.dialled: set[str] = set()  # those that any process connected to
+        self.was_kept_waiting = False  # it did so, as another instance had its address
+        self.bound: Counter[str] = Counter()  # how many processes asked for each real address
+        self.stood_in: set[str] = set()  # those for which any process got one of its own
+        self.dialled: set[str] = set()  # those that any process connected or sent to
         self.moved = False  # the last process was refused one, and then bound another
         self._folder = folder
         self._timeout_s = timeout_s
@@ -79,10 +81,12 @@ class Processes:
         self._slowest_s = max(self._slowest_s, time.monotonic() - began_s)
         self.hung, self.moved = child.hung, child.binds.has_bound_another
         self.bound.update(child.binds.fixed)
+        self.stood_in |= child.binds.stood_in
         self.dialled |= child.binds.dialled
+        self.was_kept_waiting = child.hung and bool(child.binds.awaited)
         if child.hung and child.binds.awaited:
-            self.bound.update([child.binds.awaited])  # as has the instance that it waited for
-            ending = str(addresses.Taken(child.binds.awaited))
+            self.bound.update([child.binds.awaited.address])  # as has the instance that it waited for
+            ending = str(child.binds.awaited)
         return child.outcome(), ending
 
     def _add_spares(self, task: Task, size_bytes: int) -> None:
@@ -102,20 +106,22 @@ class _Child:
         (self.folder / "task").write_bytes(msgspec.msgpack.encode(task))
         (self.folder / PROGRESS).write_bytes(b"")
         command, quiet = [sys.executable, "-P", "-m", "convoy.fmi.trial"], subprocess.DEVNULL
-        start = partial(
-            subprocess.Popen,
-            command,
-            cwd=self.folder,
-            env=environment.for_models(),
-            stdin=quiet,
-            stdout=quiet,
-            stderr=quiet,
-            process_group=0,
-        )
-        self.binds = Binds()
+        self.binds = Notes()
         if task.one:
             self.binds.give_turn(task.one.refused)
-        self._process = self.binds.watch(start) if task.model.own_process else start()  # no other can bind
+        with ExitStack() as stack:
+            line = stack.enter_context(Switchboard(notes=self.binds).serving())
+            self._process = subprocess.Popen(
+                [*command, str(line)],
+                cwd=self.folder,
+                env=environment.for_models(),
+                stdin=quiet,
+                stdout=quiet,
+                stderr=quiet,
+                process_group=0,
+                pass_fds=[line],
+            )
+            self._serving = stack.pop_all()
 
     def give(self, one: Pass) -> None:
         self.binds.give_turn(one.refused)
@@ -146,8 +152,8 @@ class _Child:
     def end(self) -> None:
         self._process.kill()
         self._process.wait()
-        offspring.end(offspring.family_of(self.folder))
-        self.binds.close()
+        offspring.bury(offspring.family_of(self.folder))
+        self._serving.close()
 
     def _watch(self, ended: threading.Event, timeout_s: float, on_slow: Callable[[int], None]) -> None:
         before, still_s = None, 0.0

@@ -255,7 +255,12 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
         yield Finding("ok", name, f"each of its units gets a process of its own, as {model.own_process}")
     if model.addresses:
         text = f"this machine runs one instance of it at a time, as it binds {listed(model.addresses)}"
-        yield Finding("note", name, f"{text}. To run more, have it bind port 0, or a socket file in /tmp")
+        why = (
+            "does not work as well with a port of its own"
+            if model.real_ports
+            else "can get no port of its own"
+        )
+        yield Finding("note", name, f"{text}, and {why}; see docs/fmus.md")
     rules = config.rules_of(name)
     settable = (*interface.inputs, *interface.parameters)
     if closed := [v.name for v in settable if v.type == "Binary" and not rules.opens_binary(v.name)]:

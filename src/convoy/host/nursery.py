@@ -2,23 +2,26 @@
 
 It reads orders from the socket that is its standard input, and reports there how each worker ended. It
 ends with its agent, and its workers end with it. What a worker's models started ends with that worker.
+It is also its workers' switchboard.
 """
 
 import ctypes
 import errno
 import gc
 import os
+import resource
 import select
 import signal
 import socket
 import sys
 import traceback
+from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 
-from convoy.fmi import namespaces, offspring, progress
+from convoy.fmi import namespaces, offspring, progress, switchboard
 from convoy.host import worker
 from convoy.host.pipe import OUTPUT
 
@@ -27,9 +30,12 @@ _NICENESS = 5  # heartbeats come before steps
 _prctl = ctypes.CDLL(None).prctl
 
 
-def _become_worker(folder: Path, socket_fd: int, progress_fd: int, parent: int, family: int) -> NoReturn:
+def _become_worker(
+    folder: Path, socket_fd: int, progress_fd: int, parent: int, family: int, board: switchboard.Switchboard
+) -> NoReturn:
     status = 1
     try:
+        board.leave()
         _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -60,14 +66,21 @@ def _serve(family: int) -> None:
     numbers: dict[int, int] = {}  # by pid
     me = os.getpid()
     namespaces.refusal()  # once for all workers
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # some for each instance
+    offspring.adopt_orphans()
+    board = switchboard.Switchboard(lambda _, why: print(f"a worker is ended: {why}", file=sys.stderr))
     gc.freeze()  # or a collection would copy every shared page into each worker
     while True:
-        ready = select.select([agent.fileno(), woken], [], [])[0]
+        ready = select.select([agent.fileno(), woken, board.fileno()], [], [], board.timeout_s)[0]
+        board.serve()
+        ended: dict[int, int] = {}
         if woken in ready:
             os.read(woken, 4096)
-        ended: dict[int, int] = {}
-        while len(ended) < len(numbers) and (found := os.waitpid(-1, os.WNOHANG))[0]:
-            ended[found[0]] = os.waitstatus_to_exitcode(found[1])
+            with suppress(ChildProcessError):
+                while (found := os.waitpid(-1, os.WNOHANG))[0]:
+                    if found[0] in numbers:  # and no orphan
+                        ended[found[0]] = os.waitstatus_to_exitcode(found[1])
         if ended:  # before the agent hears of it, and starts another that needs the same licence
             offspring.end(family, ended)
         for pid, exit_code in ended.items():
@@ -91,7 +104,7 @@ def _serve(family: int) -> None:
             agent.send(msgspec.msgpack.encode((number, None)))
         else:
             if not pid:
-                _become_worker(Path(folder), fds[0], fds[1], me, family)
+                _become_worker(Path(folder), fds[0], fds[1], me, family, board)
             numbers[pid] = number
         for fd in fds:
             os.close(fd)

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from convoy.errors import ConvoyError
-from convoy.fmi import isolate, offspring
+from convoy.fmi import isolate, offspring, switchboard
 from convoy.fmi.apart import Household
 from convoy.fmi.model import Model
 from convoy.scenario.plan import Plan
@@ -52,6 +52,7 @@ def _compute(scratch: Path) -> None:
 def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     os.chdir(scratch := Path(sys.argv[1]))
+    switchboard.plug_in(int(sys.argv[2]))
     offspring.join(family := offspring.family_of(scratch))
     try:
         _compute(scratch)

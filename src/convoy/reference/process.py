@@ -13,10 +13,14 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
 from convoy.fmi import environment, offspring, progress
+from convoy.fmi.binds import Unprobed
 from convoy.fmi.model import Model
+from convoy.fmi.qualify import needs_real_ports
+from convoy.fmi.switchboard import Switchboard
 from convoy.reference.child import (
     AGAIN_FILE,
     ERROR_FILE,
@@ -33,6 +37,8 @@ from convoy.scenario.search import Search, Symptom
 _READ_BYTES = 1 << 20
 HANG_TIMEOUT_S = 60.0
 _LOOKS = 10  # at the units' progress, in one hang timeout
+_real_ports: dict[str, bool] = {}  # by the folder of each model that has been seen to bind a fixed address
+_probing = threading.Lock()
 
 
 class _Stopped(Exception):
@@ -42,8 +48,12 @@ class _Stopped(Exception):
         self.stop = stop
 
 
+class _Clash(ConvoyError):
+    """Two instances need one real port. That may pass, so it says nothing of where a run ends."""
+
+
 class _Again(Exception):
-    """A model failed as it initialised, and may not in new processes if it is treated so."""
+    """New processes are needed, whose models are initialised so."""
 
     def __init__(self, search: Search) -> None:
         self.search = search
@@ -56,6 +66,8 @@ def find_stop(plan: Plan, models: Mapping[str, Model], hang_timeout_s: float) ->
             pass
     except _Stopped as stopped:
         return stopped.stop
+    except _Clash:
+        raise
     except ConvoyError:
         pass
     return None
@@ -65,10 +77,13 @@ def blocks(
     plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, _first_wanted: int
 ) -> Iterator[tuple[int, int, bytes]]:
     """All the plan's rows, as `client.result.Blocks`. `models` is keyed by SHA-256."""
-    search = Search()
+    search, given, row_bytes = Search(), 0, plan.row_cells * CELL_BYTES
     while True:
         try:
-            yield from _attempt(plan, models, hang_timeout_s, search)
+            for step, count, rows in _attempt(plan, models, hang_timeout_s, search):
+                if step + count > given:  # an earlier attempt may have got further
+                    yield given, step + count - given, rows[(given - step) * row_bytes :]
+                    given = step + count
             return
         except _Again as again:
             search = again.search
@@ -78,14 +93,23 @@ def _attempt(
     plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, search: Search
 ) -> Iterator[tuple[int, int, bytes]]:
     row_bytes = plan.row_cells * CELL_BYTES
-    with tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch:
+    unprobed = {key for key, model in models.items() if model.folder not in _real_ports}
+    models = {
+        key: replace(each, real_ports=_real_ports.get(each.folder, False)) for key, each in models.items()
+    }
+    killed: dict[str, Exception] = {}
+    with (
+        tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch,
+        Switchboard(killed.__setitem__, unprobed=unprobed).serving() as line,
+    ):
         Path(scratch, ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models, search)))
         Path(scratch, PROGRESS_FOLDER).mkdir()
         child = subprocess.Popen(
-            [sys.executable, "-P", "-m", "convoy.reference.child", scratch],
+            [sys.executable, "-P", "-m", "convoy.reference.child", scratch, str(line)],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             env=environment.for_models(),
+            pass_fds=[line],
         )
         watch = _Watch(child, Path(scratch, PROGRESS_FOLDER), hang_timeout_s)
         with child:
@@ -103,7 +127,16 @@ def _attempt(
             finally:
                 watch.stop()
                 child.kill()
-                offspring.end(offspring.family_of(Path(scratch)))
+                child.wait()
+                offspring.bury(offspring.family_of(Path(scratch)))
+        for key, why in killed.items():
+            if not isinstance(why, Unprobed):
+                advice = "If that is another scenario's, use --jobs 1"
+                raise _Clash(f"{plan.name}: {models[key].name} cannot run: {why}. {advice}")
+            with _probing:
+                if (folder := models[key].folder) not in _real_ports:
+                    _real_ports[folder] = needs_real_ports(models[key], hang_timeout_s)
+            raise _Again(_last_attempt(scratch))
         if Path(scratch, AGAIN_FILE).exists():
             raise _Again(_last_attempt(scratch))
         if (error := Path(scratch, ERROR_FILE)).exists():

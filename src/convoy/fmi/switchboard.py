@@ -1,0 +1,191 @@
+"""Carries the calls of instances that name a socket's address to an ancestor, which answers them by `binds`.
+
+That process holds each instance's locks until the last of the instance's programs has ended.
+"""
+
+import errno
+import os
+import select
+import signal
+import socket
+import struct
+import threading
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
+from typing import NamedTuple
+
+import msgspec
+
+from convoy.fmi import addresses, calls, offspring
+from convoy.fmi.binds import Later, Notes, Private, Real, Unprobed
+from convoy.fmi.model import Model
+
+_MOST_FILES = 253  # that one message can carry
+_REQUEST_BYTES = 1 << 17
+
+line: int | None = None  # from this process to its switchboard, until it has joined
+_kept: list[socket.socket] = []  # the locks of an instance whose calls cannot be seen
+_learnt: dict[str, set[str]] = {}  # by model: the addresses of its clashes, which a fork claims as it starts
+_serving: set["Switchboard"] = set()  # in threads of this process
+
+
+class _Request(msgspec.Struct):
+    """With it come the instance's listener, and the lock of each of its addresses."""
+
+    pid: int
+    model: str  # its SHA-256
+    real_ports: bool
+    addresses: list[str]
+
+
+class _Instance(NamedTuple):
+    request: _Request
+    binds: Private | Real
+
+
+def plug_in(fd: int) -> None:
+    global line
+    os.set_inheritable(line := fd, False)
+
+
+def join(models: Sequence[Model]) -> None:
+    """Call it before they are loaded. Raises addresses.Taken and OSError."""
+    global line
+    model = next((each for each in models if each.own_process), None)  # no other can use a socket
+    if line is None or not model:
+        return
+    locks = addresses.claim([*model.addresses, *_learnt.get(model.sha256, ())][: _MOST_FILES - 1])
+    with socket.socket(fileno=line) as ours:
+        line = None
+        try:
+            listener = calls.install_filter()
+        except OSError:  # this kernel or container tells of no calls
+            _kept.extend(locks.values())
+            return
+        fds = [listener, *(each.detach() for each in locks.values())]
+        request = _Request(os.getpid(), model.sha256, model.real_ports or bool(locks), list(locks))
+        files = socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack(f"{len(fds)}i", *fds)
+        ours.sendmsg([msgspec.msgpack.encode(request)], [files], calls.UNSEEN)
+        for fd in fds:
+            os.close(fd)
+
+
+class Switchboard:
+    """Call `serve` when it is readable, or after `timeout_s`. It never waits for an instance."""
+
+    def __init__(
+        self,
+        on_kill: Callable[[str, Exception], object] = lambda *_: None,
+        notes: Notes | None = None,
+        unprobed: Collection[str] = (),
+    ) -> None:
+        """`on_kill` is told whose instance is killed, and why. Models are named by their SHA-256."""
+        self._on_kill = on_kill
+        self._unprobed = unprobed
+        self._notes = notes
+        self._ours, self._theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._ready = select.epoll()
+        self._ready.register(self._ours, select.EPOLLIN)
+        self._instances: dict[int, _Instance] = {}  # by listener
+        self._waiting: list[tuple[int, calls.Call]] = []
+
+    def fileno(self) -> int:
+        return self._ready.fileno()
+
+    @property
+    def timeout_s(self) -> float | None:
+        return addresses.LOOK_S if self._waiting else None
+
+    def serve(self, timeout_s: float | None = 0) -> None:
+        ready = self._ready.poll(timeout_s)
+        for fd, events in ready:
+            if fd == self._ours.fileno():
+                self._admit()
+            elif fd in self._instances and events & select.EPOLLIN:
+                with suppress(OSError):  # its caller has ended, or a signal makes it call again
+                    self._waiting.append((fd, calls.Call(fd)))
+            elif fd in self._instances:  # no process is left
+                self._ready.unregister(fd)
+                self._release(fd)
+        self._waiting = [each for each in self._waiting if not self._answer(*each)]
+
+    @contextmanager
+    def serving(self) -> Iterator[int]:
+        """In a thread. Gives the descriptor that a child is to `plug_in`. End its processes before this."""
+        stop, stopped = os.eventfd(0), threading.Event()
+        self._ready.register(stop, select.EPOLLIN)
+
+        def keep_serving() -> None:
+            while not stopped.is_set():
+                self.serve(self.timeout_s)
+
+        (thread := threading.Thread(target=keep_serving, daemon=True)).start()
+        _serving.add(self)
+        offspring.adopt_orphans()
+        with closing(self):
+            try:
+                yield self._theirs.fileno()
+            finally:
+                _serving.discard(self)
+                offspring.adopt_orphans(bool(_serving))
+                stopped.set()
+                os.eventfd_write(stop, 1)
+                thread.join()
+                os.close(stop)
+
+    def leave(self) -> None:
+        """In a fork, which is plugged in and keeps nothing of the other instances."""
+        plug_in(self._theirs.detach())
+        self.close()
+
+    def close(self) -> None:
+        for listener in list(self._instances):
+            self._release(listener)
+        for each in self._ready, self._ours, self._theirs:
+            each.close()
+
+    def _admit(self) -> None:
+        data, fds, _, _ = socket.recv_fds(self._ours, _REQUEST_BYTES, _MOST_FILES)
+        request = msgspec.msgpack.decode(data, type=_Request)
+        if len(fds) <= len(request.addresses):  # this process has too many files
+            for fd in fds:
+                os.close(fd)
+            _kill(request)
+            return
+        for fd in fds:
+            os.set_inheritable(fd, False)
+        listener, *locks = fds
+        if request.real_ports or not calls.can_borrow_from(request.pid):
+            held = {name: socket.socket(fileno=fd) for name, fd in zip(request.addresses, locks, strict=True)}
+            self._instances[listener] = _Instance(request, Real(self._notes, held))
+        else:
+            is_probed = request.model not in self._unprobed
+            self._instances[listener] = _Instance(request, Private(self._notes, is_probed))
+        self._ready.register(listener, select.EPOLLIN)
+
+    def _answer(self, listener: int, call: calls.Call) -> bool:
+        request, binds = self._instances[listener]
+        try:
+            call.check()
+            binds.answer(call)
+        except Later:
+            return False
+        except (addresses.Taken, Unprobed) as why:  # the call gets no answer, so nothing is computed from one
+            self._on_kill(request.model, why)
+            if isinstance(why, addresses.Taken):
+                _learnt.setdefault(request.model, set()).add(why.address)
+            _kill(request)
+        except OSError as error:
+            with suppress(OSError):
+                call.answer(error=error.errno or errno.EIO)
+        return True
+
+    def _release(self, listener: int) -> None:
+        self._waiting = [each for each in self._waiting if each[0] != listener]
+        self._instances.pop(listener).binds.close()
+        os.close(listener)
+
+
+def _kill(request: _Request) -> None:
+    with suppress(ProcessLookupError):
+        os.kill(request.pid, signal.SIGKILL)
