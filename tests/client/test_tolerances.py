@@ -199,3 +199,14 @@ def test_a_tolerance_in_rpm_passes_over_a_frequency_only_if_that_is_unchanged():
     assert drive(50).verdict == "within tolerance"
     with pytest.raises(Refused, match=r"cannot be applied to u\.f_pwm"):
         drive(50.001)
+
+
+@pytest.mark.parametrize("amounts", [{"absolute": 1}, {"relative": "100%"}, {"absolute": {"*.*": 1}}])
+@pytest.mark.parametrize(("state", "old", "new"), [(GEAR, 2, 3), (variable("fault", "Boolean"), True, False)])
+def test_no_distance_excuses_another_state(state, old, new, amounts):  # bug 365
+    assert verdict(state, [old, old], [old, new], **amounts) == "different"
+
+
+def test_unless_the_tolerance_names_that_signal():  # bug 365
+    [difference] = compared([GEAR], [[2], [2]], [[2], [3]]).differences
+    assert verdict(GEAR, [2, 2], [2, 3], absolute={difference.signal: 1}) == "within tolerance"

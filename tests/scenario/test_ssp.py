@@ -675,6 +675,22 @@ def test_offline_a_higher_binding_of_an_array_wins_over_an_element(tmp_path):
     assert list(unit(plan_of(tmp_path, text, **OFFLINE), "pack").parameters["map"]) == [1] * 4
 
 
+def test_offline_so_does_one_of_a_row_or_one_that_comes_through_a_connection(tmp_path):  # bug 366
+    element, port = bound({"map[1,2]": real(9)}), connectors(map="parameter")
+    row = bound({"pack.map[1]": real("1 1") + '<Dimension size="2"/>'})
+    fed = system(
+        part("pack", "cells", port + element),
+        connection("map", "pack.map"),
+        port + bound({"map": matrix(2, 2)}),
+    )
+    for text in system(pack(element), own=row), fed:
+        written = imported(tmp_path, text, **OFFLINE)
+        assert "= 9" not in written.toml
+        assert any("whole array overrules" in note for note in written.notes)
+    weaker = system(pack(bound({"map": matrix(2, 2)})), own=bound({"pack.map[1,2]": real(9)}))
+    assert list(unit(plan_of(tmp_path, weaker, **OFFLINE), "pack").parameters["map"]) == [1, 9, 1, 1]
+
+
 def test_a_matrix_must_have_its_parameters_shape(tmp_path):
     models = [interface("voltcell/cells", parameters=(Variable("map", shape=(3, 2), cells=6),))]
     assert imported(tmp_path, system(pack(bound({"map": matrix(3, 2)}))), models)

@@ -62,6 +62,10 @@ class _Entry:
         """
         if not patterns.fits(name, [self.pattern]) or (self._unit and not variable.unit):
             return None
+        is_state = variable.type == "Boolean" or variable.items  # no distance lies between two of them
+        if is_state and self.kind != "time" and self.pattern != name:
+            self.used = True  # so it is no typo
+            return None
         try:
             amount = self._in(variable)
         except Refused as why:

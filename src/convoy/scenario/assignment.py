@@ -11,7 +11,7 @@ from typing import NamedTuple
 from convoy.errors import Refused
 from convoy.scenario import elements, headings, parameters
 from convoy.scenario.catalogue import Entry
-from convoy.scenario.definition import Origin, Unit, placed
+from convoy.scenario.definition import Mention, Origin, Unit, placed
 from convoy.scenario.elements import Index, Part
 from convoy.scenario.interface import Value
 from convoy.scenario.wording import quoted
@@ -24,6 +24,7 @@ class Assigned(NamedTuple):
 
     values: dict[str, Value]  # as the model takes them
     written: dict[str, dict[str, Value]]  # what gave those that were not written just so
+    mentions: dict[str, tuple[Mention, ...]]  # the units in a sheet's titles, by the names as written
 
 
 class _Given(NamedTuple):
@@ -69,7 +70,7 @@ def assign(name: str, unit: Unit, entry: Entry, only: Collection[str] | None = N
             if origin and origin.mentions and origin.gave(value):
                 headings.require_plain(f"{name}.{key}", origin.mentions, part.variable)
             by_variable[part.whole.identity].append(_Given(key, part, value, origin))
-    found = Assigned({}, {})
+    found = Assigned({}, {}, {})
     for rivals in by_variable.values():
         winners = rivals if len(rivals) == 1 else list(_winners(rivals))
         whole, first = winners[0].part.whole, winners[0]
@@ -89,6 +90,9 @@ def assign(name: str, unit: Unit, entry: Entry, only: Collection[str] | None = N
             except Refused as error:
                 raise placed(f"parameter {first.key}", error) from None
         found.values[whole.name] = value
+        for each in winners:
+            if (origin := each.valid_origin) and origin.mentions:
+                found.mentions[each.part.variable.name] = origin.mentions
         if parts or value != first.meant:
             found.written[whole.name] = {each.part.variable.name: each.meant for each in winners}
     return found

@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Collection, Mapping
 
 from convoy.errors import Refused
-from convoy.scenario import headings, labels, spreadsheet, titles
+from convoy.scenario import headings, labels, margins, spreadsheet, titles
 from convoy.scenario.definition import Mention
 from convoy.scenario.spreadsheet import Row, Sheet
 from convoy.scenario.wording import quoted
@@ -103,22 +103,42 @@ def refuse_split_numbers(sheet: Sheet, places: Collection[int], labelled: Collec
             )
 
 
+def take_remarks(sheet: Sheet, name_place: int | None) -> list[Row]:
+    """The rows of nothing but a phrase where a name belongs. Those that are comments leave the sheet."""
+    lone = [row for row in sheet.rows if name_place is not None and not any(_without(row, name_place))]
+    comments = {row.line for row in lone if spreadsheet.COMMENT.match("".join(row.cells))}
+    if len(comments) < len(sheet.rows):
+        sheet.rows[:] = [row for row in sheet.rows if row.line not in comments]
+    return [row for row in lone if " " in "".join(row.cells)]
+
+
+def _without(row: Row, place: int) -> list[str]:
+    return row.cells[:place] + row.cells[place + 1 :]
+
+
 def stray_units(
-    sheet: Sheet, prose: list[Row], unit_rows: list[Row], columns: Mapping[int, tuple[str, str | None]]
+    sheet: Sheet,
+    prose: list[Row],
+    unit_rows: list[Row],
+    columns: Mapping[int, tuple[str, str | None]],
+    used: Collection[int],
 ) -> dict[int, tuple[Mention, ...]]:
     """For each column with plain numbers, the titles' units that those may be in.
 
     `columns` has the kind and unit of the numeric ones. For a parameter or a constant, only a model can tell
-    whether such a unit matters. The others are refused here.
+    whether such a unit matters. The others are refused here. `used` are the places of all but the labels.
     """
     wary = [place for place, (kind, _) in columns.items() if kind in ("parameter", "constant")]
-    said = titles.mentions(prose, sheet.header, columns, wary, [*sheet.above, *unit_rows])
+    header, notes = margins.notes(sheet.header, sheet.rows, used)
+    said = titles.mentions([*prose, *notes], header, columns, wary, [*sheet.above, *unit_rows])
     shown = {"s", *(unit for _, unit in columns.values())}
-    found = {}
+    found: dict[int, tuple[Mention, ...]] = {}
     for place, (kind, unit) in columns.items():
         heading, cells = sheet.header.cells[place], (row.cells[place] for row in sheet.rows)
         if unit:
             titles.require_agreement(heading, unit, said[place])
+            if kind == "constant" and unit in ("-", "1"):  # it stays a plain number, which is no percentage
+                found[place] = (Mention(unit, sheet.header.line),)
         elif any(cell[-1:].isdigit() and not _own_unit(cell) for cell in cells):
             found[place] = said[place]
             if kind in ("step", "stop"):

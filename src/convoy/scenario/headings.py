@@ -197,6 +197,11 @@ def is_qualifier(word: str) -> bool:
     return _stem(word) in _QUALIFIERS
 
 
+def is_time(word: str) -> bool:
+    """Whether a word names the time, in one of several languages."""
+    return len(word) > 1 and _stem(word) in _TIMES
+
+
 def is_shared_quantity(word: str) -> bool:
     """Whether a word names a quantity that several columns may hold. A table has only one time."""
     return word in _QUANTITIES - _TIMES

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from convoy.errors import Refused
 from convoy.scenario import limits
 from convoy.scenario.definition import Scenario
-from convoy.scenario.interface import Interface
+from convoy.scenario.interface import FLOATS, Interface
 from convoy.scenario.wording import quoted
 
 REMARKS = ("comment", "comments", "note", "notes", "remark", "remarks", "description")
@@ -39,12 +39,15 @@ def are_row_names(cells: Sequence[str]) -> bool:
 
 
 def check(scenario: Scenario, interfaces: Sequence[Interface]) -> None:
-    """Refuses a column that only seemed a label, as it is named like a parameter or holds a model."""
+    """Refuses a column that only seemed a label, as it is named like a setting or holds a model."""
     size_bytes = sum(len(heading) + len(text) for heading, text in scenario.labels.items())
     limits.require(size_bytes, limits.LABEL_CHARACTERS, "characters of labels")
     if seeming := {folded(heading): heading for heading in scenario.seeming_labels}:
+        fed = {wire.target for wire in scenario.connections}
         for unit, interface in zip(scenario.units, interfaces, strict=True):
-            for name in (parameter.name for parameter in interface.parameters):
+            # A word may be meant as the value of an input too, if nothing feeds it.
+            free = [v for v in interface.inputs if v.type not in FLOATS and f"{unit}.{v.name}" not in fed]
+            for name in (each.name for each in (*interface.parameters, *free)):
                 if heading := seeming.get(folded(name)) or seeming.get(folded(unit + name)):
                     meant = quoted(f"{unit}.{name}")
                     raise Refused(f"column {quoted(heading)}: did you mean {meant}?{advice(heading)}")

@@ -206,6 +206,7 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     headings: dict[str, Heading] = {}  # by TABLE.COLUMN
     maps: dict[str, tuple[tuple[Value, Value], ...]] = {}  # those that name items, by UNIT.INPUT
     keep: tuple[str, ...] | None = None
+    mentions: dict[str, dict[str, tuple[Mention, ...]]] = {}  # by unit; see `assignment.Assigned.mentions`
     connectors: dict[str, tuple[ConnectorUnit | None, ConnectorUnit | None]] = {}  # by UNIT.INPUT
 
 

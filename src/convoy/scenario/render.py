@@ -1,6 +1,6 @@
 """From a plan back to a scenario, to run it again."""
 
-from convoy.scenario.definition import Scenario, Series, Unit, Wire
+from convoy.scenario.definition import Origin, Scenario, Series, Unit, Wire
 from convoy.scenario.interface import Value
 from convoy.scenario.plan import Connection, Plan, Stated, Table, UnitSpec
 from convoy.scenario.table_columns import heading_of
@@ -21,6 +21,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
             _parameters(unit, stated),
             version=None if current_models else unit.sha256,
             platform=None if current_models else unit.platform,
+            origins=_origins(unit, stated),
             start_s=unit.start_s,
             tolerance=unit.tolerance,
             may_end=unit.may_end,
@@ -50,6 +51,13 @@ def _parameters(unit: UnitSpec, stated: Stated) -> dict[str, Value]:
     for name, value in unit.parameters.items():
         found |= written.get(name, {name: value})
     return found | stated.quantities.get(unit.name, {})
+
+
+def _origins(unit: UnitSpec, stated: Stated) -> dict[str, Origin]:
+    """For all of the unit's parameters or for none, since those without an origin win over the others."""
+    said = stated.mentions.get(unit.name, {})
+    values = _parameters(unit, stated) if said else {}
+    return {name: Origin.of(value, mentions=said.get(name, ())) for name, value in values.items()}
 
 
 def _series(table: Table, plan: Plan) -> Series:

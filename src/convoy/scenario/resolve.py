@@ -197,6 +197,7 @@ def _stated(
         stated,
         converted=tuple(target for target, each in couplings.items() if each.wire.convert),
         parameters={name: each.written for name, each in assigned.items() if each.written},
+        mentions={name: each.mentions for name, each in assigned.items() if each.mentions},
         parameter_units={f"{name}.{v.name}": v.measure for name in given for v in given[name] if v.unit},
         parameter_items={
             f"{name}.{variable.name}": enumerations.named(assigned[name].values[variable.name], variable)

@@ -233,6 +233,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
             name_place, columns, label_places, seeming = _columns(sheet, keys, entry.labels, path)
         case_sheet.refuse_other_headers(sheet, columns, keys.find)
         case_sheet.refuse_split_numbers(sheet, columns, label_places)
+        remarks = case_sheet.take_remarks(sheet, name_place)
         case_sheet.refuse_second_table(sheet, name_place, columns, seeming)
         unit_rows = []
         beside, prose = titles.rows_of_units(sheet.above, sheet.above[-1:], sheet.header, columns)
@@ -244,7 +245,8 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
             for p, (key, unit) in columns.items()
         }
         kinds = {p: (key.kind, unit) for p, (key, unit) in columns.items() if key.kind not in _TEXT_KINDS}
-        stray = case_sheet.stray_units(sheet, prose, unit_rows, kinds)
+        used = {*columns} if name_place is None else {*columns, name_place}
+        stray = case_sheet.stray_units(sheet, [*prose, *remarks], unit_rows, kinds, used)
         unitless = [row._replace(cells=list(map(_without_usual_unit, row.cells))) for row in sheet.rows]
         mark = entry.decimal or numerals.decimal_mark(sheet._replace(rows=unitless), list(kinds))
         found = []

@@ -13,7 +13,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from convoy.errors import Refused
-from convoy.scenario import headings, limits, measures, numerals, spreadsheet, titles, unit_words
+from convoy.scenario import headings, limits, margins, measures, numerals, spreadsheet, titles, unit_words
 from convoy.scenario.definition import Mention, Series, at
 from convoy.scenario.interface import Value
 from convoy.scenario.numerals import Mark
@@ -97,7 +97,8 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
             if unit and spreadsheet.split_unit(heading := sheet.header.cells[place])[1] != unit:
                 titles.require_as_named(heading, unit, is_time=place == places[0])
         around = [*sheet.above, *remarks, *filter(None, [unit_row])]
-        said = titles.mentions(prose, sheet.header, places, places[1:], around)
+        columns_only, notes = margins.notes(sheet.header, rows, places)
+        said = titles.mentions([*prose, *notes], columns_only, places, places[1:], around)
         for place, unit in zip(places[1:], units[1:], strict=True):
             if unit:
                 titles.require_agreement(sheet.header.cells[place], unit, said[place])
@@ -157,14 +158,21 @@ def _refuse_earlier_header(sheet: Sheet, is_heading: Callable[[str], bool]) -> N
             )
 
 
+def _unit_of_time(heading: str, below: str = "") -> str | None:
+    """The unit of time that a column states, or that is all its heading. A clock's counts as seconds."""
+    unit = spreadsheet.split_unit(heading)[1] or measures.bare(below) or heading
+    return "s" if _CLOCK_FIELDS.search(unit) else measures.spelled_as(unit, headings.SECONDS)
+
+
 def _may_hold_times(heading: str, below: str, starts_table: bool) -> bool:
     """`below` is the column's cell in a row of units. A table starts at the edge or after a spacer."""
-    unit = spreadsheet.split_unit(heading)[1] or measures.bare(below)
-    if measures.spelled_as(unit, headings.SECONDS):
+    if _unit_of_time(heading, below):
         return starts_table or bool(_LIKE_TIME.match(heading))
-    if unit_words.quantity(unit) == unit_words.quantity("K") or _TEMPERATURE.match(heading):
+    unit = spreadsheet.split_unit(heading)[1] or measures.bare(below)
+    if any(unit_words.quantity(unit) or ()) or _TEMPERATURE.match(heading):
         return False
-    return bool(_LIKE_TIME.match(heading) or (starts_table and _HAS_TIME.search(heading)))
+    is_a_time = _HAS_TIME.search(heading) or headings.is_time(heading)
+    return bool(_LIKE_TIME.match(heading) or (starts_table and is_a_time))
 
 
 def _runs_another_clock(sheet: Sheet, place: int, unit: str, mark: Mark, times_s: Sequence[float]) -> bool:
@@ -174,7 +182,7 @@ def _runs_another_clock(sheet: Sheet, place: int, unit: str, mark: Mark, times_s
     """
     heading = sheet.header.cells[place]
     unit = spreadsheet.split_unit(heading)[1] or measures.bare(unit)
-    name = measures.spelled_as(unit or heading, headings.SECONDS)
+    name = _unit_of_time(heading, unit)
     if not name and not unit and _HAS_TIME.search(heading):
         name = "s"
         with suppress(Refused):
@@ -222,7 +230,11 @@ def _refuse_other_times(
         given = [each for each in other if each is not None]
         rises = len(given) > 1 and given[0] < given[-1] and given == sorted(given)
         units = [spreadsheet.split_unit(cells[p])[1] or "s" for p in (chosen, rival)]
-        if rises and measures.spelled_as(units[1], headings.SECONDS) and (own != other or len({*units}) > 1):
+        starts_table = not (rival and cells[rival - 1])
+        if starts_table and not given:  # such as dates, or minutes and seconds
+            rises = len({row.cells[rival] for row in sheet.rows if ":" in row.cells[rival]}) > 1
+        is_time = starts_table or _unit_of_time(units[1])
+        if rises and is_time and (own != other or len({*units}) > 1):
             raise Refused(
                 f"line {sheet.header.line}: both {quoted(cells[chosen])} and {quoted(cells[rival])} may hold "
                 'the times; name one with time = "HEADING", in a [tables] entry for each table of the sheet'
@@ -294,13 +306,23 @@ class _Headings:
 
     def time_column(self, connected: list[int]) -> int:
         for name in _TIME_NAMES:
-            # A connected "T" is a temperature.
-            if found := [place for place in self._matches(name) if name != "t" or place not in connected]:
+            found = self._matches(name)
+            if name == "t":  # a connected one is a temperature
+                found = [place for place in found if place not in connected and self._is_surely_time(place)]
+            if found:
                 return self._only(name, found)
         raise Refused(
             f"line {self._header.line}: has no column called time among {listed(filter(None, self._plain))}; "
             'name it with time = "HEADING"'
         )
+
+    def _is_surely_time(self, place: int) -> bool:
+        """Of a `t` or a `T`, which may also be a temperature or a torque."""
+        cells = self._header.cells
+        others = (cell for at, cell in enumerate(cells) if at != place and cell)
+        is_alone = not any(_may_hold_times(cell, "", True) for cell in others)
+        signs = (self._plain[place] == "t") + (not any(cells[:place])) + is_alone
+        return signs > 1 or bool(_unit_of_time(cells[place]))
 
     def _matches(self, name: str) -> list[int]:
         keys = enumerate((name, name, _folded(name), _folded(name)))

@@ -236,6 +236,10 @@ def require_agreement(heading: str, unit: str, said: Iterable[Mention]) -> None:
             raise Refused(f"column {quoted(heading)} is said to be in both {both}; keep one")
 
 
+def names_a_unit(text: str) -> bool:
+    return any(_units_in(text))
+
+
 def _units_in(text: str) -> Iterator[tuple[str, str, bool, bool]]:
     """Each unit that follows no number, and the one word that it is said of.
 

@@ -111,6 +111,7 @@ class _Draft:
             "values that fit no element are left out": [*structure.unused],
             "values that their mapping does not name are left out": [*structure.unmapped],
         }
+        self._settings: list[tuple[End, Index, _Offer, bool]] = []  # the arguments of `_set`
         self._unreached = dict(structure.valued)
         self._reads, self._matches, self._first_index = structure.reads, matches, first_index
         for model in dict.fromkeys(each.model for each in matches.values() if each.variables is None):
@@ -119,6 +120,7 @@ class _Draft:
             for name in {**component.kinds, **component.bound}:
                 for way in structure.trace(End(component, name)):
                     self._feed(End(component, name), way)
+        self._set_strongest()
         for end in self._unreached:
             self.note("values on connectors that lead to no component are left out", str(end))
 
@@ -169,27 +171,29 @@ class _Draft:
                 self._unreached.pop(source, None)
                 first = bound.hop._replace(unit=source.unit)
                 offers.append(_Offer(source, self._part_of(bound, source, part), [first, *hops[skipped:]]))
-        if self._is_overridden(end):
-            self.note("values that a binding of their whole array overrules are left out", str(end))
-            return
         if (own := end.element.bound.get(end.connector)) and (offers or not index):
             offers.append(
                 _Offer(end, self._part_of(own, end, index), [own.hop._replace(unit=self._unit(end))])
             )
         if offers:
-            self._set(end, index, self._chosen(offers, is_wired), is_wired)
+            self._settings.append((end, index, self._chosen(offers, is_wired), is_wired))
         elif own or is_wired:
             return
         elif chain and self._published(end)[0] == "input" and chain[-1][0] not in self._reads:
             problem = "inputs that nothing in the system feeds keep their start values"
             self.note(problem, self._name(end, index))
 
-    def _is_overridden(self, end: End) -> bool:
+    def _set_strongest(self) -> None:
         """In a scenario an element wins over its array, but in SSP the stronger binding does."""
-        array, index = elements.split(end.connector)
-        own, whole = (end.element.bound.get(name) for name in (end.connector, array))
-        is_offline = self._matches[end.element].variables is None
-        return bool(is_offline and index and own and whole and whole.rank > own.rank)
+        parts = [(end.element, *elements.split(self._name(end, index))) for end, index, *_ in self._settings]
+        ranks = {part: each[2].bound.rank for part, each in zip(parts, self._settings, strict=True)}
+        for (element, array, place), (end, index, offer, is_wired) in zip(parts, self._settings, strict=True):
+            larger = (ranks.get((element, array, place[:length])) for length in range(len(place)))
+            is_offline = self._matches[element].variables is None
+            if is_offline and any(rank and rank > offer.bound.rank for rank in larger):
+                self.note("values that a binding of their whole array overrules are left out", str(end))
+            else:
+                self._set(end, index, offer, is_wired)
 
     def _chosen(self, offers: list[_Offer], is_wired: bool) -> _Offer:
         """SSP lets the higher binding win, but also lets a connection overrule the variable that it feeds."""

@@ -1,0 +1,63 @@
+"""The notes that people write beside a sheet's values. Like its titles, they may name a column's unit."""
+
+import re
+from collections.abc import Collection, Iterator, Sequence
+
+from convoy.scenario import measures, titles, unit_words
+from convoy.scenario.spreadsheet import Row, split_unit
+
+_TEXTS_A_COLUMN = 200  # different ones that are read; a column with more holds data
+_OF_UNITS = re.compile(r"(?i)(?<![a-z])(units?|uom)(?![a-z])|einheit")
+_ANNOUNCES = re.compile(r"(?i)\bin\b|[\[(]")
+_WORDY = re.compile(r"[^\W\d_].|.[^\W\d_]|%")
+
+
+def notes(header: Row, rows: Sequence[Row], used: Collection[int]) -> tuple[Row, list[Row]]:
+    """The header without the cells that are notes, and the notes in the unused columns, a row for each."""
+    cells = list(header.cells)
+    found: list[Row] = []
+    for place in range(max(len(row.cells) for row in (header, *rows))):
+        if place in used:
+            continue
+        heading = "".join(header.cells[place : place + 1])
+        texts, filled = _texts(rows, place)
+        if not texts and _is_note(heading):
+            cells[place], texts = "", {heading: header.line}
+        # In a column that describes each row, a word such as the rpm of "High rpm" says nothing of a unit.
+        is_remark = len(texts) == 1 or 2 * filled < len(rows)
+        found += _noted(texts, is_remark, bool(_OF_UNITS.search(heading)))
+    return header._replace(cells=cells), found
+
+
+def _is_note(heading: str) -> bool:
+    """Of a heading with nothing under it. `wind [km/h]` and `wind_kmh` head columns that were left empty."""
+    if unit_words.quantity(measures.bare(heading)) is not None:
+        return True
+    return (
+        " " in heading
+        and not (split_unit(heading)[1] and heading[-1] in "])")
+        and titles.names_a_unit(heading)
+    )
+
+
+def _texts(rows: Sequence[Row], place: int) -> tuple[dict[str, int], int]:
+    """The first line of each text in the column, and how many rows have one."""
+    texts: dict[str, int] = {}
+    filled = 0
+    for line, cells in rows:
+        if place < len(cells) and cells[place]:
+            filled += 1
+            texts.setdefault(cells[place], line)
+            if len(texts) == _TEXTS_A_COLUMN:
+                return texts, len(rows)
+    return texts, filled
+
+
+def _noted(texts: dict[str, int], is_remark: bool, holds_units: bool) -> Iterator[Row]:
+    """A letter alone is a unit only in a column of units. Elsewhere it is a class or a gear."""
+    for text, line in texts.items():
+        is_unit = unit_words.quantity(measures.bare(text)) is not None
+        if holds_units and (is_unit or len(text) == 1):
+            yield Row(line, [f"in {text}"])
+        elif _WORDY.search(text) and (is_remark or is_unit or holds_units or _ANNOUNCES.search(text)):
+            yield Row(line, [text])

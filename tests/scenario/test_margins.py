@@ -1,0 +1,124 @@
+"""What stands beside a sheet's values, or under them, counts like its titles."""
+
+import pytest
+from msgspec.structs import replace
+from support.scenario import floats, interface, plans, refusal, unit, vehicle, wire
+
+from convoy.errors import Refused
+from convoy.scenario.file import load
+from convoy.scenario.interface import Variable
+from convoy.scenario.render import pinned
+from convoy.scenario.resolve import resolve, resolve_all
+
+SWEEP = '[sweep]\ncases = "cases.csv"\n'
+
+
+def swept(folder, csv, rest=""):
+    (folder / "cases.csv").write_text(csv, encoding="utf-8")
+    return vehicle(rest + SWEEP)
+
+
+def driven(folder, csv, column="speed"):
+    (folder / "c.csv").write_text(csv, encoding="utf-8")
+    return vehicle('[tables.c]\nfile = "c.csv"\n' + wire(f"c.{column}", "inverter.speed"))
+
+
+def planned(folder, csv, model, rest=""):
+    (folder / "cases.csv").write_text(csv, encoding="utf-8")
+    (folder / "car.toml").write_text(f'step = 1\nstop = 1\n[units.a]\nmodel = "acme/m"\n{rest}{SWEEP}')
+    return resolve_all(load(folder / "car.toml"), [model])
+
+
+@pytest.mark.parametrize(
+    "csv",
+    ["name,pack.T0\ncold,5\nhot,40\n\nAll temperatures in °C", "name,pack.T0\n# in °C\ncold,5\nhot,40",
+     "name,pack.T0,,Temperatures in °C\ncold,5\nhot,40", "name,pack.T0,unit\ncold,5,C\nhot,40,F",
+     "name,pack.T0,notes\ncold,5,given in °C\nhot,40,summer", "name,pack.T0,scale\ncold,5,°C\nhot,40,°F"],
+)  # fmt: skip
+def test_a_unit_beside_or_under_the_cases_is_not_dropped(tmp_path, csv):  # bug 360
+    assert 'may be the unit of "pack.T0"' in refusal(tmp_path, swept(tmp_path, csv))
+    assert plans(tmp_path, swept(tmp_path, csv.replace("pack.T0", "pack.T0 [K]")))
+
+
+@pytest.mark.parametrize(
+    "csv",
+    ["name,pack.T0,class\ncold,5,C\nhot,40,F", "name,pack.T0,notes\ncold,5,soaked at -20 °C\nhot,40,",
+     "name,pack.T0\ncold,5\nC,", "name,pack.T0\n# winter\ncold,5\nas built,"],
+)  # fmt: skip
+def test_a_label_or_a_name_is_no_unit_and_a_comment_no_case(tmp_path, csv):  # bug 360
+    first, _ = plans(tmp_path, swept(tmp_path, csv))
+    assert unit(first, "pack").parameters == {"T0": 5}
+
+
+@pytest.mark.parametrize(
+    "csv",
+    ["time,speed,unit\n0,0,km/h\n20,72,km/h", "time,speed,,Speeds in km/h\n0,0\n20,72",
+     "time,speed,,Notes\n0,0,,All speeds km/h\n20,72", "time;speed;[mph]\n0;0\n20;72"],
+)  # fmt: skip
+def test_a_unit_beside_a_table_is_not_dropped(tmp_path, csv):  # bug 360
+    assert "may be the column's unit" in refusal(tmp_path, driven(tmp_path, csv))
+
+
+@pytest.mark.parametrize(
+    "csv",
+    ["time,speed,gear\n0,0,s\n20,72,h", "time,speed,gusts [km/h]\n0,0,\n20,72,",
+     "time,speed,event\n0,0,start\n20,72,limit 50 km/h", "time,speed,phase\n0,0,Low\n20,72,mph display",
+     "time,speed,stamp\n0,0,2024-03-14T10:00:00\n20,72,2024-03-14T10:00:20",
+     "time,speed,unit\n0,0,m/s\n20,72,m/s", "T,speed\n0,0\n20,72", "time,speed,wind_mph\n0,0,\n20,72,",
+     "speed,t\n0,0\n72,20", "speed,T [s]\n0,0\n72,20", "t,lap time,speed\n0,5,0\n20,2,72"],
+)  # fmt: skip
+def test_a_tables_other_columns_do_no_harm(tmp_path, csv):  # bugs 360 and 361
+    [plan] = plans(tmp_path, driven(tmp_path, csv))
+    assert (floats(plan.tables[0].times_s), floats(plan.tables[0].values)) == ([0, 20], [0, 72])
+
+
+@pytest.mark.parametrize(
+    "header", ["Seconds,speed,T", "timestamp,T,speed", "x,T,speed", "T,speed,Elapsed [s]", "sec,t,speed"]
+)
+def test_a_temperature_is_not_taken_for_the_time(tmp_path, header):  # bug 361
+    assert "name it with time =" in refusal(tmp_path, driven(tmp_path, f"{header}\n0,0,0\n20,30,80"))
+
+
+@pytest.mark.parametrize(
+    ("heading", "first", "last"),
+    [("sec", 5, 100), ("Temps", 5, 100), ("Zeit [hh:mm:ss]", "0:00:05", "0:01:40"), ("Zeit [Sek.]", 5, 100),
+     ("Time", "0:05", "1:40"), ("Time (UTC)", "2024-03-14 10:00", "2024-03-14 10:02")],
+)  # fmt: skip
+def test_a_second_tables_times_may_be_written_in_any_way(tmp_path, heading, first, last):  # bug 362
+    csv = f"time [s],speed,,{heading},wind\n0,0,,{first},0\n20,5,,{last},10\n"
+    assert "may hold the times" in refusal(tmp_path, driven(tmp_path, csv, "wind"))
+
+
+@pytest.mark.parametrize("top", ["name,constants.soc [-]", "name,constants.soc\n,-"])
+def test_a_fraction_for_a_constant_is_no_percentage(tmp_path, top):  # bug 363
+    def fed(measure):
+        model = interface("acme/m", inputs=(Variable("u", unit=measure),), outputs=(Variable("y"),))
+        rest = "[constants]\nsoc = 50\n" + wire("constants.soc", "a.u")
+        return floats(planned(tmp_path, f"{top}\nfull,0.8", model, rest)[0].tables[0].values)
+
+    assert fed(None) == fed("1") == fed("V") == [0.8]
+    with pytest.raises(Refused, match='"-" in line 1'):
+        fed("%")
+
+
+def test_a_column_named_like_an_input_that_nothing_feeds_is_no_label(tmp_path):  # bug 364
+    csv = "name,on\nfirst,yes\nsecond,no"
+    assert 'did you mean "inverter.on"' in refusal(tmp_path, swept(tmp_path, csv))
+    assert plans(
+        tmp_path, swept(tmp_path, csv, "[constants]\nc = true\n" + wire("constants.c", "inverter.on"))
+    )
+    assert plans(tmp_path, swept(tmp_path, "name,speed\nfirst,slow"))
+
+
+@pytest.mark.parametrize("heading", ["a.T", "a.cells[2]"])
+def test_a_rerun_on_current_models_remembers_a_titles_unit(tmp_path, heading):  # bug 367
+    def model(measure):
+        one = Variable("T", unit=measure)
+        cells = replace(one, name="cells", shape=(2,), cells=2)
+        return interface("acme/m", outputs=(Variable("y"),), parameters=(one, cells))
+
+    csv = f"All temperatures in °C\nname,{heading}\nhot,40"
+    [plan] = planned(tmp_path, csv, model("degC"), "parameters.cells = [1, 2]\n")
+    assert resolve(pinned(plan), [model("degC")]) == plan
+    with pytest.raises(Refused, match="may be the unit of"):
+        resolve(pinned(plan, current_models=True), [model("K")])
