@@ -1,5 +1,6 @@
 """The terms of all a supplier's hosts hold, whichever of them made the offer."""
 
+import pytest
 from msgspec.structs import replace
 from support import toys
 
@@ -41,11 +42,14 @@ def test_a_late_entry_undoes_neither_a_newer_one_nor_a_revocation():
     assert offered(stated(1, STRICT), Revoked("ash", "ash-2", 0.0), stated(2, STRICT)).visible("rival")
 
 
-def test_a_model_that_no_host_holds_any_more_is_hidden():
+@pytest.mark.parametrize(
+    "statement", [Statement(2, {"other": OPEN}), Statement(2, {"toy": OPEN}, ("toy",)), Statement(2, {})]
+)
+def test_a_model_that_no_host_holds_any_more_is_hidden(statement):
     catalogue = offered()
     catalogue.offer("ash-1", [])
     assert catalogue.visible("rival")
-    catalogue.statements.hear("ash", "ash-1", Statement(2, {"other": OPEN}))
+    catalogue.statements.hear("ash", "ash-1", statement)
     assert not catalogue.visible("rival")
 
 

@@ -6,11 +6,9 @@ import time
 import pytest
 from support.lab import Y
 
-OPEN = pytest.mark.xfail(strict=True, reason="bug 281: its table keeps the model in the host's statement")
-
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("policy", [pytest.param("policy.m.seats = 3", marks=OPEN), ""])
+@pytest.mark.parametrize("policy", ["policy.m.seats = 3", ""])
 def test_a_removed_model_is_refused_while_its_supplier_is_out(lab, policy):
     file = lab.fmu("m", [Y])
     lab.fmu("other", [Y], step="R[2] = 1;")

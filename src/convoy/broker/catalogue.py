@@ -179,7 +179,11 @@ class Catalogue:
             return False
         supplier, _, name = model.partition("/")
         stated = self._directory.statements.get(supplier, {})
-        holders = {host for host, statement in stated.items() if name in statement.terms}
+        holders = {
+            host
+            for host, statement in stated.items()
+            if name in statement.terms and name not in statement.absent
+        }
         return bool(missing & self._withdrawn) or (bool(holders) and holders <= self._offers.keys())
 
     async def apply_terms(self, tasks: Tasks) -> None:
@@ -202,10 +206,11 @@ class Catalogue:
         The terms of all a supplier's hosts hold, whichever host made the offer.
         """
         visible, terms_of = {}, functools.cache(self.statements.terms)
+        held_by = functools.cache(self.statements.held)
         for model in sorted(self._known.keys() | self._current.keys()):
             supplier, _, name = model.partition("/")
-            stated = terms_of(supplier)
-            if customer is not None and stated and name not in stated:
+            stated, held = terms_of(supplier), held_by(supplier)
+            if customer is not None and held is not None and name not in held:
                 continue  # no host holds it any more, so nobody could take back what it last allowed
             versions = [
                 self._narrow(version, tuple(stated.get(name, ()))) for version in self.versions(model)

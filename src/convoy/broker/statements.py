@@ -43,6 +43,15 @@ class Statements:
         found = [table[supplier][host] for table in tables if host in table.get(supplier, ())]
         return max(found, key=lambda statement: statement.revision, default=None)
 
+    def _of(self, supplier: str) -> list[tuple[str, Statement]]:
+        hosts = {*self._directory.statements.get(supplier, ()), *self._heard.get(supplier, ())}
+        return [(host, known) for host in sorted(hosts) if (known := self._known(supplier, host))]
+
+    def held(self, supplier: str) -> set[str] | None:
+        """The models that any of its hosts holds, whether it is up or not. None if none has said."""
+        statements = self._of(supplier)
+        return {name for _, statement in statements for name in statement.held} if statements else None
+
     def _follow_directory(self) -> None:
         if self._version != self._directory.statements_version:
             self._version = self._directory.statements_version
@@ -53,11 +62,8 @@ class Statements:
         self._follow_directory()
         if supplier not in self._holders:
             holders = self._holders[supplier] = {}
-            for host in sorted(
-                {*self._directory.statements.get(supplier, ()), *self._heard.get(supplier, ())}
-            ):
-                statement = self._known(supplier, host)
-                for key in statement.terms.items() if statement else ():
+            for host, statement in self._of(supplier):
+                for key in statement.terms.items():
                     holders.setdefault(key, []).append(host)
         return self._holders[supplier]
 

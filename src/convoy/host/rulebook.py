@@ -87,14 +87,15 @@ class Rulebook:
         if held is None:
             return False
         own = {model: self._config.terms_of(model) for model in sorted(held | self._config.policy.keys())}
-        terms = offers.stated(own)
+        absent = tuple(sorted(own.keys() - held))
+        terms = offers.stated(own, absent)
         unstated = {model: _TOO_LONG for model in own if terms[model] is not own[model]}
         for model in sorted(unstated.keys() - self.unstated.keys()):
             logger.error("%s: %s", printable(model), _TOO_LONG)
         self.unstated = unstated
-        if before is None or before.terms != terms:
+        if before is None or (before.terms, before.absent) != (terms, absent):
             self._revision += 1
-            self._agent.statement = Statement(self._revision, terms)
+            self._agent.statement = Statement(self._revision, terms, absent)
         shared = self.shared
         differences = {f"{m}: {text}" for m in held for text in disagreements(self._config, m, shared)}
         for text in sorted(differences - self._differences):
@@ -108,7 +109,7 @@ class Rulebook:
         known, own = message.own, self._agent.statement
         if known:  # it may be from an earlier life of this host, which the next statement must go past
             self._revision = max(self._revision, known.revision)
-            if own and known.revision >= own.revision and known.terms != own.terms:
+            if own and known.revision >= own.revision and (known.terms, known.held) != (own.terms, own.held):
                 self._agent.statement = None
         elsewhere = by_model(self.shared)
         if elsewhere != self._config.elsewhere:

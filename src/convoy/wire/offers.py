@@ -72,10 +72,10 @@ class Basket:
         self._size_bytes = total_bytes
 
 
-def stated(terms: Mapping[str, Terms]) -> dict[str, Terms]:
+def stated(terms: Mapping[str, Terms], absent: tuple[str, ...] = ()) -> dict[str, Terms]:
     """By model, what a statement has room for. The longest give way first, to terms that admit nobody."""
     fitting, closed = dict(terms), Terms()
-    excess_bytes = len(msgspec.msgpack.encode(Statement(1 << 52, fitting))) - MAX_STATEMENT_BYTES
+    excess_bytes = len(msgspec.msgpack.encode(Statement(1 << 52, fitting, absent))) - MAX_STATEMENT_BYTES
     if excess_bytes > 0:
         sizes = {model: len(msgspec.msgpack.encode(each)) for model, each in terms.items()}
         for model in sorted(sizes, key=sizes.__getitem__, reverse=True):

@@ -46,6 +46,11 @@ class Statement(Struct, frozen=True):
 
     revision: Number
     terms: dict[str, Terms]
+    absent: Names = ()  # the models that it only names
+
+    @property
+    def held(self) -> set[str]:
+        return self.terms.keys() - self.absent
 
 
 class Shared(Struct, frozen=True):
