@@ -136,6 +136,7 @@ class Broker:
         self._tasks.repeat(PERIOD_S, self._departures.settle)
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(0.25, self.held.share_room)
+        self._tasks.repeat(1.0, self.held.repin)
         self._tasks.repeat(reruns.PERIOD_S, reruns.Reruns(self.cluster).review)
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
         self._tasks.repeat(30.0, self._when_sure(self.held.sweep))

@@ -23,6 +23,7 @@ from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY
 from convoy.wire.peers import Findings, Store, Survey
 from convoy.wire.records import Job, Kind
+from convoy.wire.shared_tables import without_shared
 from convoy.wire.status import RunStatus, State
 
 log = logging.getLogger(__name__)
@@ -32,6 +33,7 @@ ORPHAN_S = 120.0  # well beyond the time that a submission may take from its fir
 _MOST_FORGOTTEN = 100
 _RETRY_S = 0.5
 _REST_S = 15.0  # a stalled run that lost its room would otherwise take it straight back
+_STRANDED_S = 5.0  # a host that only starts again is back by then, and a batch keeps one platform
 _LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
 _LEAD_BYTES_A_SLICE = 48 << 20  # the time to build a run grows with its memory
 _REPORTS_A_SLICE = 200
@@ -72,6 +74,8 @@ class Held:
         self._ending: set[str] = set()  # logs without a run to lead, given their end in this epoch
         self._awaiting: dict[tuple[str, int], list[str]] = {}  # by run and epoch: who has its shared tables
         self._new_batches: deque[str] = deque()
+        self._stranded_since_s: dict[str, float] = {}  # of the runs that need new platforms
+        self._job_marks: dict[str, int] = {}  # of those that have got them in this epoch
         self._queued_leads = self._slice_bytes = 0
         self._due: dict[str, None] = {}
         self._unwritten_bytes: dict[str, int] = {}  # of the unended runs held here
@@ -90,6 +94,7 @@ class Held:
         self.epochs.pop(run, None)
         self._appended.discard(run)
         self._ending.discard(run)
+        self._job_marks.pop(run, None)
         self.inherited_steps.pop(run, None)
         self.room.leave(run)
         self._masters.depose(run, self._tasks.now_s)
@@ -116,6 +121,27 @@ class Held:
             self._masters.set_aside(run, now_s)
             self._let_go(run)
         self._look_at(granted + ousted)  # the latter may have been cancelled just now
+
+    async def repin(self) -> None:
+        """Gives new platforms to runs that have not begun. Each is led again once its new job is saved."""
+        before, now_s = self._stranded_since_s, self._tasks.now_s
+        self._stranded_since_s = {}
+
+        def look(run: str) -> None:
+            if not (job := self._masters.repinned(run)):
+                return
+            self._stranded_since_s[run] = before.get(run, now_s)
+            if now_s - self._stranded_since_s[run] < _STRANDED_S:
+                return
+            if record := self._logs.last(run, Kind.JOB):
+                data = msgspec.msgpack.encode(without_shared(job, _decode_job(record.data).shared))
+                self._job_marks[run] = record.mark + 1
+                self._logs.append(run, Kind.JOB, record.mark + 1, data)
+                self._masters.set_aside(run, self._tasks.now_s)
+                self._let_go(run)
+                log.info("run gets new platforms", extra={"run": run})
+
+        await self._tasks.sliced(list(self.led), _LEADS_A_SLICE, look)
 
     def epoch_if_placeless(self, run: str) -> int | None:
         """Of a run that waits for room, and whose log names no copy."""
@@ -240,7 +266,8 @@ class Held:
         elif record is not None:
             if run in self._arriving:
                 self._arriving.pop(run)[1].discard(run)
-            if fate == "committed" and run in self.epochs and not self._logs.ended(run):
+            is_newest = record.mark >= self._job_marks.get(run, 0)
+            if is_newest and fate == "committed" and run in self.epochs and not self._logs.ended(run):
                 self._begin(run, record.data)
         elif run in self.epochs and run not in self._appended:
             if run in self._arriving:

@@ -47,7 +47,10 @@ class Reader:
         self._leading = leading
 
     def read_job(self, question: ReadJob) -> bytes | None:
-        records = self._logs.read(question.run, Kind.JOB, 0, 1) if self._logs.holds(question.run) else []
+        logs, run = self._logs, question.run
+        if not logs.holds(run) or (question.has_rows and logs.last_mark(run, Kind.ROWS) < 0):
+            return None
+        records = logs.read(run, Kind.JOB, max(logs.last_mark(run, Kind.JOB), 0), 1)
         return records[0].data if records else None
 
     async def read_rows(self, question: ReadRows) -> Rows | None:

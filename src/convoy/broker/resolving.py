@@ -152,7 +152,11 @@ def _digest(parcel: Parcel) -> bytes:
 def _encode(order: Order, index: int, scenario: Scenario, plan: Plan, shared: dict[str, int]) -> Resolved:
     run_id = order.batch and batches.run_id(order.batch, index)
     job = Job(run_id, order.batch, order.customer, plan, order.submitted_at, order.priority, order.scouts)
-    job = msgspec.structs.replace(job, keeps_edition=not plan.edition, original=scenario.original)
+    original = scenario.original
+    # Its rows will show whether another platform has done for the rerun of a finished run.
+    is_checked = original and original.state == "finished"
+    bound = tuple(name for name, unit in scenario.units.items() if unit.platform and not is_checked)
+    job = structs.replace(job, keeps_edition=not plan.edition, original=original, bound_units=bound)
     data = msgspec.msgpack.encode(without_shared(job, shared))
     if len(data) > MAX_RECORD_BYTES:
         with at(scenario.origin):

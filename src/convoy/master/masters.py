@@ -6,7 +6,7 @@ from functools import partial
 
 from convoy.master import footprint, saver
 from convoy.master.copies.copy import Copy
-from convoy.master.placement import moves
+from convoy.master.placement import moves, repinning
 from convoy.master.placement.admission import Admission, Applicant
 from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
@@ -226,6 +226,13 @@ class Masters:
             tenure.cancelled = True
         if run := self._runs.get(run_id):
             self._guard(run_id, partial(run.end, "cancelled"))
+
+    def repinned(self, run_id: str) -> Job | None:
+        """Its job with new platforms, if it `is_idle` before its start and needs them."""
+        run = self._runs.get(run_id)
+        if not (run and run.opening and self.is_idle(run_id)) or run.has_begun:
+            return None
+        return repinning.repinned(run.job, self.hosts)
 
     def uncompared(self) -> list[tuple[Job, int]]:
         """The reruns that have all their rows and wait for `note_compared`, each with its last step."""

@@ -15,7 +15,7 @@ from convoy.master.opening import Opening
 from convoy.master.runlog import PlacesRecord
 from convoy.master.saver import Saver
 from convoy.master.surroundings import Surroundings
-from convoy.scenario.wording import quoted
+from convoy.scenario.wording import listed, quoted
 from convoy.wire.records import Job
 from convoy.wire.status import RunStatus, State, UnitStatus
 
@@ -127,6 +127,10 @@ class Report:
         for index in record.unfaithful_groups:
             units = _names(self._slots[index])
             result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")
+        if moved := self._job.first_platforms:
+            result.notes.append(
+                f"Before it began, {listed(moved)} got a new platform, as no host would take the first."
+            )
         result.notes += differences.notes(record, self._slots)
         if self._crew:
             result.notes += self._treatments(self._crew)

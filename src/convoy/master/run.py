@@ -77,6 +77,7 @@ class Run:
         )
         self._paused = False  # for an unreachable supplier. Rows that others can still compute wait here.
         self._end_index: int | None = None
+        self.has_begun = False  # its row 0 is settled
         self.opening: Opening | None = Opening(job, self.exact, self.roster, around, under_way=False)
         if exchange:
             self._begin(read_exchange(log, exchange[1]))
@@ -113,7 +114,7 @@ class Run:
                     self.job,
                     self._scouts_off(stage),
                 )
-        self.opening = None
+        self.opening, self.has_begun = None, True
         roster, feeder, differences = self.roster, self._feeder, self._differences
         self._repeats = repeats = Repeats(exact, self._log, roster, feeder, around, exchange, differences)
         self._crew = Crew(exact, roster, feeder, around, exchange, self._record, differences, repeats)

@@ -85,6 +85,7 @@ class ReadJob(Part):
     """Answer: the encoded Job, or None."""
 
     run: str
+    has_rows: bool = False  # as in `requests.GetJob`
 
 
 class ReadTable(Part):

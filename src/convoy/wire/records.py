@@ -14,7 +14,8 @@ from convoy.scenario.plan import Plan
 class Kind(IntEnum):
     """Kinds below 16 belong to the log itself."""
 
-    JOB = 16  # a Job, once, before all others; or a shared table's Numbers, followed only by an empty END
+    JOB = 16  # a Job, before all others; or a shared table's Numbers, followed only by an empty END
+    # A Job with other platforms may follow, but only before EXCHANGE. The newest counts.
     EXCHANGE = 17  # the initialisation exchange, once, before row 0
     ROWS = 18  # saved rows, packed by `wire.blocks`; the mark is the last row's step
     PLACES = 19  # where the groups run, and what has befallen them; the newest counts
@@ -36,3 +37,5 @@ class Job(Struct, frozen=True):
     first_hosts: tuple[str, ...] = ()  # for each group, or for none: see `placement.dealing`
     keeps_edition: bool = False  # its plan is of edition 0 only because it repeats a run that had one
     original: Original | None = None  # of a rerun
+    bound_units: tuple[str, ...] | None = None  # that must keep their platforms; None for all
+    first_platforms: dict[str, str] = {}  # of the units that have got another since

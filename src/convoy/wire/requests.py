@@ -267,6 +267,7 @@ class GetJob(Request):
     """Reply: RunJob."""
 
     run: str
+    has_rows: bool = False  # then no replica answers that lacks them, as it may have earlier platforms too
 
 
 class RunJob(Reply):

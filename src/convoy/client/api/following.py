@@ -190,7 +190,10 @@ class Following:
         return fetch_job(self.session, run_id)
 
     def jobs(self, runs: Sequence[RunStatus]) -> list[Job]:
-        return in_parallel(self.job, [run.id for run in runs], at_once=JOBS_AT_ONCE)
+        return in_parallel(self._job_of, runs, at_once=JOBS_AT_ONCE)
+
+    def _job_of(self, run: RunStatus) -> Job:
+        return fetch_job(self.session, run.id, run.saved_step is not None and run.saved_step >= 0)
 
 
 def _word(target: Target) -> str:

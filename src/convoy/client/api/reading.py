@@ -56,7 +56,7 @@ class Reading(Following):
             )
         last_step = self._confirmed(status, status.saved_step)
         return Result(
-            self.job(status.id).plan,
+            self._job_of(status).plan,
             self.blocks_of(status.id),
             last_step,
             selection,
