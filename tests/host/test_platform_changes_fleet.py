@@ -1,15 +1,26 @@
 """A host's libraries or environment change under its runs. Each test's last or first case is a control."""
 
 import json
+import os
 import shutil
+import struct
 import time
+from contextlib import nullcontext
 
 import pytest
+from msgspec.structs import replace
 from support.lab import ENDED, GAIN, U, Y, var
 
-BUG_277 = pytest.mark.xfail(strict=True, reason="bug 277: hidden outputs count in a first probe")
-BUG_279 = pytest.mark.xfail(strict=False, reason="bug 279: it races with the updated host's probe")
+from convoy.client.api import Client
+from convoy.fmi import footing, namespaces
+from convoy.fmi.describe import unpack
+from convoy.fmi.group import Group
+from convoy.fmi.pristine import Damaged
+from convoy.scenario.plan import GroupSpec, UnitSpec
 
+POINTER = "#include <dlfcn.h>\nstatic double (*density)(double);"
+OPEN = 'density = dlsym(dlopen("libprops.so", RTLD_NOW), "density");'
+STEP = "R[2] = density(t);"
 NEEDS = {
     "nothing": {},
     "a stop time": {"setup": "if (!has_stop) return 3;"},
@@ -39,10 +50,7 @@ def rerun_is_refused_or_alike(lab, run):
         assert lab.columns(json.loads(done.stdout)["runs"][0]["id"]) == lab.columns(run)
 
 
-@pytest.mark.parametrize(
-    ("release", "awaits_probe"),
-    [(2, True), pytest.param(2, False, marks=[BUG_279, pytest.mark.heavy]), (1, False)],
-)
+@pytest.mark.parametrize(("release", "awaits_probe"), [(2, True), (2, False), (1, False)])
 def test_a_run_that_is_submitted_while_the_last_old_host_drains_goes_to_an_updated_one(
     lab, monkeypatch, release, awaits_probe
 ):
@@ -71,10 +79,7 @@ def test_a_run_that_is_submitted_while_the_last_old_host_drains_goes_to_an_updat
     assert lab.wait(run, seconds=30)["state"] == "finished"
 
 
-@pytest.mark.parametrize(
-    ("days", "loses_disk"),
-    [("29", False), pytest.param("29", True, marks=[BUG_277, pytest.mark.heavy]), ("30", True)],
-)
+@pytest.mark.parametrize(("days", "loses_disk"), [("29", False), ("29", True), ("30", True)])
 def test_a_hidden_output_that_tells_of_the_licence_strands_no_run(lab, monkeypatch, days, loses_disk):
     monkeypatch.setenv("LICENCE_DAYS", "30")
     variables = [Y, GAIN, var("licence_days_left", 4, "output")]
@@ -99,6 +104,7 @@ def test_a_library_that_is_updated_under_a_batch_fails_no_run_and_changes_no_bit
     monkeypatch.setenv("LD_LIBRARY_PATH", str(library.parent))
     lab.fmu("m", [Y], link=["-L.", "-lprops"], top="double density(double);", step="R[2] = density(t);")
     lab.up(more="defaults.seats = 4")
+    (first,) = platforms(lab)
     lab.convoy("submit", *(lab.scenario(f"r{n}", {"a": "m"}) for n in range(80)))
 
     def runs():
@@ -116,9 +122,15 @@ def test_a_library_that_is_updated_under_a_batch_fails_no_run_and_changes_no_bit
             lab.write("new", content).replace(library)
             await_other_platform(lab, now)
     errors = [lab.wait(run["id"])["error"] for run in runs() if run["state"] != "finished"]
-    lab.convoy("results", "last", "-o", "out/", "--format", "csv")
-    values = [lab.read(path)["a.y"][-1] for path in lab.folder.glob("out/**/*.csv")]
-    assert (set(errors) - {None}, values.count(2), values.count(1)) == (set(), 0, 80)
+    assert set(errors) <= {None}
+    with Client(lab.dir / "profile.toml") as client:
+        results = [client.result(run) for run in client.status("last")]
+        found = [
+            (r.manifest().scenario.units["a"].platform == first, r.table()["a.y"][-1].as_py())
+            for r in results
+        ]
+    assert len(found) == 80
+    assert set(found) <= {(True, 1), (False, 2)}  # a queued run may have got the new platform
 
 
 @pytest.mark.parametrize("folder", ["local", "system"])
@@ -144,9 +156,7 @@ def test_a_rerun_never_gets_other_bits_from_a_library_that_its_model_opens(lab, 
     old, new = libraries(lab)
     library = lab.write("system/libprops.so", old)
     monkeypatch.setenv("LD_LIBRARY_PATH", str(library.parent))
-    top = "#include <dlfcn.h>\nstatic double (*density)(double);"
-    load = 'density = dlsym(dlopen("libprops.so", RTLD_NOW), "density");'
-    lab.fmu("m", [U, Y, GAIN], top=top, new=load, step="R[2] = density(t);", **NEEDS[needs])
+    lab.fmu("m", [U, Y, GAIN], top=POINTER, new=OPEN, step=STEP, **NEEDS[needs])
     lab.up()
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}))
     assert lab.columns(run)["a.y"][-1] == 1
@@ -171,3 +181,99 @@ def test_a_changed_output_makes_a_new_platform_once_it_is_published(lab, monkeyp
     config.write_text(config.read_text().replace('"y"', '"y", "days"'))
     await_other_platform(lab, before, seconds=60)
     assert platforms(lab) != before
+
+
+def test_a_change_of_the_published_outputs_strands_no_run(lab):
+    lab.fmu(
+        "m", [Y, GAIN, var("inner", 4, "output")], step="R[2] += h; R[4] = 1; if (R[3] == 2) usleep(2000);"
+    )
+    lab.up(more='policy.m.outputs = ["y"]')
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=100))
+    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    lab.fleet("kill", "s-1")
+    config = lab.dir / "nodes/s-1/host.toml"
+    config.write_text(config.read_text().replace('"y"', '"y", "inner"'))
+    lab.fleet("start", "s-1")
+    assert lab.wait(run, seconds=50)["state"] == "finished"
+
+
+@pytest.mark.parametrize("folder", ["ahead", "ahead/glibc-hwcaps/x86-64-v2"])
+@pytest.mark.parametrize("how", ["linked", "opened"])
+def test_a_library_that_comes_to_a_folder_of_the_models_rpath_makes_a_new_platform(lab, how, folder):
+    if "x86" in folder and os.uname().machine != "x86_64":
+        pytest.skip("that folder is for another CPU")
+    old, new = libraries(lab)
+    lab.write("system/libprops.so", old)
+    lab.shares_folder = True  # or its instances would not see the RPATH's folders
+    link = [f"-Wl,-rpath,{lab.folder}/ahead:{lab.folder}/system"]
+    if how == "linked":
+        lab.fmu("m", [Y], link=["-L.", "-lprops", *link], top="double density(double);", step=STEP)
+    else:
+        lab.fmu("m", [Y], link=link, top=POINTER, new=OPEN, step=STEP)
+    assert lab.run({"a": "m"})["a.y"][-1] == 1
+    before = platforms(lab)
+    lab.write("new", new).replace(lab.write(f"{folder}/other", "").with_name("libprops.so"))
+    await_other_platform(lab, before, seconds=60)
+    assert platforms(lab) != before
+    assert lab.run({"a": "m"})["a.y"][-1] == 2
+
+
+@pytest.mark.parametrize("changes", [True, False])
+def test_a_library_that_changes_just_before_its_model_opens_it_gives_no_row(lab, changes):
+    """Its agent has not looked yet. The control writes the same content again."""
+    old, new = libraries(lab)
+    library = lab.write("system/libprops.so", old)
+    step = f'density = dlsym(dlopen("{library}", RTLD_NOW), "density"); {STEP}'
+    model = unpack(lab.fmu("m", [Y], top=POINTER, step=step), lab.folder / "unpacked")
+    stamps = footing.find(model, "machine", "", footing.Conduct({}, {str(library): 1})).libraries
+    unit = UnitSpec("a", "m", model.sha256, "", {}, (), ("y",))
+    (work := lab.folder / "work").mkdir()
+    group = Group(GroupSpec(0.1, (unit,), 0, 1), [replace(model, host_libraries=stamps)], work)
+    group.read()
+    group.start()
+    lab.write("new", new if changes else old).replace(library)
+    with pytest.raises(Damaged) if changes else nullcontext():
+        assert group.advance(b"", 1, 1) == (1, struct.pack("<d", 1))
+
+
+def test_a_model_that_unpacks_a_library_into_its_own_tmp_runs(lab):
+    if namespaces.refusal():
+        pytest.skip("instances have no /tmp of their own here")
+    old, _ = libraries(lab)
+    top = f"{POINTER}\nstatic const unsigned char library[] = {{{','.join(map(str, old))}}};"
+    new = 'FILE *f = fopen("/tmp/libprops.so", "w"); fwrite(library, 1, sizeof library, f); fclose(f);'
+    lab.fmu("m", [Y], top=top, new=new + OPEN.replace("libprops", "/tmp/libprops"), step=STEP)
+    lab.up()
+    assert lab.wait(lab.submit(lab.scenario("run", {"a": "m"})), seconds=40)["state"] == "finished"
+
+
+@pytest.mark.heavy
+def test_only_a_run_that_has_not_begun_and_names_no_platform_gets_a_new_one(lab, monkeypatch):
+    old, new = libraries(lab)
+    library = lab.write("system/libprops.so", old)
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(library.parent))
+    step = f"{STEP} if (R[3] == 2) usleep(2000);"
+    lab.fmu("m", [Y, GAIN], link=["-L.", "-lprops"], top="double density(double);", step=step)
+    lab.up(brokers=3)
+    (first,) = platforms(lab)
+    lab.columns(finished := lab.submit(lab.scenario("free", {"a": "m"})))
+    begun = lab.submit(lab.scenario("slow", {"a": ("m", "parameters = { gain = 2 }")}, stop=50_000))
+    lab.wait(begun, lambda status: (status["saved_step"] or 0) > 0)
+    lab.fleet("kill", "s-1")
+    bound = lab.submit(lab.scenario("bound", {"a": ("m", f'platform = "{first}"')}))
+    rerun = json.loads(lab.convoy("rerun", finished, "--json").stdout)["runs"][0]["id"]
+    free = lab.submit("free.toml")
+    lab.write("new", new).replace(library)
+    lab.fleet("start", "s-1")
+    assert lab.columns(free)["a.y"][-1] == 2
+    assert "a got a new platform" in lab.status(free)["notes"][0]
+    assert "a.y differs at step 1" in lab.wait(rerun)["error"]
+    assert [lab.status(run)["state"] for run in (begun, bound)] == ["stalled", "stalled"]
+    lab.fleet("kill", lab.status(free)["master"])
+    with Client(lab.dir / "profile.toml") as client:
+        assert [client.result(free).manifest().scenario.units["a"].platform] == platforms(lab) != [first]
+        stalled_at = client.run(begun).saved_step
+        lab.write("new", old).replace(library)
+        assert lab.columns(bound)["a.y"][-1] == 1
+        lab.wait(begun, lambda status: (status["saved_step"] or 0) > stalled_at)
+        assert set(client.result(begun, partial=True).table()["a.y"].to_pylist()[1:]) == {1}

@@ -14,6 +14,7 @@ from convoy.errors import Refused
 from convoy.fmi.describe import unpack
 from convoy.fmi.footing import Conduct
 from convoy.fmi.qualify import probe
+from convoy.scenario.platforms import agree
 from convoy.scenario.resolve import resolve
 
 LATE = ["double density(double t) { return t; }", "double density(double t) { return t > 50 ? 0 : t; }"]
@@ -58,7 +59,7 @@ def test_a_platform_follows_libraries_and_first_rows_and_nothing_else(lab, monke
     monkeypatch.setenv("COOLANT", "glycol")
     lab.fleet("start", "s-1")
     until(lambda: changed() == {"reading"})
-    machine = before["plain"].rsplit("/", 2)[0]
+    machine = before["plain"].rsplit("/", 1)[0]
     assert lab.run({"a": ("plain", f'platform = "{machine}"')})["a.y"][-1] == pytest.approx(1)
 
 
@@ -83,6 +84,21 @@ def test_a_run_goes_to_the_hosts_that_agree_with_its_pin(pinned, hosts):
     assert {host.name for host in world.masters.hosts.candidates(group)} == hosts
 
 
+@pytest.mark.parametrize(
+    ("other", "agrees"),
+    [
+        ("m/a@y:1", True),
+        ("m/a", True),
+        ("m/a@z:2", True),
+        ("m/a@y:2", False),
+        ("m/b@z:1", False),
+        ("m/a/c@z:1", False),
+    ],
+)
+def test_first_rows_count_only_if_they_are_of_the_same_outputs(other, agrees):
+    assert agree("m/a@y:1", other) == agree(other, "m/a@y:1") == agrees
+
+
 def test_a_pin_is_never_made_vaguer():
     def pinned(pin, offered):
         scenario = toys.ring(["ash"], 10)
@@ -98,4 +114,4 @@ def test_a_pin_is_never_made_vaguer():
 def test_the_probes_first_rows_are_those_of_earlier_releases(lab):
     """Or every run that pins a platform would stall after an upgrade."""
     model = unpack(lab.fmu("lag", [U, Y], step="R[2] += h * (float) R[1];"), lab.folder / "unpacked")
-    assert probe(model).conduct == Conduct((0, 2215789632, 3876079750, 3319087104, 3168546213), {})
+    assert probe(model).conduct == Conduct({"y": 2303841652}, {})

@@ -114,5 +114,8 @@ def follow_units() -> None: ...
 def load_library(path: bytes, /) -> None:
     """As a model's is loaded, and for good. A failure is left for whoever loads it next to report."""
 
+def count_loads() -> int:
+    """How many libraries this process has ever loaded."""
+
 def maths_features() -> str:
     """The CPU features in effect that change the maths library's results, with spaces between."""

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi import _native, state, switchboard
+from convoy.fmi import _native, footing, state, switchboard
 from convoy.fmi.assemble import assemble
 from convoy.fmi.model import Model
 from convoy.fmi.python_models import is_python_model
@@ -56,6 +56,7 @@ class Group:
         """Its progress shows its units under numbers from `first_index` on."""
         self.failure: ModelError | None = None
         self._spec = spec
+        self._watch = footing.Watch(models)
         self._reading: bytes | None = None
         self._in_python = any(is_python_model(Path(model.folder, "resources")) for model in models)
         self._input_bytes = spec.input_cells * CELL_BYTES
@@ -128,6 +129,7 @@ class Group:
         steps before it and sets `failure`.
         """
         done, rows = self._loop.advance(inputs, count, budget_s)
+        self._watch.check(has_failed=done < count and bool(self._loop.failure()))
         if self._scouts.process:
             self._scouts.follow(self._first_rows(inputs, done))
         if done < count and (failure := self._loop.failure()):
@@ -196,4 +198,6 @@ class Group:
         try:
             yield
         except _native.Failure as failure:
+            self._watch.check(has_failed=True)
             raise self._fail(*failure.args) from None
+        self._watch.check(has_failed=False)

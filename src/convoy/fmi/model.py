@@ -7,7 +7,7 @@ from msgspec import Struct, field
 
 from convoy.scenario.interface import Timing, Variable
 
-Stamp = tuple[int, int, int] | None  # of a file, if it is there
+Stamp = tuple[tuple[int, int, int], int] | None  # of a file that is there: inode, size and time; checksum
 
 
 class Binary(Struct, frozen=True, omit_defaults=True):

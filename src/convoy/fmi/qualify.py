@@ -39,7 +39,6 @@ class Probe(Struct, frozen=True):
     start: ProbedStart = ""
     first_step_fails: bool = False
     conduct: Conduct | None = None  # only what any probe on a like host would find
-    output_checksums: dict[str, int] = {}  # of each output in those rows
     real_ports: bool = False  # see Model
     addresses: tuple[str, ...] = ()  # see Model
 
@@ -94,9 +93,10 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         # A passing trouble may have been what changed its inputs or its start.
         usual = start == "plain" and trials.varies == bool(model.inputs)
         if first.conduct and second.conduct and first.conduct.loads_like(second.conduct):
-            rows = first.conduct.rows if usual and first.conduct.rows == second.conduct.rows else ()
-            conduct = replace(first.conduct, rows=rows)
-            verdict = replace(verdict, conduct=conduct, output_checksums=first.output_checksums)
+            outputs = (
+                first.conduct.outputs if usual and first.conduct.outputs == second.conduct.outputs else {}
+            )
+            verdict = replace(verdict, conduct=replace(first.conduct, outputs=outputs))
         return replace(verdict, start=start, first_step_fails=bool(first.problem) and len(first.rows) == 1)
 
 

@@ -73,7 +73,6 @@ class Outcome(Struct):
     values: list[list[float]] = []  # the Float64 outputs of each step from 1 on
     has_programs: bool = False  # a process that it started was still there at the end
     conduct: footing.Conduct | None = None
-    output_checksums: dict[str, int] = {}  # of each output in the conduct's rows
 
 
 def main() -> None:
@@ -165,8 +164,9 @@ class _Life:
             if group.step == footing.COMPARED_STEPS:
                 own = self._states.parent, self._model.folder
                 loaded = footing.checksums(footing.mapped() - self._mapped_before, own)
-                outcome.conduct = footing.Conduct(tuple(map(footing.row_checksum, self._first_rows)), loaded)
-                outcome.output_checksums = footing.output_checksums(self._model, self._first_rows)
+                outcome.conduct = footing.Conduct(
+                    footing.output_checksums(self._model, self._first_rows), loaded
+                )
         later_s = sorted(costs_s[len(costs_s) // 4 :])
         usual_s = later_s[: len(later_s) - len(later_s) // 20]  # without the machine's interruptions
         outcome.step_cost_s = sum(usual_s) / max(len(usual_s), 1)

@@ -388,7 +388,6 @@ class Library:
         bounds = self.hang_timeout_s(name), least(rules.seats, rules.host_seats)
         order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds, version.sha256)
         order.shared_paths, order.setting = self._shared_paths(name), where.setting
-        order.outputs = self._config.terms_of(name).outputs
         try:
             answer = await self._workshop.prepare(order)
             load = partial(where.load, answer.sha256, text_bytes)
@@ -477,7 +476,7 @@ class Library:
             supplier=config.supplier,
             name=name,
             sha256=sha256,
-            platform=prepared.footing.platform,
+            platform=prepared.footing.stem,
             fmi_version=model.fmi_version,
             inputs=tuple(model.inputs),
             outputs=tuple(model.outputs),
@@ -493,8 +492,8 @@ class Library:
             one_a_host=bool(model.addresses),
         )
         interface = narrowed(interface, rules.terms)
-        if prepared.kept and prepared.kept.holds_for(each.name for each in interface.outputs):
-            interface = structs.replace(interface, platform=prepared.kept.platform)
+        platform = prepared.footing.platform(each.name for each in interface.outputs)
+        interface = structs.replace(interface, platform=platform)
         shared_seats = least(rules.seats, rules.instances)
         seats = least(shared_seats, rules.host_seats)
         costs = prepared.step_cost_s, prepared.memory_bytes

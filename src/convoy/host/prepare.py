@@ -22,8 +22,7 @@ from convoy.fmi.describe import unpack
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
 from convoy.fmi.qualify import probe
-from convoy.host.shelf import Answer, Kept, Order, Prepared, Shelf
-from convoy.scenario.patterns import matcher
+from convoy.host.shelf import Answer, Order, Prepared, Shelf
 
 _NICENESS = 10
 _OF_THE_MACHINE = (
@@ -51,8 +50,7 @@ def prepare(order: Order) -> Answer:
         if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.mend(prepared):
             if prepared.model.shared_paths != order.shared_paths or not prepared.footing.holds(order.setting):
                 # Its files stay, as runs may be using them.
-                anew = _probed(prepared.model, order, shelf)
-                shelf.save(order.text_bytes, replace(anew, kept=_kept(prepared, anew, order)))
+                shelf.save(order.text_bytes, _probed(prepared.model, order, shelf))
             return Answer(sha256)
         folder = shelf.unpacked(sha256, order.text_bytes)
         shelf.record(sha256, order.text_bytes).unlink(missing_ok=True)
@@ -73,21 +71,9 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
     found = probe(model, order.hang_timeout_s, order.seats)
     stands_on = footing.find(model, shelf.platform, order.setting, found.conduct)
     facts = asdict(found)
+    del facts["conduct"]
     model = replace(model, real_ports=facts.pop("real_ports"), addresses=facts.pop("addresses"))
     return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **facts)
-
-
-def _kept(before: Prepared, now: Prepared, order: Order) -> Kept | None:
-    """So that an output which no run can read, such as a licence's remaining days, strands none."""
-    if not all(each.conduct and each.conduct.rows for each in (before, now)):
-        return None
-    published = list(filter(matcher(order.outputs), now.output_checksums))
-    last = Kept(before.footing.platform, before.output_checksums, frozenset())
-    old = before.kept if before.kept and before.kept.holds_for(published) else last
-    changed = frozenset(name for name, _ in now.output_checksums.items() - old.output_checksums.items())
-    kept = replace(old, changed=changed)
-    same_libraries = old.platform.rpartition("/")[0] == now.footing.platform.rpartition("/")[0]
-    return kept if same_libraries and kept.holds_for(published) else None
 
 
 def _may_pass(error: BaseException | None) -> bool:

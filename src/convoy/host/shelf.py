@@ -6,7 +6,7 @@ DATA/models/SHA256/prepared-N      written last, after all else is on the disk
 """
 
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,24 +16,13 @@ from msgspec import Struct
 
 from convoy import fmi
 from convoy.fmi import pristine
-from convoy.fmi.footing import Conduct, Footing, present_setting
+from convoy.fmi.footing import Footing, present_setting
 from convoy.fmi.model import Model
 from convoy.scenario.interface import ProbedStart
 
 T = TypeVar("T")
 
 _CHECKSUM_BYTES = 8
-
-
-class Kept(Struct, frozen=True):
-    """An earlier probe's platform, from which the present one differs only in outputs that were hidden."""
-
-    platform: str
-    output_checksums: dict[str, int]  # of that probe
-    changed: frozenset[str]
-
-    def holds_for(self, published: Iterable[str]) -> bool:
-        return self.changed.isdisjoint(published)
 
 
 class Prepared(Struct):
@@ -52,9 +41,6 @@ class Prepared(Struct):
     scouts_problem: str | None
     start: ProbedStart
     first_step_fails: bool = False
-    conduct: Conduct | None = None
-    output_checksums: dict[str, int] = {}
-    kept: Kept | None = None
     fmu_checksum: int = 0
 
 
@@ -70,7 +56,6 @@ class Order(Struct):
     sha256: str = ""  # if it is known, a file with another is not loaded
     shared_paths: tuple[str, ...] = ()
     setting: str = ""  # the agent's, which its workers inherit
-    outputs: tuple[str, ...] = ("*",)  # the patterns of those that are published
 
 
 class Answer(Struct):

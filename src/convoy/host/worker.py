@@ -80,13 +80,13 @@ def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
 def _group(message: Create, folder: Path, progress_fd: int, household: Household) -> Group | Ensemble:
     models, care = message.models, (message.start.beginning or message.start).care or Care()
     transit = [folder.parent.with_name(TRANSIT)]
-    with footing.loading(models):
-        with progress.noting_full_disk(progress_fd):
-            if len(models) > 1 and any(model.own_process for model in models):
-                household.settle(folder, models, transit)
-                return Ensemble(message.spec, models, folder, progress_fd, care, household)
-            confinement.confine(folder, models, transit)
-        return Group(message.spec, models, folder, progress_fd, care)
+    footing.Watch(models).check_before_confinement()
+    with progress.noting_full_disk(progress_fd):
+        if len(models) > 1 and any(model.own_process for model in models):
+            household.settle(folder, models, transit)
+            return Ensemble(message.spec, models, folder, progress_fd, care, household)
+        confinement.confine(folder, models, transit)
+    return Group(message.spec, models, folder, progress_fd, care)
 
 
 def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:

@@ -261,6 +261,7 @@ static PyObject *load_library(PyObject *module, PyObject *path) {
 
 static PyMethodDef FUNCTIONS[] = {
     METHOD("load_library", load_library, METH_O),
+    METHOD("count_loads", count_loads, METH_NOARGS),
     METHOD("maths_features", maths_features, METH_NOARGS), METHOD("follow_units", follow_units, METH_NOARGS), {NULL}};
 
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.fmi._native", .m_size = -1,

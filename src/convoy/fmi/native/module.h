@@ -37,5 +37,6 @@ PyObject *initialise(LoopObject *, PyObject *);
 
 PyObject *serialize(LoopObject *, PyObject *);
 PyObject *maths_features(PyObject *, PyObject *);
+PyObject *count_loads(PyObject *, PyObject *);
 
 #endif

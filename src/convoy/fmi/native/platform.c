@@ -1,5 +1,7 @@
-/* The CPU features that the C library really uses, after any masking with GLIBC_TUNABLES. */
+/* The CPU features that the C library really uses, after any masking with GLIBC_TUNABLES, and what it has loaded. */
 #include "module.h"
+
+#include <link.h>
 
 #if defined(__x86_64__) && __has_include(<sys/platform/x86.h>)
 #include <sys/platform/x86.h>
@@ -16,4 +18,15 @@ PyObject *maths_features(PyObject *module, PyObject *unused) {
 #else
     return PyUnicode_FromString("");
 #endif
+}
+
+static int note_loads(struct dl_phdr_info *info, size_t size, void *count) {
+    *(unsigned long long *)count = info->dlpi_adds;
+    return 1;
+}
+
+PyObject *count_loads(PyObject *module, PyObject *unused) {
+    unsigned long long count = 0;
+    dl_iterate_phdr(note_loads, &count);
+    return PyLong_FromUnsignedLongLong(count);
 }
