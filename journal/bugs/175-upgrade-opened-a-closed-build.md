@@ -12,6 +12,7 @@ pinned it since.
 
 **Test.** `test_the_upgrade_opens_no_build_whose_file_is_gone` in `tests/host/test_closed_builds.py`.
 
-**What remains.** For the customers who pin it, such a build follows the model's present policy in all else, also a policy that is widened after the upgrade.
-So they can see and set parameters that were opened only for its successor. Closing them all would stall runs under way that set some.
+**What remains.** For the customers who pin it, such a build keeps the parameters and outputs that its model has at the host's first start on this release.
+If the owner opened more for its successor before that, they get those too. No fix is possible: 0.4.0 stored nothing of the earlier policy, and had itself opened the build
+by any change that it ran with. Closing them all would stall runs under way that set some.
 `test_a_build_that_is_pinned_after_the_upgrade_stays_narrow` is expected to fail there.

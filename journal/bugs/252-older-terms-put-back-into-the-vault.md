@@ -8,8 +8,10 @@ A host that then fetched the build for a run offered it to that customer again. 
 **Fix.** A build from the vault serves only customers whose runs pin it, whatever its terms say. The terms can only narrow that, so putting back old ones
 gains no more than deleting them.
 
-**What remains.** For those customers, whoever writes to the vault can widen the build's parameters and outputs, up to the owner's present policy for the model.
-To close that, the brokers would have to keep each replaced build's terms. Refusing such builds instead would stall the accepted runs that the vault is there to save.
+Since bug 421, hosts also state the terms on which they last held a build, and those hold beside the vault's.
+
+**What remains.** If every host that held the owner's file has lost its disk or been revoked, then for those customers, whoever writes to the vault can widen the build's parameters and outputs, up to the owner's present policy for the model.
+To close that, the brokers would have to keep a host's statement against its own later word. Refusing such builds instead would stall the accepted runs that the vault is there to save.
 
 **Cost.** Once no host that had the owner's file is left to offer a replaced build, a customer with no run on it cannot begin one.
 

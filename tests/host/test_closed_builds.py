@@ -1,6 +1,8 @@
 """What its owner has closed leaves no host: not with a later build, and not through a slip in the file."""
 
 import asyncio
+import hashlib
+import re
 import shutil
 from collections import Counter
 
@@ -12,9 +14,10 @@ from support.library import hurry, offered, opened, pin, put, refresh_until, set
 from support.supplier import host_config
 from support.trust import wait_for
 
-from convoy.host import shelf
+from convoy.host import former, shelf
 from convoy.host.config import Policy
 from convoy.host.library import scan
+from convoy.host.version import Version
 from convoy.scenario.plan import GroupSpec, UnitSpec
 from convoy.wire.terms import Terms
 
@@ -103,6 +106,11 @@ def test_a_build_from_the_vault_keeps_its_terms_or_serves_only_those_who_pin_it(
     asyncio.run(main())
 
 
+def as_left_by_0_4(config, index):
+    shelf.write(config.data / "models" / "index", index)
+    (config.data / "models" / "former").unlink()
+
+
 @pytest.mark.parametrize("file", ["replaced before", "replaced meanwhile", "unchanged"])
 def test_the_upgrade_opens_no_build_whose_file_is_gone(tmp_path, file):
     config = host_config(tmp_path, defaults=NARROW, models_in_vault=False)
@@ -112,7 +120,7 @@ def test_the_upgrade_opens_no_build_whose_file_is_gone(tmp_path, file):
         (await opened(config)).close()
         stamp = None if file == "replaced before" else scan(config.models)[old[0]][1]
         index = [{"name": old[0], "sha256": old[1], "stamp": stamp, "needed_at": 1.0}]
-        shelf.write(config.data / "models" / "index", index)
+        as_left_by_0_4(config, index)
         if file != "unchanged":
             put(config, "new")
         config.defaults = OPEN
@@ -129,9 +137,7 @@ def test_the_upgrade_opens_no_build_whose_file_is_gone(tmp_path, file):
 LOST_TERMS = pytest.mark.xfail(strict=True, reason="bug 175: a pinned build takes its successor's parameters")
 
 
-@pytest.mark.parametrize(
-    "opens", ["never", *(pytest.param(when, marks=LOST_TERMS) for when in ("before", "afterwards"))]
-)
+@pytest.mark.parametrize("opens", ["never", "afterwards", pytest.param("before", marks=LOST_TERMS)])
 def test_a_build_that_is_pinned_after_the_upgrade_stays_narrow(tmp_path, opens):
     config = host_config(tmp_path, defaults=NARROW, models_in_vault=False)
     old = put(config, "old")
@@ -140,7 +146,7 @@ def test_a_build_that_is_pinned_after_the_upgrade_stays_narrow(tmp_path, opens):
         (await opened(config)).close()
         put(config, "new")
         index = [{"name": old[0], "sha256": old[1], "stamp": None, "needed_at": 1.0}]
-        shelf.write(config.data / "models" / "index", index)
+        as_left_by_0_4(config, index)
         config.defaults = OPEN if opens == "before" else NARROW
         library = await opened(config)
         pin(library, old)
@@ -271,3 +277,61 @@ def test_older_terms_in_the_vault_open_a_build_to_no_other_customer(tmp_path, mo
 def test_older_terms_in_the_vault_publish_no_more_of_a_build(tmp_path, monkeypatch):
     hurry(monkeypatch)
     assert not older_terms_put_back(tmp_path, lambda library, old: allows(library, old, "korvath", x0=1.0))
+
+
+@pytest.mark.parametrize("other_host", ["has a run on it", "is down"])
+def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, other_host):
+    def build(gain):
+        lab.fmu("lag", [U, Y], step=f"R[2] += {gain} * h; usleep(1000);")
+        return hashlib.sha256((lab.folder / "models/s/lag.fmu").read_bytes()).hexdigest()
+
+    def current():
+        """With the number of hosts that offer it."""
+        listed = msgspec.json.decode(lab.convoy("models", "--json").stdout)
+        return [(each["sha256"], listed["hosts"]["s/lag"]) for each in listed["models"]]
+
+    old = build(7)
+    lab.up(hosts=2)
+    pinning = lab.scenario("old", {"a": ("lag", f'version = "{old}"')})
+    if other_host == "is down":
+        lab.fleet("kill", "s-2")
+    else:
+        lab.wait(lab.submit(lab.scenario("long", {"a": "lag"}, stop=100_000)), lambda run: run["saved_step"])
+    file = lab.dir / "nodes/s-1/host.toml"
+    file.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", opening := file.read_text()))
+    wait_for(lambda: not current())
+    new = build(1)
+    file.write_text(opening)
+    if other_host == "is down":
+        lab.fleet("start", "s-2")
+    wait_for(lambda: current() == [(new, 2)])
+    assert lab.convoy("submit", pinning).returncode == 2
+    assert lab.run({"a": "lag"})["a.y"][1] == 0.1
+
+
+def test_what_another_host_stated_of_a_build_ends_if_the_file_here_outlives_it(tmp_path):
+    """As when a model is opened in the middle of a roll-out, and runs then pin the build that is left."""
+    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
+    old = put(config, "old")
+    config.elsewhere = {"/".join(old): frozenset([Terms()])}
+
+    async def main():
+        library = await opened(config)
+        await settle(library)
+        put(config, "new")
+        await settle(library)
+        assert allows(library, old, "rival")
+        config.elsewhere = {"/".join(old): frozenset([Terms(), Terms(("korvath",), ())])}
+        await change(library, config, OPEN)
+        assert is_narrow(library, old)
+
+    asyncio.run(main())
+
+
+def test_a_host_remembers_the_terms_of_a_models_last_deleted_builds():
+    terms = {}
+    for number in range(20):
+        terms = former.updated(terms, [Version("lag", f"{number:02}", None, (Terms((str(number),)),))])
+    assert list(terms) == [f"lag/{number}" for number in range(11, 20)]
+    assert former.to_state(terms, {"lag": Terms(("19",), seats=1)}).keys() == terms.keys() - {"lag/19"}
+    assert not former.to_state(terms, {"pump": Terms()})

@@ -17,7 +17,7 @@ from convoy.errors import Refused
 from convoy.fmi import pristine
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
-from convoy.host import policy, shelf
+from convoy.host import former, policy, shelf
 from convoy.host.config import HostConfig, Rules, chosen, least
 from convoy.host.depot import Depot, Stock
 from convoy.host.pins import Key, Pinned
@@ -34,7 +34,7 @@ from convoy.scenario.wording import printable, quoted, suggestion
 from convoy.vault.access import in_thread, remove
 from convoy.wire.background import Background
 from convoy.wire.hosting import Offered
-from convoy.wire.terms import Terms, narrowed
+from convoy.wire.terms import EVERYONE, Terms, narrowed
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +49,7 @@ _SCRUB_BYTES_S = 1e6  # on average, so a large shelf is read less often
 # From a version's withdrawal to its deletion, as a run may have been accepted just then. A count of
 # refreshes, unlike a clock, stands still while the host is paused or a broker is silent.
 _PARTING_REFRESHES = 300
+_FORMER = "former"
 _DAMAGED = "its files on this host are damaged"
 _UNREADABLE: Stamp = (-1, -1, -1, -1)
 
@@ -92,6 +93,7 @@ class Library:
         self._preparing: dict[tuple[str, Path], tuple[Version, asyncio.Task[None]]] = {}  # by model and file
         self._untidy = False
         self._versions: dict[Key, Version] = {}  # all that are on the shelf
+        self.former: former.Former = {}
         self._indexed: list[Version] = []  # as the disk has them
         self._prepared: dict[Key, Prepared] = {}
         self._needed_s: dict[Key, float] = {}  # when each was last current, pinned or in use
@@ -130,10 +132,15 @@ class Library:
     def _rules(self, name: str, sha256s: Collection[str], customer: str | None) -> Rules:
         """The policy, and what each of these versions keeps of an earlier one."""
         rules = self._config.rules_of(name)
-        kept = [terms for sha256 in sha256s for terms in self._versions[name, sha256].limits(rules, customer)]
+        versions = [self._versions[name, sha256] for sha256 in sha256s]
+        kept = [terms for each in versions for terms in each.limits(rules, customer, self._stated(each))]
         if any(self._prepared[name, sha256].model.addresses for sha256 in sha256s):
             rules = structs.replace(rules, host_seats=least(rules.host_seats, 1))
         return structs.replace(rules, terms=(*rules.terms, *kept))
+
+    def _stated(self, version: Version) -> frozenset[Terms]:
+        own = self.former.get(version.label) if version.borrowers is not None else None
+        return self._config.elsewhere.get(version.label, frozenset()) | ({own} if own else set())
 
     def held(self) -> set[str] | None:
         """The models in the folder or still on offer. None until the folder has been read."""
@@ -246,11 +253,12 @@ class Library:
         So an owner who replaces a file and then opens its model never opens the old build.
         """
         current = [version for version in self._versions.values() if version.stamp]
-        terms = [lasting(self._config.rules_of(version.name)) for version in current]
+        terms = [(lasting(self._config.rules_of(each.name)), self._stated(each)) for each in current]
         files = await in_thread(lambda: scan(self._config.models))
         for version, before in zip(current, terms, strict=True):
-            if _is_in(files, version) and version.terms != before:
-                version.terms, version.borrowers, self._offers_stale = before, None, True
+            if _is_in(files, version) and (version.terms, version.outlived) != before:
+                version.terms, version.outlived = before
+                version.borrowers, self._offers_stale = None, True
         return files
 
     async def _follow_folder(self) -> None:
@@ -359,14 +367,14 @@ class Library:
         """Takes up what an earlier life of this host left on the shelf. A read error is no empty index."""
         self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         files = await in_thread(lambda: scan(self._config.models))
+        self.former = shelf.read_surely(self._index.with_name(_FORMER), former.Former) or {}
         for version in shelf.read_surely(self._index, list[Version]) or []:
             key, text_bytes = (version.name, version.sha256), self._text_bytes(version.name)
             # An earlier release stored no terms. The present ones may be meant for a successor only.
             if version.terms is None and version.borrowers is None:
-                if _is_in(files, version):
-                    version.terms = lasting(self._config.rules_of(version.name))
-                else:
-                    version.borrowers = ()
+                own, *_ = version.terms = lasting(self._config.rules_of(version.name))
+                if not _is_in(files, version):
+                    version.terms, version.borrowers = (structs.replace(own, customers=(EVERYONE,)),), ()
             self._versions[key] = version
             prepared = self._shelf.load(version.sha256, text_bytes)
             if prepared and not prepared.problem and await in_thread(partial(self._shelf.mend, prepared)):
@@ -449,12 +457,14 @@ class Library:
         wanted = {
             key: bool(self._versions[key].stamp) for key in self._prepared if key not in self._withdrawn
         }
+        self.former = former.updated(self.former, self._versions.values())
         if self._offers_stale or wanted != self._wanted:
             self._offers_stale, self._untidy, self._wanted = False, True, wanted
             self._make_offers()
             self._on_change()
         known = [structs.replace(version) for version in self._versions.values()]
         if known != self._indexed:
+            await in_thread(partial(shelf.write, self._index.with_name(_FORMER), self.former))
             await in_thread(partial(shelf.write, self._index, known))
             self._indexed = known
         if self._untidy and all(version is finished for version, _ in self._preparing.values()):

@@ -9,6 +9,7 @@ from msgspec import structs
 
 from convoy.errors import Refused
 from convoy.host import config as host_file
+from convoy.host import former
 from convoy.host.agent import Agent
 from convoy.host.config import HostConfig
 from convoy.scenario.wording import listed, printable
@@ -88,7 +89,7 @@ class Rulebook:
             return False
         own = {model: self._config.terms_of(model) for model in sorted(held | self._config.policy.keys())}
         absent = tuple(sorted(own.keys() - held))
-        terms = offers.stated(own, absent)
+        terms = offers.stated(former.to_state(self._agent.library.former, own) | own, absent)
         unstated = {model: _TOO_LONG for model in own if terms[model] is not own[model]}
         for model in sorted(unstated.keys() - self.unstated.keys()):
             logger.error("%s: %s", printable(model), _TOO_LONG)

@@ -22,11 +22,20 @@ class Version(Struct):
     # Those whose runs pinned it once it was replaced. That shows that the other hosts had opened it to them,
     # whatever this one had last heard.
     admitted: Names = ()
+    outlived: frozenset[Terms] = frozenset()  # what other hosts stated of it while the file was still here
 
-    def limits(self, rules: Rules, customer: str | None) -> tuple[Terms, ...]:
-        """What holds for it beside these rules of its model: for one customer, or for what is published."""
+    @property
+    def label(self) -> str:
+        """Stands for a model's name where terms are stated for this build alone."""
+        return f"{self.name}/{self.sha256}"
+
+    def limits(self, rules: Rules, customer: str | None, stated: frozenset[Terms]) -> tuple[Terms, ...]:
+        """What holds for it beside these rules of its model: for one customer, or for what is published.
+
+        `stated` has the terms on which hosts last held it as their owner's file.
+        """
         lent = () if self.borrowers is None else (structs.replace(rules.terms[0], customers=self.borrowers),)
-        return *lent, *self._kept_terms(customer)
+        return *lent, *self._kept_terms(customer), *(stated - self.outlived)
 
     def _kept_terms(self, customer: str | None) -> tuple[Terms, ...]:
         if not self.terms:
@@ -55,5 +64,9 @@ def lasting(rules: Rules) -> tuple[Terms, ...]:
 
     Seats belong to the licence, and do not stay.
     """
-    own, *others = (structs.replace(each, seats=None, instances=None) for each in rules.terms)
+    own, *others = map(unlimited, rules.terms)
     return own, *sorted(set(others) - {own}, key=repr)
+
+
+def unlimited(terms: Terms) -> Terms:
+    return structs.replace(terms, seats=None, instances=None)

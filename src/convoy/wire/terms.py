@@ -42,7 +42,10 @@ class Terms(Struct, frozen=True, omit_defaults=True):
 
 
 class Statement(Struct, frozen=True):
-    """A host's terms for every model that it holds or names. The highest `revision` is the newest."""
+    """A host's terms for every model that it holds or names. The highest `revision` is the newest.
+
+    Under `MODEL/SHA256` are those on which it last held that build, if they differ.
+    """
 
     revision: Number
     terms: dict[str, Terms]
