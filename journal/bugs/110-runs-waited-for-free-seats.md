@@ -14,6 +14,6 @@ twice. Brokers count those misses apart, and may differ for a moment; hosts keep
 Having the master withdraw and renew its claims was the other way. Each free seat would have sent every waiting run from one supplier's queue to the other's.
 
 **Cost.** A run that has waited for seats starts a round trip and a tick later. A draining host keeps a unit with seats until its run's rows are saved, if there is no
-second seat to move it to. A run that waits for `host_seats` alone waits as for cores, and keeps its other places.
+second seat to move it to. `host_seats` was left out, which is bug 420.
 
 **Test.** `tests/master/test_seats.py`.

@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from support.lab import GAIN, Y
+from support.lab import GAIN, U, Y
 
 
 def licensed(lab, name, when, **snippets):
@@ -35,3 +35,22 @@ def test_a_probe_waits_for_a_seat(lab):
     while not (lab.folder / "cell-started").exists() and time.monotonic() < deadline_s:
         time.sleep(0.1)
     assert not (lab.folder / "over").exists()
+
+
+@pytest.mark.parametrize("key", ["seats", "host_seats"])
+def test_runs_that_wait_for_a_seat_hold_up_no_run_of_another_model(lab, key):
+    """Neither on that host, nor on another supplier's, whose memory they would fill."""
+    lab.fmu("licensed", [U, Y], step="R[2] += h;")
+    lab.fmu("free", [U, Y], step="R[2] += 2 * h;")
+    ballast = "static char *volatile kept; kept = memset(malloc(150 << 20), 1, 150 << 20);"
+    lab.fmu("far", [U, Y], step="R[2] += h;", leave=ballast, supplier="t")
+    lab.up(round_trip_ms=40, more=f"policy.licensed.{key} = 1\nmemory_bytes = {500 << 20}")
+    units, wires = {"a": "licensed", "b": "t/far"}, [("a.y", "b.u"), ("b.y", "a.u")]
+    first = lab.submit(lab.scenario("long", units, wires, stop=100_000))
+    lab.wait(first, lambda status: (status["saved_step"] or 0) > 0)
+    waiting = [lab.submit(lab.scenario(f"short{n}", units, wires)) for n in range(3)]
+    other = lab.submit(lab.scenario("other", {"a": "free", "b": "t/far"}))
+    assert lab.wait(other, seconds=60)["state"] == "finished"
+    lab.wait(waiting[0], lambda status: "waiting for seats" in str(status["notes"]))
+    lab.convoy("cancel", first)
+    assert [lab.wait(run)["state"] for run in waiting] == ["finished"] * 3

@@ -34,7 +34,6 @@ from convoy.wire.stepping import (
     Lost,
     Release,
     Reserve,
-    Reserved,
     Resume,
     Start,
     StartPart,
@@ -367,8 +366,8 @@ class Agent:
         self._review_seats()
         if self._review_due:
             self._review_due = False
-            for place, granted in self.places.review(self._has_seats):
-                self.shell.send(self._reservations[place.copy][1], Reserved(place.copy, granted))
+            for state in self.places.review(self._has_seats):
+                self.shell.send(self._reservations[state.copy][1], state)
 
     def _has_seats(self, place: Reserve) -> bool:
         return self._seats.is_due(place, self._reservations[place.copy][1])

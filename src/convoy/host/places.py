@@ -8,7 +8,7 @@ from bisect import insort
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
-from convoy.wire.stepping import Reserve
+from convoy.wire.stepping import Reserve, Reserved
 
 Refusal = Callable[[Reserve, Counter[str], Counter[str]], str | None]
 """Why the owner's quotas forbid a group, given the instances in all and the customer's."""
@@ -43,11 +43,12 @@ class Places:
         self.started = Usage()
         self.leaving = Usage()  # evicted, but their instances have yet to end
         self._queue: list[Reserve] = []
-        self._granted: set[str] = set()
+        self._told: dict[str, Reserved] = {}  # by copy, unless it just waits its turn
         self.queued_cores = 0.0
 
-    def forbids(self, place: Reserve) -> str | None:
+    def forbids(self, place: Reserve, awaited: Counter[str] | None = None) -> str | None:
         running, own = self.started.instances, self.started.by_customer[place.customer]
+        running = running + awaited if awaited else running
         if self.leaving.groups:
             running, own = running + self.leaving.instances, own + self.leaving.by_customer[place.customer]
         return self._refusal(place, running, own)
@@ -67,32 +68,38 @@ class Places:
         for index, queued in enumerate(self._queue):
             if queued is place:
                 del self._queue[index]
-                self._granted.discard(place.copy)
+                self._told.pop(place.copy, None)
                 self.queued_cores = self.queued_cores - place.cores if self._queue else 0.0
                 return
 
-    def review(self, has_seats: Callable[[Reserve], bool]) -> Iterator[tuple[Reserve, bool]]:
-        """The places whose grant has changed. One that waits for its supplier's seats holds up no other."""
+    def review(self, has_seats: Callable[[Reserve], bool]) -> Iterator[Reserved]:
+        """The places whose state has changed. One that waits for seats keeps others only from those."""
         usage, granted = self.started, []
         queue = filter(has_seats, self._queue)
         first_run = None if usage.groups else next((p.run for p in self._queue if has_seats(p)), None)
         at_quota: set[str] = set()  # such a customer waits for its own runs, and holds up nobody else
+        seatless: list[Reserve] = []  # they count in `awaited`, so that no later place gets their seats
+        awaited: Counter[str] = Counter()
         for place in queue:
             if place.customer in at_quota:
                 continue
-            forbidden = self.forbids(place)
+            forbidden = self.forbids(place, awaited)
             if forbidden and self._refusal(place, Counter(), usage.by_customer[place.customer]):
                 at_quota.add(place.customer)
                 continue
+            if forbidden:
+                seatless.append(place)
+                awaited.update(unit.model for unit in place.spec.units)
+                continue
             roomy = (place.second or usage.cores + place.cores <= self._cores) and self.has_memory(place)
             # An empty host takes the first run even if that asks for more CPU than there is.
-            if not (roomy or place.run == first_run) or forbidden:
+            if not (roomy or place.run == first_run):
                 break
             usage.add(place)
             granted.append(place)
         for place in granted:
             usage.add(place, -1)
-        before, self._granted = self._granted, {place.copy for place in granted}
-        for place in granted if before <= self._granted else self._queue:
-            if (place.copy in before) != (place.copy in self._granted):
-                yield place, place.copy in self._granted
+        before, self._told = self._told, {place.copy: Reserved(place.copy, True) for place in granted}
+        self._told |= {place.copy: Reserved(place.copy, False, seatless=True) for place in seatless}
+        yield from (Reserved(copy, False) for copy in before if copy not in self._told)
+        yield from (state for copy, state in self._told.items() if state != before.get(copy))

@@ -194,6 +194,7 @@ class Reserved(ForCopy):
     """The place is granted or, until Start, taken back for a run that ranks first."""
 
     granted: bool
+    seatless: bool = False  # it waits for one of the instances that this host allows
 
 
 class Declined(ForCopy):

@@ -35,6 +35,9 @@ class Reserving:
         self.pending = set(roster.slots)
         self.refusal: Failure | None = None  # once all of a supplier's hosts have refused a new run
         self._retry_s = 0.0
+        self._seatless: dict[
+            Slot, Copy
+        ] = {}  # the last of its copies to wait for one of its host's own seats
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
         self._refusals: dict[Slot, dict[str, str]] = {slot: {} for slot in roster.slots}  # host: reason
 
@@ -44,7 +47,8 @@ class Reserving:
     def waits(self, stalled: bool) -> Iterator[str]:
         for slot in self._slots:
             units, supplier = ", ".join(slot.marks.units), slot.marks.group.supplier
-            if slot.working and self._around.seating.is_short(supplier, slot.working.name):
+            short = slot.working and self._around.seating.is_short(supplier, slot.working.name)
+            if short or self._is_seatless(slot):
                 yield f"{units}: waiting for seats, as {supplier} limits how many instances run at once."
         if self._cramped and self.phase == "waiting":
             yield (
@@ -67,20 +71,30 @@ class Reserving:
             if any(self._around.seating.lacks_seats(copy.host.supplier, copy.name) for copy in copies):
                 self._wait_for_seats(copies)
                 return
+            seatless = any(map(self._is_seatless, self._seatless))
             for slot in self._largest_first():
-                if slot.working is None:
+                if seatless and not self._around.hosts.ration(slot.marks.group):
+                    self._give_up(slot)
+                elif slot.working is None:
                     self._place(slot)
                 elif slot in self.pending and now_s - slot.working.placed_s > _REPLACE_S:
                     slot.history.lost_on.clear()  # the host that failed it may be free, and well again
                     self._place(slot)
 
+    def _is_seatless(self, slot: Slot) -> bool:
+        return slot in self._seatless and self._seatless[slot] is slot.working
+
+    def _give_up(self, slot: Slot) -> None:
+        """Its place would keep cores and memory from runs that could start. It is asked for again later."""
+        if slot.working:
+            self._roster.release(slot.working)
+            self.pending.add(slot)
+
     def _wait_for_seats(self, copies: list[Copy]) -> None:
-        """Its other places would keep cores and memory from runs that could start. It asks again later."""
         for copy in copies:
             copy.placed_s = self._around.clock.now_s
             if not copy.host.claims_seats(copy.slot.marks.group):
-                self._roster.release(copy)
-                self.pending.add(copy.slot)
+                self._give_up(copy.slot)
 
     def _largest_first(self) -> list[Slot]:
         return sorted(self._slots, key=lambda slot: -len(slot.marks.group.spec.units))
@@ -139,9 +153,14 @@ class Reserving:
         match message:
             case Reserved(granted=True):
                 self.pending.discard(slot)
+                self._seatless.pop(slot, None)
                 self.phase = "reserving" if self.pending else "placed"
+            case Reserved(seatless=True):
+                self.pending.add(slot)
+                self._seatless[slot] = copy
             case Reserved():
                 self.pending.add(slot)
+                self._seatless.pop(slot, None)
             case Declined():
                 self._refusals[slot][copy.host.name] = message.reason
                 self._place(slot)
