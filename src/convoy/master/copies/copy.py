@@ -85,7 +85,7 @@ class History:
     lost_on: Counter[Host] = field(default_factory=Counter)  # likewise, successors included
     futile: int = 0  # losses since the group last got any further...
     futile_step: int = 0  # ...than this
-    last_host: str = ""  # of the last of those
+    futile_host: str = ""  # of the last of those
     last_reference: str = ""
     shunned: dict[str, float] = field(default_factory=dict)  # host: until when
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step

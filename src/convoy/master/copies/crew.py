@@ -120,6 +120,10 @@ class Crew:
         trusted = marks.index not in self._record.unfaithful_groups and not in_doubt
         return trusted and marks.group.exact_state and self._hosts.trusts_snapshots(marks.group)
 
+    def _would_restore(self, slot: Slot) -> bool:
+        """Whether a copy that the run waits for would now begin at a snapshot."""
+        return self.may_restore(slot) and slot.marks.real < self._exact.end_step and not slot.history.replays
+
     def _has_work(self, slot: Slot) -> bool:
         marks = slot.marks
         behind = min(marks.real, marks.confirmed) < self._exact.due_step(marks)
@@ -260,8 +264,7 @@ class Crew:
     def _launch(self, copy: Copy) -> Copy:
         slot, marks = copy.slot, copy.slot.marks
         snapshots, awaited = self.may_restore(slot), copy.role in (Role.WORKING, Role.STANDBY)
-        useful = awaited and marks.real < self._exact.end_step and not slot.history.replays
-        copy.may_restore, copy.repeats = snapshots and useful, True
+        copy.may_restore, copy.repeats = awaited and self._would_restore(slot), True
         snapshot_step = max(self._exact.saved_step - SNAPSHOT_MARGIN_STEPS, 0) if copy.may_restore else 0
         beginning = self.exchange.beginnings[marks.index]
         start = Start(copy.name, copy.stream.turn, snapshots, beginning, snapshot_step, marks.real)
@@ -280,8 +283,7 @@ class Crew:
         beside = successor and successor.role is Role.AUDIT and self.may_restore(slot) and history.losses <= 1
         if beside and slot.marks.real < self._exact.end_step:
             successor = None if self._candidates(slot) else successor
-        restores = self.may_restore(slot) and slot.marks.real < self._exact.end_step and not history.replays
-        if not (slot.successor or restores) and (successor := self._repeats.stand_in(slot)):
+        if not (slot.successor or self._would_restore(slot)) and (successor := self._repeats.stand_in(slot)):
             self._roster.enlist(successor)
         if successor:
             self._roster.promote(successor)

@@ -1,6 +1,7 @@
-"""The one count of a group's lost copies, from its first start to its last step, whatever the cause.
+"""The one count of the lost copies that do a group's work, from its first start to its last step.
 
 Those that a model causes in one place fail its run. Others that bring no progress stall it, with the reason.
+A lost second copy is no evidence against a step that has been taken, so repeats.py only replaces it.
 """
 
 from convoy.master.copies import failure
@@ -24,7 +25,7 @@ def note(copy: Copy, now_s: float) -> None:
     history.lost_on[copy.host] += 1
     if copy.role is Role.WORKING:
         history.futile = 1 + history.futile * (real <= history.futile_step)
-        history.futile_step, history.last_host = real, copy.host.name
+        history.futile_step, history.futile_host = real, copy.host.name
         wait_s = _SHUN_S if history.futile >= _MOST_FUTILE else min(max(history.losses - 2, 0), _SHUN_S)
         history.retry_s = now_s + wait_s
         history.losses += 1
@@ -40,7 +41,7 @@ def reason(slot: Slot) -> str | None:
         return stuck
     if history.futile < _MOST_FUTILE or slot.marks.real > history.futile_step:
         return None
-    return failure.futility(slot.marks, history.futile, history.last_host, history.last_reference)
+    return failure.futility(slot.marks, history.futile, history.futile_host, history.last_reference)
 
 
 def strike(slot: Slot, mishap: Mishap, step: int) -> bool:
