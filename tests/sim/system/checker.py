@@ -224,7 +224,7 @@ def leftovers(machines, hosts, deleted_runs):
         agent, places = host.agent, host.agent.places
         tables[host.name] = {
             "copies": agent.tenants, "runs": agent._by_run, "reservations": agent._reservations,
-            "queue": places._queue, "grants": places._granted, "units": agent.units,
+            "queue": places._queue, "grants": places._told, "units": agent.units,
             "cores": places.started.cores + places.queued_cores, "memory": places.started.memory_bytes,
             "workers": [worker for worker in host.workers if worker.events], "files": host.files,
         }  # fmt: skip
