@@ -20,8 +20,9 @@ JOIN = """
 import ctypes, errno, os, socket, struct, sys, threading, types
 from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM, SOCK_STREAM
 from convoy.fmi import switchboard
+from convoy.fmi.model import Ports
 switchboard.plug_in(int(sys.argv[1]))
-switchboard.join([types.SimpleNamespace(own_process="yes", addresses=(), real_ports=False, sha256="")])
+switchboard.join([types.SimpleNamespace(own_process="yes", addresses=(), ports=Ports(), sha256="")], "a")
 HERE, ME = ("127.0.0.1", int(sys.argv[2])), sys.argv[3].encode()
 
 def solver(at=HERE, kind=SOCK_STREAM, family=AF_INET, backlog=9):

@@ -9,7 +9,7 @@ import time
 import pytest
 from support import refusing
 from support.lab import GAIN, U, Y
-from support.solvers import PARTS, SOLVER, killed_command, model, probed
+from support.solvers import PARTS, SOLVER, killed_command, model, probed, two_runs
 from support.solvers import port as port
 
 from convoy.fmi import addresses, calls
@@ -36,7 +36,7 @@ def test_customers_and_the_owner_are_told(lab, port):
 def test_an_abstract_socket_counts_too(lab):
     name = f"convoy-test-{os.getpid()}"
     found = probed(lab, f'on_name("{name}", R[3]);')
-    assert (found.addresses, found.problem) == ((f"the abstract socket '{name}'",), None)
+    assert (found.ports.needed, found.problem) == ((f"the abstract socket '{name}'",), None)
 
 
 @pytest.mark.parametrize(
@@ -49,18 +49,18 @@ def test_an_abstract_socket_counts_too(lab):
 )
 def test_a_model_that_finds_an_address_of_its_own_is_not_limited(lab, port, start):
     found = probed(lab, start.replace("PORT", str(port)))
-    assert (found.addresses, found.problem) == ((), None)
+    assert (found.ports.needed, found.problem) == ((), None)
 
 
 def test_a_model_that_starts_slowly_does_not_wait_for_its_own_spares(lab, port):
     found = probed(lab, f"usleep(1400000), on_port({port}, R[3]);")
-    assert (found.addresses, found.problem) == ((f"port {port}",), None)
+    assert (found.ports.needed, found.problem) == ((f"port {port}",), None)
 
 
 def test_a_probe_leaves_the_solver_of_a_run_alone(lab, port):
     with addresses.lock(f"port {port}"):
         found = probed(lab, f"on_port({port}, R[3]);", timeout_s=5)
-    assert found.addresses == (f"port {port}",) and "another instance" in found.problem
+    assert found.ports.needed == (f"port {port}",) and "another instance" in found.problem
 
 
 def test_a_locks_name_is_plain_text(port):
@@ -90,7 +90,7 @@ def test_a_run_of_two_models_with_one_optional_port_finishes(lab, port):
 def test_a_solver_that_the_probes_rows_do_not_depend_on_still_counts(lab, port, start):
     fmu = lab.fmu("m", [Y, GAIN], top=SOLVER, leave=start.replace("PORT", str(port)))
     found = probe(unpack(fmu, lab.folder / "unpacked"))
-    assert (found.addresses, found.problem) == ((f"port {port}",), None)
+    assert (found.ports.needed, found.problem) == ((f"port {port}",), None)
 
 
 def test_the_probe_of_a_model_that_waits_for_its_solver_is_shorter_than_a_hang(lab, port):
@@ -99,7 +99,7 @@ def test_the_probe_of_a_model_that_waits_for_its_solver_is_shorter_than_a_hang(l
         for (close(l); !ask(&R[2]);) usleep(20000);"""
     model = unpack(lab.fmu("m", [Y, GAIN], top=PARTS, leave=start), lab.folder / "unpacked")
     began_s = time.monotonic()
-    assert probe(model, timeout_s=40).addresses == (f"port {port}",)
+    assert probe(model, timeout_s=40).ports.needed == (f"port {port}",)
     assert time.monotonic() - began_s < 40
 
 
@@ -113,7 +113,7 @@ def test_a_probe_connects_to_any_server_but_the_solver_of_a_run(lab, port, is_a_
     with lock, socket.create_server(("127.0.0.1", port)) as server:
         found = probe(unpacked, timeout_s=5 if is_a_runs else 60)
         was_reached = bool(select.select([server], [], [], 0)[0])
-    assert (found.addresses, was_reached, not found.problem) == (held, not is_a_runs, not is_a_runs)
+    assert (found.ports.needed, was_reached, not found.problem) == (held, not is_a_runs, not is_a_runs)
 
 
 def test_the_reference_refuses_two_units_that_need_one_port(lab, port):
@@ -138,6 +138,27 @@ def test_no_instance_asks_a_solver_that_a_killed_command_has_left(lab, port):
     try:
         lab.scenario("run", {"a": ("m", "parameters.gain = 7")})
         with pytest.raises(AssertionError, match=rf"process\s+{solver.pid},"):
-            lab.reference()
+            lab.reference("--hang-timeout", 5)
     finally:
         solver.kill()
+
+
+@pytest.mark.parametrize(
+    ("hosts", "wires", "port_if"),
+    [(1, [], "1"), (2, [], "1"), (1, [("a.y", "b.u"), ("b.y", "a.u")], "1"), (1, [], "R[3] > 1")],
+    ids=["one host", "two on one machine", "in one group", "unseen by the probe"],
+)
+def test_a_run_whose_units_need_one_port_on_one_machine_fails_and_says_so(lab, port, hosts, wires, port_if):
+    for name in "mn":
+        start = f"on_port({port_if} ? {port} : 0, R[3]);"
+        lab.fmu(name, [U, Y, GAIN], top=SOLVER, leave=start, step="if (!ask(&R[2])) return 3;")
+    lab.up(hosts=hosts, more="cores = 4")
+    units = {"a": ("m", "parameters.gain = 2"), "b": ("n", "parameters.gain = 7")}
+    status = lab.wait(lab.submit(lab.scenario("run", units, wires)))
+    assert status["state"] == "failed" and "needs a fixed port that another of" in status["error"]
+
+
+def test_a_model_is_not_told_that_a_port_is_taken_unless_its_probe_did_without(lab, port):
+    """Without its solver it would go on with another value."""
+    start = f"if (R[3] == 1 || !on_port({port}, R[3])) on_port(0, -1);"
+    assert two_runs(lab, start) == [{2}, {7}]

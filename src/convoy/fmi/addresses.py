@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterable
 from contextlib import ExitStack
 from functools import lru_cache
+from typing import NamedTuple
 
 import psutil
 
@@ -25,6 +26,24 @@ class Taken(ValueError):
     def __init__(self, address: str, by: str = "another instance") -> None:
         super().__init__(f"it needs {address}, which {by} is using on this machine")
         self.address = address
+
+
+class Holder(NamedTuple):
+    """Whose instance has a lock. More locks beside it tell that, to those who know what to ask."""
+
+    run: str
+    unit: str
+
+    def sign(self, address: str) -> list[socket.socket]:
+        return list(filter(None, map(lock, self._signs(address))))
+
+    def has_rival_for(self, address: str) -> bool:
+        """Whether another unit of the same run has it, so that waiting would be of no use."""
+        of_run, of_unit = map(is_locked, self._signs(address))
+        return bool(self.run) and of_run and not of_unit
+
+    def _signs(self, address: str) -> tuple[str, str]:
+        return repr((address, self.run)), repr((address, *self))
 
 
 def fixed(sockaddr: bytes) -> str | None:

@@ -12,6 +12,7 @@ from contextlib import suppress
 
 from convoy.fmi import addresses, calls
 from convoy.fmi.calls import Call
+from convoy.fmi.model import Ports
 from convoy.fmi.namespaces import call as libc
 from convoy.fmi.stand_ins import StandIns
 
@@ -23,7 +24,7 @@ class Later(Exception):
 
 
 class Unprobed(Exception):
-    """A model binds a fixed address, and only a probe can tell whether a stand-in will do."""
+    """A model binds a fixed address, and only a probe can tell what it needs."""
 
 
 class Notes:
@@ -151,9 +152,17 @@ def _send(call: Call, theirs: socket.socket, messages: list[calls.Message], targ
 class Real:
     """The instance has the very addresses that it binds, and a lock on each."""
 
-    def __init__(self, notes: Notes | None, locks: dict[str, socket.socket]) -> None:
+    def __init__(
+        self,
+        notes: Notes | None,
+        ports: Ports | None,
+        holder: addresses.Holder,
+        locks: dict[str, socket.socket],
+    ) -> None:
         self._notes = notes
-        self._locks = locks
+        self._ports = ports
+        self._holder = holder
+        self._locks = {address: [held, *holder.sign(address)] for address, held in locks.items()}
         self._denied: dict[str, addresses.Taken] = {}
 
     def answer(self, call: Call) -> None:
@@ -167,13 +176,17 @@ class Real:
         call.let_go_on()
 
     def close(self) -> None:
-        while self._locks:
-            self._locks.popitem()[1].close()
+        self._let_go(set(self._locks))
 
     def _bind(self, address: str | None) -> None:
         notes = self._notes
-        if address and (not self._take(address) or (notes and address in notes.refused)):
-            raise OSError(errno.EADDRINUSE, "it may do without")
+        if address:
+            if not self._ports:
+                raise Unprobed
+            if not (self._take(address) or self._ports.are_optional):
+                raise self._denied[address]
+            if address in self._denied or (notes and address in notes.refused):
+                raise OSError(errno.EADDRINUSE, "it may do without")
         if notes:
             notes.has_bound_another |= not notes.fixed.isdisjoint(notes.refused)
 
@@ -196,8 +209,8 @@ class Real:
                 raise addresses.Taken(address)
             if address not in self._locks and (held := addresses.take(address)):
                 if len(self._locks) >= _MOST_REMEMBERED:
-                    self._let_go_of_unused()
-                self._locks[address] = held
+                    self._let_go(self._locks.keys() - addresses.listeners().keys())
+                self._locks[address] = [held, *self._holder.sign(address)]
         except addresses.Taken as taken:
             if notes:
                 notes.awaited = taken
@@ -209,6 +222,7 @@ class Real:
         self._denied.pop(address, None)
         return True
 
-    def _let_go_of_unused(self) -> None:
-        for address in self._locks.keys() - addresses.listeners().keys():
-            self._locks.pop(address).close()
+    def _let_go(self, unused: set[str]) -> None:
+        for address in unused:
+            for each in self._locks.pop(address):
+                each.close()

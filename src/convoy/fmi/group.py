@@ -7,6 +7,7 @@ from pathlib import Path
 
 from convoy.errors import ConvoyError, Refused
 from convoy.fmi import _native, footing, state, switchboard
+from convoy.fmi.addresses import Taken
 from convoy.fmi.assemble import assemble
 from convoy.fmi.model import Model
 from convoy.fmi.python_models import is_python_model
@@ -23,8 +24,8 @@ Rows = bytes | bytearray | memoryview
 class ModelError(ConvoyError):
     """A unit failed. `detail` may quote the model's log, so it is for the model's owner alone.
 
-    `kind` is "error", "discard", "terminate", "nan", "drifted", "too_long", "path", "range" or "load".
-    Step 0 is initialisation.
+    `kind` is "error", "discard", "terminate", "nan", "drifted", "too_long", "path", "range", "port" or
+    "load". Step 0 is initialisation.
     """
 
     def __init__(self, unit: str, step: int, kind: str, detail: str) -> None:
@@ -36,6 +37,10 @@ class ModelError(ConvoyError):
 
     def __str__(self) -> str:
         return f"{self.unit} failed at step {self.step}: {self.detail}"
+
+
+class Clash(Refused):
+    """Another instance has a real port that a unit needs. That may pass."""
 
 
 class Group:
@@ -62,12 +67,16 @@ class Group:
         self._input_bytes = spec.input_cells * CELL_BYTES
         other_threads, care = thread_ids(), care or Care()
         try:
-            switchboard.join(models)
+            switchboard.join(models, spec.units[0].name)
             with self._naming_failures():
                 self._loop, members = assemble(
                     spec, models, work_dir, -1 if progress_fd is None else progress_fd, care, first_index
                 )
                 self._waking = Waking(self._loop, members, care.asleep)
+        except Taken as taken:
+            if switchboard.has_rival_for(taken.address, unit := spec.units[0].name):
+                raise ModelError(unit, 0, "port", str(taken)) from taken
+            raise Clash(f"{unit} cannot run: {taken}") from taken
         except (ValueError, OverflowError) as error:
             names = ", ".join(unit.name for unit in spec.units)
             raise Refused(f"the group of {names} cannot run: {error}") from error

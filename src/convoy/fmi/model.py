@@ -48,6 +48,14 @@ class Stock(Struct, frozen=True):
     files: tuple[File, ...] = ()  # smallest first
 
 
+class Ports(Struct, frozen=True, omit_defaults=True):
+    """What a probe has seen of the fixed ports and abstract sockets that a model binds."""
+
+    must_be_real: bool = False  # and no stand-ins, as something outside the model calls it there
+    needed: tuple[str, ...] = ()  # real ones, which one instance has at a time
+    are_optional: bool = False  # it gave the same rows when told that the real ones were in use
+
+
 class Model(Struct, frozen=True, omit_defaults=True):
     """Where an FMU's files lie, and what is needed to load it."""
 
@@ -74,8 +82,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     can_serialize: bool = False  # as declared; see qualify
     needs_tool: bool = False
     own_process: str | None = None  # why no other unit may be in the process of one of its units
-    real_ports: bool = False  # something outside it must find it at the very ports that it binds
-    addresses: tuple[str, ...] = ()  # real ports and abstract sockets, which one instance has at a time
+    ports: Ports | None = None  # until it is probed
     uses_events: bool = False
     discrete: tuple[str, ...] = ()  # set only when they change, and then in event mode if it uses that
     version: str = ""
@@ -85,6 +92,10 @@ class Model(Struct, frozen=True, omit_defaults=True):
     @property
     def major_version(self) -> int:
         return int(self.fmi_version[0])
+
+    @property
+    def addresses(self) -> tuple[str, ...]:
+        return self.ports.needed if self.ports else ()
 
     def pace(self, step_s: float) -> Pace:
         return Pace(self.own_time(step_s), self.own_time(self.timing.internal_step_s), self.varies_steps)

@@ -15,7 +15,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.fmi.footing import Conduct
-from convoy.fmi.model import Model
+from convoy.fmi.model import Model, Ports
 from convoy.fmi.trial import Outcome, Pass, Task, has_range
 from convoy.fmi.trial_processes import Processes
 from convoy.scenario.interface import PROBED_STEPS, SCOUT_DIFFERS, ProbedStart
@@ -39,8 +39,7 @@ class Probe(Struct, frozen=True):
     start: ProbedStart = ""
     first_step_fails: bool = False
     conduct: Conduct | None = None  # only what any probe on a like host would find
-    real_ports: bool = False  # see Model
-    addresses: tuple[str, ...] = ()  # see Model
+    ports: Ports = Ports()
 
 
 class Restore(Struct, frozen=True):
@@ -75,7 +74,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
         first, *saving = trials.baseline(Pass(PROBED_STEPS, budget_s=0.02), *saves)
         if not first.rows:
-            return trials.with_ports(_verdict(first, first, first.problem), first)
+            return replace(_verdict(first, first, first.problem), ports=trials.ports(first))
         plain = Pass(max(first.rows), scouts=True)
         saved = saving[0].saved if saving else {}
         second, *restored = trials.run_later(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
@@ -89,7 +88,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         if second.scouts_off not in (None, SCOUT_DIFFERS):  # a busy machine can make a model seem so once
             second.scouts_off = trials.run(plain)[0].scouts_off
         start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"
-        verdict = trials.with_ports(_verdict(first, second, problem or cut_short), first)
+        verdict = replace(_verdict(first, second, problem or cut_short), ports=trials.ports(first))
         # A passing trouble may have been what changed its inputs or its start.
         usual = start == "plain" and trials.varies == bool(model.inputs)
         if first.conduct and second.conduct and first.conduct.loads_like(second.conduct):
@@ -121,13 +120,6 @@ def evidence(
         growth = trials.growth(steps) if verdict.repeatable and not scouts_off else ()
         needs = bool(trials.stop_step), trials.late
         return Evidence(verdict, steps, step_s, trials.varies, tuple(restores), scouts_off, growth, *needs)
-
-
-def needs_real_ports(model: Model, timeout_s: float) -> bool:
-    """As `probe` finds it."""
-    with _trials(model, model.default_step_s, timeout_s, 0) as trials:
-        trials.baseline(Pass(PROBED_STEPS, budget_s=0.02))
-        return trials.real_ports
 
 
 def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Probe:
@@ -207,19 +199,16 @@ class _Trials:
         self.stop_step, self.late = 0, False
         return plain
 
-    def with_ports(self, verdict: Probe, first: Outcome) -> Probe:
-        return replace(verdict, real_ports=self.real_ports, addresses=self._addresses(first))
-
-    def _addresses(self, first: Outcome) -> tuple[str, ...]:
-        """The real addresses that it asks for each time, unless it can do without them."""
+    def ports(self, first: Outcome) -> Ports:
+        """It needs the real addresses that it asks for each time, unless it can do without them."""
         found = tuple(sorted(each for each, count in self._processes.bound.items() if count > 1))
         if found and first.rows:
             (refused,) = self.run(Pass(max(first.rows), refused=found))
             # A program of its own may be a solver that it asks only later, or past the point where it failed.
             may_use = first.has_programs or first.problem or not self._processes.dialled.isdisjoint(found)
             if refused.rows == first.rows and (self._processes.moved or not may_use):
-                return ()
-        return found
+                return Ports(self.real_ports, are_optional=True)
+        return Ports(self.real_ports, found)
 
     def growth(self, steps: int) -> tuple[tuple[int, float], ...]:
         """What becomes of a change in its inputs' last bits, as a share of each output's largest size."""
@@ -266,7 +255,7 @@ class _Trials:
 
     def run(self, *passes: Pass) -> list[Outcome]:
         """The passes, one after another, each in a new process."""
-        model = replace(self._model, real_ports=self.real_ports)
+        model = replace(self._model, ports=Ports(self.real_ports))
         task = Task(model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
         return self._processes.run(task, passes)
 

@@ -74,11 +74,8 @@ def _new_name() -> _StandIn:
 
 def _new_port() -> _StandIn:
     for wanted in (*_RANDOM.sample(_PORTS, _TRIES), *[0] * _TRIES):  # then any that the kernel picks
-        port = wanted or _free(0)
-        if port and (lock := addresses.lock(f"port {port}")):
-            if _free(port):
-                return _StandIn(f"port {port}", port.to_bytes(2, "big"), lock)
-            lock.close()
+        if (port := _free(wanted)) and (lock := addresses.lock(f"port {port}")):
+            return _StandIn(f"port {port}", port.to_bytes(2, "big"), lock)
     raise OSError(errno.EADDRINUSE, "no port is free")
 
 

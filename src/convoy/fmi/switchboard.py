@@ -10,7 +10,7 @@ import signal
 import socket
 import struct
 import threading
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from typing import NamedTuple
 
@@ -18,12 +18,13 @@ import msgspec
 
 from convoy.fmi import addresses, calls, offspring
 from convoy.fmi.binds import Later, Notes, Private, Real, Unprobed
-from convoy.fmi.model import Model
+from convoy.fmi.model import Model, Ports
 
 _MOST_FILES = 253  # that one message can carry
 _REQUEST_BYTES = 1 << 17
 
 line: int | None = None  # from this process to its switchboard, until it has joined
+_run = ""  # whose units this process has
 _kept: list[socket.socket] = []  # the locks of an instance whose calls cannot be seen
 _learnt: dict[str, set[str]] = {}  # by model: the addresses of its clashes, which a fork claims as it starts
 _serving: set["Switchboard"] = set()  # in threads of this process
@@ -34,7 +35,8 @@ class _Request(msgspec.Struct):
 
     pid: int
     model: str  # its SHA-256
-    real_ports: bool
+    ports: Ports | None
+    holder: addresses.Holder
     addresses: list[str]
 
 
@@ -48,7 +50,16 @@ def plug_in(fd: int) -> None:
     os.set_inheritable(line := fd, False)
 
 
-def join(models: Sequence[Model]) -> None:
+def work_for(run: str) -> None:
+    global _run
+    _run = run
+
+
+def has_rival_for(address: str, unit: str) -> bool:
+    return addresses.Holder(_run, unit).has_rival_for(address)
+
+
+def join(models: Sequence[Model], unit: str) -> None:
     """Call it before they are loaded. Raises addresses.Taken and OSError."""
     global line
     model = next((each for each in models if each.own_process), None)  # no other can use a socket
@@ -63,7 +74,7 @@ def join(models: Sequence[Model]) -> None:
             _kept.extend(locks.values())
             return
         fds = [listener, *(each.detach() for each in locks.values())]
-        request = _Request(os.getpid(), model.sha256, model.real_ports or bool(locks), list(locks))
+        request = _Request(os.getpid(), model.sha256, model.ports, addresses.Holder(_run, unit), list(locks))
         files = socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack(f"{len(fds)}i", *fds)
         ours.sendmsg([msgspec.msgpack.encode(request)], [files], calls.UNSEEN)
         for fd in fds:
@@ -77,11 +88,9 @@ class Switchboard:
         self,
         on_kill: Callable[[str, Exception], object] = lambda *_: None,
         notes: Notes | None = None,
-        unprobed: Collection[str] = (),
     ) -> None:
         """`on_kill` is told whose instance is killed, and why. Models are named by their SHA-256."""
         self._on_kill = on_kill
-        self._unprobed = unprobed
         self._notes = notes
         self._ours, self._theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._ready = select.epoll()
@@ -155,12 +164,12 @@ class Switchboard:
         for fd in fds:
             os.set_inheritable(fd, False)
         listener, *locks = fds
-        if request.real_ports or not calls.can_borrow_from(request.pid):
+        ports = request.ports
+        if locks or (ports and ports.must_be_real) or not calls.can_borrow_from(request.pid):
             held = {name: socket.socket(fileno=fd) for name, fd in zip(request.addresses, locks, strict=True)}
-            self._instances[listener] = _Instance(request, Real(self._notes, held))
+            self._instances[listener] = _Instance(request, Real(self._notes, ports, request.holder, held))
         else:
-            is_probed = request.model not in self._unprobed
-            self._instances[listener] = _Instance(request, Private(self._notes, is_probed))
+            self._instances[listener] = _Instance(request, Private(self._notes, is_probed=bool(ports)))
         self._ready.register(listener, select.EPOLLIN)
 
     def _answer(self, listener: int, call: calls.Call) -> bool:

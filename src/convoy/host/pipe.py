@@ -36,6 +36,7 @@ class Create(Message):
     spec: GroupSpec
     models: list[Model]
     restores: bool  # its turn begins only after a Restore
+    run: str = ""
 
 
 class Restore(Message):

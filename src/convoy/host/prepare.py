@@ -67,12 +67,12 @@ def prepare(order: Order) -> Answer:
 
 
 def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
-    model = replace(model, shared_paths=order.shared_paths, real_ports=False, addresses=())
+    model = replace(model, shared_paths=order.shared_paths)
     found = probe(model, order.hang_timeout_s, order.seats)
     stands_on = footing.find(model, shelf.platform, order.setting, found.conduct)
     facts = asdict(found)
     del facts["conduct"]
-    model = replace(model, real_ports=facts.pop("real_ports"), addresses=facts.pop("addresses"))
+    model = replace(model, ports=facts.pop("ports"))
     return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **facts)
 
 

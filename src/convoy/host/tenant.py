@@ -99,7 +99,7 @@ class Tenant:
         self._builds = {unit.sha256 for unit in place.spec.units}
         self._transcript = None if start.beginning else Transcript(start.care, self._tell)
         self.follow_policy()
-        create = Create(start, place.spec, models, self._restoring)
+        create = Create(start, place.spec, models, self._restoring, place.run)
         if self._restoring:
             self._held = []
             self._worker.send(create)

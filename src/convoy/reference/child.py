@@ -10,12 +10,13 @@ import msgspec
 from convoy.errors import ConvoyError
 from convoy.fmi import isolate, offspring, switchboard
 from convoy.fmi.apart import Household
+from convoy.fmi.group import Clash
 from convoy.fmi.model import Model
 from convoy.scenario.plan import Plan
 from convoy.scenario.search import Search
 
 ORDER_FILE, ERROR_FILE, PROGRESS_FOLDER = "order", "error", "progress"
-SEARCH_FILE, STOP_FILE = "search", "stop"
+SEARCH_FILE, STOP_FILE, CLASH_FILE = "search", "stop", "clash"
 AGAIN_FILE = "again"  # the next attempt at initialising needs new processes
 
 
@@ -46,7 +47,8 @@ def _compute(scratch: Path) -> None:
                 pipe.write(rows)
                 pipe.flush()
         except ConvoyError as error:
-            (scratch / ERROR_FILE).write_text(str(error), errors="backslashreplace")
+            file = CLASH_FILE if isinstance(error, Clash) else ERROR_FILE
+            (scratch / file).write_text(str(error), errors="backslashreplace")
 
 
 def main() -> None:

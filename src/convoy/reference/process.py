@@ -18,11 +18,13 @@ from msgspec.structs import replace
 from convoy.errors import ConvoyError
 from convoy.fmi import environment, offspring, progress
 from convoy.fmi.binds import Unprobed
-from convoy.fmi.model import Model
-from convoy.fmi.qualify import needs_real_ports
+from convoy.fmi.group import Clash
+from convoy.fmi.model import Model, Ports
+from convoy.fmi.qualify import probe
 from convoy.fmi.switchboard import Switchboard
 from convoy.reference.child import (
     AGAIN_FILE,
+    CLASH_FILE,
     ERROR_FILE,
     ORDER_FILE,
     PROGRESS_FOLDER,
@@ -37,7 +39,8 @@ from convoy.scenario.search import Search, Symptom
 _READ_BYTES = 1 << 20
 HANG_TIMEOUT_S = 60.0
 _LOOKS = 10  # at the units' progress, in one hang timeout
-_real_ports: dict[str, bool] = {}  # by the folder of each model that has been seen to bind a fixed address
+_ADVICE = "If another of these scenarios has it, use --jobs 1"
+_ports: dict[str, Ports] = {}  # by the folder of each model that has been seen to bind a fixed address
 _probing = threading.Lock()
 
 
@@ -46,10 +49,6 @@ class _Stopped(Exception):
 
     def __init__(self, stop: Stop) -> None:
         self.stop = stop
-
-
-class _Clash(ConvoyError):
-    """Two instances need one real port. That may pass, so it says nothing of where a run ends."""
 
 
 class _Again(Exception):
@@ -66,7 +65,7 @@ def find_stop(plan: Plan, models: Mapping[str, Model], hang_timeout_s: float) ->
             pass
     except _Stopped as stopped:
         return stopped.stop
-    except _Clash:
+    except Clash:  # which says nothing of where the run ends
         raise
     except ConvoyError:
         pass
@@ -93,14 +92,11 @@ def _attempt(
     plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, search: Search
 ) -> Iterator[tuple[int, int, bytes]]:
     row_bytes = plan.row_cells * CELL_BYTES
-    unprobed = {key for key, model in models.items() if model.folder not in _real_ports}
-    models = {
-        key: replace(each, real_ports=_real_ports.get(each.folder, False)) for key, each in models.items()
-    }
+    models = {key: replace(model, ports=_ports.get(model.folder)) for key, model in models.items()}
     killed: dict[str, Exception] = {}
     with (
         tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch,
-        Switchboard(killed.__setitem__, unprobed=unprobed).serving() as line,
+        Switchboard(killed.__setitem__).serving() as line,
     ):
         Path(scratch, ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models, search)))
         Path(scratch, PROGRESS_FOLDER).mkdir()
@@ -131,14 +127,15 @@ def _attempt(
                 offspring.bury(offspring.family_of(Path(scratch)))
         for key, why in killed.items():
             if not isinstance(why, Unprobed):
-                advice = "If that is another scenario's, use --jobs 1"
-                raise _Clash(f"{plan.name}: {models[key].name} cannot run: {why}. {advice}")
+                raise Clash(f"{plan.name}: {models[key].name} cannot run: {why}. {_ADVICE}")
             with _probing:
-                if (folder := models[key].folder) not in _real_ports:
-                    _real_ports[folder] = needs_real_ports(models[key], hang_timeout_s)
+                if (folder := models[key].folder) not in _ports:
+                    _ports[folder] = probe(models[key], hang_timeout_s, seats=1).ports
             raise _Again(_last_attempt(scratch))
         if Path(scratch, AGAIN_FILE).exists():
             raise _Again(_last_attempt(scratch))
+        if (clash := Path(scratch, CLASH_FILE)).exists():
+            raise Clash(f"{plan.name}: {clash.read_text()}. {_ADVICE}")
         if (error := Path(scratch, ERROR_FILE)).exists():
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
         if (stop := Path(scratch, STOP_FILE)).exists():

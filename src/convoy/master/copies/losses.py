@@ -55,6 +55,13 @@ def shun(slot: Slot, host: Host, now_s: float) -> None:
     slot.history.shunned[host.name] = now_s + _SHUN_S
 
 
+def clashes_everywhere(slot: Slot, host: Host, hosts: Hosts) -> bool:
+    """Notes that another of the run's units has the group's port there. Hosts that are away count too."""
+    group, clashed = slot.marks.group, slot.history.clashed
+    clashed.add(host.name)
+    return all(each.name in clashed for each in hosts.by_supplier[group.supplier] if each.runs(group))
+
+
 def candidates(slot: Slot, hosts: Hosts, now_s: float) -> list[Host]:
     avoid = {host for host, until_s in slot.history.shunned.items() if until_s > now_s}
     return hosts.candidates(slot.marks.group, avoid)

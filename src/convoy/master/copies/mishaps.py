@@ -36,7 +36,7 @@ def before_row_0(message: Failed | Lost | Declined, repeating: bool) -> Mishap:
     if isinstance(message, Declined):
         return Mishap(Event.DECLINED)
     if isinstance(message, Failed):
-        event, kind = Event.TROUBLE if repeating else Event.FAILED, message.kind
+        event, kind = Event.TROUBLE if repeating or message.kind == "port" else Event.FAILED, message.kind
     elif message.cause == "disk_full":
         event, kind = Event.TROUBLE, message.cause
     else:

@@ -190,7 +190,9 @@ class Starter:
         slot.history.trouble = failure.trouble(slot.marks, host.name, mishap)
         self._stuck_at[slot] = stuck_at
         losses.shun(slot, host, self._clock.now_s)
-        if losses.is_deadlocked(slot, self._clock.now_s):
+        if mishap.kind == "port" and losses.clashes_everywhere(slot, host, self._hosts):
+            self.outcome = failure.describe(slot.marks, mishap)
+        elif losses.is_deadlocked(slot, self._clock.now_s):
             slot.history.lost_on[host] += 1
             raise Deadlocked
 
