@@ -11,7 +11,7 @@ import re
 import socket
 import struct
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -46,6 +46,7 @@ _RULES = (  # each _IF has the numbers of rules to skip if it holds, and if not
     (_RETURN, 0, 0, _ALLOW),
 )
 _RECEIVE, _SEND, _IS_VALID, _CONTINUE = 0xC0502100, 0xC0182101, 0x80082102, 1
+_SET_FLAGS, _WAKE_HERE = 0x40082104, 1
 _NOTICE = struct.Struct("<QI4xi12x6Q")  # id, thread, call and arguments
 _RESPONSE = struct.Struct("<QqiI")  # id, result, negated errno, flags
 _HEADER = struct.Struct("<QI4x4Q8x")  # a msghdr: where its name, parts and control data are, and how many
@@ -64,6 +65,12 @@ def install_filter() -> int:
         return call("syscall", _SECCOMP, _SET_FILTER, flags | _ONLY_KILLS_INTERRUPT, program)
     except OSError:  # that flag needs Linux 5.19
         return call("syscall", _SECCOMP, _SET_FILTER, flags, program)
+
+
+def wake_on_one_core(listener: int) -> None:
+    """A caller and its answerer take turns, and waking another core takes longer than the answer."""
+    with suppress(OSError):  # it needs Linux 6.6
+        fcntl.ioctl(listener, _SET_FLAGS, _WAKE_HERE)
 
 
 @contextmanager

@@ -170,6 +170,7 @@ class Switchboard:
             self._instances[listener] = _Instance(request, Real(self._notes, ports, request.holder, held))
         else:
             self._instances[listener] = _Instance(request, Private(self._notes, is_probed=bool(ports)))
+        calls.wake_on_one_core(listener)
         self._ready.register(listener, select.EPOLLIN)
 
     def _answer(self, listener: int, call: calls.Call) -> bool:
