@@ -1,5 +1,6 @@
 """What stands beside a sheet's values, or under them, counts like its titles."""
 
+import openpyxl
 import pytest
 from msgspec.structs import replace
 from support.scenario import floats, interface, plans, refusal, unit, vehicle, wire
@@ -122,3 +123,48 @@ def test_a_rerun_on_current_models_remembers_a_titles_unit(tmp_path, heading):  
     assert resolve(pinned(plan), [model("degC")]) == plan
     with pytest.raises(Refused, match="may be the unit of"):
         resolve(pinned(plan, current_models=True), [model("K")])
+
+
+@pytest.mark.parametrize(
+    ("heading", "first", "last"),
+    [("t_motor", 20, 25), ("t_shaft_degC", 0, 25), ("timestamp", 1700000000, 1700000060), ("time_min", 0, 1),
+     ("Time of day", "14:00:00", "14:01:00")],
+)  # fmt: skip
+def test_a_temperature_or_the_same_clock_starts_no_second_table(tmp_path, heading, first, last):  # bug 370
+    [plan] = plans(tmp_path, driven(tmp_path, f"time,gear,{heading},speed\n0,1,{first},0\n60,1,{last},20"))
+    assert floats(plan.tables[0].times_s) == [0, 60]
+
+
+@pytest.mark.parametrize(
+    ("heading", "first", "last"), [("t_ref", 0, 500), ("time_min", 0, 60), ("Time", 100, 160)]
+)
+def test_but_another_clock_does(tmp_path, heading, first, last):  # bug 370
+    csv = f"time,gear,{heading},speed\n0,1,{first},0\n60,1,{last},20"
+    assert "may hold the times" in refusal(tmp_path, driven(tmp_path, csv))
+
+
+@pytest.mark.parametrize(("text", "is_read"), [("Low phase", True), ("Speeds in mph", False)])
+def test_a_text_that_is_merged_across_a_table_is_a_remark(tmp_path, text, is_read):  # bug 370
+    book = openpyxl.Workbook()
+    for row in ["phase", "time", "speed"], [text], [None, 0, 0], [None, 20, 20]:
+        book.active.append(row)
+    book.active.merge_cells("A2:C2")
+    book.save(tmp_path / "c.xlsx")
+    scenario = driven(tmp_path, "").replace("c.csv", "c.xlsx")
+    if is_read:
+        assert floats(plans(tmp_path, scenario)[0].tables[0].values) == [0, 20]
+    else:
+        assert '"mph" in line 2' in refusal(tmp_path, scenario)
+
+
+def test_a_swept_resolution_keeps_its_place(tmp_path):  # bug 372
+    def text(entries, key):
+        wires = wire("pack.voltage", "inverter.dc_voltage") + wire("inverter.current", "pack.current")
+        return vehicle(f'{wires}[resolutions]\n{entries}\n[sweep.grid]\n"resolutions.{key}" = [0.5]')
+
+    def resolutions(*arguments):
+        return [each.resolution for each in plans(tmp_path, text(*arguments))[0].connections]
+
+    assert resolutions('"*" = 1\n"pack.*" = 0.01', "*") == [0.5, 0.01]
+    assert resolutions('"pack.*" = 0.01\n"*" = 1', "pack.*") == [1, 0.5]
+    assert "would change nothing" in refusal(tmp_path, text('"*" = 1\n"p*" = 2\n"i*" = 3', "*"))

@@ -90,6 +90,7 @@ class Series(Struct, frozen=True):
     headings: tuple[str, ...] = ()  # as the file has them; their words may hold a unit
     mentions: tuple[tuple[Mention, ...], ...] = ()  # by column
     lengths: tuple[int, ...] = ()  # if each column has its own times; see `plan.Table`
+    items: tuple[tuple[tuple[str, int], ...], ...] = ()  # by column; see `plan.Heading`
 
 
 class Original(Struct, frozen=True):

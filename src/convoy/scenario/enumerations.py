@@ -1,7 +1,7 @@
 """Whether two enumerations mean the same by their numbers."""
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from convoy.scenario.interface import Value, Variable
 from convoy.scenario.wording import quoted
@@ -19,6 +19,24 @@ def disagreement(source: Variable, target: Variable, mapped: Collection[int] = (
         if differs and value not in mapped and (not mapped or _folded(name) in known):
             return f"{value} is {quoted(name)} in one and {quoted(names[value])} in the other"
     return None
+
+
+def misnumbered(recorded: Iterable[tuple[str, int]], target: Variable, mapped: Collection[int]) -> str | None:
+    """A recorded state that the target numbers otherwise, in words.
+
+    Loggers have names of their own, so one counts only if it is, starts or ends like one of the target's.
+    """
+    names = {value: name for name, value in target.items}
+    for name, value in recorded if names else ():
+        likeness = {number: _likeness(_folded(name), _folded(item)) for number, item in names.items()}
+        if value in names and value not in mapped and likeness[value] < max(likeness.values()):
+            return f"{value} is {quoted(name)} in one and {quoted(names[value])} in the other"
+    return None
+
+
+def _likeness(first: str, second: str) -> int:
+    short, long = sorted((first, second), key=len)
+    return (short == long) + (long.startswith(short) or (len(short) > 2 and long.endswith(short)))
 
 
 def named(value: Value, variable: Variable) -> Value:

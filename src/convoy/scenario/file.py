@@ -197,7 +197,8 @@ class _Vehicle:
             elif kind == "resolution":
                 with at(case.origin):
                     self._require_effect(parameter)
-                resolutions.pop(parameter, None)  # the last pattern wins
+                if patterns.fits(parameter, self._later_patterns(parameter)):
+                    del resolutions[parameter]  # it goes last, or a more general one would always win
                 resolutions[parameter] = value
             elif kind == "file":
                 entries[owner] = replace(entries[owner], file=value)
@@ -252,7 +253,19 @@ class _Vehicle:
                     f"resolutions: {quoted(pattern)} would change nothing, as the connection to "
                     f"{wires[0].target} has a resolution of its own; move that to [resolutions]"
                 )
+            later = self._later_patterns(pattern)
+            is_hidden = all(w.resolution is not None or patterns.fits(w.target, later) for w in wires)
+            if wires and is_hidden and not patterns.fits(pattern, later):
+                raise Refused(
+                    f"resolutions: {quoted(pattern)} would change nothing, as later entries fit all its "
+                    "inputs; sweep those, or put it after them"
+                )
             self._effective_patterns.add(pattern)
+
+    def _later_patterns(self, pattern: str) -> list[str]:
+        """Those that follow it in the vehicle's `[resolutions]`, and so win over it."""
+        own = list(plain.flattened(self._file.resolutions))
+        return own[own.index(pattern) + 1 :] if pattern in own else []
 
     def _table(self, name: str, entry: TableEntry) -> Series:
         key = (entry, self._columns[name])

@@ -13,6 +13,7 @@ from convoy.errors import Refused
 from convoy.scenario import measures, unit_words
 from convoy.scenario.definition import Mention
 from convoy.scenario.interface import Variable
+from convoy.scenario.plan import IN_A_COMMENT
 from convoy.scenario.wording import quoted
 
 SECONDS = Variable("time", unit="s")
@@ -69,8 +70,9 @@ def require_agreement(mentions: Sequence[Mention], name: str | None, target: Var
     taken = Variable("", unit=name, relative=target.relative) if name else target
     for mention in mentions:
         if (mention.by_name or not name) and is_other_unit(mention.unit, taken, mention.by_name):
+            place = "its comment" if mention.line == IN_A_COMMENT else f"line {mention.line}"
             raise Refused(
-                f"{quoted(mention.unit)} in line {mention.line} may be the column's unit"
+                f"{quoted(mention.unit)} in {place} may be the column's unit"
                 if mention.line
                 else f"its vehicle gives it in {quoted(mention.unit)}, but the sweep as a plain number"
             )

@@ -1,7 +1,6 @@
 """Reading an input table from the channels of an MDF file."""
 
 import re
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
@@ -10,8 +9,10 @@ from asammdf import MDF
 from numpy.typing import NDArray
 
 from convoy.errors import Refused
-from convoy.scenario import headings, limits, measures, spreadsheet, unit_words
-from convoy.scenario.definition import Series, at
+from convoy.scenario import headings, limits, mdf_conversions, measures, spreadsheet, titles, unit_words
+from convoy.scenario.definition import Mention, Series, at
+from convoy.scenario.plan import IN_A_COMMENT
+from convoy.scenario.spreadsheet import Row
 from convoy.scenario.wording import printable, quoted, suggestion
 
 _TIME_SYNC = 1  # an MDF 4 master channel may also count an angle, a distance or an index
@@ -37,12 +38,20 @@ _SELECTOR = re.compile(  # these often have a code beyond those of the numbered 
 _CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
 _STATE_CODES = 128  # a list of states names some code below this
 _FAR_CODE = 14  # codes for no value lie at the end of a field of four bits or more
+_ALL_INVALID = 1  # of an MDF 4 channel's flags
+_MARKUP = re.compile(r"<[^<>]*>")
+_COMMENT_CHARACTERS = 1000
+_ADVICE = "save the channel with those samples marked invalid, or as numbers"
+
+_Items = tuple[tuple[str, int], ...]
 
 
 class _Channel(NamedTuple):
     times_s: NDArray[np.float64]
     values: NDArray[np.float64]
     unit: str | None
+    mentions: tuple[Mention, ...]
+    items: _Items
 
 
 def read(
@@ -74,7 +83,16 @@ def read(
         limits.require(times_s.size + values.size, limits.TABLE_CELLS, "numbers", "use fewer samples")
     units = tuple(each.unit for each in channels)
     return Series(
-        columns, units, times_s.tobytes(), values.tobytes(), interpolation, extend, columns, lengths=lengths
+        columns,
+        units,
+        times_s.tobytes(),
+        values.tobytes(),
+        interpolation,
+        extend,
+        columns,
+        tuple(each.mentions for each in channels),
+        lengths,
+        tuple(each.items for each in channels),
     )
 
 
@@ -91,16 +109,19 @@ def _channel(mdf: Any, name: str, time: str | None, time_unit: str | None) -> _C
         [raw] = mdf.select([(name, group, index)], raw=True, validate=True)
         if raw.samples.ndim != 1 or raw.samples.dtype.kind not in "biuf" or not len(raw.samples):
             raise Refused("holds no plain numbers")
-        own_unit = getattr(mdf.groups[group].channels[index], "unit", "")
-        stated = (raw.unit, own_unit, *(each.unit for each in _conversions(raw.conversion)))
+        channel = mdf.groups[group].channels[index]
+        own_unit = getattr(channel, "unit", "")
+        stated = (raw.unit, own_unit, *(each.unit for each in mdf_conversions.inner(raw.conversion)))
         unit = spreadsheet.one_unit(name, *(measures.bare(each.strip()) for each in stated))
-        values, valid = _physical(raw, unit)
-        if not valid.any():
+        values, valid, items = _physical(raw, unit)
+        if not valid.any() or (mdf.version >= "4" and channel.flags & _ALL_INVALID):
             raise Refused("has no valid sample")
         times_s, values = raw.timestamps[valid].astype("<f8") * seconds, values[valid]
         if not np.isfinite(values).all() or not (np.diff(times_s) >= 0).all():
             raise Refused("has a value that is not finite, or times that go back")
-        return _Channel(times_s, values, unit)
+        comment = Row(IN_A_COMMENT, [_MARKUP.sub(" ", raw.comment or "")[:_COMMENT_CHARACTERS]])
+        said = () if unit else titles.mentions([comment], Row(0, [name]), [0])[0]
+        return _Channel(times_s, values, unit, said, items)
 
 
 def _seconds(mdf: Any, group: int, time: str | None, chosen: str | None) -> float:
@@ -119,32 +140,30 @@ def _seconds(mdf: Any, group: int, time: str | None, chosen: str | None) -> floa
         return measures.COMMON[spreadsheet.one_unit(master.name, *names) or "s"].factor
 
 
-def _conversions(conversion: Any) -> Iterator[Any]:
-    """A table of names may hand the codes that it lacks to another conversion."""
-    if hasattr(conversion, "convert"):
-        yield conversion
-        for inner in (conversion.referenced_blocks or {}).values():
-            yield from _conversions(inner)
-
-
-def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
-    """The converted samples, and which of them are values. A conversion may give a code a name instead."""
+def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[np.bool_], _Items]:
+    """The converted samples, which of them are values, and the names of those that are states."""
     conversion, every = raw.conversion, np.ones(len(raw.samples), bool)
     if not conversion:
-        return raw.samples.astype("<f8"), every
+        return raw.samples.astype("<f8"), every, ()
     codes, places = np.unique(raw.samples, return_inverse=True)
-    converted = conversion.convert(codes.copy(), as_object=True)
-    if converted.dtype.kind in "biuf" and not np.isnan(converted).any():
-        return converted.astype("<f8")[places], every
+    converted = mdf_conversions.meanings(conversion, codes)
+    if converted.dtype.kind in "biuf":
+        return converted.astype("<f8")[places], every, ()
     meanings = list(zip(codes.tolist(), converted.tolist(), strict=True))
-    meanings = [(code, _range_name(conversion, code) if each != each else each) for code, each in meanings]
     numbers = np.array([code if isinstance(each, bytes) else each for code, each in meanings], "<f8")
-    names = {code: each for code, each in meanings if isinstance(each, bytes) and each.strip(b"\0 ")}
-    default = (conversion.referenced_blocks or {}).get("default_addr")
+    names = {code: each for code, each in meanings if isinstance(each, bytes) and _text(each)}
+    scales = mdf_conversions.scales(conversion)
+    if scales and (
+        bare := [code for code, each in meanings if isinstance(each, bytes) and code not in names]
+    ):
+        raise Refused(f"its code {bare[0]} lies outside the range that is scaled, and has no name; {_ADVICE}")
+    table = mdf_conversions.table(conversion)
+    default = table and table.default
     unitless = bool(_NO_UNIT.fullmatch(unit or ""))
     has_quantity = not unitless and bool(unit_words.quantity(unit or "") or _TURNS.fullmatch(unit or ""))
-    measured = has_quantity or (numbers != codes).any() or _scales(default)
-    zero_is_zero = all(each.convert(np.zeros(1))[0] == 0 for each in _conversions(default))
+    measured = has_quantity or (numbers != codes).any() or scales
+    [zero] = mdf_conversions.meanings(default, np.zeros(1, codes.dtype))
+    zero_is_zero = isinstance(zero, bytes) or zero == 0
     states = set() if measured else _states(conversion, codes)
     unnamed = [code for code in codes.tolist() if code not in names]
     left_out = []
@@ -171,9 +190,12 @@ def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[
         elif not is_value:
             raise Refused(
                 f"its code {code} stands for {quoted(text)}, which is neither surely a value nor known to "
-                "mean that there is none; save the channel with those samples marked invalid, or as numbers"
+                f"mean that there is none; {_ADVICE}"
             )
-    return numbers[places], ~np.isin(raw.samples, left_out)
+    items = tuple(
+        (_text(name), int(code)) for code, name in names.items() if code in states and code == int(code)
+    )
+    return numbers[places], ~np.isin(raw.samples, left_out), items
 
 
 def _stands_apart(code: float, states: set[float], unnamed: list[float]) -> bool:
@@ -206,22 +228,6 @@ def _is_gap(text: str) -> bool:
 def _states(conversion: Any, codes: NDArray[Any]) -> set[float]:
     """The codes, recorded or not, that the conversion names as something else than a fault or a gap."""
     tried = np.union1d(codes, np.arange(_STATE_CODES).astype(codes.dtype))
-    meanings = zip(tried.tolist(), conversion.convert(tried, as_object=True), strict=True)
+    meanings = zip(tried.tolist(), mdf_conversions.meanings(conversion, tried), strict=True)
     texts = {code: _text(each) for code, each in meanings if isinstance(each, bytes)}
     return {code for code, text in texts.items() if text and not _may_be_gap(text)}
-
-
-def _scales(conversion: Any) -> bool:
-    if not hasattr(conversion, "convert"):
-        return isinstance(conversion, bytes) and b"{X}" in conversion  # MDF 3 has a formula in this text
-    return bool(conversion.convert(np.arange(2.0)).tolist() != [0, 1])
-
-
-def _range_name(conversion: Any, code: float) -> bytes | float:
-    """In MDF 3, the library gives NaN for a named range of codes where the others have a formula."""
-    for key, name in (conversion.referenced_blocks or {}).items():
-        number = key.removeprefix("text_")
-        lower, upper = (getattr(conversion, f"{end}_{number}", np.nan) for end in ("lower", "upper"))
-        if isinstance(name, bytes) and lower <= code <= upper:
-            return name
-    return np.nan

@@ -160,6 +160,10 @@ class Ending(Struct, frozen=True):
     allowed_steps: int = 0
 
 
+IN_A_COMMENT = -1
+"""The line of a `Mention` in the comment of an MDF channel."""
+
+
 class Mention(Struct, frozen=True):
     """A unit that a sheet's title or comment names, and that may be a column's."""
 
@@ -176,6 +180,7 @@ class Heading(Struct, frozen=True, omit_defaults=True):
     mentions: tuple[Mention, ...] = ()
     fed: tuple[Variable, ...] = ()  # the measures of the inputs that get it with no stated factor
     scaled: tuple[tuple[Variable, float, float], ...] = ()  # those of the others, with factor and offset
+    items: tuple[tuple[str, int], ...] = ()  # the names that an MDF file gives to the recorded states
 
 
 class DefinedUnit(Struct, frozen=True, omit_defaults=True):

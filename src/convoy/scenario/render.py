@@ -72,6 +72,7 @@ def _series(table: Table, plan: Plan) -> Series:
         headings=tuple(each.text or "" for each in headings),
         mentions=tuple(each.mentions for each in headings),
         lengths=table.lengths or (),
+        items=tuple(each.items for each in headings),
     )
 
 

@@ -49,9 +49,9 @@ def table_columns(plan: Plan) -> Iterator[Column]:
 def headings_of(table: Series) -> dict[str, Heading]:
     """By column."""
     return {
-        name: Heading(text or None, unit, mentions or ())
-        for name, unit, text, mentions in zip_longest(
-            table.columns, table.column_units, table.headings, table.mentions
+        name: Heading(text or None, unit, mentions or (), items=items or ())
+        for name, unit, text, mentions, items in zip_longest(
+            table.columns, table.column_units, table.headings, table.mentions, table.items
         )
         if name is not None
     }

@@ -1,10 +1,9 @@
 """Reading an input table from a CSV file or a workbook. Only the columns that are connected are read."""
 
 import itertools
-import re
 import unicodedata
 from array import array
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -13,24 +12,27 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from convoy.errors import Refused
-from convoy.scenario import headings, limits, margins, measures, numerals, spreadsheet, titles, unit_words
+from convoy.scenario import (
+    headings,
+    limits,
+    margins,
+    measures,
+    numerals,
+    spreadsheet,
+    time_columns,
+    titles,
+    unit_words,
+)
 from convoy.scenario.definition import Mention, Series, at
 from convoy.scenario.interface import Value
 from convoy.scenario.numerals import Mark
 from convoy.scenario.parameters import QUANTITY
 from convoy.scenario.spreadsheet import COMMENT, Row, Sheet
+from convoy.scenario.time_columns import CLOCK, CLOCK_FIELDS, clock_s
 from convoy.scenario.wording import listed, quoted, suggestion
-from convoy.scenario.workbook import Clock, Stored
+from convoy.scenario.workbook import Banner, Clock, Stored
 
 _TIME_NAMES = ("time", "time_s", "zeit", "t")
-_LIKE_TIME = re.compile(r"((?i:time(stamp)?|zeit)|t)(?![a-z])")
-_HAS_TIME = re.compile(r"(?i)time|zeit|elapsed")
-_TEMPERATURE = re.compile(
-    r"(?i)t[ _.]?(oil|öl|oel|cool(ant)?|water|wasser|air|luft|amb(ient)?|exh(aust)?|cell|batt?|battery)"
-    r"(?![a-z])"
-)
-_CLOCK = re.compile(r"(\d{1,6}):([0-5]\d):([0-5]\d(?:[.,]\d+)?)", re.ASCII)
-_CLOCK_FIELDS = re.compile(r"(?i)(?<![a-z])(d+|h+|m+|min|s+)(?::[a-z]{1,3})+(?![a-z])")  # as in mm:ss
 _MDF_SUFFIXES = (".mf4", ".mdf")
 _TRUTH = {"true": 1.0, "false": 0.0}
 
@@ -80,7 +82,8 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         rows: list[Row] = []
         remarks: list[Row] = []
         for row in sheet.rows:
-            has_values = any(row.cells[p] for p in places) and not COMMENT.match(row.cells[0])
+            is_remark = COMMENT.match(row.cells[0]) or isinstance(row.cells[places[0]], Banner)
+            has_values = any(row.cells[p] for p in places) and not is_remark
             (rows if has_values else remarks).append(row)
         limits.require(len(rows) * len(places), limits.TABLE_CELLS, "numbers", "use fewer rows")
         has_unit_row = rows and measures.spelled_as(measures.bare(rows[0].cells[places[0]]), headings.SECONDS)
@@ -105,7 +108,7 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         sheet = sheet._replace(rows=rows)
         mark = entry.decimal or numerals.decimal_mark(sheet, places)
         times_s = _times(sheet, places[0], units[0], entry.time_unit, mark, said[places[0]])
-        _refuse_other_times(sheet, places, mark, unit_row, times_s, is_named=bool(entry.time))
+        time_columns.refuse_others(sheet, places, mark, unit_row, times_s, is_named=bool(entry.time))
         values = array("d", (_value(sheet, row, place, mark) for row in rows for place in places[1:]))
     return Series(
         columns,
@@ -156,102 +159,6 @@ def _refuse_earlier_header(sheet: Sheet, is_heading: Callable[[str], bool]) -> N
             raise Refused(
                 f"has headers in both line {row.line} and line {sheet.header.line}; put all rows under one"
             )
-
-
-def _unit_of_time(heading: str, below: str = "") -> str | None:
-    """The unit of time that a column states, or that is all its heading. A clock's counts as seconds."""
-    unit = spreadsheet.split_unit(heading)[1] or measures.bare(below) or heading
-    return "s" if _CLOCK_FIELDS.search(unit) else measures.spelled_as(unit, headings.SECONDS)
-
-
-def _may_hold_times(heading: str, below: str, starts_table: bool) -> bool:
-    """`below` is the column's cell in a row of units. A table starts at the edge or after a spacer."""
-    if _unit_of_time(heading, below):
-        return starts_table or bool(_LIKE_TIME.match(heading))
-    unit = spreadsheet.split_unit(heading)[1] or measures.bare(below)
-    if any(unit_words.quantity(unit) or ()) or _TEMPERATURE.match(heading):
-        return False
-    is_a_time = _HAS_TIME.search(heading) or headings.is_time(heading)
-    return bool(_LIKE_TIME.match(heading) or (starts_table and is_a_time))
-
-
-def _runs_another_clock(sheet: Sheet, place: int, unit: str, mark: Mark, times_s: Sequence[float]) -> bool:
-    """Whether a column of times starts with the table's own and rises in every row, but parts from them.
-
-    A duration among a logger's signals starts elsewhere, pauses, or keeps pace with the table's times.
-    """
-    heading = sheet.header.cells[place]
-    unit = spreadsheet.split_unit(heading)[1] or measures.bare(unit)
-    name = _unit_of_time(heading, unit)
-    if not name and not unit and _HAS_TIME.search(heading):
-        name = "s"
-        with suppress(Refused):
-            name = headings.time_unit(heading)
-    if not name:
-        return False
-    other_s: list[float] = []
-    for row in sheet.rows:
-        if (time_s := _clock_s(row.cells[place])) is None:
-            if (value := numerals.number(row.cells[place], mark)) is None:
-                return False
-            time_s = value * measures.COMMON[name].factor
-        if (time_s <= other_s[-1]) if other_s else (time_s != times_s[0]):
-            return False
-        other_s.append(time_s)
-    apart_s = max(abs(other - own) for other, own in zip(other_s, times_s, strict=True))
-    return apart_s * 2 * (len(times_s) - 1) > times_s[-1] - times_s[0]  # by over half a row
-
-
-def _refuse_other_times(
-    sheet: Sheet,
-    places: list[int],
-    mark: Mark,
-    unit_row: Row | None,
-    times_s: Sequence[float],
-    is_named: bool,
-) -> None:
-    """A second table beside the first has times of its own. `places` starts with the time column."""
-    cells, chosen = sheet.header.cells, places[0]
-    below = dict(enumerate(unit_row.cells if unit_row else ()))
-    timed = {
-        p for p, cell in enumerate(cells) if _may_hold_times(cell, below.get(p, ""), not (p and cells[p - 1]))
-    }
-    others = set(range(max(places))) - timed - {*places}
-    timed |= {p for p in others if _runs_another_clock(sheet, p, below.get(p, ""), mark, times_s)}
-    timed = (timed - {*places}) | {chosen}
-    # A time column that the scenario names is beyond doubt as far as the nearest spacers.
-    parts = list(itertools.accumulate(not cell for cell in cells))
-    doubtful = [place for place in places[1:] if not is_named or parts[place] != parts[chosen]]
-    # Times that stand together, such as a clock's beside the elapsed ones, belong to one table.
-    rivals = {max((p for p in timed if p < place), default=chosen) for place in doubtful}
-    rivals = {p for p in rivals if not is_named or parts[p] != parts[chosen]}
-    for rival in sorted(p for p in rivals if not timed.issuperset(range(min(p, chosen), max(p, chosen)))):
-        own, other = ([_instant(row.cells[p], mark) for row in sheet.rows] for p in (chosen, rival))
-        given = [each for each in other if each is not None]
-        rises = len(given) > 1 and given[0] < given[-1] and given == sorted(given)
-        units = [spreadsheet.split_unit(cells[p])[1] or "s" for p in (chosen, rival)]
-        starts_table = not (rival and cells[rival - 1])
-        if starts_table and not given:  # such as dates, or minutes and seconds
-            rises = len({row.cells[rival] for row in sheet.rows if ":" in row.cells[rival]}) > 1
-        is_time = starts_table or _unit_of_time(units[1])
-        if rises and is_time and (own != other or len({*units}) > 1):
-            raise Refused(
-                f"line {sheet.header.line}: both {quoted(cells[chosen])} and {quoted(cells[rival])} may hold "
-                'the times; name one with time = "HEADING", in a [tables] entry for each table of the sheet'
-                + is_named
-                * "; if it is one table, remove its empty columns"
-            )
-
-
-def _instant(text: str, mark: Mark) -> float | None:
-    clock_s = _clock_s(text)
-    return numerals.number(text, mark) if clock_s is None else clock_s
-
-
-def _clock_s(text: str) -> float | None:
-    if clock := _CLOCK.fullmatch(text):
-        return int(clock[1]) * 3600 + int(clock[2]) * 60 + float(clock[3].replace(",", "."))
-    return None
 
 
 def _stated_units(
@@ -320,9 +227,9 @@ class _Headings:
         """Of a `t` or a `T`, which may also be a temperature or a torque."""
         cells = self._header.cells
         others = (cell for at, cell in enumerate(cells) if at != place and cell)
-        is_alone = not any(_may_hold_times(cell, "", True) for cell in others)
+        is_alone = not any(time_columns.may_hold_times(cell, "", True) for cell in others)
         signs = (self._plain[place] == "t") + (not any(cells[:place])) + is_alone
-        return signs > 1 or bool(_unit_of_time(cells[place]))
+        return signs > 1 or bool(time_columns.unit_of(cells[place]))
 
     def _matches(self, name: str) -> list[int]:
         keys = enumerate((name, name, _folded(name), _folded(name)))
@@ -374,7 +281,7 @@ def _check_clocks(clocks: list[str], heading: str, units: list[str]) -> None:
     whole_minutes = not any(each.rpartition(":")[2].strip("0.,") for each in hours_first)
     hides_seconds = any(isinstance(each, Clock) and not each.shows_seconds for each in hours_first)
     for unit in units:
-        if fields := _CLOCK_FIELDS.search(unit):
+        if fields := CLOCK_FIELDS.search(unit):
             disagrees = fields[1][0] not in "hH" and (whole_minutes or fields[0].count(":") > 1)
         else:
             name = measures.spelled_as(unit, headings.SECONDS)
@@ -390,13 +297,13 @@ def _times(
     sheet: Sheet, place: int, stated: str | None, chosen: str | None, mark: Mark, said: tuple[Mention, ...]
 ) -> "array[float]":
     heading = sheet.header.cells[place]
-    clocks = [row.cells[place] for row in sheet.rows if _CLOCK.fullmatch(row.cells[place])]
+    clocks = [row.cells[place] for row in sheet.rows if CLOCK.fullmatch(row.cells[place])]
     units = (heading, stated, chosen, *(each.unit for each in said if each.by_name))
     _check_clocks(clocks, heading, list(filter(None, units)))
     scale = 1.0 if len(clocks) == len(sheet.rows) else _seconds(heading, stated, chosen, said)
     times_s = array("d")
     for row in sheet.rows:
-        time_s = _clock_s(row.cells[place])
+        time_s = clock_s(row.cells[place])
         if time_s is None:
             time_s = _value(sheet, row, place, mark) * scale
         if times_s and time_s < times_s[-1]:

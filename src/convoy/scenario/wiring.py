@@ -155,7 +155,11 @@ def _couple(
         raise Refused(
             f"{wire.target} is {target.type}, and only a floating-point input can have a resolution"
         )
-    if not as_stated and (why := enumerations.disagreement(source, target, pairs)):
+    if producer in tables:
+        why = enumerations.misnumbered(tables[producer][output_name].items, target, pairs)
+    else:
+        why = enumerations.disagreement(source, target, pairs)
+    if why and not as_stated:
         raise Refused(
             f"{wire.source} and {wire.target} number their items differently: {why}; "
             "pair them with map, or add factor = 1 if their numbers mean the same"

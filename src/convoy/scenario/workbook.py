@@ -41,6 +41,10 @@ class Unclear(str):
     why: str
 
 
+class Banner(str):
+    """A text merged across a row under the header, from its first column, such as a section's title."""
+
+
 class Block(NamedTuple):
     """A rectangle of cells, counted from 1."""
 
@@ -139,7 +143,16 @@ class _Merges:
         while self._waiting and self._waiting[-1].top <= line:
             block = self._waiting.pop()
             has_value = block.top == line and block.left <= len(cells)
-            self._open.append((block, cells[block.left - 1] if has_value else ""))
+            value = cells[block.left - 1] if has_value else ""
+            is_across = block.top == block.bottom > self._header_line and block.left - 1 <= self._first
+            if (
+                is_across
+                and type(value) is str
+                and any(map(str.isalpha, value))
+                and sum(map(bool, cells)) == 1
+            ):
+                value = Banner(value)
+            self._open.append((block, value))
         self._open = [(block, value) for block, value in self._open if block.bottom >= line]
         for block, value in self._open:
             places = self._places(block, line, value)

@@ -1,0 +1,109 @@
+"""An MDF channel gives the values that its conversion states, or is refused."""
+
+import numpy as np
+import pytest
+from asammdf import MDF, Signal
+from asammdf.blocks.conversion_utils import from_dict
+from asammdf.blocks.v2_v3_blocks import ChannelConversion
+from support.scenario import MODELS, floats, plans, refusal, vehicle, wire
+
+from convoy.scenario.render import pinned
+from convoy.scenario.resolve import resolve
+
+SQUARE = {"P1": 1e-8, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 1}
+
+
+def recorded(folder, raw, kind, conversion=None, version="4.10", to="demand", rest="", **fields):
+    """`fields` are set on the channel's block."""
+    with MDF(version=version) as mdf:
+        mdf.append([Signal(np.array(raw, kind), np.arange(float(len(raw))), "", "v", conversion=conversion)])
+        for name, value in fields.items():
+            setattr(mdf.groups[0].channels[1], name, value)
+        saved = mdf.save(folder / "c", overwrite=True)
+    return vehicle(f'[tables.c]\nfile = "{saved.name}"\n' + wire("c.v", f"inverter.{to}", rest))
+
+
+def values(folder, *arguments, **options):
+    return floats(plans(folder, recorded(folder, *arguments, **options))[0].tables[0].values)
+
+
+def ranges(*entries, key="text"):
+    names = ("lower", "upper", key)
+    return {
+        f"{name}_{n}": each
+        for n, entry in enumerate(entries)
+        for name, each in zip(names, entry, strict=True)
+    }
+
+
+def test_mdf_3_may_list_its_codes_downwards(tmp_path):  # bug 368
+    codes = ranges((65535, 65535, b"SNA"), (65534, 65534, b"Error"))
+    conversion = ChannelConversion(
+        conversion_type=12, ref_param_nr=3, default_addr=b'L "0.01*{X}+-1"', **codes
+    )
+    assert values(tmp_path, [100, 65535, 65534, 1500], "u2", conversion, "3.30") == [0, 14]
+
+
+def test_a_code_outside_the_scaled_range_is_not_fed_raw(tmp_path):  # bug 368
+    def scaled():
+        return ranges((0, 30000, from_dict({"a": 0.01, "b": 0})))
+
+    assert "code 65535 lies outside" in refusal(tmp_path, recorded(tmp_path, [0, 65535], "u2", scaled()))
+    for kind in "u2", "f8":
+        assert values(tmp_path, [0, 30000], kind, scaled()) == [0, 300]
+
+
+def test_a_single_code_among_fractions_is_found(tmp_path):  # bug 368
+    conversion = ranges((255, 255, b"SNA")) | {"default_addr": from_dict({"a": 2, "b": 0})}
+    assert values(tmp_path, [0.5, 255, 1], "f4", conversion) == [1, 2]
+
+
+def test_a_channel_may_be_wholly_invalid(tmp_path):  # bug 368
+    assert "no valid sample" in refusal(tmp_path, recorded(tmp_path, [0, 9], "f8", flags=1))
+
+
+def test_a_unit_in_a_channels_comment_is_not_dropped(tmp_path):  # bug 368
+    text = recorded(tmp_path, [0, 72], "f8", to="speed", comment="Vehicle speed in km/h")
+    assert '"km/h" in its comment' in refusal(tmp_path, text)
+    assert values(tmp_path, [0, 20], "f8", to="speed", comment="Vehicle speed in m/s") == [0, 20]
+
+
+@pytest.mark.parametrize(
+    ("conversion", "version", "right"),
+    [(SQUARE, "4.10", [1, 36]), (SQUARE, "3.30", [1, 36]), ({"formula": "X*X/100000000"}, "4.10", [1, 36]),
+     ({"formula": "X>>4"}, "4.10", [625, 3750])],
+)  # fmt: skip
+def test_a_conversion_does_not_overflow(tmp_path, conversion, version, right):  # bug 369
+    assert values(tmp_path, [10000, 60000], "u2", dict(conversion), version) == pytest.approx(right)
+
+
+@pytest.mark.parametrize("formula", ["X^2", "smooth(X)"])
+def test_a_formula_that_cannot_be_computed_is_not_skipped(tmp_path, formula):  # bug 369
+    assert "cannot be" in refusal(tmp_path, recorded(tmp_path, [1, 6], "u2", {"formula": formula}))
+
+
+@pytest.mark.parametrize(("kind", "right"), [("u1", [1.5, 2.5, 2.5, 7]), ("f8", [1.5, 2.5, 7, 7])])
+def test_a_range_gives_its_value_to_all_its_codes(tmp_path, kind, right):  # bug 369
+    steps = ranges((0, 9, 1.5), (10, 19, 2.5), key="phys") | {"default": 7}
+    assert values(tmp_path, [5, 10, 19, 25], kind, steps) == right
+
+
+def modes(first, second):
+    return {"val_0": 10, "text_0": first.encode(), "val_1": 20, "text_1": second.encode()}
+
+
+@pytest.mark.parametrize("names", [("Sport", "Eco"), ("S", "E"), ("MODE_SPORT", "other")])
+def test_a_recorded_state_does_not_run_as_another(tmp_path, names):  # bug 371
+    def text(rest=""):
+        return recorded(tmp_path, [10, 20], "u1", modes(*names), to="mode", rest=rest)
+
+    assert "number their items differently: 10 is" in refusal(tmp_path, text())
+    for rest in "map = [[10, 20], [20, 10]]", "factor = 1":
+        assert plans(tmp_path, text(rest))
+
+
+@pytest.mark.parametrize("names", [("Eco", "SPORT"), ("E", "S"), ("Sparsam", "Dynamisch")])
+def test_a_logger_may_have_its_own_names(tmp_path, names):  # bug 371
+    [plan] = plans(tmp_path, recorded(tmp_path, [10, 20], "u1", modes(*names), to="mode"))
+    assert plan.stated.headings["c.v"].items == tuple(zip(names, (10, 20), strict=True))
+    assert resolve(pinned(plan), MODELS) == plan
