@@ -20,9 +20,12 @@ and reruns that pin an old string find every host that they found before. How mo
 
 The digests are salted with a checksum of the archive, so a customer cannot test guesses at hidden outputs. A host looks at the libraries' files every 2 s.
 
-**Cost.** Any update of a library that a model uses makes a new platform, also one that changes no bit. Once no host has the old one, its runs stall and its
-reruns are refused. A release that changes the probe's inputs changes the last part of every platform, so a test holds them.
+Since [bug 277](277-a-hidden-output-changed-the-platform.md), only published outputs count in the rows.
 
-**What remains.** A difference that comes from no library and first shows after step 4. The second computation then fails the run if it meets both hosts.
+**Cost.** Any update of a library that a model uses makes a new platform, also one that changes no bit. Once no host has the old one, its runs that have begun stall
+([bug 352](352-a-begun-run-outlived-its-platform.md)) and its reruns are refused. A release that changes the probe's inputs changes the last part of every platform, so a test holds them.
+
+**What no platform shows.** A difference that comes from no library and first shows after step 4. The second computation fails the run if it meets both hosts, and
+a rerun fails if it [differs from its original](../checking-reruns.md).
 
 **Test.** `tests/host/test_platforms_fleet.py`.

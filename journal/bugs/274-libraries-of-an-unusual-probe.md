@@ -7,7 +7,8 @@
 **Fix.** Loaded libraries are a part of the platform by themselves, before the rows. It is there whenever two passes reach step 4 with the same
 libraries, whatever start or inputs they needed.
 
-**What remains.** A model that cannot take four steps with its default parameters; that case is an expected failure. Counting what a failed probe
-had loaded was rejected: a refused licence stops a model half way through its libraries, and would set its host apart.
+That left a model that cannot take four steps with its default parameters, or opens a library later. Counting what a failed probe had loaded was rejected:
+a refused licence stops a model half way through its libraries, and would set its host apart. So a rerun's rows are now
+[compared with its original's](../checking-reruns.md), and it fails if they differ. Such a library is still in no platform.
 
-**Test.** `tests/host/test_platform_changes_fleet.py`.
+**Test.** `tests/host/test_platform_changes_fleet.py` and `tests/broker/test_reruns_fleet.py`.

@@ -4,11 +4,10 @@
 
 **Cause.** The platform's last part digests all outputs of the probe's first rows, also those that no run can read.
 
-**Fix.** The probe keeps a checksum for each output. If a new probe differs from the last only in outputs that the host hides, the host goes on
-offering the earlier platform (`shelf.Kept`), until one of them is published. A digest of the published outputs alone was rejected: each change of
-policy would strand runs.
+**Fix.** The last part digests only the published outputs, after a digest of their names. Two platforms' values are compared only if those names are
+the same, so a change of policy strands no run. Hosts that publish other outputs are then told apart only by their libraries.
 
-**What remains.** A first probe has nothing to compare with: on another host, after the loss of the shelf, an upgrade or a change of `text_bytes`.
-There a hidden output still makes another platform. That case is an expected failure.
+**What failed.** A host that kept its earlier platform if only hidden outputs had changed. A first probe had nothing to compare with: on another host, after the
+loss of the shelf, or after an upgrade.
 
 **Test.** `tests/host/test_platform_changes_fleet.py`.

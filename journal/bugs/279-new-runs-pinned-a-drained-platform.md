@@ -7,8 +7,11 @@
 **Fix.** The catalogue hears which hosts drain. If all that call the current version current do, the same build on a serving host takes its place.
 A drain never changes the build.
 
-**What remains.** A run that is submitted while no serving host offers the model, as in the second or two of an updated host's probe, pins the old
-platform. So do runs queued before the drain. The tester's own case falls in that window, and stays as an expected failure beside one that awaits
-the probe. Letting a run with no saved row pin afresh would mend it, and was not tried.
+That left runs that were queued already, or were submitted during an updated host's probe. So a run that has not begun now gets new platforms once no host
+has taken it for 5 s, and a steady host has its builds on others (`master/placement/repinning.py`). Its master appends the changed job to the log, and leads
+the run again once that is saved. A client that knows of saved rows takes the job only from a replica that has rows, so no manifest names the first platform.
+Units whose scenario names a platform keep it. A finished run's rerun may move, as [its rows are compared](../checking-reruns.md).
+
+**Cost.** A batch can have runs on two platforms. Each status and manifest says which. A run that has begun still stalls: [bug 352](352-a-begun-run-outlived-its-platform.md).
 
 **Test.** `tests/host/test_platform_changes_fleet.py`.

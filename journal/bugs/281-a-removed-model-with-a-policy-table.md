@@ -5,6 +5,7 @@ With the host down it was accepted, and stalled after the host's return.
 
 **Cause.** The table keeps the name in the host's statement. `Catalogue.news` looks only at models that have a current version, so the directory keeps this one.
 
-**Open.** No fix was tried. Removing the table too avoids it.
+**Fix.** A statement lists the models that its host only names. Their terms still bind the other hosts, but customers see a model only while some host holds it.
+The same now goes for a supplier's last model, whose removal left an empty statement that passed for none.
 
-**Test.** `tests/host/test_removed_models_fleet.py`, expected to fail.
+**Test.** `tests/host/test_removed_models_fleet.py` and `tests/broker/test_statements.py`.
