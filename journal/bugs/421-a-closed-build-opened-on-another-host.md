@@ -15,7 +15,6 @@ A host on which the file outlives such a statement ignores it. Otherwise a model
 | Brokers allow only what all offers of a build allow | It ends when the host that knows is down, or has deleted the build. |
 | A build that was replaced while its host was stopped serves only those who pin it | Hosts that get their models with a restart would never serve a rerun. |
 
-**Cost.** A statement grows by one entry for each remembered build whose terms differ from its model's. A host that has just started offers
-the build as it remembers it until a broker's first message, which comes before any work.
+**Cost.** A statement grows by one entry for each remembered build whose terms differ from its model's.
 
 **Tests.** The last three in `tests/host/test_closed_builds.py`.
