@@ -9,8 +9,10 @@ stamp beside the time. Found by a tester (a model) of the clients.
 `motor` if the column starts elsewhere than the times. A stamp, or the same times in another unit, is the same clock if
 it keeps pace within half a row. None of this holds beyond an empty column.
 
-**Cost.** The tester also listed nine titles, such as `Revision: C` above a plain temperature, or `Cycle time [ms],10`
-above a plain `time`. They stay refused, on purpose: each has the form of a title that does state the column's unit
-(211, 220), and the message says what to add.
+**Open.** Titles such as `Revision: C` above a plain temperature, or `Cycle time [ms],10` above a plain `time`, are still
+refused. Each has the form of a title that does state the column's unit (211, 220), as `Temperatures: C` and
+`Time [ms],1` do. Only a longer list of harmless words would tell them apart, and 293 came of such a list. The message
+says what to add, and nothing runs wrongly.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/test_margins.py`, by this bug's number. The last in `tests/scenario/test_everyday_files.py`
+shows what remains, and is expected to fail.

@@ -210,3 +210,13 @@ def test_no_distance_excuses_another_state(state, old, new, amounts):  # bug 365
 def test_unless_the_tolerance_names_that_signal():  # bug 365
     [difference] = compared([GEAR], [[2], [2]], [[2], [3]]).differences
     assert verdict(GEAR, [2, 2], [2, 3], absolute={difference.signal: 1}) == "within tolerance"
+
+
+def test_a_tolerance_for_an_energy_is_none_for_a_torque():  # bug 373
+    torque, energy = variable("torque", unit="N.m"), variable("energy", unit="J")
+
+    def verdict_of(new, amount):
+        return compared([torque, energy], [[300.0, 0.0]] * 2, [[300.0, 0.0], new], absolute=amount).verdict
+
+    assert verdict_of([-300.0, 0.0], "1 Wh") == verdict_of([300.0, 1.0], "5 Nm") == "different"
+    assert verdict_of([300.0, 9.0], "1 Wh") == verdict_of([301.0, 0.0], "5 Nm") == "within tolerance"

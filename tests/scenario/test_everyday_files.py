@@ -287,3 +287,52 @@ def test_a_broker_holds_an_offline_import_against_its_models(lab):  # bug 221
     lab.up()
     joined(lab.folder, ("daN", "daN"), ("N", ""), offline=True)
     assert lab.columns(lab.submit("car.toml"))["b.y"][-1] == 8
+
+
+@pytest.mark.parametrize(
+    ("title", "column", "own"),
+    [("Motor speed [1/min]", "speed", "rad/s"), ("Drehzahl in min-1", "n", "rad/s"), ("in Upm", "n", "rad/s"),
+     ("", "n_min-1", "rad/s"), ("", "nUpm", "rad/s"), ("Slope in %", "slope", "rad"),
+     ("Steigung in Grad", "slope", "rad"), ("Ambient in degrees", "ambient", "K"),
+     ("Angaben in Prozent", "pedal", "1"), ("Pedal position 0-100 %", "pedal", "1"),
+     ("FTP-75 mph", "speed", "m/s")],
+)  # fmt: skip
+def test_more_ways_to_name_a_unit_are_not_dropped(tmp_path, title, column, own):  # bug 375
+    with pytest.raises(Refused, match=r"may be|add convert = true"):
+        sheet(tmp_path, f"{title}\ntime [s],{column}\n0,30\n1,30\n", column, own)
+
+
+@pytest.mark.parametrize(
+    ("title", "column", "own"),
+    [("Motor speed [1/min]", "speed", "1/min"), ("Drehzahl in min-1", "n", "rpm"), ("in Upm", "n", "rpm"),
+     ("", "n_min-1", "rpm"), ("", "T_min-1", "K"),
+     ("Slope in deg", "ambient", "K"), ("SOC in %", "slope", "rad"),
+     ("Ambient in degrees", "ambient", "degC"), ("WLTC-7 °C", "ambient", "K"),
+     ("Drehzahl in U/min", "n", "1/min"), ("", "n_upm", "rpm"), ("Drehzahl in Upm", "n", "1/min")],
+)  # fmt: skip
+def test_but_they_pass_where_they_agree_or_are_about_something_else(tmp_path, title, column, own):  # bug 375
+    assert floats(sheet(tmp_path, f"{title}\ntime [s],{column}\n0,30\n1,30\n", column, own).values) == [
+        30,
+        30,
+    ]
+
+
+def test_a_missing_temperature_is_not_the_time(tmp_path):  # bug 376
+    with pytest.raises(Refused, match='has no column "T"'):
+        sheet(tmp_path, "t,speed\n0,0\n20,20\n", "T", options='time = "t"')
+
+
+def test_an_inputs_exact_name_wins_over_a_parameter_in_another_case(tmp_path):  # bug 376
+    body = interface("acme/m", inputs=(Variable("M"),), outputs=(Variable("y"),), parameters=(Variable("m"),))
+    (tmp_path / "cases.csv").write_text("name,a.M\nhill,200\n")
+    text = 'step = 1\nstop = 1\nunits.a.model = "acme/m"\nsweep.cases = "cases.csv"'
+    assert unit(planned(tmp_path, text, body), "a").parameters == {"M": 200}
+
+
+@pytest.mark.xfail(strict=True, reason="bug 370: it has the form of a title that states the column's unit")
+@pytest.mark.parametrize("title", ["Revision: C", "Cycle time [ms],10", "Light: day"])
+def test_a_title_that_only_seems_to_name_a_unit_is_passed_over(tmp_path, title):
+    assert floats(sheet(tmp_path, f"{title}\ntime,ambient\n0,290\n20,290\n", "ambient", "K").times_s) == [
+        0,
+        20,
+    ]

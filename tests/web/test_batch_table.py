@@ -51,3 +51,13 @@ def test_the_dashboard_shows_the_parameters_of_a_run_without_checks(lab):  # bug
     lab.page.goto(f"{lab.page.origin}#/batch/{lab.client.wait(runs)[0].batch}")
     expect(lab.page.locator("a.run-row", has_text="5.5")).to_have_count(1, timeout=60_000)
     expect(lab.page.locator("a.run-row", has_text="unchecked")).to_contain_text("4.5", timeout=5000)
+
+
+@pytest.mark.xdist_group("web-batch-table")
+def test_a_run_that_passed_does_not_hide_one_that_broke_a_limit(lab):  # bug 377
+    top = 'figures.same = {{ signal = "a.y", take = "max" }}\nchecks.top = {{ signal = "a.y", max = {} }}'
+    cars = [car(lab, name, 5, top=top.format(limit)) for name, limit in (("a", 6), ("b", 4), ("c", 6))]
+    runs = lab.client.submit([*cars, car(lab, "d", 1, top=top.format(6))])
+    lab.page.goto(f"{lab.page.origin}#/batch/{lab.client.wait(runs)[0].batch}")
+    expect(lab.page.locator("svg.scatter a")).to_have_count(4, timeout=60_000)
+    expect(lab.page.locator("svg.scatter a").last).to_have_class("failed")

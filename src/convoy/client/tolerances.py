@@ -66,6 +66,9 @@ class _Entry:
         if is_state and self.kind != "time" and self.pattern != name:
             self.used = True  # so it is no typo
             return None
+        mixes_torque = unit_words.is_torque(self._unit) != unit_words.is_torque(variable.unit or "")
+        if self._unit and mixes_torque and self.pattern != name and measures.likely(variable):
+            return None
         try:
             amount = self._in(variable)
         except Refused as why:

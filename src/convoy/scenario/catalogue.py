@@ -73,7 +73,8 @@ class Entry:
     def as_spelled(self, heading: str) -> str:
         """The parameter that a sheet's heading means, whose letter case may differ."""
         names = self._variables["parameter"]
-        alike = [] if heading in names else [name for name in names if name.casefold() == heading.casefold()]
+        is_exact = any(heading in each for each in self._variables.values())
+        alike = [] if is_exact else [name for name in names if name.casefold() == heading.casefold()]
         return alike[0] if len(alike) == 1 else heading
 
 

@@ -53,6 +53,10 @@ _QUALIFIERS = _set(
 )
 _ENDS_WORDS = re.compile(r"(?i)(amp|ton|min|sec|bar|day|mile|knot|hour|gram)s?|inch|feet|mach|rev|psi[ag]")
 _ENDS_NO_WORD = re.compile(r"(?i).(hp|cm|mv)|[^aeiouyäöü]ft")
+_STANDS_FOR = [  # a slope may be given in %, and a temperature in "degrees"
+    (unit_words.quantity(said), measures.COMMON[own])
+    for said, own in (("%", "rad"), ("%", "deg"), ("deg", "%"), ("deg", "K"), ("rpm", "Hz"))
+]
 
 
 def unit(heading: str, target: Variable, mentions: Sequence[Mention] = ()) -> str | None:
@@ -129,6 +133,8 @@ def is_other_unit(text: str, target: Variable, if_unknown: bool = False) -> bool
         return True
     base = measures.likely(target)
     quantity = unit_words.quantity(text.rpartition(" ")[2])  # as in "0.1 km/h"
+    if if_unknown and base and (quantity, base) in _STANDS_FOR:
+        return True
     return quantity == base.exponents if quantity and base else if_unknown
 
 
@@ -163,7 +169,8 @@ def time_unit(heading: str) -> str:
 
 
 def _words(text: str) -> list[str]:
-    text = _JOINED_PREFIX.sub(_split_at_prefix, unicodedata.normalize("NFKC", text))
+    text = unit_words.PER_MINUTE.sub("1/min", unicodedata.normalize("NFKC", text))
+    text = _JOINED_PREFIX.sub(_split_at_prefix, text)
     return _WORD.findall(_CAMEL.sub(" ", text))
 
 

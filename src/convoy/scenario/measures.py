@@ -64,7 +64,8 @@ _ANY_CASE = {
 }
 
 # Beside an input of the right quantity these are units. Elsewhere C is a coulomb, and F a farad.
-_SHORT = {"C": "degC", "F": "degF", "t": "tonnes", "d": "day", "in": "inch", "kn": "kt", "1/min": "rpm"}
+_SHORT = {"C": "degC", "F": "degF", "t": "tonnes", "d": "day", "in": "inch", "kn": "kt"}
+_SHORT |= dict.fromkeys(("1/min", "Upm"), "rpm")
 
 _RATIO = re.compile(r"(?i)(.+)/\1|p\.?u\.?|fraction|ratio")  # names for 1 that no heading is searched for
 

@@ -79,6 +79,14 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         header = _Headings(sheet.header)
         places = [header.column(name) for name in columns]
         places.insert(0, header.column(entry.time) if entry.time else header.time_column(places))
+        for name, place in zip(columns, places[1:], strict=True):
+            if place == places[0] and {name, spreadsheet.split_unit(sheet.header.cells[place])[0]} == {
+                "t",
+                "T",
+            }:
+                raise Refused(
+                    f"line {sheet.header.line}: has no column {quoted(name)} beside that of the times"
+                )
         rows: list[Row] = []
         remarks: list[Row] = []
         for row in sheet.rows:

@@ -39,6 +39,11 @@ _SPAN = re.compile(  # a key whose value is a length of time
     r"(?i)\w*(dauer|intervall?)|duration|length|period|sampl\w+|step|timestep|dt|delay|offset|resolution"
     r"|soak|abtastzeit|zykluszeit|raster"
 )
+_REWORDINGS = [
+    (re.compile(r"\b([A-Z]{2,})-\d+ (?=[a-z])"), r"\1 "),  # the 75 of "FTP-75 mph" is no figure
+    (re.compile(r"(?<![\w.])0 ?(?:[-\u2013]|\.\.+) ?100 ?%|\bin Prozent\b"), "in %"),
+    (re.compile(r"\bin Grad\b"), "in deg"),
+]
 _DEGREES = {"C": "°C", "F": "°F", "oC": "°C", "oF": "°F"}
 _PER_COLUMN = 20  # different units; a real title has a few
 
@@ -273,7 +278,10 @@ def _units_in(text: str) -> Iterator[tuple[str, str, bool, bool]]:
 
 def _tokens(text: str) -> Iterator[str]:
     """Words, numbers and signs. A unit is one token however it is spelt, and apart from a name before it."""
-    text = _SPACED_RATIO.sub(_joined, unicodedata.normalize("NFKC", text)).replace("deg. ", "deg ")
+    text = unit_words.PER_MINUTE.sub("1/min", unicodedata.normalize("NFKC", text))
+    text = _SPACED_RATIO.sub(_joined, text).replace("deg. ", "deg ")
+    for pattern, plainly in _REWORDINGS:
+        text = pattern.sub(plainly, text)
     for token in _TOKEN.findall(text):
         name, *rest = re.split(r"([_/])", token, maxsplit=1)
         if token[0] == "[" or unit_words.quantity(token) is not None:

@@ -1,6 +1,7 @@
 """Words that are units of measure, including those that Convoy cannot convert and so has to refuse."""
 
 import itertools
+import re
 
 from convoy.scenario import measures
 from convoy.scenario.interface import Variable
@@ -17,7 +18,7 @@ _UNCONVERTED = {  # by a usual unit of the same quantity
     "m": "yd yards nmi um",
     "kg": "oz mg pounds grams kilograms tons",
     "m3/s": "gpm cfm lpm l/h m3/h gal/min ml/min",
-    "rad/s": "rps krpm rev/s",
+    "rad/s": "rps krpm rev/s 1/min upm",
     "K": "degR °R rankine centigrade",
     "V": "volt millivolts",
     "A": "amp ampere amperes milliamps",
@@ -26,12 +27,20 @@ _UNCONVERTED = {  # by a usual unit of the same quantity
 WRITTEN_OUT = {"amp": "A", "ampere": "A", "volt": "V", "watt": "W", "newton": "N", "pascal": "Pa"}
 _ALIKE = {word.casefold(): usual for usual, words in _UNCONVERTED.items() for word in words.split()}
 _WITH_PREFIX = {prefix + name: name for prefix, name in itertools.product(PREFIXES, PREFIXED)}
+_TORQUE = re.compile(r"(?i)([kmc]|da)?N[mc]?m|lbf?(ft|in)|(ft|in)lbf?|k(gf?|p)m|newtonmet(er|re)s?")
+PER_MINUTE = re.compile(r"(?<![^\W_])min\^?[-\u2212]1(?!\w)")
+"""Another way to write 1/min."""
 
 
 def quantity(word: str) -> tuple[int, ...] | None:
     """The exponents of what the word measures, if it is a unit."""
     base = measures.usual(word) or measures.usual(_WITH_PREFIX.get(word) or _ALIKE.get(word.casefold(), ""))
     return base.exponents if base else None
+
+
+def is_torque(unit: str) -> bool:
+    """Whether it is a force times a length. By its exponents it would be an energy."""
+    return _TORQUE.fullmatch(re.sub(r"[\s.·*_-]", "", measures.bare(unit))) is not None
 
 
 def same(first: str, second: str) -> bool:

@@ -1,6 +1,7 @@
 """Fetching the values of runs."""
 
 import functools
+import operator
 import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING
@@ -42,7 +43,8 @@ class Reading(Following):
         from convoy.client.result import Result
         from convoy.client.selection import Selection
 
-        selection = Selection(patterns_of(signals), start_s, stop_s, every)
+        start_s, stop_s = (None if each is None else float(each) for each in (start_s, stop_s))
+        selection = Selection(patterns_of(signals), start_s, stop_s, operator.index(every))
         status = run if isinstance(run, RunStatus) else self.run(run)
         deadline_s = time.monotonic() + self.session.timeout_s
         while status.saved_step is None:
@@ -106,7 +108,7 @@ class Reading(Following):
 
 
 def patterns_of(signals: str | Iterable[str]) -> tuple[str, ...]:
-    return (signals,) if isinstance(signals, str) else tuple(signals)
+    return tuple(map(str, (signals,) if isinstance(signals, str) else signals))
 
 
 def out_of_reach(run: RunStatus) -> str:

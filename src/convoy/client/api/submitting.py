@@ -1,6 +1,7 @@
 """Checking, forecasting and submitting scenarios."""
 
 import itertools
+import operator
 import os
 import secrets
 from collections.abc import Iterable, Sequence
@@ -50,7 +51,7 @@ class Submitting(Following):
     def check(self, scenarios: Source | Iterable[Source], *, scouts: bool = True) -> requests.Checked:
         """All that `submit` checks, with nothing stored or run. The reply has each scenario as resolved."""
         loaded = load_scenarios(scenarios)
-        request = requests.Check(packing.pack_scenarios(loaded), scouts, jobs=True)
+        request = requests.Check(packing.pack_scenarios(loaded), bool(scouts), jobs=True)
         checked = self.session.ask(request, requests.Checked)
         jobs = packing.unpack_jobs(checked.packed_jobs, packing.shared_tables(loaded))
         return requests.Checked(checked.notes, checked.result_bytes, jobs=jobs)
@@ -67,7 +68,8 @@ class Submitting(Following):
         packed = packing.pack_scenarios(load_scenarios(scenarios))
         key = key or secrets.token_hex(16)
         try:
-            return self.session.ask(requests.Submit(key, packed, priority, scouts), requests.Submitted)
+            request = requests.Submit(str(key), packed, operator.index(priority), bool(scouts))
+            return self.session.ask(request, requests.Submitted)
         except Unavailable as error:
             raise Unavailable(
                 f"{error}\nTo try again with no risk of a second batch, use the key {key}"

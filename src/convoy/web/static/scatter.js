@@ -86,8 +86,9 @@ export function scatter(settings, changed) {
       .filter((run) => run.values && run.state === "finished")
       .map((run) => ({ run, pair: places.map((place) => run.values[place]) }))
       .filter(({ pair }) => Number.isFinite(numberOf(pair[1])));
-    const gap = Math.ceil(all.length / MOST_POINTS);
-    const points = all.filter((_, index) => index % gap === 0);
+    // Those that did not pass are drawn last, so that no other hides them, and are thinned out on their own.
+    const kinds = [true, false].map((good) => all.filter(({ run }) => (run.verdict === "passed") === good));
+    const points = kinds.flatMap((kind) => kind.filter((_, index) => index % Math.ceil(kind.length / MOST_POINTS) === 0));
     show(
       body,
       points.length
@@ -96,7 +97,8 @@ export function scatter(settings, changed) {
       all.length > 0 &&
         all.length < runs.length &&
         h("p.item.dim", `Not drawn: ${count(runs.length - all.length, "run")} with no finite figure, or unfinished.`),
-      gap > 1 && h("p.item.dim", `One run in ${gap} is drawn; filter the list to see them all.`),
+      points.length < all.length &&
+        h("p.item.dim", `Only ${count(points.length, "run")} are drawn; filter the list to see them all.`),
     );
   }
 
