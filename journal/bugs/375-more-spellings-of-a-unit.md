@@ -9,8 +9,10 @@ counted, and neither did one after any number.
 **Fix.** Those spellings are known. Where a title names the column, `%` is a doubt beside an angle, degrees beside a
 ratio or kelvin, and turns a minute beside Hz. The number of a name, and `0-100` before `%`, hide no unit.
 
-**Cost.** A title is free text, so this is still a list of words: one that names a unit in a way that is not known is
-passed over. The unit in the heading is the sure way. Counting a unit after every range was not taken, since `20-30 °C`
-is an ordinary remark.
+**Cost.** Such titles need the unit in the column's heading. A unit after any other range still does not count, since
+`20-30 °C` is an ordinary remark.
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.
+**Open.** A title is free text, so one that names a unit in unknown words is passed over. `Angaben in Stundenkilometern`
+has the structure of `Gemessen in Stuttgart`, and refusing every title would refuse ordinary files.
+
+**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number. One shows what remains, and is expected to fail.

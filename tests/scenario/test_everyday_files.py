@@ -317,6 +317,12 @@ def test_but_they_pass_where_they_agree_or_are_about_something_else(tmp_path, ti
     ]
 
 
+@pytest.mark.xfail(strict=True, reason="bug 375: the word is not known to be a unit")
+def test_a_title_that_names_a_unit_in_unknown_words_is_not_passed_over(tmp_path):
+    with pytest.raises(Refused):
+        sheet(tmp_path, "Angaben in Stundenkilometern\ntime,speed\n0,30\n1,30\n", unit="m/s")
+
+
 def test_a_missing_temperature_is_not_the_time(tmp_path):  # bug 376
     with pytest.raises(Refused, match='has no column "T"'):
         sheet(tmp_path, "t,speed\n0,0\n20,20\n", "T", options='time = "t"')
