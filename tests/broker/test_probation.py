@@ -412,11 +412,11 @@ def test_an_override_that_risks_one_log_hides_no_restore_of_another():
     assert_waits(cluster, rq.GetStatus([later.id]), "the brokers have halted")
 
 
-@pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("how", ["restored", "restored one by one", "survivors restart", "only rebooted"])
-def test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it(how, seed):
+RESTORED, OTHERS = ["b3", "b4", "b5"], ["b1", "b2"]
+
+
+def five_brokers_with_runs_that_ended_after_a_backup(seed):
     cluster, _ = with_known_hosts(seed, brokers=5)
-    names = ["b3", "b4", "b5"]
     cut(cluster, cluster.hosts)
     runs = cluster.submit([ring(2)] * 20)
     cluster.run(2)
@@ -424,44 +424,74 @@ def test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it
     cut(cluster, cluster.hosts, False)
     cluster.finish(runs)
     cluster.run(2)
-    cut(cluster, cluster.hosts)
+    return cluster, runs, backups
+
+
+def restart(cluster, names):
     for name in names:
         cluster[name].kill()
-    for name in ["b1", "b2"] if how == "survivors restart" else ():
-        cluster[name].kill()
+    for name in names:
         cluster[name].boot()
-        cluster.run(2)
-    for name in names:
-        reboot(cluster, [name], None if how == "only rebooted" else backups)
-        cluster.run(5 if how == "restored one by one" else 0)
+
+
+def assert_halted_unless_whole(cluster, runs, is_whole):
     cluster.run(10)
-    if how == "only rebooted":
+    if is_whole:
         assert {status.state for status in cluster.status(runs)} == {"finished"}
     else:
         assert_waits(cluster, rq.GetStatus(runs[:1], current=True), "came back with empty or old data")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 236: claims are kept in memory only")
-def test_the_restore_of_a_runs_machines_shows_though_the_other_brokers_restart_together():
-    cluster, _ = with_known_hosts(brokers=5)
-    names, others = ["b3", "b4", "b5"], ["b1", "b2"]
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("how", ["restored", "restored one by one", "survivors restart", "only rebooted"])
+def test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it(how, seed):
+    cluster, runs, backups = five_brokers_with_runs_that_ended_after_a_backup(seed)
     cut(cluster, cluster.hosts)
-    runs = cluster.submit([ring(2)] * 20)
-    cluster.run(2)
-    backups = back_up(cluster)
-    cut(cluster, cluster.hosts, False)
-    cluster.finish(runs)
-    cluster.run(2)
-    for name in names + others:
+    for name in RESTORED:
         cluster[name].kill()
-    for name in others:
-        cluster[name].boot()
+    for name in OTHERS if how == "survivors restart" else ():
+        restart(cluster, [name])
+        cluster.run(2)
+    for name in RESTORED:
+        reboot(cluster, [name], None if how == "only rebooted" else backups)
+        cluster.run(5 if how == "restored one by one" else 0)
+    assert_halted_unless_whole(cluster, runs, how == "only rebooted")
+
+
+@pytest.mark.parametrize("is_whole", [False, True])
+@pytest.mark.parametrize("start", [restart, reboot])
+def test_the_restore_of_a_runs_machines_shows_though_the_other_brokers_restart_together(start, is_whole):
+    cluster, runs, backups = five_brokers_with_runs_that_ended_after_a_backup(0)
+    for name in RESTORED:
+        cluster[name].kill()
+    start(cluster, OTHERS)
     cluster.run(10)  # the hosts vouch for these two
     cut(cluster, cluster.hosts)
-    reboot(cluster, names, backups)
-    cluster.run(10)
-    reply = cluster.ask(rq.GetStatus(runs, current=True), "b1")
-    assert isinstance(reply, rq.Failure) or {status.state for status in reply.runs} == {"finished"}
+    reboot(cluster, RESTORED, None if is_whole else backups)
+    assert_halted_unless_whole(cluster, runs, is_whole)
+
+
+@pytest.mark.parametrize("is_whole", [False, True])
+@pytest.mark.parametrize("start", [restart, reboot])
+def test_a_restore_shows_though_its_brokers_start_again_before_they_hear_the_others(start, is_whole):
+    cluster, runs, backups = five_brokers_with_runs_that_ended_after_a_backup(0)
+    cluster.network.cut(RESTORED, OTHERS)
+    for host in cluster.hosts.values():
+        host.blocked = set(RESTORED)
+    reboot(cluster, RESTORED, None if is_whole else backups)
+    for _ in range(2):
+        cluster.run(5)
+        start(cluster, RESTORED)
+    cluster.network.heal()
+    assert_halted_unless_whole(cluster, runs, is_whole)
+
+
+def test_idle_brokers_soon_stop_writing_down_each_others_claims():
+    cluster, _ = with_known_hosts(brokers=5)
+    cluster.run(5)
+    commits = [image.commits for image in back_up(cluster).values()]
+    cluster.run(60)
+    assert [image.commits for image in back_up(cluster).values()] == commits
 
 
 def restored_to_before_the_revocation_of(leaver):

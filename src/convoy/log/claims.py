@@ -1,37 +1,46 @@
 """How many commits each broker has claimed, which shows a machine that was restored from a backup.
 
 Such a machine has no witness, so it looks like one that has rebooted, and begins a new life. But its peers
-remember that an earlier life had more commits than its disk has now. Every envelope passes on what its
-sender knows of all brokers. So that outlives any one process, and restored brokers that merge from each
-other cannot finish before the last of them has been told.
+remember that an earlier life had more commits than its disk had. Every envelope passes on what its sender
+knows of all brokers, so restored brokers that merge from each other cannot finish before the last of them
+has been told. Both sides of the comparison are in the ledger, and outlive any restart.
 """
 
-Counts = dict[str, dict[int, int]]
-"""By broker and life, the most commits that were claimed."""
+from convoy.log.model import Counts, Ledger
 
 _LIVES = 4  # that are kept of each broker
+_OWN_LIVES = 64
 
 
 class Claims:
-    """What one broker has heard of the others' commits, and what its own disk had at the start."""
+    """What one broker has heard of the others' commits, and what its own disk had when it started."""
 
-    def __init__(self, name: str, life: int, commits: int) -> None:
-        self.counts: Counts = {}  # replaced and never changed, since queued envelopes hold it
+    def __init__(self, name: str, ledger: Ledger) -> None:
+        self.has_news = False  # that the ledger has not been stored with
         self._name = name
-        self._first_life, self._first_commits = life, commits
-        self._begun: set[int] = set()  # this process's lives
-        self._settled = False
+        self._ledger = ledger
+
+    def doubt_disk(self, commits: int) -> None:
+        """At a start without a witness, before the new life begins."""
+        self._note_own(self._ledger.lives.get(self._name, 0), commits)
 
     def begin(self, life: int) -> None:
-        self._begun.add(life)
+        if self._ledger.own_lives:
+            self._note_own(life, None)
+
+    def _note_own(self, life: int, commits: int | None) -> None:
+        lives = self._ledger.own_lives | {life: commits}
+        self._ledger.own_lives = dict(sorted(lives.items())[-_OWN_LIVES:])
 
     def settle(self) -> None:
-        """What the disk lacked at the start is known or accepted, or a witness shows it whole."""
-        self._settled = True
+        """What the disk lacked at its starts so far is known or accepted."""
+        self._ledger.own_lives = {}
 
     def show_old_disk(self, counts: Counts) -> bool:
-        return not self._settled and any(
-            life >= self._first_life and life not in self._begun and commits > self._first_commits
+        """A broker claims nothing in a life that is not on its disk, so a sound disk knows them all."""
+        own = self._ledger.own_lives
+        return bool(own) and any(
+            life >= min(own) and (had := own.get(life, 0)) is not None and commits > had
             for life, commits in counts.get(self._name, {}).items()
         )
 
@@ -41,7 +50,9 @@ class Claims:
                 self.note(name, life, commits)
 
     def note(self, name: str, life: int, commits: int) -> None:
-        known = self.counts.get(name, {})
+        counts = self._ledger.claims  # replaced and never changed, since queued envelopes hold it
+        known = counts.get(name, {})
         if commits > known.get(life, 0) and name != self._name:
-            newest = sorted((known | {life: commits}).items())[-_LIVES:]
-            self.counts = self.counts | {name: dict(newest)}
+            newest = dict(sorted((known | {life: commits}).items())[-_LIVES:])
+            self._ledger.claims = counts | {name: newest}
+            self.has_news |= newest != known

@@ -26,6 +26,7 @@ LONGEST_TICK_S = 0.15  # time in which we did not listen is not held against a p
 HUNG_DISK_S = 10.0
 LONE_HUNG_DISK_S = 3.0  # if it was quick until now, and the others' still are
 _SLOW_DISK_S, _SLOW_MEMORY_S = 1.0, 60.0
+_STORE_CLAIMS_S = 1.0
 
 
 class Engine:
@@ -59,7 +60,7 @@ class Engine:
         self._scrub = Scrub(state, self._repairs)
         self._halted = False
         self._ticked_at_s: float | None = None
-        self._writing_since_s = 0.0
+        self._writing_since_s = self._store_claims_at_s = 0.0
         self._slow_at_s = float("-inf")  # when a write was last seen to be slow
         self._was_slow = False  # as the present write began
         if not (stored.current and name in ledger.lives):  # it may not be the disk that it last wrote
@@ -67,8 +68,9 @@ class Engine:
             ledger.forgetful |= stored.outdated or name not in ledger.lives
             if stored.outdated:
                 self._merge.note_veteran(name, 0)
+            peers.claims.doubt_disk(stored.commits)
             self._merge.begin_life(ledger.lives.get(name, 0))
-        if stored.current or ledger.forgetful:
+        if ledger.forgetful:
             peers.claims.settle()
         # What we read may never have been synced. This write makes sure of it before anything is said.
         state.outbox.store_ledger(ledger)
@@ -151,11 +153,18 @@ class Engine:
             self._review_all()
         self._confirmations.poll()
         if not state.peers.mute:
+            self._store_claims()
             self._merge.poll()
             for part in (self._elections, self._replication, self._repairs, self._losses, self._scrub):
                 if not state.ledger.losses:
                     part.poll()
         state.outbox.wake()
+
+    def _store_claims(self) -> None:
+        state = self._state
+        if state.peers.claims.has_news and state.now_s >= self._store_claims_at_s:
+            state.peers.claims.has_news, self._store_claims_at_s = False, state.now_s + _STORE_CLAIMS_S
+            state.outbox.store_claims(state.ledger)
 
     def _judge_disk(self) -> None:
         """A disk that is always slow gets the longer limit, as a log may be unable to do without it."""
@@ -180,6 +189,7 @@ class Engine:
             state.notices.popleft()()
         if state.outbox.ledger_is_on_disk:
             state.peers.forgetful = state.ledger.forgetful
+            state.peers.stored_life = state.ledger.lives[state.name]
         state.peers.post(state.outbox.take_messages(), state.now_s)
 
     def take_batch(self) -> Batch | None:
@@ -189,7 +199,8 @@ class Engine:
         """
         if self._state.outbox.can_wait and self._writing_since_s == self._state.now_s:
             return None
-        batch = self._state.outbox.take_batch()
+        # On a slow disk, a commit for claims would hold up the next vote until its election is over.
+        batch = self._state.outbox.take_batch(for_claims_alone=not self._state.peers.slow)
         if batch is not None:
             self._writing_since_s, self._was_slow = self._state.now_s, self._state.peers.slow
         return batch
@@ -203,12 +214,12 @@ class Engine:
 
     def note_own_commit(self) -> None:
         """The shell has made one for itself. Were it not claimed, the loss of as many would not show."""
-        self._state.peers.commits += 1
+        self._state.peers.note_commit(is_claimed=True)
 
     def written(self) -> None:
         state = self._state
         batch = state.outbox.written()
-        state.peers.commits += 1
+        state.peers.note_commit(is_claimed=not state.outbox.writes_only_claims)
         for change in batch.changes:
             replica = state.replicas.get(change.log)
             if replica and isinstance(change, Put):

@@ -4,8 +4,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from convoy.log.claims import Counts
-from convoy.log.model import START, Members, Position, Record
+from convoy.log.model import START, Counts, Members, Position, Record
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):

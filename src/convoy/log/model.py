@@ -16,6 +16,9 @@ Position = tuple[int, int]
 
 START: Position = (0, 0)
 
+Counts = dict[str, dict[int, int]]
+"""By broker and life, the most commits that were claimed."""
+
 ERA_EPOCHS = 1 << 32
 """Each override begins an era of epochs. Only a master of a later era may undo a saved record."""
 
@@ -95,6 +98,9 @@ class Ledger(Struct):
     unvouched: bool = False  # it started without a witness, and nobody has vouched for its cluster since
     hears_all: bool = False  # it was halted, and takes part in no log until it has merged from every broker
     dispensable: tuple[str, ...] = ()  # those of `written_off` whose going put no log at risk
+    claims: Counts = {}  # what it has heard of the others' commits
+    # Its lives since a disk was last in question, with the commits of each that ended without a witness.
+    own_lives: dict[int, int | None] = {}
 
 
 class Put(Struct, frozen=True):

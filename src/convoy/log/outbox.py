@@ -20,6 +20,9 @@ class Outbox:
         self._changes: list[Put | Cut] = []
         self._heads: dict[str, Head] = {}
         self._ledger: Ledger | None = None
+        self._claims: Ledger | None = None  # the ledger, if only its claims have changed
+        self._writes_ledger = False
+        self.writes_only_claims = False
         self._spare_bytes = _FEW_BYTES  # of rows that may still wait; anything else makes it 0
         self._after_next: list[tuple[str, Message]] = []
         self._after_writing: list[tuple[str, Message]] = []
@@ -39,9 +42,14 @@ class Outbox:
         self._ledger, self._spare_bytes = ledger, 0
         self.wake()
 
+    def store_claims(self, ledger: Ledger) -> None:
+        """Nothing waits for these to be on disk."""
+        self._claims = ledger
+        self.wake()
+
     @property
     def ledger_is_on_disk(self) -> bool:
-        return self._ledger is None and (self.writing is None or self.writing.ledger is None)
+        return self._ledger is None and not (self.writing and self._writes_ledger)
 
     @property
     def can_wait(self) -> bool:
@@ -60,12 +68,13 @@ class Outbox:
     def drop_messages(self) -> None:
         self._after_next, self._after_writing, self._ready = [], [], []
 
-    def take_batch(self) -> Batch | None:
-        if self.writing is not None or not self._has_changes():
+    def take_batch(self, for_claims_alone: bool) -> Batch | None:
+        if self.writing is not None or not (self._has_changes() or (self._claims and for_claims_alone)):
             return None
+        self._writes_ledger, self.writes_only_claims = self._ledger is not None, not self._has_changes()
         heads = {log: msgpack.encode(head) for log, head in self._heads.items()}
-        ledger = msgpack.encode(self._ledger) if self._ledger else None
-        self.writing = Batch(self._changes, heads, ledger)
+        ledger, self._claims = self._ledger or self._claims, None
+        self.writing = Batch(self._changes, heads, msgpack.encode(ledger) if ledger else None)
         self._changes, self._heads, self._ledger, self._spare_bytes = [], {}, None, _FEW_BYTES
         self._after_writing, self._after_next = self._after_next, []
         return self.writing

@@ -76,8 +76,9 @@ class Peers:
         self, name: str, boot: int, ledger: Ledger, send: Callable[[str, Envelope], None], commits: int = 0
     ) -> None:
         self.boot = boot
-        self.commits = self._commits_at_start = commits
-        self.claims = Claims(name, ledger.lives.get(name, 0), commits)
+        self._commits = self._claimable = self._commits_at_start = commits
+        self.claims = Claims(name, ledger)
+        self.stored_life = 0  # our newest that is known to be on disk
         self.alive = {name}
         self.roomy = {name}  # of those, the ones that serve runs' logs as well as the directory
         self.listed = frozenset[str]()  # the cluster's brokers, without those that only speak to us
@@ -101,6 +102,12 @@ class Peers:
     def set_names(self, names: Iterable[str]) -> None:
         self.listed = frozenset(names)
         self._peers = {name: self._ever[name] for name in sorted(self.listed) if name != self._name}
+
+    def note_commit(self, is_claimed: bool) -> None:
+        """One that only stored the others' claims is not claimed, or storing claims would never end."""
+        self._commits += 1
+        if is_claimed:
+            self._claimable = self._commits
 
     def shows_rollback(self, name: str, envelope: Envelope) -> bool:
         """Whether a peer has heard of commits that we know nothing of.
@@ -181,17 +188,18 @@ class Peers:
             peer.heartbeat_at_s, peer.told = now_s + HEARTBEAT_S, (hears, self.full)
             # Or new commits could make up for lost ones before this peer has spoken. And those that were
             # read at the start are synced only with the next.
-            if hears and self.commits > self._commits_at_start:
-                peer.told_commits = self.commits
+            if hears and self._claimable > self._commits_at_start:
+                peer.told_commits = self._claimable
+            told = peer.told_commits if self.stored_life == ledger.lives[self._name] else 0
             life, commits = peer.claimed
             for part in _split(by_peer.get(name, [])):
                 peer.sent += 1
                 envelope = Envelope(
                     self.boot, peer.sent, hears, ledger.lives, ledger.written_off, part,
                     self.full, self.forgetful, ledger.losses, ledger.accepted,
-                    peer.told_commits, commits if life == ledger.lives.get(name) else 0, ledger.dispensable,
+                    told, commits if life == ledger.lives.get(name) else 0, ledger.dispensable,
                     self.slow,
-                    claims=self.claims.counts,
+                    claims=ledger.claims,
                 )  # fmt: skip
                 self._send(name, envelope)
 
