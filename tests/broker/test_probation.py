@@ -388,28 +388,57 @@ def test_brokers_that_were_written_off_during_such_a_pause_accept_no_batch(pause
         assert "waiting for most hosts" in cluster.ask(cluster.submission([ring(2)]), name).text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 181: such an override voids every receipt")
-def test_an_override_that_risks_one_log_hides_no_restore_of_another():
-    cluster, _ = with_known_hosts(brokers=5)
-    cut(cluster, cluster.hosts)
-    cluster.submit([ring(2)] * 10)
-    backups = back_up(cluster)
-    cut(cluster, cluster.hosts, False)
-    (later,) = cluster.finish(cluster.submit([ring(2)]))
-    cluster.run(1)
-    cut(cluster, cluster.hosts)
-    reboot(cluster, list(backups), backups)
-    cluster.run(10)
+def write_off_all_but_the_directorys_members(cluster):
     lost = sorted(cluster.machines.keys() - set(cluster["b1"].logs.members("directory")))
     for name in lost:
         cluster[name].kill()
     cluster.run(5)
     said = cluster.demand(rq.Override(lost, True), "b1", OPERATOR).text
-    if "runs may lose" not in said or "The directory may" in said:
-        pytest.fail(f"only runs were to be at risk: {said}")
+    assert "runs may lose" in said and "The directory may" not in said
+
+
+@pytest.mark.parametrize("told", ["b1", "b2"])
+@pytest.mark.parametrize("lost", ["a batch", "steps"])
+def test_an_override_that_risks_one_log_hides_no_restore_of_another(lost, told):
+    cluster, _ = with_known_hosts(brokers=5)
+    cut(cluster, cluster.hosts)
+    runs = cluster.submit([ring(2)] * 10)
+    backups = back_up(cluster)
+    cut(cluster, cluster.hosts, False)
+    cluster.finish(cluster.submit([ring(2)]) if lost == "a batch" else runs)
+    cluster.run(1)
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(backups), backups)
+    cluster.run(10)
+    write_off_all_but_the_directorys_members(cluster)
+    cluster.run(1)
+    restart(cluster, cluster.live())
+    for host in cluster.hosts.values():
+        host.blocked = cluster.machines.keys() - {told}
     cut(cluster, cluster.hosts, False)
     cluster.run(10)
-    assert_waits(cluster, rq.GetStatus([later.id]), "the brokers have halted")
+    assert_waits(cluster, rq.GetStatus(runs, current=True), "the brokers have halted")
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cut(cluster, cluster.hosts)
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    assert not any(cluster[name].logs.losses for name in cluster.live())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_steps_that_an_override_gave_up_halt_nothing(seed):
+    cluster, _ = with_known_hosts(seed, brokers=5)
+    runs = cluster.submit([ring(150)] * 10)
+    cluster.run(1)
+    cluster.network.cut(["b1", "b2", "b3"], ["b4", "b5"])
+    cluster.run(5)
+    write_off_all_but_the_directorys_members(cluster)
+    cluster.network.heal()
+    for _ in range(3):
+        cut(cluster, cluster.hosts)
+        cut(cluster, cluster.hosts, False)
+        cluster.run(3)
+    assert {status.state for status in cluster.finish(runs)} == {"finished"}
 
 
 RESTORED, OTHERS = ["b3", "b4", "b5"], ["b1", "b2"]

@@ -131,7 +131,8 @@ class OperatorRequests:
 
     def at_risk(self, question: AtRisk) -> Risks:
         heard = [name for name in question.lost if name in self._cluster.peers.beats]
-        return Risks(self._cluster.logs.at_risk(question.lost), heard, self._directory.version)
+        logs = self._cluster.logs
+        return Risks(logs.at_risk(question.lost), heard, self._directory.version, logs.unended())
 
     async def _override(self, request: rq.Override) -> Callable[[], str]:
         """Changes nothing itself, but gives the action that does."""
@@ -148,7 +149,7 @@ class OperatorRequests:
             peer: cluster.tasks.spawn(cluster.peers.ask(peer, AtRisk(lost), Risks, 5.0))
             for peer in cluster.peers.beats
         }
-        at_risk: set[str] = set()
+        at_risk, unended = set[str](), set[str]()
         versions: dict[str, int] = {}
         for peer, answer in asked.items():
             if (risks := await answer) is None:
@@ -159,6 +160,7 @@ class OperatorRequests:
                     "`convoy broker remove` loses nothing"
                 )
             at_risk.update(risks.logs)
+            unended.update(risks.unended)
             versions[peer] = risks.version
         freshest = max(versions, key=versions.__getitem__)  # this broker may not know the newest batches
         doomed = await cluster.peers.ask(freshest, FindDoomed(list(asked)), Doomed, 8.0)
@@ -169,7 +171,8 @@ class OperatorRequests:
             return lambda: f"{statement}\n{_UNCHANGED}"
 
         def write_off() -> str:
-            cluster.logs.override(lost, risks_nothing=not (at_risk or doomed.runs or doomed.batches))
+            risks_nothing = not (at_risk or doomed.runs or doomed.batches)
+            cluster.logs.override(lost, risks_nothing, spared=unended.difference(at_risk, doomed.runs))
             log.warning("brokers written off", extra={"lost": lost, "logs_at_risk": len(at_risk)})
             return f"{statement}\nDone. Never start {listed(lost)} again; add new brokers instead."
 
@@ -236,8 +239,8 @@ class OperatorRequests:
             )
         if len(lines) > 1:
             lines.append(
-                "If the brokers that are left were restored from a backup, all that came after it is given "
-                "up too, and nothing will show that later. Every open invitation becomes void."
+                "If the brokers that are left were restored from a backup, all that these logs saved after "
+                "it is given up too, and nothing will show that later. Every open invitation becomes void."
             )
         lines += self._also_down(lost, "no log goes on that has lost its majority")
         if len(lines) == 1:

@@ -85,10 +85,14 @@ class ReceiptBook:
     def _drop_overridden(self) -> None:
         if self._overrides != self._logs.overrides:
             self._overrides, self._directory = self._logs.overrides, {}
-            self._awaited = self._awaited if self._waivers == self._logs.waivers else {}
+            self._awaited = {log: at for log, at in self._awaited.items() if self._binds(log, self._waivers)}
             self._waivers = self._logs.waivers
             self._runs.clear()
             self._newest.clear()
+
+    def _binds(self, log: str, waivers: int) -> bool:
+        """Whether no override has given up what the log had saved after so many waivers."""
+        return waivers >= self._logs.waivers_of(log)
 
     def for_clients(self) -> Receipt | None:
         return self._receipt(None)
@@ -121,10 +125,14 @@ class ReceiptBook:
             with suppress(msgspec.DecodeError):
                 saved = msgspec.msgpack.decode(receipt.saved, type=Saved)
                 shown_logs = [(self._unmask(name), at) for name, at in saved.positions.items()]
-                news = {log: at for log, at in shown_logs if self._logs.lacks(log, at)}
-                replaced = self._is_replaced(saved)
-                void = (saved.overrides if saved.waivers is None else saved.waivers) < self._waivers
-                if (news or replaced) and not void and self._notary.is_genuine(receipt):
+                waivers = saved.overrides if saved.waivers is None else saved.waivers
+                news = {
+                    log: at
+                    for log, at in shown_logs
+                    if self._logs.lacks(log, at) and self._binds(log, waivers)
+                }
+                replaced = self._binds(DIRECTORY, waivers) and self._is_replaced(saved)
+                if (news or replaced) and self._notary.is_genuine(receipt):
                     self._believed.add(receipt.saved)
                     for log, position in news.items():
                         self._logs.was_saved(log, position, max(saved.overrides, self._overrides))

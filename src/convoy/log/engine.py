@@ -12,7 +12,7 @@ from convoy.log.confirm import Confirmations
 from convoy.log.election import Elections
 from convoy.log.losses import Losses
 from convoy.log.merge import Merge
-from convoy.log.model import DIRECTORY, Batch, Head, Ledger, Put, Reader, Stored
+from convoy.log.model import DIRECTORY, Batch, Head, Ledger, Put, Reader, Spared, Stored
 from convoy.log.outbox import Outbox
 from convoy.log.peers import Arrival, Peers
 from convoy.log.repair import Repairs
@@ -124,7 +124,7 @@ class Engine:
             self._merge.begin_life(ledger.lives[state.name])
             self._void(state.name)
         if envelope.written_off != ledger.written_off:
-            self._write_off(envelope.written_off, envelope.dispensable)
+            self._write_off(envelope.written_off, envelope.dispensable, envelope.spared)
         if envelope.accepted > ledger.accepted:
             self._accept_losses(envelope.accepted)
         arrival = state.peers.heard(peer, envelope, state.now_s)
@@ -352,12 +352,14 @@ class Engine:
         self._losses.accept(accepted)
         self._merge.begin_life(self._state.ledger.lives[self._state.name])
 
-    def _write_off(self, names: Iterable[str], dispensable: Iterable[str] = ()) -> None:
+    def _write_off(
+        self, names: Iterable[str], dispensable: Iterable[str] = (), spared: Spared | None = None
+    ) -> None:
         ledger = self._state.ledger
         written_off = tuple(sorted({*ledger.written_off, *names}))
         if written_off != ledger.written_off:
             ledger.dispensable += tuple(sorted(set(dispensable) - set(ledger.written_off)))
-            ledger.written_off = written_off
+            ledger.written_off, ledger.spared = written_off, spared
             self._state.outbox.store_ledger(ledger)
             for name in written_off:
                 self._void(name)

@@ -5,7 +5,16 @@ from typing import NamedTuple
 
 from convoy.errors import Refused, Unavailable
 from convoy.log.engine import Engine
-from convoy.log.model import DIRECTORY, FIRST_USER_KIND, MAX_RECORD_BYTES, Members, Position, Record, era
+from convoy.log.model import (
+    DIRECTORY,
+    FIRST_USER_KIND,
+    MAX_RECORD_BYTES,
+    Members,
+    Position,
+    Record,
+    Spared,
+    era,
+)
 from convoy.log.replica import Replica
 from convoy.log.state import Events
 from convoy.wire.records import Kind
@@ -13,6 +22,7 @@ from convoy.wire.records import Kind
 __all__ = ["Copy", "Events", "Logs"]
 
 _WISH_S = 1.0  # a wish for other members lapses unless it is repeated
+_MOST_SPARED = 1000  # logs that the ledger names; a restore shows by any one of them
 
 
 class Copy(NamedTuple):
@@ -222,6 +232,10 @@ class Logs(Engine):
         """All that a log may be waiting for, whether or not the directory lists them."""
         return {*self._state.ledger.lives, *self._state.removed, *self._state.all_peers()}
 
+    def unended(self) -> list[str]:
+        """The logs held here that do not rest."""
+        return list(self._state.active)
+
     def at_risk(self, lost: Iterable[str]) -> list[str]:
         """The logs held here that may lose saved records if these brokers are written off."""
         gone, risks = {*lost, *self._state.ledger.written_off}, []
@@ -233,13 +247,20 @@ class Logs(Engine):
                 risks.append(log)
         return risks
 
-    def override(self, lost: Iterable[str], risks_nothing: bool = False) -> None:
-        """Writes brokers off for good, so that no log waits for them. The other brokers learn it from us."""
+    def override(self, lost: Iterable[str], risks_nothing: bool = False, spared: Iterable[str] = ()) -> None:
+        """Writes brokers off for good, so that no log waits for them. The other brokers learn it from us.
+
+        No broker has found the `spared` logs to be at risk, so what they lack afterwards is still a loss.
+        """
         lost = set(lost)
         if living := sorted(lost & (self._state.peers.alive | {self._state.name})):
             raise Refused(f"{living[0]} is alive; only a broker that is gone for good can be written off")
         lost |= self._removed()
-        self._write_off(lost, lost if risks_nothing else ())
+        ledger = self._state.ledger
+        kept = sorted(spared, key=lambda log: (log != DIRECTORY, log))[:_MOST_SPARED]
+        waivers = {log: self.waivers_of(log) for log in kept}
+        after = Spared(tuple(sorted(lost.union(ledger.written_off))), ledger.accepted, waivers)
+        self._write_off(lost, lost if risks_nothing else (), after)
 
     def _removed(self) -> frozenset[str]:
         """Every override writes these off too, as the best copy that is left may be one that names them."""
@@ -254,6 +275,13 @@ class Logs(Engine):
     def waivers(self) -> int:
         """The overrides, less those that put no log at risk, and so excuse no loss."""
         return self.overrides - len(self._state.ledger.dispensable)
+
+    def waivers_of(self, log: str) -> int:
+        """How many there had been after the last that may have cost this log records."""
+        ledger, spared = self._state.ledger, self._state.ledger.spared
+        if spared and (spared.written_off, spared.accepted) == (ledger.written_off, ledger.accepted):
+            return spared.waivers.get(log, self.waivers)
+        return self.waivers
 
     @property
     def overrides_are_stored(self) -> bool:

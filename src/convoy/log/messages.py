@@ -4,7 +4,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from convoy.log.model import START, Counts, Members, Position, Record
+from convoy.log.model import START, Counts, Members, Position, Record, Spared
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
@@ -199,6 +199,7 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     dispensable: tuple[str, ...] = ()  # as in the sender's ledger
     slow: bool = False  # the sender's disk has lately been slow
     claims: Counts = {}  # what the sender has heard of all brokers' commits
+    spared: Spared | None = None  # as in the sender's ledger, until the receiver has heard of that override
 
 
 def payload_bytes(message: Message) -> int:

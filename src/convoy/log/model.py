@@ -84,6 +84,14 @@ class Head(Struct, omit_defaults=True):
     deleted: bool = False
 
 
+class Spared(Struct, frozen=True):
+    """Unended logs that an override put at no risk. It says nothing once there has been another override."""
+
+    written_off: tuple[str, ...]  # these two are as the override left the ledger
+    accepted: int
+    waivers: dict[str, int]  # by log: how many there had been after the last that did put it at risk
+
+
 class Ledger(Struct):
     """What a broker stores about itself and its peers."""
 
@@ -98,6 +106,7 @@ class Ledger(Struct):
     unvouched: bool = False  # it started without a witness, and nobody has vouched for its cluster since
     hears_all: bool = False  # it was halted, and takes part in no log until it has merged from every broker
     dispensable: tuple[str, ...] = ()  # those of `written_off` whose going put no log at risk
+    spared: Spared | None = None
     claims: Counts = {}  # what it has heard of the others' commits
     # Its lives since a disk was last in question, with the commits of each that ended without a witness.
     own_lives: dict[int, int | None] = {}

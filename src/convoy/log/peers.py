@@ -63,6 +63,7 @@ class _Peer:
     told: tuple[bool, bool] = (False, False)  # that we hear it, and that we are full
     heartbeat_at_s: float = 0.0
     claimed: tuple[int, int] = (0, 0)  # its newest life, and the most commits that it has claimed in that
+    written_off: tuple[str, ...] = ()
     told_commits: int = 0  # the most that we have claimed to it since our start
 
 
@@ -134,6 +135,7 @@ class Peers:
             peer.gaps.note(now_s - peer.heard_at_s, now_s)
         peer.boot, peer.received = envelope.boot, envelope.serial
         peer.hears_us, peer.full, peer.slow = envelope.hears, envelope.full, envelope.slow
+        peer.written_off = envelope.written_off
         peer.claimed = max(peer.claimed, (envelope.lives[name], envelope.commits))
         self._prolong(peer, now_s)
         return arrival
@@ -200,6 +202,7 @@ class Peers:
                     told, commits if life == ledger.lives.get(name) else 0, ledger.dispensable,
                     self.slow,
                     claims=ledger.claims,
+                    spared=None if peer.written_off == ledger.written_off else ledger.spared,
                 )  # fmt: skip
                 self._send(name, envelope)
 

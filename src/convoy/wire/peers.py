@@ -121,6 +121,7 @@ class Risks(Struct, array_like=True):
     logs: list[str]  # those that it holds, and that cannot go on safely without them
     heard: list[str]  # those of them that are up, as far as it can tell
     version: int  # of its directory
+    unended: list[str]  # all that it holds and that may still grow
 
 
 class FindDoomed(Part):

@@ -20,7 +20,7 @@ class Saved(Struct, array_like=True):
     overrides: int
     positions: dict[str, tuple[int, int]]
     digest: bytes = b""  # of the directory's record, as restored brokers may give its position to another
-    waivers: int | None = None  # a later one voids it. None before 0.5.0, when each override counted
+    waivers: int | None = None  # a later one may void it. None before 0.5.0, when each override counted
 
 
 class Receipt(Message):
