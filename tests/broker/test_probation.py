@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 from msgspec.structs import replace
+from support import toys
 from support.front import OPERATOR, Cluster, ring
 
+from convoy.broker.entries import Stated
 from convoy.host.receipts import KeptReceipts, ReceiptFile
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
@@ -13,12 +15,14 @@ from convoy.wire.receipts import Receipts
 from convoy.wire.revocation import Holder
 from convoy.wire.terms import Statement, Terms
 
+ANYTHING = Terms(customers=("*",), parameters=("*",))
+
 
 def with_known_hosts(seed=0, **options):
     """With one finished run, whose id it gives too."""
     cluster = Cluster(seed, **options)
     for host in cluster.hosts.values():
-        host.agent.statement = Statement(1, {"toy": Terms(customers=("*",), parameters=("*",))})
+        host.agent.statement = Statement(1, {"toy": ANYTHING})
         host.agent.offer()
     (run,) = cluster.finish(cluster.submit([ring(2)]))
     cluster.run(2)
@@ -323,18 +327,8 @@ def test_hosts_that_have_lost_their_receipts_do_not_vouch_however_often_they_dia
     assert cluster.status([run.id])[0].state == "finished", "with new receipts they vouch again"
 
 
-@pytest.mark.parametrize(
-    "flaw",
-    [
-        "damaged",
-        pytest.param(
-            "deleted",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 251: they look new"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("flaw", ["damaged", "deleted"])
 def test_hosts_whose_files_of_receipts_were_deleted_do_not_vouch(tmp_path, monkeypatch, flaw):
-    """A damaged file is the control."""
     monkeypatch.setattr("convoy.wire.receipt_file.path_of", lambda name: tmp_path / name)
     cluster, _ = with_known_hosts()
     backups = back_up(cluster)
@@ -352,6 +346,62 @@ def test_hosts_whose_files_of_receipts_were_deleted_do_not_vouch(tmp_path, monke
     cut(cluster, cluster.hosts, False)
     cluster.run(10)
     assert_waits(cluster, rq.GetStatus([later.id]), "")
+
+
+def test_hosts_of_an_earlier_release_need_no_receipts_until_they_have_dialled_this_one():
+    def reboot_all_without_receipts():
+        cut(cluster, cluster.hosts)
+        for host in cluster.hosts.values():
+            host.agent.receipts = KeptReceipts()
+        reboot(cluster, list(cluster.machines))
+        cut(cluster, cluster.hosts, False)
+        cluster.run(10)
+
+    cluster, run = with_known_hosts()
+    cut(cluster, cluster.hosts)
+    b1 = cluster["b1"].broker.cluster
+    for name, host in cluster.hosts.items():
+        b1.tasks.spawn(b1.directory_log.propose(Stated(host.config.supplier, name, host.agent.statement)))
+    cluster.run(1)
+    reboot_all_without_receipts()
+    assert cluster.status([run])[0].state == "finished"
+    reboot_all_without_receipts()
+    assert_waits(cluster, rq.GetStatus([run]))
+
+
+def start_new_hosts(cluster, count):
+    for number in range(count):
+        name = f"new-{number}"
+        cluster.start_host(name, toys.interface("ash"))
+        cluster.hosts[name].agent.statement = Statement(1, {"toy": ANYTHING})
+        cluster.hosts[name].agent.offer()
+
+
+@pytest.mark.parametrize("restored", [True, False])
+def test_hosts_that_are_new_since_a_reboot_neither_vouch_nor_are_waited_for(restored):
+    cluster, _ = with_known_hosts()
+    backups, known = back_up(cluster), list(cluster.hosts)
+    (later,) = cluster.finish(cluster.submit([ring(2)]))
+    cut(cluster, known)
+    reboot(cluster, list(backups), backups if restored else None)
+    start_new_hosts(cluster, 3)
+    cluster.run(10)
+    assert_waits(cluster, rq.GetStatus([later.id]))
+    cut(cluster, known, False)
+    cluster.run(10)
+    if restored:
+        assert_waits(cluster, rq.GetStatus([later.id]), "the brokers have halted")
+    else:
+        assert cluster.status([later.id])[0].state == "finished"
+        assert "new-0" in cluster["b1"].broker.cluster.directory.statements["ash"]
+
+
+def test_brokers_that_reboot_just_before_their_first_hosts_dial_need_no_operator():
+    cluster = Cluster(hosts=0)
+    reboot(cluster, list(cluster.machines))
+    start_new_hosts(cluster, 2)
+    cluster.run(5)
+    assert cluster.status() == []
 
 
 def pause_without_hosts(cluster, paused, meanwhile=lambda: None):

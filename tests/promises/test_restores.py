@@ -13,11 +13,12 @@ pytestmark = pytest.mark.heavy
 
 
 def back_up(cluster, *folders):
+    """All at one moment, or the claims on a later backup would show that an earlier one is old."""
+    cluster.fleet.kill(*BROKERS)
     for name in BROKERS:
-        cluster.stop(name)
         for folder in folders:
             shutil.copytree(cluster.data(name).with_name(folder), cluster.lab.folder / "kept" / name / folder)
-        cluster.start(name)
+    cluster.start(*BROKERS)
 
 
 def restore(cluster):
@@ -123,7 +124,7 @@ def test_hosts_learn_of_a_broker_that_is_added_after_a_restore(lab):
     assert until(lambda: "host connected" in cluster.log(new), 60)
 
 
-@pytest.mark.parametrize("flaw", ["damaged", "unwritable"])
+@pytest.mark.parametrize("flaw", ["damaged", "deleted", "unwritable"])
 def test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore(lab, flaw):
     cluster = Cluster(lab)
     cluster.finish()
@@ -144,6 +145,8 @@ def test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore(lab, fla
     if flaw == "unwritable":
         file.rmdir()
     file.write_bytes(older if flaw == "unwritable" else older[:-9])
+    if flaw == "deleted":
+        file.unlink()
     forget_receipts(cluster)
     restore(cluster)
     cluster.fleet.start("s")

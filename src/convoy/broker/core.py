@@ -355,8 +355,7 @@ class Broker:
         """The hot path. Raises Refused for an offer that the host has no right to make."""
         if type(message) is Receipts:
             self.receipts.check(message, host.name)
-            if not message.has_gap:
-                self._probation.host_dialled(host.name)
+            self._probation.host_dialled(host.name, message)
             return
         if type(message) is OfferPart:
             self.cluster.catalogue.gather(host.company, host.name, message.models)
@@ -369,7 +368,8 @@ class Broker:
 
     async def _record_terms(self) -> None:
         for entry in list(self.cluster.catalogue.statements.news()):
-            await self._directory_log.propose(entry)
+            if self._probation.may_know(entry.host):
+                await self._directory_log.propose(entry)
 
     async def _record_models(self) -> None:
         if self._directory_log.epoch is not None:

@@ -76,6 +76,7 @@ class Directory:
         self.models = self._remembered.models
         self.statements: dict[str, dict[str, Statement]] = {}  # by supplier and host
         self.statements_version = 0
+        self.early_hosts: set[str] = set()  # whose terms were last saved before 0.5.0
         self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
         # Frees the disks of old batches, a gain that was not measured. Off, as a deletion cannot be undone.
         # Set it once results are kept elsewhere. See journal/bugs/004-wrong-clock-deletes-results.md.
@@ -272,6 +273,7 @@ class Directory:
         lifted = self._lifted.get((supplier, host))
         if entry.revocations is None and lifted is not None and revision <= lifted + _REVOKED_REVISIONS:
             return  # before 0.5.0, only this told a late entry from one of the name's next holder
+        (self.early_hosts.add if entry.revocations is None else self.early_hosts.discard)(host)
         hosts = self.statements.setdefault(supplier, {})
         if host not in hosts or revision > hosts[host].revision:
             hosts[host], self.statements_version = entry.statement, self.version

@@ -6,7 +6,7 @@ to be written off, is in doubt until one of these has happened:
 
 - A broker that is not in doubt has answered.
 - Every broker has answered, so none has written this one off, and too few disks can be old to matter.
-- Most of the known hosts have dialled, and have shown no loss and brought no notice.
+- Most of the known hosts have dialled, with receipts that show no loss, and have brought no notice.
 - An operator has said so.
 """
 
@@ -18,6 +18,7 @@ from convoy.errors import Unavailable
 from convoy.log.model import DIRECTORY
 from convoy.scenario.wording import listed
 from convoy.wire.peers import Footing, Vouch
+from convoy.wire.receipts import Receipts
 
 log = logging.getLogger(__name__)
 
@@ -72,13 +73,21 @@ class Probation:
         members = set(self._logs.members(DIRECTORY)) - self._logs.written_off()
         return bool(members) and 2 * len(members & self._logs.alive()) <= len(members)
 
-    def host_dialled(self, host: str) -> None:
-        """It has shown its receipts, and has lost none."""
-        self._heard.add(host)
+    def host_dialled(self, host: str, shown: Receipts) -> None:
+        """A known host has had receipts, so one that shows none has lost them, and cannot vouch.
+
+        Before 0.5.0 they were in a folder that its owner was free to empty, which must not halt an upgrade.
+        """
+        if not shown.has_gap and (shown.kept or host in self._cluster.directory.early_hosts):
+            self._heard.add(host)
 
     def withholds(self, host: str) -> bool:
         """Whether it must get no receipt: one that has lost its own would then vouch with ours."""
         return self._footing == "unproven" and host not in self._heard
+
+    def may_know(self, host: str) -> bool:
+        """Whether its terms may be saved. A new host would then be waited for, with no receipt to show."""
+        return self._footing != "unproven" or host in self._known_hosts()
 
     def end(self) -> None:
         if self._reported:

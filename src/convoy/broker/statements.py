@@ -75,12 +75,16 @@ class Statements:
         return terms
 
     def news(self) -> Iterator[Stated]:
-        """What the directory lacks."""
+        """What the directory lacks, and once more the terms of each of its early hosts that has dialled."""
         for supplier, hosts in self._heard.items():
             recorded = self._directory.statements.get(supplier, {})
             for host, statement in hosts.items():
                 if host not in recorded or statement.revision > recorded[host].revision:
                     yield Stated(supplier, host, statement, len(self._directory.register.revocations))
+        for supplier, linked in self._told.items():
+            for host in sorted(self._directory.early_hosts.intersection(linked)):
+                if known := self._known(supplier, host):
+                    yield Stated(supplier, host, known, len(self._directory.register.revocations))
 
     def greet(self, supplier: str, host: str) -> Elsewhere:
         """The first message on a host's link."""

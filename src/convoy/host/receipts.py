@@ -22,7 +22,7 @@ class KeptReceipts:
     """The newest receipt of each of the latest series."""
 
     def __init__(self) -> None:
-        self.changed = False
+        self.changed = asyncio.Event()
         self.has_gap = False  # until the next receipt, which brokers that may be restored do not give
         self._by_series: dict[int, Receipt] = {}
 
@@ -31,7 +31,8 @@ class KeptReceipts:
         self._by_series[receipt.series] = receipt
         if len(self._by_series) > MOST_RECEIPTS:
             del self._by_series[next(iter(self._by_series))]
-        self.changed, self.has_gap = True, False
+        self.has_gap = False
+        self.changed.set()
 
     def all(self) -> Receipts:
         return Receipts(list(self._by_series.values()), self.has_gap)
@@ -66,7 +67,7 @@ class ReceiptFile:
             found = found if found.kept else receipt_file.read(self._earlier)
         except msgspec.DecodeError:
             log.error("the brokers' receipts in %s are damaged; new ones will replace them", self._path)
-            return Receipts([], has_gap=True)
+            return Receipts([])
         found.has_gap |= self._stale.exists()
         try:
             if found.kept:
@@ -86,16 +87,15 @@ class ReceiptFile:
 
     async def follow(self) -> None:
         """Writes every change, for ever."""
-        while True:
+        while await self._kept.changed.wait():
+            self._kept.changed.clear()
+            try:
+                await in_thread(partial(self._write, self._kept.all()))
+                self._failing = False
+            except OSError as error:
+                self._kept.changed.set()
+                await self._fail("write", error)
             await asyncio.sleep(_WRITE_S)
-            if self._kept.changed:
-                self._kept.changed = False
-                try:
-                    await in_thread(partial(self._write, self._kept.all()))
-                    self._failing = False
-                except OSError as error:
-                    self._kept.changed = True
-                    await self._fail("write", error)
 
     async def _fail(self, verb: str, error: OSError) -> None:
         if not self._failing:
