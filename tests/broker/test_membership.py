@@ -1,5 +1,7 @@
 """Removing, replacing and writing off brokers loses nothing that any broker still has, and stalls nothing."""
 
+from collections import Counter
+
 import pytest
 from support import toys
 from support.front import OPERATOR, Cluster, batch_of, ring
@@ -322,3 +324,41 @@ def test_a_run_that_has_begun_is_not_swept_away_when_the_directory_lacks_its_bat
     cluster.run(200)
     assert cluster["b1"].runs() == set(runs)
     assert "the directory has lost it" in cluster["b1"].logs.losses[0]
+
+
+def machines_of_each_log(cluster):
+    """As sorted lists of how many replicas each machine has."""
+    return {
+        tuple(sorted(Counter(sites[member] for member in cluster[name].logs.members(log)).values()))
+        for name in cluster.live()
+        for sites in [directory(cluster, name).machines()]
+        for log in cluster[name].logs.names()
+    }
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_logs_that_an_override_left_on_one_machine_spread_over_those_that_are_added(seed):
+    cluster = Cluster(seed, brokers=5, machine_of=lambda name: min(name, "b3"))
+    runs = finished(cluster, 8)
+    kill(cluster, "b1", "b2")
+    cluster.run(5)
+    cluster.demand(rq.Override(["b1", "b2"], True), "b3", OPERATOR)
+    cluster.run(10)
+    assert machines_of_each_log(cluster) == {(3,)}
+    for name, spread in ("b6", (1, 2)), ("b7", (1, 1, 1)):
+        cluster.demand(rq.AddBroker(name, f"{name}:443", name), who=OPERATOR)
+        cluster.run(5)
+        cluster.start_machine(name)
+        cluster.run(15)
+        assert machines_of_each_log(cluster) == {spread}
+    kill(cluster, "b3", "b4", "b5")
+    cluster.run(5)
+    assert states(cluster, runs) == {"finished"}
+
+
+def test_logs_spread_again_when_the_name_of_a_brokers_machine_is_corrected():
+    cluster = Cluster(brokers=4)
+    finished(cluster, 8)
+    cluster.demand(rq.AddBroker("b2", "b2:443", "b1"), who=OPERATOR)
+    cluster.run(15)
+    assert machines_of_each_log(cluster) == {(1, 1, 1)}

@@ -1,4 +1,4 @@
-"""Keeping every log on the brokers that the directory says there are, with its full number of replicas."""
+"""Keeping all replicas of every log on the directory's brokers, and on different machines."""
 
 import logging
 from collections import deque
@@ -32,6 +32,7 @@ class Rehoming:
         self._machines: dict[str, str] = {}  # of the brokers that are to hold logs
         self._up_at_s: dict[str, float] = {}  # when each broker was last heard
         self._lost: set[str] = set()
+        self._willing: set[str] = set()
         self._waiting: deque[str] = deque()
         self._moving: dict[str, int] = {}  # with each one's share of the window
         self._obstacles: dict[str, frozenset[str]] = {}  # by waiting log
@@ -107,7 +108,10 @@ class Rehoming:
         if lost - self._lost:
             log.warning("copying the logs of brokers that stay down", extra={"brokers": sorted(lost)})
             self._audit_s = 0.0
-        self._lost = lost
+        willing = cluster.peers.willing().keys() & machines.keys()
+        if willing - self._willing:
+            self._audit_s = 0.0  # a log may have been waiting for its machine
+        self._lost, self._willing = lost, willing
         self._machines = {name: machine for name, machine in machines.items() if name not in lost}
 
     async def _audit(self, version: int) -> None:
@@ -136,10 +140,19 @@ class Rehoming:
             return None
         count = min(cluster.replicas, len(machines))
         if len(members) == count and all(member in machines for member in members):
-            return list(members) if cluster.logs.changing(name) else None
+            return self._spread(name, members) or (list(members) if cluster.logs.changing(name) else None)
         if set(members) - cluster.directory.brokers.keys() - cluster.directory.removed:
             return None  # this broker's directory is behind
         willing = cluster.peers.willing()
         order = sorted(ranked(name, machines), key=lambda each: each not in willing)
         staying = fill([], [member for member in order if member in members], machines, count)
         return fill(staying, order, machines, count)
+
+    def _spread(self, name: str, members: tuple[str, ...]) -> list[str] | None:
+        """Members that share machines less, if brokers that are up allow it."""
+        machines = self._machines
+        if len({machines[member] for member in members}) == len(members):
+            return None
+        others = ranked(name, (self._willing & machines.keys()) - {*members})
+        spread = fill([], [*members, *others], machines, len(members))
+        return None if set(spread) == set(members) else spread
