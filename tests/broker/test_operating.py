@@ -184,9 +184,10 @@ def test_a_run_is_not_deleted_while_most_of_its_disks_fail_with_room_to_spare():
 
 def test_a_run_that_goes_on_beside_one_full_disk_is_not_deleted_by_a_broker_that_cannot_hear_its_master():
     cluster = Cluster()
-    [run] = cluster.submit([ring(1000)])
+    runs = cluster.submit([ring(1000)] * 2)
     cluster.run(2)
-    master = cluster.status([run])[0].master
+    reachable = cluster["b1"].logs.master("directory")  # b4 must hear that one, to get as far as the run
+    run, master = next((each.id, each.master) for each in cluster.status(runs) if each.master != reachable)
     follower, full = sorted(set(cluster.live()) - {master})
     cluster[full].disk.nearly_full = True
     cluster.run(2)
