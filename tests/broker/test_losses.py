@@ -121,6 +121,20 @@ def test_a_supplier_gets_receipts_for_its_own_runs_only():
     assert (logs("ash-1"), logs("birch-1")) == ({DIRECTORY, own, shared}, {DIRECTORY, shared})
 
 
+def test_a_supplier_cannot_tell_another_run_on_its_receipts_from_the_id():
+    def masks():
+        cluster = Cluster()
+        runs = cluster.submit([toys.ring(["ash", "ash"], 5), ring(5)])
+        cluster.finish(runs)
+        cluster.run(2)
+        kept = cluster.hosts["birch-1"].agent.receipts.all().kept
+        named = {log for receipt in kept for log in msgpack.decode(receipt.saved, type=Saved).positions}
+        return runs, {log for log in named if log.startswith("#")}
+
+    (runs, first), (same_runs, second) = masks(), masks()
+    assert runs == same_runs and len(first) == 2 and first.isdisjoint(second)
+
+
 def test_the_logs_of_a_broker_that_stays_down_get_a_new_third_copy():
     cluster = Cluster(brokers=4)
     runs = cluster.submit([ring(2)] * 8)

@@ -52,6 +52,7 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
     scouts: bool = True
     tables: int = 0  # that its runs share. Their logs are named like further runs.
     disk_use: DiskUse | None = None
+    secret: bytes = b""  # that only brokers know. It keys the masks of its runs on receipts.
 
     @property
     def details(self) -> Details:

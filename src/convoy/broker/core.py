@@ -109,7 +109,7 @@ class Broker:
             self._clock,
         )  # fmt: skip
         self._probation = probation = Probation(cluster, unix_s)
-        self.receipts = ReceiptBook(logs, shell, self._hosts, random.getrandbits(60), probation.withholds)
+        self.receipts = ReceiptBook(cluster, shell, self._hosts, random.getrandbits(60), probation.withholds)
         self.held = held = Held(cluster, self.receipts, self._beat)
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)

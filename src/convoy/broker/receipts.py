@@ -1,5 +1,6 @@
 """Giving hosts and clients receipts for what is saved, and checking those that they show."""
 
+import hmac
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
@@ -8,7 +9,7 @@ from typing import Protocol
 import msgspec
 import xxhash
 
-from convoy.log.logs import Logs
+from convoy.broker.cluster import Cluster
 from convoy.log.model import DIRECTORY, Position
 from convoy.wire.hosting import Message
 from convoy.wire.identity import Credentials
@@ -36,10 +37,11 @@ class ReceiptBook:
     """The newest saved positions. A supplier's receipts name the directory and its own runs only."""
 
     def __init__(
-        self, logs: Logs, notary: Notary, hosts: Mapping[str, str], series: int, withholds: Withholds
+        self, cluster: Cluster, notary: Notary, hosts: Mapping[str, str], series: int, withholds: Withholds
     ) -> None:
         """`hosts` stays up to date with those that have a link, and their suppliers."""
-        self._logs = logs
+        self._cluster = cluster
+        self._logs = logs = cluster.logs
         self._notary = notary
         self._hosts = hosts
         self._series = series
@@ -62,7 +64,7 @@ class ReceiptBook:
         position = self._logs.saved_position(run)
         for supplier in suppliers:
             _keep_newest(self._runs[supplier], run, position, _RUNS)
-        _keep_newest(self._newest, _mask(run), position, _OTHER_RUNS)
+        _keep_newest(self._newest, self._mask(run), position, _OTHER_RUNS)
         self._signed = {None: self._signed[None]} if None in self._signed else {}
 
     def note_directory(self) -> None:
@@ -141,9 +143,15 @@ class ReceiptBook:
                     if replaced:
                         self._logs.was_replaced(DIRECTORY, saved.positions[DIRECTORY], saved.overrides)
 
+    def _mask(self, run: str) -> str:
+        """Stands for a run's id, and says nothing to a supplier, even one that can guess the id."""
+        batch = self._cluster.directory.batches.get(run.rpartition("-")[0])
+        key = (batch.secret or batch.key.encode() + batch.digest) if batch else b""  # none before 0.5.0
+        return f"#{hmac.digest(key, run.encode(), 'sha256')[:8].hex()}"
+
     def _unmask(self, name: str) -> str:
         if name.startswith("#") and not self._unmasked:
-            self._unmasked = {_mask(log): log for log in self._logs.names()}
+            self._unmasked = {self._mask(log): log for log in self._logs.names()}
         return self._unmasked.get(name, name)
 
     def _is_replaced(self, saved: Saved) -> bool:
@@ -153,11 +161,6 @@ class ReceiptBook:
         if position not in self._digests:
             self._digests[position] = self._digest_of(position)
         return self._digests[position] not in (b"", saved.digest)
-
-
-def _mask(run: str) -> str:
-    """Stands for a run's id, and says nothing to one who does not know that."""
-    return f"#{xxhash.xxh3_64_hexdigest(run.encode())}"
 
 
 def _keep_newest(positions: dict[str, Position], log: str, position: Position, most: int) -> None:

@@ -9,6 +9,7 @@ A try that never gets to 3 leaves logs that belong to no batch; `Held.sweep` fre
 """
 
 import logging
+import secrets
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
@@ -163,7 +164,7 @@ class Submissions:
         log.info("batch stored", extra={"batch": batch_id, "by": str(who), "runs": len(runs)})
         return Batch(
             batch_id, customer, request.key, digest, submitted_at, request.priority, len(runs), packed,
-            who.name, request.scouts, len(tables), disk_use,
+            who.name, request.scouts, len(tables), disk_use, secrets.token_bytes(16),
         )  # fmt: skip
 
     # Resolving
