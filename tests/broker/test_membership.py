@@ -295,6 +295,25 @@ def test_one_override_ends_a_halt(emptied):
     assert not halted(cluster) and states(cluster, runs) == {"finished"}
 
 
+@pytest.mark.parametrize("late_s", [0.5, 10])
+def test_emptied_newcomers_that_hear_each_other_before_the_survivor_halt_too(late_s):
+    cluster = Cluster()
+    finished(cluster, 3)
+    replace(cluster, "b3", "b4")
+    replace(cluster, "b2", "b5")
+    emptied = ["b4", "b5"]
+    for host in cluster.hosts.values():
+        host.blocked = set(emptied)
+    cluster.network.cut(["b1"], emptied)
+    for name in emptied:
+        cluster[name].kill(empty_disk=True)
+    for name in emptied:
+        cluster[name].boot()
+    cluster.run(late_s)
+    cluster.network.heal()
+    cluster.until(lambda: halted(cluster), 20)
+
+
 def test_disks_that_were_refilled_in_turn_raise_no_alarm_at_a_power_cut():
     cluster = Cluster()
     runs = finished(cluster, 3)

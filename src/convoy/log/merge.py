@@ -152,8 +152,17 @@ class Merge:
             self._wanted = {names: None for names in self._wanted if names in current}
         if covered and not self._wanted:
             self._newer.clear()
-            if ledger.forgetful and (ledger.circles or not state.peers.names):
+            if ledger.forgetful and (ledger.circles or not state.peers.names) and self._is_informed():
                 self._stop_being_forgetful()
+
+    def _is_informed(self) -> bool:
+        """Whether it has had the chance to learn of its logs. Brokers with empty disks tell each other none."""
+        state, ledger = self._state, self._ledger
+        directory = state.replicas.get(DIRECTORY)
+        is_member = not (directory and directory.members) or state.name in directory.members.everyone
+        others = state.peers.alive - {state.name}
+        remembering = any(ledger.veterans.get(peer) == ledger.lives.get(peer) for peer in others)
+        return (is_member or remembering) and self.has_listened()
 
     def _ask(self, covered: bool) -> None:
         state = self._state
