@@ -156,7 +156,7 @@ class Merge:
                 self._stop_being_forgetful()
 
     def _is_informed(self) -> bool:
-        """Whether it has had the chance to learn of its logs. Brokers with empty disks tell each other none."""
+        """Whether it could have learnt of its logs. Brokers with empty disks tell each other of none."""
         state, ledger = self._state, self._ledger
         directory = state.replicas.get(DIRECTORY)
         is_member = not (directory and directory.members) or state.name in directory.members.everyone
