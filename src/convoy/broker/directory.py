@@ -66,6 +66,7 @@ class Directory:
     def clear(self) -> None:
         """Go back to before the first entry."""
         self.version = 0  # the index of the last entry applied
+        self.epoch = 0  # of that entry
         self.brokers = dict(self._founders)
         self.brokers_version = 0
         self.leaving: set[str] = set()
@@ -76,6 +77,7 @@ class Directory:
         self.models = self._remembered.models
         self.statements: dict[str, dict[str, Statement]] = {}  # by supplier and host
         self.statements_version = 0
+        self.stated_at: dict[str, tuple[int, int]] = {}  # by supplier: the last entry that changed those
         self.early_hosts: set[str] = set()  # whose terms were last saved before 0.5.0
         self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
         # Frees the disks of old batches, a gain that was not measured. Off, as a deletion cannot be undone.
@@ -277,6 +279,7 @@ class Directory:
         hosts = self.statements.setdefault(supplier, {})
         if host not in hosts or revision > hosts[host].revision:
             hosts[host], self.statements_version = entry.statement, self.version
+            self.stated_at[supplier] = self.epoch, self.version
 
     def _revoke(self, revocation: Revocation) -> None:
         """A model stays only if no revoked host had it and another has. Hosts that are up offer anew."""
@@ -288,6 +291,7 @@ class Directory:
             statement = hosts.pop(host)
             theirs.update(statement.terms)
             self._lifted[supplier, host], self.statements_version = statement.revision, self.version
+            self.stated_at[supplier] = self.epoch, self.version
         if gone or revocation.name is None or any(each.role == "host" for each in ended):
             kept = {model for statement in hosts.values() for model in statement.terms} - theirs
             for model in self._remembered.of(supplier):

@@ -55,7 +55,6 @@ class DirectoryLog:
         self._peers = peers
         self._tasks = tasks
         self._applied = applied
-        self._applied_epoch = 0
         self._changed = Signal(tasks)
         self._next_round: Future[str | None] | None = None  # of catching up, until it begins
 
@@ -68,9 +67,9 @@ class DirectoryLog:
         effects, before = [], self._directory.version
         while records := self._logs.read_from(DIRECTORY, self._directory.version + 1, _READ_BYTES):
             for record in records:
+                self._directory.epoch = record.epoch
                 if effect := self._directory.apply(record.index, _decode(record.data)):
                     effects.append(effect)
-                self._applied_epoch = record.epoch
                 if self._directory.brokers_version == record.index:
                     self.brokers_position = record.epoch, record.index
         if self._directory.version != before:
@@ -82,7 +81,7 @@ class DirectoryLog:
         version = self._directory.version
         records = self._logs.read_from(DIRECTORY, version, 1)
         return version > 0 and [(each.index, each.epoch) for each in records] != [
-            (version, self._applied_epoch)
+            (version, self._directory.epoch)
         ]
 
     def lead(self, epoch: int | None) -> None:

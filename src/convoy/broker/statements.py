@@ -1,6 +1,7 @@
 """The terms that hosts have stated: the newest of what this broker has heard and the directory holds."""
 
 from collections.abc import Callable, Iterator
+from itertools import islice
 
 from convoy.broker.directory import Directory
 from convoy.broker.entries import Stated
@@ -104,9 +105,19 @@ class Statements:
         self._untold.clear()
 
     def _elsewhere(self, supplier: str, host: str) -> Elsewhere:
-        shared = [
-            Shared(model, terms, others)
-            for (model, terms), hosts in self._holders_of(supplier).items()
-            if (others := tuple(name for name in hosts[:_NAMED_HOSTS] if name != host))
-        ]
-        return Elsewhere(shared, self._known(supplier, host))
+        saved = self._directory.statements.get(supplier, {})
+        heard = self._heard.get(supplier, {})
+        unsaved = {n for n in heard if n not in saved or heard[n].revision > saved[n].revision}
+
+        def shared(is_unsaved: bool) -> list[Shared]:
+            found = []
+            for (model, terms), hosts in self._holders_of(supplier).items():
+                others = (name for name in hosts if name != host and (name in unsaved) == is_unsaved)
+                if named := tuple(islice(others, _NAMED_HOSTS)):
+                    found.append(Shared(model, terms, named))
+            return found
+
+        position = self._directory.stated_at.get(supplier, (0, 0))
+        return Elsewhere(
+            shared(False), self._known(supplier, host), position, shared(True) if unsaved else []
+        )

@@ -57,7 +57,7 @@ class _Listener:
 
     def received(self, link: Link, message: Any) -> None:
         if isinstance(message, Elsewhere):
-            self._shared += message.shared
+            self._shared += [*message.shared, *message.unsaved]
         self.done.set()
 
     def disconnected(self, link: Link) -> None:

@@ -65,14 +65,20 @@ class Rulebook:
         self.unstated: dict[str, str] = {}  # by model: why its policy could not be told to the brokers
         self._agent = agent
         self._config = agent.config
-        self._heard: dict[str, list[Shared]] = {}  # by broker
+        self._heard: dict[str, Elsewhere] = {}  # by broker
+        self._newest = Elsewhere([], None)  # from the best directory heard of, whose broker may have gone
         self._revision = 0
         self._differences: set[str] = set()
 
     @property
     def shared(self) -> list[Shared]:
-        """What any broker says counts, so one that lags or lies cannot lift another host's limit."""
-        return list(dict.fromkeys(each for heard in self._heard.values() for each in heard))
+        """What any broker says counts, so one that lags cannot lift another host's limit.
+
+        Only a directory that is known to be old does not, as it may have limits that were lifted since.
+        """
+        heard, position = [*self._heard.values(), self._newest], self._newest.position
+        saved = [each for said in heard if said.position == position for each in said.shared]
+        return list(dict.fromkeys([*saved, *(each for said in heard for each in said.unsaved)]))
 
     def offer(self) -> None:
         """Tells the brokers of this host's models and terms."""
@@ -106,7 +112,9 @@ class Rulebook:
 
     def hear(self, broker: str, message: Elsewhere, connected: Iterable[str]) -> None:
         self._heard = {name: self._heard[name] for name in connected if name in self._heard}
-        self._heard[broker] = message.shared
+        self._heard[broker] = message
+        if message.position >= self._newest.position:
+            self._newest = message
         known, own = message.own, self._agent.statement
         if known:  # it may be from an earlier life of this host, which the next statement must go past
             self._revision = max(self._revision, known.revision)

@@ -63,8 +63,10 @@ class Offer(Message):
 class Elsewhere(Message):
     """Broker to host: first on every connection, and again on a change. Its other hosts' terms."""
 
-    shared: list[Shared]
+    shared: list[Shared]  # as in the broker's directory, which may lag
     own: Statement | None  # the newest that the broker knows of this host
+    position: tuple[int, int] = (0, 0)  # of the directory's entry that last changed the supplier's terms
+    unsaved: list[Shared] = []  # what the broker has heard, and its directory lacks
 
 
 class Load(Message):
