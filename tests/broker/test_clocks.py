@@ -75,12 +75,40 @@ def test_a_clock_that_is_ahead_ends_no_invitation():
     assert granted.value.name == "newcomer"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 4: a lone broker has no other clock to compare its own with")
-def test_a_lone_brokers_clock_that_is_ahead_deletes_nothing():
-    cluster = Cluster(brokers=1, replicas=1)
-    cluster.demand(rq.SetRetention(30), who=OPERATOR)
+@pytest.mark.parametrize(("brokers", "replicas"), [(1, 1), (3, 1), (3, 3)])
+@pytest.mark.parametrize("wrong", ["ahead", "ahead at a reboot", "ahead at the setting", "behind at the end"])
+def test_the_clock_of_a_lone_machine_deletes_nothing(brokers, replicas, wrong):
+    cluster = Cluster(brokers=brokers, replicas=replicas, machine_of=lambda _: "one")
+    cluster.demand(rq.SetRetention(None if wrong == "ahead at the setting" else 30), who=OPERATOR)
+    cluster.unix_offset_s -= 31 * DAY_S
     runs = cluster.submit([ring(2)])
     cluster.finish(runs)
-    skew(cluster, "b1", 31)
-    cluster.run(25)
+    cluster.run(0 if wrong == "behind at the end" else 25)
+    cluster.unix_offset_s += 31 * DAY_S
+    if wrong == "ahead at a reboot":
+        restart(cluster)
+    cluster.run(5)
+    cluster.demand(rq.SetRetention(30), who=OPERATOR)
+    cluster.run(45)
     assert [status.id for status in cluster.status()] == runs
+
+
+def restart(cluster):
+    for machine in cluster.machines.values():
+        machine.kill()
+        machine.disk.lose_power()
+        machine.boot()
+
+
+def test_a_lone_broker_deletes_a_batch_that_it_has_seen_age_over_several_starts():
+    cluster = Cluster(brokers=1, replicas=1)
+    cluster.demand(rq.SetRetention(200 / DAY_S), who=OPERATOR)
+    cluster.run(300)
+    cluster.finish(cluster.submit([ring(2)]))
+    cluster.unix_offset_s += DAY_S
+    for _ in range(3):
+        cluster.run(65)
+        assert cluster.status()
+        restart(cluster)
+    cluster.run(100)
+    assert not cluster.status()

@@ -57,11 +57,17 @@ class Clock:
 
     def passed_unix_s(self) -> float | None:
         """The time that every broker which is up has passed. None unless those are a majority."""
-        brokers = self._brokers()
-        up = brokers & self._peers.beats.keys() & self._offsets_s.keys()
-        if 2 * len(up) <= len(brokers):
+        up = self._up()
+        if 2 * len(up) <= len(self._brokers()):
             return None
         return self._tasks.now_s + min(self._offsets_s[each] for each in up)
+
+    def is_lone(self) -> bool:
+        """Whether the brokers that are up have one clock between them."""
+        return len({self._directory.brokers[each].machine for each in self._up()}) < 2
+
+    def _up(self) -> set[str]:
+        return self._brokers() & self._peers.beats.keys() & self._offsets_s.keys()
 
     def _brokers(self) -> set[str]:
         return self._directory.brokers.keys() - self._logs.written_off()

@@ -24,6 +24,7 @@ from convoy.broker.placement import fill
 from convoy.broker.probation import REVIEW_S, Probation
 from convoy.broker.receipts import Notary, ReceiptBook
 from convoy.broker.resolving import Order
+from convoy.broker.retention import EXPIRE_S, Retention
 from convoy.broker.submission import Resolution
 from convoy.broker.tasks import Future, Tasks
 from convoy.broker.verdicts import FOLLOW_S, Verdicts
@@ -118,6 +119,7 @@ class Broker:
         self._departures = Departures(cluster)
         self.verdicts = Verdicts(cluster)
         self._desk = desk = Desk(cluster, probation, held, self.verdicts, random, shell.resolve)
+        self._retention = Retention(cluster, desk.customers.surveyor)
         self.ask, self.redeem, self.membership = desk.ask, desk.redeem, desk.operators.membership
         masters.is_over, masters.epoch_if_placeless = held.is_over, held.epoch_if_placeless
         masters.on_bug = shell.crashed
@@ -140,7 +142,7 @@ class Broker:
         self._tasks.repeat(reruns.PERIOD_S, reruns.Reruns(self.cluster).review)
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
         self._tasks.repeat(30.0, self._when_sure(self.held.sweep))
-        self._tasks.repeat(10.0, self._when_sure(self._desk.customers.expire))
+        self._tasks.repeat(EXPIRE_S, self._when_sure(self._retention.expire))
         self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
         self._tasks.repeat(PROVE_S, self._host_lists.prove)

@@ -32,7 +32,6 @@ from convoy.wire.status import ENDED, RunStatus
 LISTED_RUNS = 5000  # by a status without targets, unless the newest batch alone has more
 _MAX_STATUS_RUNS = 5 * limits.SCENARIOS
 _RETRY_S = 0.1
-_DAY_S = 86_400
 
 
 def customer_of(who: Identity) -> str | None:
@@ -53,7 +52,7 @@ class CustomerRequests:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._directory = cluster.directory
-        self._surveyor = Surveyor(cluster)
+        self.surveyor = Surveyor(cluster)
 
     # Finding
 
@@ -91,7 +90,7 @@ class CustomerRequests:
             if status.state == "cancelled" and (act := self._directory.cancellation(status.id)):
                 status.cancelled_by, status.cancelled_at = act.by, act.at
 
-        statuses, rest = await self._surveyor.page(runs, cancel, brief)
+        statuses, rest = await self.surveyor.page(runs, cancel, brief)
         await self._cluster.tasks.sliced(statuses, 2000, add_names)
         return rq.Statuses(statuses, rest=rest)
 
@@ -258,7 +257,7 @@ class CustomerRequests:
         return await self._gather(self._find(customer, request.target), cancel=True)
 
     async def prepare_delete(self, who: Identity, request: rq.Delete) -> Proposal:
-        statuses = await self._surveyor.outcomes(self._find(customer_of(who), request.target))
+        statuses = await self.surveyor.outcomes(self._find(customer_of(who), request.target))
         if not statuses:
             return Proposal(None, f"{request.target} is deleted")
         owner = self._directory.batches[batches.split(request.target)[0]].submitted_by
@@ -272,29 +271,10 @@ class CustomerRequests:
             )
         # A run that waits for room cannot be cancelled, and deleting it may be the only way to make some.
         unended = [s for s in statuses if s.state not in ENDED]
-        stalled = await self._surveyor.stalled_by_full_disks([s.id for s in unended]) if unended else set()
+        stalled = await self.surveyor.stalled_by_full_disks([s.id for s in unended]) if unended else set()
         if unknown := [s for s in unended if s.id not in stalled]:
             raise Unavailable(
                 f"nothing was deleted; {unknown[0].id} waits for {listed(unknown[0].waiting_for)}"
             )
         text = f"deleted {len(statuses):,} run{'s' * (len(statuses) != 1)}"
         return Proposal(Deleted(*batches.split(request.target), self._act(who)), text)
-
-    async def expire(self) -> None:
-        """Apply the retention setting. Only the directory's master does."""
-        for batch in self._batches(None):
-            if (limit := self._expiry_unix_s()) is None or batch.submitted_at > limit:
-                continue
-            statuses = await self._surveyor.outcomes(self._directory.runs_of(batch))
-            limit = self._expiry_unix_s()  # the operator may have thought again meanwhile
-            if limit is not None and all(s.state in ENDED and (s.ended_at or 0.0) <= limit for s in statuses):
-                act = rq.Act("the retention setting", self._cluster.unix_s())
-                entry = Deleted(batch.id, None, act, self._directory.retention_days)
-                await self._cluster.directory_log.propose(entry)
-
-    def _expiry_unix_s(self) -> float | None:
-        days = self._directory.retention_in_force(self._cluster.logs.overrides)
-        passed_unix_s = self._cluster.clock.passed_unix_s()
-        if days is None or passed_unix_s is None or self._cluster.directory_log.epoch is None:
-            return None
-        return passed_unix_s - days * _DAY_S

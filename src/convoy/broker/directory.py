@@ -21,6 +21,7 @@ from convoy.broker.entries import (
     BrokerLeaving,
     BrokerRemoved,
     Cancelled,
+    Counted,
     Decided,
     Deleted,
     Effect,
@@ -84,6 +85,8 @@ class Directory:
         # Set it once results are kept elsewhere. See journal/bugs/004-wrong-clock-deletes-results.md.
         self.retention_days: float | None = None
         self._retention_overrides = 0
+        self.counted_s = 0.0
+        self.ended_by_count_s: dict[str, float] = {}  # by batch
         self.register = Register()
         self.metrics_token_sha256: str | None = None
         self.signed_out: dict[Identity, deque[str]] = {}  # each user's latest dashboard sessions to end
@@ -128,6 +131,10 @@ class Directory:
             case Retention():
                 self.retention_days = entry.days
                 self._retention_overrides = max(entry.overrides, self.settled_overrides)
+            case Counted():
+                self.counted_s = max(self.counted_s, entry.total_s)
+                for batch in entry.ended:
+                    self.ended_by_count_s.setdefault(batch, self.counted_s)
             case BrokerAdded() | BrokerLeaving() | BrokerRemoved():
                 self._change_brokers(entry)
             case LossesSettled():
@@ -236,6 +243,7 @@ class Directory:
         if entry.index is None or len(deleted) == batch.runs:
             self.batches[batch.id] = structs.replace(batch, packed=b"")
             del self._deleted[batch.id]
+            self.ended_by_count_s.pop(batch.id, None)
 
     # Brokers
 

@@ -99,6 +99,13 @@ class Retention(Entry, frozen=True):
     overrides: int = 0  # how many there had been; one more suspends the setting
 
 
+class Counted(Entry, frozen=True):
+    """Time that a broker has seen pass on its monotonic clock. See `retention`."""
+
+    total_s: float
+    ended: tuple[str, ...]  # batches whose runs had all ended by then, and that no earlier entry names
+
+
 class Invited(Entry, frozen=True):
     """An invitation was made."""
 
@@ -165,7 +172,7 @@ class SignedOut(Entry, frozen=True):
 Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
-    | SignedOut | Met | RevokedAgain
+    | SignedOut | Met | RevokedAgain | Counted
 )  # fmt: skip
 
 

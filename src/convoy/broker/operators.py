@@ -262,4 +262,7 @@ class OperatorRequests:
         if days is None:
             return Proposal(entries.Retention(None), "batches are kept until they are deleted")
         entry = entries.Retention(days, self._cluster.logs.overrides)
-        return Proposal(entry, f"a batch is deleted {days:g} days after its last run ended")
+        text = f"a batch is deleted {days:g} days after its last run ended"
+        if self._cluster.clock.is_lone():
+            text += ". With one machine's clock, only days in which it runs with a retention count"
+        return Proposal(entry, text)
