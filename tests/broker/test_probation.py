@@ -617,11 +617,30 @@ def test_a_fleet_can_retire_the_hosts_that_its_brokers_wait_for():
     assert cluster.status([run])[0].state == "finished"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 233: nothing on the restored machines knows of the revocation")
-def test_an_operator_who_was_revoked_since_the_backup_cannot_vouch():
+@pytest.mark.parametrize("state", ["in doubt", "halted"])
+def test_an_operator_who_was_revoked_since_the_backup_cannot_vouch(state):
     leaver = Identity("operator", "acme", "leaver")
     cluster, _ = restored_to_before_the_revocation_of(leaver)
-    assert isinstance(cluster.ask(rq.Override([], True), "b1", leaver), rq.Failure)
+    old_code = cluster["b2"].broker.operators.code
+    restart(cluster, ["b2"])
+    cut(cluster, cluster.hosts, state == "in doubt")
+    cluster.run(10)
+    cluster["b3"].kill()
+    cluster.run(5)
+    assert bool(cluster["b1"].logs.losses) == (state == "halted")
+    assert "--code" in cluster.demand(rq.Override([]), "b1", leaver).text
+    for code in "", old_code:
+        for lost in [], ["b3"]:
+            assert "--code" in cluster.refusal(rq.Override(lost, True, code), "b1", leaver)
+    cluster["b3"].boot()
+    cluster.run(5)
+    for name, host in cluster.hosts.items():
+        retirement = rq.Revoke(host.config.supplier, name, in_doubt=True)
+        assert isinstance(cluster.ask(retirement, "b1", leaver), rq.Failure)
+    assert_waits(cluster, rq.GetStatus([], current=True), "")
+    cluster.demand(rq.Override([], True, cluster["b2"].broker.operators.code), "b1", OPERATOR)
+    cluster.run(10)
+    cluster.demand(rq.GetMembers(), who=OPERATOR)
 
 
 def test_an_accepted_loss_brings_no_withdrawn_or_spent_invitation_back():

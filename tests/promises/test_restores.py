@@ -153,3 +153,22 @@ def test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore(lab, fla
     cluster.fleet.wait_ready("s")
     denied = lab.convoy("status", run)
     assert denied.returncode == 1 and "missing: s-1" in " ".join(denied.stderr.split()), denied.stderr
+
+
+def test_an_override_after_a_restore_needs_access_to_a_brokers_machine(lab):
+    cluster = Cluster(lab)
+    cluster.finish()
+    back_up(cluster, "data", "credentials")
+    cluster.fleet.kill("s")
+    restore(cluster)
+    cluster.fleet.wait_ready(*BROKERS)
+    files = sorted(lab.dir.glob("nodes/*/credentials/override-code-*"))
+    assert [file.stat().st_mode & 0o777 for file in files] == [0o600] * 3
+    code, old_code = files[0].read_text(), next(lab.folder.glob("kept/*/*/override-code-*")).read_text()
+    for file in files:  # as on the operator's own machine
+        file.unlink()
+    for words in [], ["--code", old_code]:
+        refused = cluster.operator("override", "--accept-loss", *words)
+        assert refused.returncode == 2 and "--code" in refused.stderr
+    assert "Done" in cluster.operator("override", "--accept-loss", "--code", code).stdout
+    assert not any(code.strip() in cluster.log(name) for name in BROKERS)

@@ -265,8 +265,10 @@ class Cluster:
     # A client
 
     def begin(self, request, at, who=CUSTOMER):
-        """As a session does, it gets a ticket for a change that has none."""
+        """As a session does, it gets a ticket for a change that has none. OPERATOR can read the code."""
         broker, reply = self[at].broker, Future()
+        if who == OPERATOR and isinstance(request, rq.Override | rq.Revoke) and not request.code:
+            request = structs.replace(request, code=broker.operators.code)
 
         def send(request):
             return broker.ask(who, msgpack.decode(msgpack.encode(request), type=rq.AnyRequest))

@@ -32,6 +32,7 @@ from convoy.errors import Refused
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY
 from convoy.master.masters import Masters
+from convoy.wire import override_code
 from convoy.wire import peers as peer_wire
 from convoy.wire.hosting import Load, Offer, OfferPart
 from convoy.wire.identity import Identity
@@ -120,7 +121,8 @@ class Broker:
         self.verdicts = Verdicts(cluster)
         self._desk = desk = Desk(cluster, probation, held, self.verdicts, random, shell.resolve)
         self._retention = Retention(cluster, desk.customers.surveyor)
-        self.ask, self.redeem, self.membership = desk.ask, desk.redeem, desk.operators.membership
+        self.ask, self.redeem, self.operators = desk.ask, desk.redeem, desk.operators
+        self.membership = desk.operators.membership
         masters.is_over, masters.epoch_if_placeless = held.is_over, held.epoch_if_placeless
         masters.on_bug = shell.crashed
         masters.on_pulse = self.receipts.send  # so that the two share a frame
@@ -213,6 +215,7 @@ class Broker:
             moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
             brokers=self.addresses.own(), lacks_room=lacks_room,
             spare_memory_bytes=self.held.room.spare_bytes,
+            code_digest=override_code.digest(self.operators.code),
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)
@@ -333,7 +336,7 @@ class Broker:
             case peer_wire.Vouch():
                 return self._probation.footing
             case peer_wire.AtRisk():
-                return self._desk.operators.at_risk(question)
+                return self.operators.at_risk(question)
 
     # Hosts
 

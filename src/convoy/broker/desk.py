@@ -122,7 +122,9 @@ class Desk:
         customer, customers, tickets = customer_of(who), self.customers, self._tickets
         match request:
             case rq.GetTicket():
-                return tickets.issue(request)
+                issued = tickets.issue(request)
+                issued.code_folder = self.operators.code_folder if who.role == "operator" else ""
+                return issued
             case rq.Submit():
                 await tickets.decide(who, request, lambda: self._submissions.prepare(who, request, gone))
                 return self._submissions.accepted(who.company, request.key)

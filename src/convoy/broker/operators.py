@@ -2,7 +2,10 @@
 
 import logging
 import math
+import secrets
 from collections.abc import Callable
+
+from msgspec import structs
 
 from convoy.broker import entries, halt
 from convoy.broker.cluster import Cluster
@@ -14,6 +17,7 @@ from convoy.broker.tickets import Proposal, Tickets
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY
 from convoy.scenario.wording import listed, quoted, suggestion
+from convoy.wire import override_code
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
 from convoy.wire.peers import AtRisk, Doomed, FindDoomed, Risks
@@ -24,6 +28,12 @@ _UNCHANGED = "Nothing was changed. To go ahead, repeat with --accept-loss."
 _SUSPENDS = (
     "An override suspends the retention, if there is one, until `convoy broker retention` sets it again."
 )
+_HOW_TO_PROVE = (
+    "These brokers may have forgotten that an operator was revoked. So add --code with what the file "
+    "override-code-* holds, in the credentials folder of a broker that is up. On that broker's machine, as "
+    "its user, the command finds it."
+)
+_WITH_CODE = rq.Override, rq.Revoke
 _STORING_S = 5.0
 _POLL_S = 0.02
 
@@ -37,6 +47,8 @@ class OperatorRequests:
         self._cluster = cluster
         self._directory = cluster.directory
         self.membership = Membership(cluster)
+        self.code = secrets.token_hex(override_code.CODE_BYTES)
+        self.code_folder = ""  # where the shell has put it
 
     def brokers(self, current: bool) -> rq.BrokerList:
         rows = []
@@ -67,15 +79,29 @@ class OperatorRequests:
         if isinstance(request, rq.GetMembers):
             await self.membership.record()
             return self.membership.listing()
-        log.info("operator request", extra={"operator": operator.name, "request": repr(request)[:500]})
+        shown = structs.replace(request, code="") if isinstance(request, _WITH_CODE) else request
+        log.info("operator request", extra={"operator": operator.name, "request": repr(shown)[:500]})
         if isinstance(request, rq.Override):
             text = await self._tickets.decide_here(request, lambda: self._override(request))
             if request.accept_loss:
                 await self._override_stored()
+            elif self._needs_code():
+                text += f"\n{_HOW_TO_PROVE}"
             return rq.Done(text)
+        if isinstance(request, rq.Revoke) and request.in_doubt:
+            self._require_code(request.code)
         return rq.Done(
             await self._tickets.decide(operator, request, lambda: self._prepare(operator, request))
         )
+
+    def _needs_code(self) -> bool:
+        return bool(self._cluster.logs.losses) or self._probation.footing != "sure"
+
+    def _require_code(self, code: str) -> None:
+        known = {beat.code_digest for beat in self._cluster.peers.beats.values()}
+        if self._needs_code() and override_code.digest(code) not in known:
+            problem = "that is not the present code of a broker that is up" if code else "it needs a code"
+            raise Refused(f"nothing was changed, as {problem}.\n{_HOW_TO_PROVE}")
 
     async def _prepare(self, operator: Identity, request: rq.Change) -> Proposal:
         match request:
@@ -137,6 +163,8 @@ class OperatorRequests:
     async def _override(self, request: rq.Override) -> Callable[[], str]:
         """Changes nothing itself, but gives the action that does."""
         cluster, lost = self._cluster, sorted(set(request.lost))
+        if request.accept_loss:
+            self._require_code(request.code)
         if not lost:
             await halt.counted(cluster.logs, cluster.tasks)
             return self._accept_losses(request.accept_loss)

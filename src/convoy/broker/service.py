@@ -31,8 +31,9 @@ from convoy.broker.standing import Standing, dismissal
 from convoy.broker.tasks import Crashed, Future
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.master.placement.host import SHORT_LAG_S
+from convoy.wire import override_code
 from convoy.wire.http import Http, Request, Response
-from convoy.wire.identity import Authority, Certificate, Credentials, Identity, read_issued
+from convoy.wire.identity import Authority, Certificate, Credentials, Identity, read_issued, write_secret
 from convoy.wire.link import Dialer, Handler, Route, Server, listen
 from convoy.wire.receipts import Receipt
 from convoy.wire.requests import AnyRequest, Reply
@@ -106,6 +107,7 @@ class Service:
         )  # fmt: skip
         self._peers.broker = self._hosts.broker = self._clients.broker = broker
         broker.membership.expect(read_issued(self._credentials))
+        self._publish_code()
         self._monitor = Monitor(broker)
         self._judge = JudgeDriver(config.name, config.data, self._ask)
         broker.verdicts.judge = self._judge.judge
@@ -115,6 +117,15 @@ class Service:
             lambda certificate: self._server is None or self._server.is_revoked(certificate),
             DirectorySignOuts(broker.cluster),
         )
+
+    def _publish_code(self) -> None:
+        operators, folder = self.broker.operators, self._config.credentials.absolute()
+        path = override_code.path_of(folder, self._credentials)
+        try:
+            write_secret(path, f"{operators.code}\n".encode())
+            operators.code_folder = str(folder)
+        except OSError as error:  # an override must be possible on a full disk too
+            log.error("cannot write %s (%s); the override code is %s", path, error.strerror, operators.code)
 
     async def _ask(self, who: Identity, request: AnyRequest) -> Reply:
         return await outcome(self.broker.ask(who, request))

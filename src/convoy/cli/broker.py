@@ -171,10 +171,11 @@ def override(
     accept_loss: Annotated[
         bool, typer.Option("--accept-loss", help="Go ahead, and not only say what may be lost.")
     ] = False,
+    code: Annotated[str, typer.Option(help="From a broker's machine, if the brokers ask for it.")] = "",
     profile: Profile = None,
 ) -> None:
     """Write off lost brokers or, with no name, go on without missing data. Saved steps may be lost."""
-    _order(profile, rq.Override(lost or [], accept_loss))
+    _order(profile, rq.Override(lost or [], accept_loss, code.strip()))
 
 
 @app.command()

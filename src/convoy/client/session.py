@@ -20,6 +20,7 @@ import msgspec
 from convoy.client.profile import Profile
 from convoy.client.receipts import NewestReceipt
 from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.wire import override_code
 from convoy.wire.channel import MESSAGE_LIMIT_BYTES, Link
 from convoy.wire.dialer import dial
 from convoy.wire.identity import Credentials, Denied
@@ -33,6 +34,7 @@ from convoy.wire.requests import (
     Override,
     Reply,
     Request,
+    Revoke,
     Shown,
     Void,
 )
@@ -138,8 +140,11 @@ class _Brokers:
                 raise Unavailable(f"{error}\nNothing was changed.") from None
             if not isinstance(issued, Issued):
                 return issued
+            sent = msgspec.structs.replace(request, ticket=issued.ticket)
+            if isinstance(sent, Override | Revoke) and issued.code_folder and not sent.code:
+                sent.code = override_code.read(issued.code_folder, self._credentials)
             try:
-                reply = await self._ask_any(msgspec.structs.replace(request, ticket=issued.ticket), timeout_s)
+                reply = await self._ask_any(sent, timeout_s)
             except (Unavailable, Denied) as error:  # either way, a copy may be on its way
                 raise Unavailable(f"{error}\nThe request may have taken effect, or may yet.") from None
             if not isinstance(reply, Void):

@@ -39,6 +39,7 @@ class Beat(Part):
     brokers: dict[str, str] = {}  # the addresses of those in its directory
     lacks_room: bool = False  # its disk is full, as opposed to hanging or giving errors
     spare_memory_bytes: int = 0  # of its budget for runs under way
+    code_digest: bytes = b""  # of its override code, which any broker takes
 
 
 class NewRun(Struct, array_like=True):

@@ -81,6 +81,7 @@ class Issued(Reply):
     """A new ticket."""
 
     ticket: Ticket
+    code_folder: str = ""  # for an operator: where this broker keeps its override code
 
 
 class Change(Request, kw_only=True):
@@ -371,6 +372,7 @@ class Override(Change):
 
     lost: list[str]
     accept_loss: bool = False
+    code: str = ""  # see `override_code`. On a broker's machine, the session fills it in.
 
 
 class SetRetention(Change):
@@ -438,6 +440,7 @@ class Revoke(Change):
     only_known: bool = False  # refuse a party that the brokers have not heard of
     unix_s: float = 0.0  # by the operator's clock, which stamps what `convoy deploy` issues
     in_doubt: bool = False  # of a host, even while the brokers cannot tell whether it will last
+    code: str = ""  # for that, as in Override
 
 
 class SetMetricsToken(Change):
