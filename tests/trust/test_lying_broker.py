@@ -84,6 +84,8 @@ async def host_and_liar(folder):
                 await until(lambda: liar.links)
                 liar.send(Pulse(0.0))
                 liar.offer, liar.host = await liar.heard(Offer), host
+                while len(liar.offer.models) < 2:  # a slow host goes online before it has prepared all
+                    liar.offer = await liar.heard(Offer)
                 yield liar
                 assert host.poll() is None and not liar.lost
             finally:
