@@ -10,6 +10,9 @@ has no other process at the end of that. The last keeps the limit for a solver t
 
 **Cost.** A model whose solver is a thread of its own, and is first asked after the probe's steps, is no longer limited.
 
-**What remains.** A run of two models that do need one port, on one machine, is still accepted and waits for ever.
+**Second fix.** A run of two models that do need one port, on one machine, was still accepted and waited for ever. With [stand-ins](../private-ports.md) it finishes.
+With real ports, a lock tells whether another unit of the same run has it. A run that meets this as it starts, on each host that has the model, fails and says why.
 
-**Test.** `test_a_run_of_two_models_with_one_optional_port_finishes` in `tests/host/test_fixed_ports.py`.
+**What remains.** With real ports, a run still stalls if two of its units first bind one port in a step, and no probe saw that. Failing it then could turn a machine's death into a failed run.
+
+**Tests.** `tests/host/test_real_ports.py`, where the late case is expected to fail, and `test_units_with_one_port_run_side_by_side_as_in_the_reference` in `tests/host/test_fixed_ports.py`.

@@ -5,6 +5,8 @@ saving another run's values. With the gap held open, a run finishes with them. F
 
 **Cause.** The lock ends with the worker. The solver is killed only once the nursery has reaped that, and another agent's instance can start in between.
 
-**Open.** No fix was tried.
+**Fix.** With [stand-ins](../private-ports.md), no other instance is led to the solver. The lock of a real port is held by the nursery, until the kernel says that the instance's last program has ended.
 
-**Test.** `test_a_solver_that_outlives_its_worker_by_a_moment_answers_no_other_run` in `tests/host/test_fixed_ports.py`, expected to fail.
+**Cost.** See that page.
+
+**Test.** `test_a_solver_that_outlives_its_worker_by_a_moment_answers_no_other_run` in `tests/host/test_fixed_ports.py`.

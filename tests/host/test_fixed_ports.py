@@ -54,8 +54,8 @@ def test_the_reference_gives_each_row_once_if_a_port_is_first_bound_late(lab, po
     assert found[late:] == [2] * (150_005 - late) and found[:late] == list(range(int(found[0]), -150_000, -1))
 
 
-@pytest.mark.usefixtures("either_machine")
-def test_a_model_that_is_called_from_outside_has_its_real_port(lab, port):
+@contextlib.contextmanager
+def called_from_outside(lab, port, condition="1"):
     """It asks a server, which answers to the model's well-known port. With no answer, it goes on with 0."""
     with socket.socket(type=socket.SOCK_DGRAM) as server:
         server.bind(("127.0.0.1", 0))
@@ -64,7 +64,7 @@ def test_a_model_that_is_called_from_outside_has_its_real_port(lab, port):
             setsockopt(s, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){{3}}, sizeof(struct timeval));
             bind(s, &at, sizeof at), at.sin_port = htons({server.getsockname()[1]});
             sendto(s, "?", 1, 0, &at, sizeof at), recv(s, &R[9], 8, 0);"""
-        lab.fmu("m", [Y], top=PARTS, leave=start, step="R[2] = R[9];")
+        lab.fmu("m", [Y, GAIN], top=PARTS, leave=f"if ({condition}) {{ {start} }}", step="R[2] = R[9];")
 
         def serve():
             while server.recv(1) == b"?":
@@ -72,12 +72,38 @@ def test_a_model_that_is_called_from_outside_has_its_real_port(lab, port):
 
         (thread := threading.Thread(target=serve)).start()
         try:
-            assert set(lab.run({"a": "m"})["a.y"][1:]) == {5}
-            lab.down()
-            assert set(lab.reference()["a.y"][1:]) == {5}
+            yield
         finally:
             server.sendto(b".", server.getsockname())
             thread.join()
+
+
+def test_a_model_that_is_called_from_outside_has_its_real_port(lab, port):
+    with called_from_outside(lab, port):
+        assert set(lab.run({"a": "m"})["a.y"][1:]) == {5}
+        lab.down()
+        assert set(lab.reference()["a.y"][1:]) == {5}
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 340: it gets a stand-in")
+
+
+@pytest.mark.parametrize("policy", ["defaults.host_seats = 1", pytest.param("", marks=UNSEEN)])
+def test_also_if_only_some_parameters_make_it_wait_for_a_call(lab, port, policy):
+    with called_from_outside(lab, port, "R[3] > 1"):
+        lab.up(more=policy)
+        assert set(lab.run({"a": ("m", "parameters.gain = 2")})["a.y"][1:]) == {5}
+
+
+@pytest.mark.parametrize(
+    "port_if",
+    ["1", pytest.param("R[3] > 1", marks=pytest.mark.xfail(strict=True, reason="bug 241: no call is seen"))],
+)
+def test_where_no_call_can_be_seen_instances_take_turns(lab, port, port_if):
+    lab.prefix = refusing.prefix("seccomp")
+    assert two_runs(lab, f"on_port({port_if} ? {port} : 0, R[3]);") == [{2}, {7}]
+    checked = lab.convoy("host", "check", "--config", next(lab.dir.glob("*/s-1/host.toml")))
+    assert "notifications are refused here" in " ".join(checked.stdout.split())
 
 
 def kill_host(lab, but):

@@ -124,9 +124,11 @@ def test_the_reference_refuses_two_units_that_need_one_port(lab, port):
     assert done.returncode and f"it needs port {port}, which another" in " ".join(done.stderr.split())
 
 
-def test_no_instance_asks_a_solver_that_a_killed_command_has_left(lab, port):
+@pytest.mark.parametrize("asks_first", [0, 1])
+def test_no_instance_asks_a_solver_that_a_killed_command_has_left(lab, port, asks_first):
     seen = lab.folder / "seen"
-    start = f"""int l = listener({port});
+    start = f"""at = (struct sockaddr_in){{AF_INET, htons({port}), {{htonl(INADDR_LOOPBACK)}}}};
+        int l = {asks_first} && ask(&R[2]) ? -1 : listener({port});
         if (l >= 0 && !fork()) {{
             daemon(1, 0), dup2(l, 3), closefrom(4), alarm(120);
             FILE *f = fopen("{seen}", "w"); fprintf(f, "%d", getpid()), fclose(f);
@@ -162,3 +164,15 @@ def test_a_model_is_not_told_that_a_port_is_taken_unless_its_probe_did_without(l
     """Without its solver it would go on with another value."""
     start = f"if (R[3] == 1 || !on_port({port}, R[3])) on_port(0, -1);"
     assert two_runs(lab, start) == [{2}, {7}]
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 302: only a start counts the clashes")
+def test_a_run_whose_units_first_bind_one_port_late_fails_too(lab, port):
+    for name in "mn":
+        step = f"if (R[3] > 1 && m->s.k == 5) on_port({port}, R[3]);"
+        lab.fmu(name, [U, Y, GAIN], top=SOLVER, step=step)
+    lab.up(more="cores = 4")
+    units = {"a": ("m", "parameters.gain = 2"), "b": ("n", "parameters.gain = 7")}
+    run = lab.submit(lab.scenario("run", units, [("a.y", "b.u"), ("b.y", "a.u")]))
+    assert lab.wait(run, seconds=30)["state"] == "failed"

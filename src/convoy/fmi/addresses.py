@@ -114,7 +114,7 @@ def take(address: str) -> socket.socket | None:
     """Its lock. None if it is a server's that no model started, which all may ask. Raises Taken."""
     if not is_locked(address):
         served = listeners()
-        if (pid := served.get(address)) and offspring.is_marked(pid):  # whoever held its lock was killed
+        if (pid := served.get(address)) and offspring.family_by_pid(pid):  # whoever held its lock was killed
             raise Taken(address, f"process {pid}, which a model has started,")
         if address not in served and (held := lock(address)):
             return held

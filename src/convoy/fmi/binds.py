@@ -10,7 +10,7 @@ import socket
 from collections.abc import Collection
 from contextlib import suppress
 
-from convoy.fmi import addresses, calls
+from convoy.fmi import addresses, calls, offspring
 from convoy.fmi.calls import Call
 from convoy.fmi.model import Ports
 from convoy.fmi.namespaces import call as libc
@@ -164,6 +164,7 @@ class Real:
         self._holder = holder
         self._locks = {address: [held, *holder.sign(address)] for address, held in locks.items()}
         self._denied: dict[str, addresses.Taken] = {}
+        self._innocent: set[str] = set()
 
     def answer(self, call: Call) -> None:
         """Raises as `Private.answer` does, or Taken if the instance must not go on."""
@@ -172,7 +173,7 @@ class Real:
             if call.kind == calls.BIND:
                 self._bind(address)
             elif address:
-                self._dial(message.sockaddr, address)
+                self._dial(call, message.sockaddr, address)
         call.let_go_on()
 
     def close(self) -> None:
@@ -190,15 +191,25 @@ class Real:
         if notes:
             notes.has_bound_another |= not notes.fixed.isdisjoint(notes.refused)
 
-    def _dial(self, sockaddr: bytes, address: str) -> None:
+    def _dial(self, call: Call, sockaddr: bytes, address: str) -> None:
         """Where another instance has the address, it is that one's solver which would answer."""
         if self._notes:
             self._notes.dialled.add(address)
         if address not in self._locks and addresses.is_here(sockaddr):
-            if address not in self._denied and addresses.is_locked(address):
+            if address not in self._denied and (addresses.is_locked(address) or self._is_left(call, address)):
                 self._take(address)
             if address in self._denied:
                 raise self._denied[address]
+
+    def _is_left(self, call: Call, address: str) -> bool:
+        """By a killed instance. That takes long to tell, and a run has claimed what its probe needed."""
+        if (self._ports and not self._notes) or address in self._innocent:
+            return False
+        family = (pid := addresses.listeners().get(address)) and offspring.family_by_pid(pid)
+        if family and family != offspring.family_by_pid(call.thread):
+            return True
+        self._innocent.add(address)  # there are only so many ports
+        return False
 
     def _take(self, address: str) -> bool:
         """False if it is denied. A trial waits instead."""

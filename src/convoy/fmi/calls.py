@@ -11,6 +11,7 @@ import re
 import socket
 import struct
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -101,6 +102,20 @@ def can_borrow_from(pid: int) -> bool:
             return True
     except OSError as error:
         return error.errno == errno.EBADF
+
+
+def shortfall() -> str | None:
+    """What this machine refuses, in words for its owner."""
+    with ThreadPoolExecutor(1) as pool:  # a filter binds only its thread
+        try:
+            os.close(pool.submit(install_filter).result())
+        except OSError:
+            return (
+                "seccomp's notifications are refused here, so only a port that a probe listens at is guarded"
+            )
+    if not can_borrow_from(os.getpid()):
+        return "pidfd_getfd is refused here, so instances that bind one fixed port take turns"
+    return None
 
 
 class Message(NamedTuple):

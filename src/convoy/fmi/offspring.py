@@ -69,12 +69,12 @@ def has_others(family: int) -> bool:
     return bool(_marked(family, None) - {os.getpid()})
 
 
-def is_marked(pid: int) -> bool:
-    """As of any family."""
+def family_by_pid(pid: int) -> int | None:
     try:
-        return resource.prlimit(pid, _RLIMIT_LOCKS)[0] >> _PID_BITS + _FAMILY_BITS == 1
+        family = resource.prlimit(pid, _RLIMIT_LOCKS)[0] >> _PID_BITS
     except (ProcessLookupError, PermissionError):
-        return False
+        return None
+    return family if family >> _FAMILY_BITS == 1 else None
 
 
 def _marked(family: int, members: Collection[int] | None) -> set[int]:

@@ -175,7 +175,6 @@ class _Trials:
         if differs or (first.problem and (len(real.rows) > len(first.rows) or processes.was_kept_waiting)):
             return self.run(*passes) if real.rows and passes[1:] else [real] * len(passes)
         self._manner, self.real_ports = found, False
-        processes.bound.clear()
         return own
 
     @property
@@ -201,14 +200,16 @@ class _Trials:
 
     def ports(self, first: Outcome) -> Ports:
         """It needs the real addresses that it asks for each time, unless it can do without them."""
+        if self._processes.stood_in and not self.real_ports:
+            return Ports(has_stand_ins=True)
         found = tuple(sorted(each for each, count in self._processes.bound.items() if count > 1))
-        if found and first.rows:
+        if found and first.rows and not first.served:
             (refused,) = self.run(Pass(max(first.rows), refused=found))
             # A program of its own may be a solver that it asks only later, or past the point where it failed.
             may_use = first.has_programs or first.problem or not self._processes.dialled.isdisjoint(found)
             if refused.rows == first.rows and (self._processes.moved or not may_use):
-                return Ports(self.real_ports, are_optional=True)
-        return Ports(self.real_ports, found)
+                return Ports(must_be_real=self.real_ports, are_optional=True)
+        return Ports(must_be_real=self.real_ports, needed=found)
 
     def growth(self, steps: int) -> tuple[tuple[int, float], ...]:
         """What becomes of a change in its inputs' last bits, as a share of each output's largest size."""
@@ -255,7 +256,7 @@ class _Trials:
 
     def run(self, *passes: Pass) -> list[Outcome]:
         """The passes, one after another, each in a new process."""
-        model = replace(self._model, ports=Ports(self.real_ports))
+        model = replace(self._model, ports=Ports(must_be_real=self.real_ports))
         task = Task(model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
         return self._processes.run(task, passes)
 

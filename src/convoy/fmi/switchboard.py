@@ -24,6 +24,7 @@ _MOST_FILES = 253  # that one message can carry
 _REQUEST_BYTES = 1 << 17
 
 line: int | None = None  # from this process to its switchboard, until it has joined
+is_unseen = False  # this process has joined, but its kernel or container tells of no calls
 _run = ""  # whose units this process has
 _kept: list[socket.socket] = []  # the locks of an instance whose calls cannot be seen
 _learnt: dict[str, set[str]] = {}  # by model: the addresses of its clashes, which a fork claims as it starts
@@ -61,7 +62,7 @@ def has_rival_for(address: str, unit: str) -> bool:
 
 def join(models: Sequence[Model], unit: str) -> None:
     """Call it before they are loaded. Raises addresses.Taken and OSError."""
-    global line
+    global line, is_unseen
     model = next((each for each in models if each.own_process), None)  # no other can use a socket
     if line is None or not model:
         return
@@ -70,7 +71,8 @@ def join(models: Sequence[Model], unit: str) -> None:
         line = None
         try:
             listener = calls.install_filter()
-        except OSError:  # this kernel or container tells of no calls
+        except OSError:
+            is_unseen = True
             _kept.extend(locks.values())
             return
         fds = [listener, *(each.detach() for each in locks.values())]

@@ -19,7 +19,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi import confinement, footing, isolate, layout, offspring, progress, switchboard
+from convoy.fmi import addresses, confinement, footing, isolate, layout, offspring, progress, switchboard
 from convoy.fmi.group import Group
 from convoy.fmi.model import Model
 from convoy.scenario.initialisation import Care
@@ -72,6 +72,7 @@ class Outcome(Struct):
     scouts_off: str | None = None
     values: list[list[float]] = []  # the Float64 outputs of each step from 1 on
     has_programs: bool = False  # a process that it started was still there at the end
+    served: tuple[str, ...] = ()  # the addresses that it listened at then, if its calls could not be seen
     conduct: footing.Conduct | None = None
 
 
@@ -93,6 +94,9 @@ def main() -> None:
     except ConvoyError as error:
         outcome.problem = str(error)
     outcome.has_programs = offspring.has_others(family)
+    if switchboard.is_unseen:
+        served = addresses.listeners().items()
+        outcome.served = tuple(name for name, pid in served if pid and offspring.family_by_pid(pid) == family)
     offspring.end(family)  # its parent would too, but may be gone
     for own in folder.glob("unit-*"):  # as on another host, should a saved state hold a path
         shutil.rmtree(own, ignore_errors=True)

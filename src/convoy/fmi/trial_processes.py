@@ -87,7 +87,9 @@ class Processes:
         if child.hung and child.binds.awaited:
             self.bound.update([child.binds.awaited.address])  # as has the instance that it waited for
             ending = str(child.binds.awaited)
-        return child.outcome(), ending
+        outcome = child.outcome()
+        self.bound.update(outcome.served if outcome else ())
+        return outcome, ending
 
     def _add_spares(self, task: Task, size_bytes: int) -> None:
         room = int(_MEMORY_SHARE * psutil.virtual_memory().available / max(size_bytes, 1))

@@ -14,7 +14,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec import structs
 
 from convoy.errors import ConvoyError, Unavailable
-from convoy.fmi import confinement
+from convoy.fmi import calls, confinement
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
 from convoy.host import audit, report, rulebook
@@ -167,6 +167,8 @@ async def instances(config: HostConfig) -> list[Finding]:
     if shortfall := confinement.shortfall():
         advice = "Allow user namespaces, on Linux 5.12 or later; see docs/fmus.md"
         found = [Finding("note", "instances", f"{shortfall}. {advice}")]
+    if shortfall := calls.shortfall():
+        found.append(Finding("note", "instances", f"{shortfall}; see docs/fmus.md"))
     shared = {path for each in (config.defaults, *config.policy.values()) for path in each.shared_paths or ()}
     return found + [
         Finding("problem", "shared_paths", f"{path} does not exist; make it, as no instance can")
