@@ -104,10 +104,9 @@ def test_a_busy_licence_stalls_the_very_first_run_of_such_a_model(lab):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="bug 114: the opening takes step 1 only if the probe failed in it")
 def test_a_model_that_misses_its_stop_time_in_step_1_only_with_a_parameter_runs(lab):
     lab.fmu("m", [Y, AT], setup="N[0] = has_stop;", step="if (R[3] && !N[0]) return 3;")
-    lab.run({"a": ("m", "parameters = { at = 1 }")})
+    assert lab.run({"a": ("m", "parameters = { at = 1 }")}) == lab.reference()
 
 
 def test_a_stop_time_past_a_models_data_fails_the_run_and_is_not_taken_for_its_hosts_trouble(lab):

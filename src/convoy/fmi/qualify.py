@@ -37,7 +37,6 @@ class Probe(Struct, frozen=True):
     restore_problem: str | None = None
     scouts_problem: str | None = None  # why it can have none
     start: ProbedStart = ""
-    first_step_fails: bool = False
     conduct: Conduct | None = None  # only what any probe on a like host would find
     ports: Ports = Ports()
 
@@ -96,7 +95,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
                 first.conduct.outputs if usual and first.conduct.outputs == second.conduct.outputs else {}
             )
             verdict = replace(verdict, conduct=replace(first.conduct, outputs=outputs))
-        return replace(verdict, start=start, first_step_fails=bool(first.problem) and len(first.rows) == 1)
+        return replace(verdict, start=start)
 
 
 def evidence(

@@ -510,9 +510,8 @@ class Library:
         shared_seats = least(rules.seats, rules.instances)
         seats = least(shared_seats, rules.host_seats)
         costs = prepared.step_cost_s, prepared.memory_bytes
-        start = prepared.start, prepared.first_step_fails
         stop_s = PROBED_STEPS * model.default_step_s * (prepared.start == "told_stop")
-        return Offered(interface, *costs, current, seats, shared_seats, *start, probed_stop_s=stop_s)
+        return Offered(interface, *costs, current, seats, shared_seats, prepared.start, probed_stop_s=stop_s)
 
     def _stock(self) -> list[Stock]:
         return [

@@ -40,7 +40,6 @@ class Prepared(Struct):
     restore_problem: str | None
     scouts_problem: str | None
     start: ProbedStart
-    first_step_fails: bool = False
     fmu_checksum: int = 0
 
 

@@ -179,7 +179,9 @@ class Tenant:
             self._tell(Resumed(message.copy, message.turn))
             transcript.resume()
         elif transcript and isinstance(message, Exchange) and transcript.expected in (None, message):
-            if not transcript.expected:
+            if not transcript.expected and message.steps:
+                self.snapshotting.keep_origin(lambda: self._ask(message))
+            elif not transcript.expected:
                 self._ask(message)
             transcript.note_question(message)
         else:

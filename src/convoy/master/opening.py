@@ -13,7 +13,7 @@ from convoy.master.starting.reserving import Reserving
 from convoy.master.starting.starter import Starter
 from convoy.master.surroundings import Surroundings
 from convoy.wire.records import Job
-from convoy.wire.stepping import FromCopy
+from convoy.wire.stepping import FromCopy, Outputs
 
 
 class Opening:
@@ -66,6 +66,11 @@ class Opening:
         if self._under_way:
             return None if self.is_queued else "placed"
         return self._reserving.refusal or self._starter.outcome
+
+    @property
+    def first_steps(self) -> list[tuple[Copy, Outputs]]:
+        """The rows of step 1 that came before the `outcome`."""
+        return self._starter.first_steps
 
     def lacking(self) -> list[Slot]:
         """The groups that no host would take or can start. A run under way lacks any that it waits for."""

@@ -167,6 +167,8 @@ class Run:
             self._begin(opening.outcome)
             self._write_places()  # first, so that a master that finds the exchange also finds the copies
             write_exchange(self._log, opening.outcome)
+            for copy, outputs in opening.first_steps:
+                self.receive(copy, outputs)
             self.tick()
         elif opening.outcome == "placed":
             self.opening = None

@@ -123,7 +123,7 @@ class Exchange(ForCopy):
 
     inputs: bytes | None
     gaps: Gaps = Gaps()
-    steps: bool = False  # take step 1 with them instead. Its row comes with the next Attach.
+    steps: bool = False  # take step 1 with them instead. Its row comes first, as Outputs.
 
 
 class Resume(ForCopy):

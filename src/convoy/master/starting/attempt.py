@@ -3,7 +3,6 @@
 All of it is kept, so that a copy which replaces a lost one catches up alone, while the others wait.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from convoy.master.copies.mishaps import Mishap
@@ -15,7 +14,7 @@ from convoy.scenario.interface import CELL_BYTES
 from convoy.scenario.limits import ROW_CELLS, STEPS
 from convoy.scenario.lookout import ends_at_once
 from convoy.scenario.plan import Group, GroupSpec, UnitSpec
-from convoy.wire.stepping import Beginning, Reading, fingerprint
+from convoy.wire.stepping import Beginning, Outputs, Reading, fingerprint
 
 Question = tuple[bytes | None, Gaps, bool]  # as in Exchange
 _LEAVE: Question = None, Gaps(), False
@@ -30,6 +29,7 @@ class Dialogue:
     questions: list[Question] = field(default_factory=list)
     answers: list[bytes] = field(default_factory=list)  # their rows' fingerprints
     latest: Reading | None = None
+    first_step: Outputs | None = None  # as its present copy gave it
     asked: int = 0  # these two count for its present copy
     heard: int = 0
     failure: tuple[Mishap, Moment] | None = None
@@ -87,11 +87,8 @@ class Attempt:
         self._rounds = Rounds(plan, treatments)
         treatments.unsound = []
 
-    def go_on(self, stepping: Callable[[], list[int]]) -> bool:
-        """Once all have given a reading, adds the next round's questions. False if none are left.
-
-        `stepping` gives the groups that are to take step 1 as well.
-        """
+    def go_on(self, takes_step: bool) -> bool:
+        """Once all have given a reading, adds the next round's questions. False if none are left."""
         if self.has_stepped:
             return False
         exact, readings = self._exact, [each.latest for each in self.dialogues.values() if each.latest]
@@ -99,7 +96,7 @@ class Attempt:
             exact.take_first_row(marks, reading.row)
             self._treatments.unsound += [u for at, u in enumerate(marks.units) if at in reading.unsound]
         if self.dialogues[0].questions[-1:] == [_LEAVE]:
-            return self._add_step(stepping())
+            return takes_step and self._add_step()
         more = self._rounds.go_on(any(reading.changed for reading in readings))
         unread = [set(reading.unread) for reading in readings]
         for at, dialogue in self.dialogues.items():
@@ -109,12 +106,12 @@ class Attempt:
             dialogue.questions.append(question)
         return True
 
-    def _add_step(self, groups: list[int]) -> bool:
+    def _add_step(self) -> bool:
         plan, sheet = self._exact.plan, self._exact.sheet
-        if groups and not ends_at_once(plan, sheet.whole(0, 1)):
+        if not ends_at_once(plan, sheet.whole(0, 1)):
             self.has_stepped = True
-            for at in groups:
-                self.dialogues[at].questions.append((sheet.inputs(at, 1, 1), Gaps(), True))
+            for at, dialogue in self.dialogues.items():
+                dialogue.questions.append((sheet.inputs(at, 1, 1), Gaps(), True))
         return self.has_stepped
 
     def record(self) -> ExchangeRecord:

@@ -16,7 +16,7 @@ from convoy.master.surroundings import Surroundings
 from convoy.scenario.plan import UnitSpec
 from convoy.scenario.search import Search, Symptom, Verdict
 from convoy.wire.hosting import Offered
-from convoy.wire.stepping import Declined, Exchange, Failed, FromCopy, Lost, Reading, Resumed, Start
+from convoy.wire.stepping import Declined, Exchange, Failed, FromCopy, Lost, Outputs, Reading, Resumed, Start
 
 _SLOW_START_S = 8.0
 _PATIENCE_S = 600.0
@@ -29,6 +29,7 @@ class Starter:
 
     def __init__(self, exact: ExactRun, roster: Roster, around: Surroundings) -> None:
         self.outcome: ExchangeRecord | Failure | None = None
+        self.first_steps: list[tuple[Copy, Outputs]] = []  # for the run to take, once it has its row 0
         self._exact = exact
         self._roster = roster
         self._slots = roster.slots
@@ -60,16 +61,6 @@ class Starter:
         hosts = self._hosts.by_supplier[slot.marks.group.supplier]
         return filter(None, (host.offered(unit) for host in hosts))
 
-    def _may_miss_stop(self, slot: Slot) -> bool:
-        """Step 1 costs the opening two round trips, so it is taken only where a probe has seen it fail."""
-        units = slot.marks.group.spec.units
-        return any(each.first_step_fails for unit in units for each in self._offers(slot, unit))
-
-    def _stepping_groups(self) -> list[int]:
-        return [
-            slot.marks.index for slot in self._slots if self._search.takes_step and self._may_miss_stop(slot)
-        ]
-
     def waits(self) -> Iterator[str]:
         if self._clock.now_s - self._started_s >= _SLOW_START_S:
             for marks in (
@@ -93,14 +84,14 @@ class Starter:
 
     def _start(self, copy: Copy) -> None:
         dialogue = self._dialogues[copy.slot.marks.index]
-        dialogue.asked = dialogue.heard = 0
+        dialogue.asked, dialogue.heard, dialogue.first_step = 0, 0, None
         snapshots = copy.slot.marks.group.exact_state and not self._search.wants_control
         self._roster.send(copy, Start(copy.name, copy.stream.turn, snapshots, care=dialogue.care))
 
     def _resume(self, copy: Copy) -> None:
         """Its host answers from memory for as long as the questions are those that it has had."""
         dialogue = self._dialogues[copy.slot.marks.index]
-        dialogue.asked = dialogue.heard = 0
+        dialogue.asked, dialogue.heard, dialogue.first_step = 0, 0, None
         self._resuming.add(copy)
         self._roster.resume(copy, dialogue.spec, dialogue.care)
 
@@ -140,6 +131,8 @@ class Starter:
                 pass  # no answer is due
             case Failed() if message.step == dialogue.is_stepping:
                 self._note_mishap(copy, message, dialogue)
+            case Outputs() if dialogue.is_stepping:
+                dialogue.first_step = message
             case Reading():
                 self._take(copy, message, dialogue)
         self._advance()
@@ -160,12 +153,8 @@ class Starter:
         slot, now_s = copy.slot, self._clock.now_s
         mishap = mishaps.before_row_0(message, repeating=not dialogue or dialogue.is_repeating)
         slot.history.last_reference = mishap.reference
-        crashed = (
-            isinstance(message, Lost) and message.cause in ("crashed", "hung", "killed") and message.step > 0
-        )
-        if crashed and dialogue and dialogue.is_stepping:
+        if dialogue and dialogue.is_stepping and _dies_in_step_1(slot, message, mishap):
             self._search.skip_step()  # no stop time helps that, and the crew will judge it
-            self._release(copy)
             self._try_again()
             return
         match BEFORE_ROW_0[mishap.event]:
@@ -203,7 +192,7 @@ class Starter:
             failures = ((self._slots[at], each) for at, each in dialogues.items() if each.failure)
             if failed := next(failures, None):
                 self._note_failure(*failed)
-            elif self._search.wants_control or not self._attempt.go_on(self._stepping_groups):
+            elif self._search.wants_control or not self._attempt.go_on(self._search.takes_step):
                 self._follow(self._search.note_success(self._hosts.random))
         for at, dialogue in self._dialogues.items():
             if (copy := self._slots[at].working) and (question := dialogue.next_question()):
@@ -255,8 +244,9 @@ class Starter:
         """Groups that have had no part in a failure keep their copies, if they are asked the same again."""
         search = self._search
         troubled = {symptom.unit for _, symptom in search.tried if symptom}
+        overtaken = self._attempt.has_stepped and not search.takes_step  # perhaps on another row 0
         for slot in self._slots:
-            if slot in self._suspects or troubled.intersection(slot.marks.units) or self._may_miss_stop(slot):
+            if slot in self._suspects or troubled.intersection(slot.marks.units) or overtaken:
                 slot.history.retry_s = self._clock.now_s + self._pause_s
                 if slot.working:
                     self._release(slot.working)
@@ -284,8 +274,18 @@ class Starter:
             copy, slot.history = slot.working, History()
             assert copy
             copy.restored_step = 0
-            if copy.stream.resumed or self._attempt.has_stepped:  # its worker may have rows to send
-                self._roster.attach(copy)
+            if not copy.stream.resumed and (outputs := self._dialogues[slot.marks.index].first_step):
+                copy.stream.attached, copy.stream.sent = True, 1
+                self.first_steps.append((copy, outputs))
             else:
-                copy.stream.attached = True
+                self._roster.attach(copy)  # its worker then sends what rows it has
         self.outcome = self._attempt.record()
+
+
+def _dies_in_step_1(slot: Slot, message: Failed | Lost | Declined, mishap: Mishap) -> bool:
+    """Anyone can kill a process, so that counts only if it keeps happening."""
+    if not isinstance(message, Lost):
+        return False
+    if message.cause == "killed":
+        return message.step > 0 and losses.strike(slot, mishap, 1)
+    return message.cause == "saving" or (message.cause in ("crashed", "hung") and message.step > 0)
