@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 
 import pytest
 from support.lab import GAIN, U, Y
@@ -27,3 +29,34 @@ def test_a_stopped_unit_with_a_process_of_its_own_stalls_its_run(lab, names):
     lab.wait(
         run, lambda status: status["state"] == "running" and status["saved_step"] > stalled["saved_step"]
     )
+
+
+@pytest.mark.parametrize("how", ["debugger", "large call"])
+def test_a_unit_that_is_held_between_two_calls_shows_as_stopped(tmp_path, how):
+    script = """if True:
+        import ctypes, os, signal, sys, threading, time
+        from pathlib import Path
+        from convoy.fmi import apart, progress
+        remote, fd = apart.Remote(Path("unit"), None), progress.create()
+        remote._progress_fd = fd
+        progress.sign(fd)
+        if sys.argv[1] == "large call":
+            os.kill(remote.pid, signal.SIGSTOP)
+        else:
+            done, told = os.pipe()
+            if not os.fork():
+                libc = ctypes.CDLL(None)
+                libc.prctl(1, signal.SIGKILL)  # it ends with its parent
+                os.write(told, b"n" if libc.ptrace(16, remote.pid, 0, 0) else b"y")  # PTRACE_ATTACH
+                signal.pause()
+            if os.read(done, 1) == b"n":
+                os._exit(77)
+        size = 8 << 20 if sys.argv[1] == "large call" else 8
+        threading.Thread(target=remote.set, args=(bytes(size),), daemon=True).start()
+        while not progress.is_stopped(fd):
+            time.sleep(0.01)
+        os._exit(0)"""
+    code = subprocess.run([sys.executable, "-c", script, how], cwd=tmp_path, timeout=30).returncode
+    if code == 77:
+        pytest.skip("this machine lets no debugger attach")
+    assert code == 0

@@ -93,7 +93,8 @@ class Remote:
             self.pid = os.fork()
             if not self.pid:
                 _become_child(theirs, parent, folder, model)
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, _LOOK_EVERY)
+        for timeout in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO:
+            self._socket.setsockopt(socket.SOL_SOCKET, timeout, _LOOK_EVERY)
 
     def create(self, spec: GroupSpec, progress_fd: int, care: Care, index: int) -> None:
         self._progress_fd = progress_fd
@@ -126,8 +127,14 @@ class Remote:
         self._call("close")
 
     def _call(self, *call: object) -> Any:
+        unsent = memoryview(_frame(call))
         with suppress(ConnectionError):
-            _send(self._socket, call)
+            while unsent:
+                try:
+                    unsent = unsent[self._socket.send(unsent) :]
+                except BlockingIOError:
+                    if not self._look():
+                        break
         result, self.failure, self.has_ended = _receive(self._chunks())
         if isinstance(result, Exception):
             raise result
@@ -140,20 +147,22 @@ class Remote:
                     yield chunk
                     continue
             except BlockingIOError:
-                change = os.waitid(os.P_PID, self.pid, os.WEXITED | os.WSTOPPED | os.WNOHANG | os.WNOWAIT)
-                if not change:
-                    continue
-                if change.si_code == os.CLD_STOPPED:
-                    progress.sign(self._progress_fd, self.pid)  # it cannot, and the host looks at the signer
+                if self._look():
                     continue
             except ConnectionError:
                 pass
             _end_with(os.waitstatus_to_exitcode(os.waitpid(self.pid, 0)[1]))
 
+    def _look(self) -> bool:
+        """At a child that keeps this process waiting. False if it has ended."""
+        if progress.is_process_stopped(self.pid):
+            progress.sign(self._progress_fd, self.pid)  # it cannot, and the host looks at the signer
+        return not os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
 
-def _send(channel: socket.socket, message: object) -> None:
+
+def _frame(message: object) -> bytes:
     data = pickle.dumps(message)
-    channel.sendall(_LENGTH.pack(len(data)) + data)
+    return _LENGTH.pack(len(data)) + data
 
 
 def _receive(chunks: Iterator[bytes]) -> Any:
@@ -215,4 +224,4 @@ def _serve(channel: socket.socket, folder: Path, model: Model) -> None:
         if not group or group.failure or method == "close":
             _LIBC.fflush(None)  # what the model has printed
         progress.sign(fds[0], os.getppid())
-        _send(channel, (result, group and group.failure, bool(group and group.has_ended)))
+        channel.sendall(_frame((result, group and group.failure, bool(group and group.has_ended))))

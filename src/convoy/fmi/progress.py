@@ -64,7 +64,7 @@ def met_full_disk(fd: int) -> bool:
 def runnable_cpu_s(fd: int) -> float | None:
     """The CPU time of the worker that signed, if any of its threads has a core or waits for one."""
     with suppress(OSError):  # it may have ended, or not have signed yet
-        process = _process(fd)
+        process = Path(f"/proc/{_signer(fd)}")
         if any(_stat(thread)[0] == b"R" for thread in (process / "task").iterdir()):
             return sum(map(int, _stat(process)[11:13])) / os.sysconf("SC_CLK_TCK")
     return None
@@ -72,22 +72,26 @@ def runnable_cpu_s(fd: int) -> float | None:
 
 def is_held_up(fd: int) -> bool:
     """Whether that worker waits for one of the kernel's locks, or for a disk."""
-    return _state(fd) == b"D"
+    return _state(_signer(fd)) == b"D"
 
 
 def is_stopped(fd: int) -> bool:
+    return is_process_stopped(_signer(fd))
+
+
+def is_process_stopped(pid: int) -> bool:
     """By a signal or a debugger."""
-    return _state(fd) in (b"T", b"t")
+    return _state(pid) in (b"T", b"t")
 
 
-def _state(fd: int) -> bytes:
+def _state(pid: int) -> bytes:
     with suppress(OSError):
-        return _stat(_process(fd))[0]
+        return _stat(Path(f"/proc/{pid}"))[0]
     return b""
 
 
-def _process(fd: int) -> Path:
-    return Path(f"/proc/{int.from_bytes(os.pread(fd, 8, _LAYOUT.size))}")
+def _signer(fd: int) -> int:
+    return int.from_bytes(os.pread(fd, 8, _LAYOUT.size))
 
 
 def _stat(task: Path) -> list[bytes]:
