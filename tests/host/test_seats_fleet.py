@@ -23,17 +23,33 @@ def test_a_model_that_is_slow_to_end_has_one_instance_for_one_seat(lab):
     assert (lab.folder / "licence").exists() and not (lab.folder / "over").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="bug 109: probes take no seat")
-def test_a_probe_waits_for_a_seat(lab):
-    licensed(lab, "cell", "1", step="if (R[3] == 2) usleep(1000);")
-    lab.up(more="defaults.seats = 1")
+def endless(lab):
     run = lab.submit(lab.scenario("run", {"x": ("cell", "parameters = { gain = 2 }")}, stop=100_000))
     lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
-    (lab.folder / "cell-started").unlink()
-    licensed(lab, "cell", "2")
-    deadline_s = time.monotonic() + 30
-    while not (lab.folder / "cell-started").exists() and time.monotonic() < deadline_s:
+    return run
+
+
+def until(holds):
+    deadline_s = time.monotonic() + 120
+    while not holds():
+        assert time.monotonic() < deadline_s
         time.sleep(0.1)
+
+
+def logged(lab, words):
+    return any(words in log.read_text() for log in lab.dir.glob("nodes/s-*/log.txt"))
+
+
+@pytest.mark.parametrize(("limit", "hosts"), [("seats", 2), ("host_seats", 1)])
+def test_a_probe_waits_for_a_seat(lab, limit, hosts):
+    licensed(lab, "cell", "1", step="if (R[3] == 2) usleep(1000);")
+    lab.up(hosts, more=f"defaults.{limit} = 1")
+    run, before = endless(lab), lab.convoy("models", "--json").stdout
+    licensed(lab, "cell", "2", step="R[2] = 7;")
+    until(lambda: logged(lab, "its probe waits for a seat") or (lab.folder / "over").exists())
+    lab.convoy("cancel", run)
+    until(lambda: lab.convoy("models", "--json").stdout != before)
+    until(lambda: lab.run({"x": "cell"})["x.y"][-1] == 7)
     assert not (lab.folder / "over").exists()
 
 

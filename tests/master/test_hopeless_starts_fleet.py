@@ -1,27 +1,78 @@
-"""A scenario that can never start fails. The first case of each test is the control."""
+"""A scenario that can never start fails, and one that only looks like it stalls."""
+
+import fcntl
 
 import pytest
 from support.lab import GAIN, U, Y, var
 
-pytestmark = pytest.mark.heavy
-OPEN = pytest.mark.xfail(strict=True, reason="bug 276: the control start fails too, so the host is blamed")
+CLAIMS = "#include <fcntl.h>\n#include <sys/file.h>"
+LOOP = [("a.y", "b.u"), ("b.y", "a.u")]
 
 
-@pytest.mark.parametrize("step", [1, pytest.param(3600, marks=OPEN)])
-def test_a_stop_time_past_the_data_fails_the_run_whatever_its_step(lab, step):
+def claim(lab, pattern, value):
+    """Fails unless it gets a lock on the file of that name."""
+    return f"""char path[400]; sprintf(path, "{lab.folder}/{pattern}", {value});
+        if (flock(open(path, O_CREAT | O_RDWR, 0600), LOCK_EX | LOCK_NB)) return 3;"""
+
+
+def outcome(lab, scenario):
+    run = lab.submit(scenario)
+    return lab.wait(run, lambda status: "could not be started" in " ".join(status["notes"]))["state"]
+
+
+def test_a_stop_time_past_the_data_fails_the_run_whatever_its_step(lab):
     lab.fmu("m", [Y], setup="if (!has_stop || stop > 1800) return 3;")
     lab.up()
-    run = lab.submit(lab.scenario("run", {"a": "m"}, step=step, stop=36_000))
-    assert lab.wait(run, seconds=30)["state"] == "failed"
+    for step in 1, 3600:
+        assert outcome(lab, lab.scenario("run", {"a": "m"}, step=step, stop=36_000)) == "failed"
 
 
-@pytest.mark.parametrize(("gain", "state"), [(2, "finished"), pytest.param(-1, "failed", marks=OPEN)])
-def test_a_bad_parameter_fails_a_loop_of_two_units_that_each_need_a_channel_of_their_own(lab, gain, state):
-    claim = f"""char path[400]; sprintf(path, "{lab.folder}/channel-%g", R[4]);
-        if (R[3] < 0 || flock(open(path, O_CREAT | O_RDWR, 0600), LOCK_EX | LOCK_NB)) return 3;"""
-    channel = var("channel", 4, "parameter", 1)
-    lab.fmu("m", [U, Y, GAIN, channel], top="#include <fcntl.h>\n#include <sys/file.h>", leave=claim)
+@pytest.mark.parametrize("bad", "ab")
+def test_a_bad_parameter_fails_a_loop_of_two_units_that_each_need_a_channel_of_their_own(lab, bad):
+    leave = "if (R[3] < 0) return 3;" + claim(lab, "channel-%g", "R[4]")
+    lab.fmu("m", [U, Y, GAIN, var("channel", 4, "parameter", 1)], top=CLAIMS, leave=leave)
     lab.up(more="defaults.seats = 2")
-    units = {"a": ("m", f"parameters = {{ gain = {gain} }}"), "b": ("m", "parameters = { channel = 2 }")}
-    run = lab.submit(lab.scenario("run", units, [("a.y", "b.u"), ("b.y", "a.u")]))
-    assert lab.wait(run, seconds=30)["state"] == state
+    for gain, state in (2, "finished"), (-1, "failed"):
+        units = {
+            name: ("m", f"parameters = {{ channel = {channel}, gain = {gain if name == bad else 1} }}")
+            for channel, name in enumerate("ab", 1)
+        }
+        assert outcome(lab, lab.scenario("run", units, LOOP)) == state
+
+
+def test_one_licence_for_two_units_only_stalls_their_run(lab):
+    short = lab.write("short", "")
+    lab.fmu("m", [U, Y], top=CLAIMS, leave=f'if (!access("{short}", F_OK)) {{ {claim(lab, "lock%d", 0)} }}')
+    lab.up(more="defaults.seats = 2")
+    run = lab.submit(lab.scenario("run", {"a": "m", "b": "m"}, LOOP))
+    assert lab.wait(run, lambda status: status["notes"])["state"] == "stalled"
+    short.unlink()
+    assert lab.wait(run)["state"] == "finished"
+
+
+OPEN = pytest.mark.xfail(strict=True, reason="bug 201: a refused name looks like one that is in use")
+
+
+@pytest.mark.parametrize("call", ["", pytest.param('access("/", F_OK);', marks=OPEN)])
+def test_a_name_that_the_model_refuses_fails_the_run(lab, call):
+    lab.fmu("m", [Y], enter=call + "if (strlen(m->name) > 8) return 3;")
+    lab.up()
+    assert outcome(lab, lab.scenario("run", {"front_left_wheel": "m"})) == "failed"
+
+
+def test_a_name_that_another_instance_has_taken_only_stalls_the_run(lab):
+    lab.fmu("m", [Y], top=CLAIMS, leave=claim(lab, "name-%s", "m->name"))
+    lab.up(more="defaults.seats = 1")
+    with (lab.folder / "name-a").open("w") as taken:
+        fcntl.flock(taken, fcntl.LOCK_EX)
+        run = lab.submit(lab.scenario("run", {"a": "m"}))
+        assert lab.wait(run, lambda status: status["notes"])["state"] == "stalled"
+    assert lab.wait(run)["state"] == "finished"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 245: its own report looks like another instance's licence")
+def test_a_model_that_will_not_overwrite_its_report_finishes(lab):
+    report = f'if (R[3] == 2 && open("{lab.folder}/report", O_CREAT | O_EXCL, 0600) < 0) return 3;'
+    lab.fmu("m", [Y, GAIN], top=CLAIMS, leave=report)
+    lab.up()
+    assert outcome(lab, lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")})) == "finished"

@@ -212,3 +212,30 @@ def test_a_scenario_that_fails_in_a_different_way_each_time_fails_its_run():
         if verdict != "again":
             break
     assert verdict == "fail"
+
+
+def refused_without_a_control(seconds):
+    """The state of a run whose model no probe has started, and which is refused its licence for so long."""
+
+    def on_message(worker, message):
+        if world.now_s < until_s and worker.supplier == "birch" and leaves(message):
+            refuse(worker)
+
+    world = world_with(on_message, hosts=1)
+    host = world.hosts["birch-1"]
+    offers = [replace(o, start="", interface=replace(o.interface, own_process=True)) for o in host.offers()]
+    host.offers = lambda: offers
+    host.agent.offer()
+    world.run(1)
+    until_s, log = world.now_s + seconds, world.submit(toys.ring(SUPPLIERS, 20))
+    world.run(700)
+    return log.status().state
+
+
+def test_a_model_that_has_no_control_is_waited_for_but_not_for_ever():
+    assert [refused_without_a_control(seconds) for seconds in (500, float("inf"))] == ["finished", "failed"]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 158: a long outage looks like a model that never starts")
+def test_it_outlasts_a_longer_outage():
+    assert refused_without_a_control(660) == "finished"

@@ -1,6 +1,5 @@
 """Real models that start with difficulty, on a fleet."""
 
-import pytest
 from support.lab import U, Y, var
 
 AT = var("at", 3, "parameter", 0)
@@ -93,7 +92,6 @@ def test_a_busy_licence_stalls_the_run_of_a_model_that_does_not_start_on_its_def
     assert lab.columns(run)["a.y"][-1] == 10
 
 
-@pytest.mark.xfail(strict=True, reason="bug 158: nothing tells a busy licence from a model that never starts")
 def test_a_busy_licence_stalls_the_very_first_run_of_such_a_model(lab):
     busy = lab.write("busy", "")
     lab.fmu("m", [U, Y, AT], enter=f'if (!R[3] || !access("{busy}", F_OK)) return 3;')
@@ -102,6 +100,14 @@ def test_a_busy_licence_stalls_the_very_first_run_of_such_a_model(lab):
     assert (
         lab.wait(run, lambda status: status["state"] == "stalled" and status["notes"])["state"] == "stalled"
     )
+    busy.unlink()
+    assert lab.wait(run)["state"] == "finished"
+
+
+def test_a_model_that_could_ask_for_no_licence_and_never_starts_fails_its_run_at_once(lab):
+    lab.fmu("m", [Y], enter="return 3;")
+    lab.up()
+    assert lab.wait(lab.submit(lab.scenario("run", {"a": "m"})))["state"] == "failed"
 
 
 def test_a_model_that_misses_its_stop_time_in_step_1_only_with_a_parameter_runs(lab):

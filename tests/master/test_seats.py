@@ -286,3 +286,16 @@ def test_a_host_that_is_cut_off_has_no_instance_over_the_limit():
     host.hang_up()
     world.until(lambda: log.status().recoveries)
     assert world.most == 1
+
+
+def test_a_run_gives_up_its_seat_to_the_probe_that_its_second_computation_waits_for():
+    world, scenario = world_of(hosts=1, seats=1), toys.ring(["ash", "birch"], 100)
+    log, host = world.submit(scenario, scouts=False), world.hosts["ash-0"]
+    world.until(lambda: log.status().saved_step > 20)
+    host.offers = list  # as after a library's update
+    host.agent.offer()
+    world.until(lambda: not host.agent.tenants, 60)
+    del host.offers
+    host.agent.offer()
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))

@@ -57,7 +57,7 @@ class Agent:
         self.shell = shell
         self.meter = Meter(config.scout_cores)
         self.places = Places(config.cores, config.memory_bytes, self._refusal)
-        self._seats = Seats(config, shell)
+        self.seats = Seats(config, shell)
         self._shedding = Shedding(config.cores)
         self.draining = self.disk_failed = self.disk_hangs = False
         self._stuck: dict[str, Stuck] = {}
@@ -75,7 +75,6 @@ class Agent:
         self._unseated: dict[str, tuple[Start, float]] = {}  # until when each may wait for a seat to free
         self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
         self._heir_cores = config.cores  # with no other host, it is its own heir
-        self._started: set[str] = set()  # builds that have left initialisation mode in some run
         self._review_due = False
         self._tick_s = shell.now_s()
         self._ticks = 0
@@ -108,7 +107,7 @@ class Agent:
                 interface = replace(interface, scouts=False, scouts_problem=SCOUT_DIFFERS)
             elif interface.sha256 in self.lost_scouts and interface.scouts:
                 interface = replace(interface, scouts=False, scouts_problem=SCOUTS_LOST)
-            models[index] = replace(model, interface=interface, has_started=interface.sha256 in self._started)
+            models[index] = replace(model, interface=interface)
         distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts), sorted(self.lost_scouts)
         self.shell.send(broker, Offer(models, config.cores, config.memory_bytes, self.statement, *distrusted))
 
@@ -130,7 +129,7 @@ class Agent:
         reserved = [place for place, _ in self._reservations.values()]
         starting = [place for place in reserved if place.copy in self._unseated]
         waiting = [place for place in reserved if not (place.urgent or place.copy in self._unseated)]
-        self._seats.recount([*starting, *(tenant.place for tenant in self.tenants.values())], waiting)
+        self.seats.recount([*starting, *(tenant.place for tenant in self.tenants.values())], waiting)
         self._review_due = True
 
     def _is_outdated(self, unit: UnitSpec, before: HostConfig) -> bool:
@@ -151,13 +150,13 @@ class Agent:
         self._pulses[broker] = None
         self.shell.send(broker, self.receipts.all())
         self._offer_to(broker)
-        self._seats.connected(broker)
+        self.seats.connected(broker)
         self._report(broker)
 
     def disconnected(self, broker: str) -> None:
         """Its copies keep their state, and wait for a master to attach."""
         self._pulses.pop(broker, None)
-        self._seats.disconnected(broker)
+        self.seats.disconnected(broker)
         for tenant in self.tenants.values():
             if tenant.master == broker:
                 tenant.master = None
@@ -177,7 +176,7 @@ class Agent:
                 first = self._pulses.get(broker) is None
                 self._pulses[broker] = message.sent_s - self.shell.now_s()
                 self._heir_cores = message.heir_cores or self.config.cores
-                self._seats.note_pulse(broker)
+                self.seats.note_pulse(broker)
                 if not self.unfaithful.issuperset(message.unfaithful):
                     self._distrust_snapshots(message.unfaithful)
                 if not self.unlike_scouts.issuperset(message.unlike_scouts):
@@ -190,7 +189,7 @@ class Agent:
                 if first:
                     self._report(broker)
             case Tally():
-                self._seats.note_tally(broker, message)
+                self.seats.note_tally(broker, message)
                 self._review_due = True
             case Reserve():
                 self._reserve(broker, message)
@@ -218,12 +217,6 @@ class Agent:
         if not self.lost_scouts.issuperset(builds):
             self.lost_scouts.update(builds)
             self.on_unfaithful()
-
-    def note_started(self, builds: set[str]) -> None:
-        if fresh := builds - self._started:
-            self._started |= fresh
-            if any(each.interface.sha256 in fresh and not each.start for each in self.library.offers()):
-                self.offer()
 
     def trusts_snapshots(self, spec: GroupSpec) -> bool:
         vouched = all(chosen(self.config.exact_state, unit.model) for unit in spec.units)
@@ -255,12 +248,12 @@ class Agent:
             self._reservations[place.copy] = place, broker
             if not place.urgent:
                 self.places.enqueue(place)
-                self._seats.wait(place)
+                self.seats.wait(place)
                 self._review_due = True
 
     def _cancel(self, place: Reserve) -> None:
         self._end_reservation(place)
-        self._seats.free(place)
+        self.seats.free(place)
 
     def _end_reservation(self, place: Reserve) -> None:
         del self._reservations[place.copy]
@@ -284,7 +277,7 @@ class Agent:
             return
         if parts := self._start_parts.pop(start.copy, None):
             parts.complete(start)
-        if self._seats.take(place) or self._is_kept_out(place):
+        if self.seats.take(place) or self._is_kept_out(place):
             self.places.dequeue(place)
             patient = place.urgent or bool(start.beginning)
             self._unseated[start.copy] = start, self.shell.now_s() + _SEAT_PATIENCE_S * patient
@@ -294,13 +287,13 @@ class Agent:
     def _review_seats(self) -> None:
         for start, until_s in list(self._unseated.values()):
             place, _ = self._reservations[start.copy]
-            if self._seats.is_counted(place):
-                excess = self._seats.excess(place)
+            if self.seats.is_counted(place):
+                excess = self.seats.excess(place)
                 if self._is_kept_out(place, excess) and self.shell.now_s() < until_s + _LEAVING_S:
                     continue
                 if not excess or self.shell.now_s() >= until_s:
                     self._house(start, excess)
-        self._seats.publish()
+        self.seats.publish()
 
     def _is_kept_out(self, place: Reserve, excess: str | None = None) -> bool:
         """By instances that are about to end, as a copy's successor often is."""
@@ -314,7 +307,7 @@ class Agent:
             excess if self.places.has_memory(place) else "no memory is free"
         )
         if reason or not self._admits(place.run, place.epoch):
-            self._seats.free(place)
+            self.seats.free(place)
             self.shell.send(broker, Declined(place.copy, reason or "the run has a newer master"))
             return
         models = [self.library.model(unit.model, unit.sha256, place.customer) for unit in place.spec.units]
@@ -352,12 +345,12 @@ class Agent:
         self.places.started.add(place, -1)
         self.places.leaving.add(place)
         self._review_due = True
-        tenant.close(partial(self._free_seats, place))
+        tenant.close(partial(self.free_seats, place))
         tenant.record("ended")
 
-    def _free_seats(self, place: Reserve) -> None:
+    def free_seats(self, place: Reserve) -> None:
         self.places.leaving.add(place, -1)
-        self._seats.free(place)
+        self.seats.free(place)
         self._review_due = True
         self.on_room()
 
@@ -370,7 +363,7 @@ class Agent:
                 self.shell.send(self._reservations[state.copy][1], state)
 
     def _has_seats(self, place: Reserve) -> bool:
-        return self._seats.is_due(place, self._reservations[place.copy][1])
+        return self.seats.is_due(place, self._reservations[place.copy][1])
 
     def tick(self) -> None:
         now_s = self.shell.now_s()

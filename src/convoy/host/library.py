@@ -81,6 +81,8 @@ class Library:
 
     def __init__(self, config: HostConfig, on_change: Callable[[], None]) -> None:
         self.problems: dict[str, str] = {}  # by model: why its file is not on offer
+        # Held while a model is prepared. It allows one instance at a time.
+        self.seat: Callable[[str], contextlib.AbstractAsyncContextManager[object]] = contextlib.nullcontext
         self._config = config
         self._on_change = on_change
         self._shelf = Shelf(config.data.absolute() / "models", platform_id())
@@ -396,11 +398,12 @@ class Library:
     async def _take_in(self, version: Version, fmu: Path) -> None:
         name, text_bytes, where = version.name, self._text_bytes(version.name), self._shelf
         rules = self._config.rules_of(name)
-        bounds = self.hang_timeout_s(name), least(rules.seats, rules.host_seats)
+        bounds = self.hang_timeout_s(name), 1 if rules.seats or rules.host_seats else None  # see `seat`
         order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds, version.sha256)
         order.shared_paths, order.setting = self._shared_paths(name), where.setting
         try:
-            answer = await self._workshop.prepare(order)
+            async with self.seat(name):
+                answer = await self._workshop.prepare(order)
             load = partial(where.load, answer.sha256, text_bytes)
             prepared = None if answer.problem else await in_thread(load)
             async with self._lock:

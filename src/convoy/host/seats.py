@@ -29,7 +29,7 @@ class Seats:
         self._changed = False
         self._pulse_s: dict[str, float] = {}  # by connected broker
         self._tallies: dict[str, Tally] = {}
-        self._in_force = self._any_quota()
+        self.in_force = self._any_quota()
 
     def _any_quota(self) -> bool:
         config = self._config
@@ -39,7 +39,7 @@ class Seats:
 
     def recount(self, holding: Iterable[Reserve], waiting: Iterable[Reserve]) -> None:
         """After a change of policy. Copies that run count against a new quota, and keep their seats."""
-        self._in_force = self._in_force or self._any_quota()
+        self.in_force = self.in_force or self._any_quota()
         for place in holding:
             self.take(place)
         for place in waiting:
@@ -50,7 +50,7 @@ class Seats:
         return Quota(rules.seats, rules.instances)
 
     def _claim(self, place: Reserve) -> Claim | None:
-        if not self._in_force:
+        if not self.in_force:
             return None
         models = [unit.model for unit in place.spec.units if self._quota(unit.model) != Quota(None, None)]
         return (
@@ -61,7 +61,7 @@ class Seats:
 
     def connected(self, broker: str) -> None:
         self.note_pulse(broker)
-        if self._in_force:
+        if self.in_force:
             self._shell.send(broker, self._ledger)
 
     def disconnected(self, broker: str) -> None:
@@ -76,8 +76,8 @@ class Seats:
 
     def wait(self, place: Reserve) -> None:
         if claim := self._claim(place):
+            self._changed |= self._waiting.get(place.copy) != claim
             self._waiting[place.copy] = claim
-            self._changed = True
         else:
             self.free(place)  # its quota may have been lifted
 
@@ -85,6 +85,15 @@ class Seats:
         """Whether the broker that made the reservation sees seats for it."""
         tally = self._tallies.get(broker)
         return place.copy not in self._waiting or (tally is not None and place.copy in tally.due)
+
+    def is_due_everywhere(self, place: Reserve) -> bool:
+        """For a place that no broker has made."""
+        brokers = self._in_reach()
+        return bool(brokers) and all(self.is_due(place, broker) for broker in brokers)
+
+    def is_used_elsewhere(self, model: str) -> bool:
+        """By a customer."""
+        return any(h.model == model and h.customer for each in self._tallies.values() for h in each.elsewhere)
 
     def take(self, place: Reserve) -> bool:
         """False if it needs no seat. Else it may start once `is_counted`, unless there is an `excess`."""

@@ -29,6 +29,7 @@ from convoy.host.config import HostConfig
 from convoy.host.leftovers import WORK, end_of_probes
 from convoy.host.library import Library
 from convoy.host.pipe import TRANSIT
+from convoy.host.probe_seats import ProbeSeats
 from convoy.host.processes import Nursery, Process
 from convoy.host.reach import Reach
 from convoy.host.receipts import ReceiptFile
@@ -72,6 +73,8 @@ class Service:
         self._library = Library(config, lambda: self._rulebook.offer())
         self._agent = Agent(config, self._library, self)
         self._agent.on_room = partial(self._loop.call_soon, self._agent.review)
+        self._probes = ProbeSeats(self._agent)
+        self._library.seat = self._probes.hold
         self._rulebook = Rulebook(self._agent)
         self._unfaithful = Unfaithful(self._agent)
         self._reach = Reach(config)
@@ -231,7 +234,8 @@ class Service:
 
     async def run(self) -> None:
         try:
-            await self._library.refresh(_START_PATIENCE_S)
+            # Only brokers can give a probe its seat.
+            await self._library.refresh(0 if self._agent.seats.in_force else _START_PATIENCE_S)
             await _persist(self._read_drain_order)
             await _persist(self._unfaithful.load)
             receipts = ReceiptFile(self._agent.receipts, self._credentials, self._config.data)
@@ -274,7 +278,9 @@ class Service:
             sum(range(_PROBE_SIZE))
             self._agent.meter.note_probe(time.thread_time() - began_s)
             self._agent.tick()
-            settled = not self._library.is_preparing or time.monotonic() > ready_by_s
+            settled = (
+                not self._library.is_preparing or self._probes.behind_runs or time.monotonic() > ready_by_s
+            )
             if not self._ready and settled and self._agent.heard_from(self._dialers):
                 self._ready = True
                 self._tasks.start(_persist(partial(in_thread, (self._config.data / "ready").touch)))

@@ -61,8 +61,6 @@ class Landlord(Protocol):
 
     def trusts_snapshots(self, spec: GroupSpec) -> bool: ...
 
-    def note_started(self, builds: set[str]) -> None: ...
-
     def note_lost_scouts(self, builds: set[str]) -> None: ...
 
     def evict(self, tenant: "Tenant") -> None: ...
@@ -225,7 +223,6 @@ class Tenant:
                 continue
             elif type(message) is Initialised:
                 self._initialising_s = message.cpu_s
-                self._agent.note_started(self._builds)
                 continue
             elif type(message) is Attached and self._restoring:
                 self._restoring = False

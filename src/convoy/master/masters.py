@@ -159,7 +159,7 @@ class Masters:
         elif isinstance(message, Offer):
             self.hosts.note_offer(self.hosts[host], message)
             if all(offered.shared_seats is None for offered in message.models):
-                self._around.seating.forget(self.hosts[host])
+                self._around.seating.forget_earlier_life(self.hosts[host])
         elif isinstance(message, Ledger):
             self._around.seating.note(self.hosts[host], message)
         elif isinstance(message, Strays):

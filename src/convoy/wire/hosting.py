@@ -37,7 +37,6 @@ class Offered(Struct):
     seats: Count | None = None  # the most instances that this host will run for one customer
     shared_seats: Count | None = None  # likewise, on all the supplier's hosts together
     start: ProbedStart = ""
-    has_started: bool = False  # in some run. It is kept up to date only if there is no `start`.
     probed_stop_s: Amount = 0.0  # the stop time that its probe told it, if any
 
 

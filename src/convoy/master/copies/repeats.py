@@ -151,6 +151,8 @@ class Repeats:
                 continue
             elif self.is_owed(slot):
                 self._reserve(slot, self._candidates(slot))
+                if not slot.second and slot.working and not slot.working.host.runs(slot.marks.group):
+                    self._make_room(slot)  # for the probe that puts its model on offer again
             elif not self._exact.is_complete and self.would_keep(slot) and _is_level(slot):
                 self._reserve(slot, list(self._roomy(slot)))
         if self._cohort and self._cohort.members:

@@ -44,9 +44,14 @@ class Seating:
         self._accounts[host], self._basis = account, None
 
     def forget(self, host: Host) -> None:
-        """The host is gone for good, or offers no model with a quota since its restart."""
+        """The host is gone for good."""
         if self._accounts.pop(host, None):
             self._basis = None
+
+    def forget_earlier_life(self, host: Host) -> None:
+        """It offers no model with a quota, so it may never send another ledger."""
+        if (account := self._accounts.get(host)) and account.session != host.session:
+            self.forget(host)
 
     def lacks_seats(self, supplier: str, copy: str) -> bool:
         """Whether this reservation waits for seats, which it would do on any other host too."""

@@ -7,17 +7,16 @@ from dataclasses import dataclass, field
 
 from convoy.master.copies.mishaps import Mishap
 from convoy.master.exact.run import ExactRun
-from convoy.master.placement.host import Host
 from convoy.master.runlog import ExchangeRecord
 from convoy.scenario.initialisation import Care, Gaps, Moment, Rounds, Treatments
 from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.limits import ROW_CELLS, STEPS
 from convoy.scenario.lookout import ends_at_once
-from convoy.scenario.plan import Group, GroupSpec, UnitSpec
+from convoy.scenario.plan import GroupSpec
+from convoy.scenario.search import Symptom
 from convoy.wire.stepping import Beginning, Outputs, Reading, fingerprint
 
 Question = tuple[bytes | None, Gaps, bool]  # as in Exchange
-_LEAVE: Question = None, Gaps(), False
+LEAVE: Question = None, Gaps(), False
 
 
 @dataclass(slots=True)
@@ -46,12 +45,21 @@ class Dialogue:
     @property
     def is_leaving(self) -> bool:
         """Whether the answer that its copy owes is row 0."""
-        return self.questions[-1:] == [_LEAVE] and self.heard == len(self.questions)
+        return self.questions[-1:] == [LEAVE] and self.heard == len(self.questions)
 
     @property
     def is_stepping(self) -> bool:
         """Whether its copy has been asked to take step 1."""
         return self.asked > 0 and self.questions[self.asked - 1][2]
+
+    @property
+    def symptom(self) -> Symptom | None:
+        if not self.failure:
+            return None
+        mishap, moment = self.failure
+        if 0 <= mishap.unit < len(self.spec.units):
+            return Symptom(self.spec.units[mishap.unit].name, mishap.kind, moment)
+        return Symptom("", "lost", "setup")
 
     def take(self, reading: Reading) -> bool:
         """False if an earlier copy answered otherwise."""
@@ -95,14 +103,12 @@ class Attempt:
         for marks, reading in zip(exact.groups, readings, strict=True):
             exact.take_first_row(marks, reading.row)
             self._treatments.unsound += [u for at, u in enumerate(marks.units) if at in reading.unsound]
-        if self.dialogues[0].questions[-1:] == [_LEAVE]:
+        if self.dialogues[0].questions[-1:] == [LEAVE]:
             return takes_step and self._add_step()
         more = self._rounds.go_on(any(reading.changed for reading in readings))
         unread = [set(reading.unread) for reading in readings]
         for at, dialogue in self.dialogues.items():
-            question = (
-                (exact.sheet.inputs(at, 0, 1), self._rounds.gaps(at, unread), False) if more else _LEAVE
-            )
+            question = (exact.sheet.inputs(at, 0, 1), self._rounds.gaps(at, unread), False) if more else LEAVE
             dialogue.questions.append(question)
         return True
 
@@ -117,31 +123,8 @@ class Attempt:
     def record(self) -> ExchangeRecord:
         beginnings = []
         for dialogue, rows in zip(self.dialogues.values(), self._exact.sheet.rows, strict=True):
-            rounds = dialogue.questions[: dialogue.questions.index(_LEAVE)]
+            rounds = dialogue.questions[: dialogue.questions.index(LEAVE)]
             inputs = [inputs for inputs, _, _ in rounds if inputs is not None]
             gaps = [gaps for _, gaps, _ in rounds] if self._treatments.late else []
             beginnings.append(Beginning(inputs, rows.get(0, 1), dialogue.care, gaps))
         return ExchangeRecord(beginnings, self._rounds.settled)
-
-
-def control(group: Group, host: Host) -> Dialogue | None:
-    """Starts those of the group's models that this host's probe has started, with nothing of the scenario's.
-
-    So if it fails, the trouble is the host's. None if there is no such model.
-    """
-    units, stops_s, cells = list[UnitSpec](), dict[int, float](), 0
-    for unit in group.spec.units:
-        if (offered := host.offered(unit)) and offered.start:
-            if offered.start == "told_stop":
-                stops_s[len(units)] = offered.probed_stop_s
-            outputs = offered.interface.outputs
-            if cells + sum(variable.cells for variable in outputs) > ROW_CELLS:
-                outputs = ()
-            names = tuple(variable.name for variable in outputs)
-            units.append(
-                UnitSpec(unit.name, unit.model, unit.sha256, unit.platform, {}, (), names, unit.namesakes)
-            )
-            cells += sum(variable.cells for variable in outputs)
-    spec = GroupSpec(group.spec.step_s, tuple(units), 0, cells)
-    last_step = max(int(min(min(stops_s.values(), default=0.0) / spec.step_s, STEPS)), 1)
-    return Dialogue(spec, Care(last_step, tuple(stops_s)), [_LEAVE]) if units else None

@@ -11,16 +11,15 @@ from convoy.master.copies.table import BEFORE_ROW_0, Action, Role
 from convoy.master.exact.run import ExactRun, Failure
 from convoy.master.placement.host import DEAD_S, Host
 from convoy.master.runlog import ExchangeRecord
-from convoy.master.starting.attempt import Attempt, Dialogue, control
+from convoy.master.starting.attempt import Attempt, Dialogue
+from convoy.master.starting.control import Control, as_probed
 from convoy.master.surroundings import Surroundings
-from convoy.scenario.plan import UnitSpec
-from convoy.scenario.search import Search, Symptom, Verdict
-from convoy.wire.hosting import Offered
+from convoy.scenario.search import Search, Verdict
 from convoy.wire.stepping import Declined, Exchange, Failed, FromCopy, Lost, Outputs, Reading, Resumed, Start
 
 _SLOW_START_S = 8.0
 _PATIENCE_S = 600.0
-_SCENARIOS_FAULT = ("range", "path")
+_SCENARIOS_FAULT = ("range", "path", "nan", "too_long")
 _SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.25, 8.0
 
 
@@ -38,6 +37,7 @@ class Starter:
         self._search = Search()
         self._attempt = Attempt(exact, self._search.treatments)
         self._dialogues: dict[int, Dialogue] = {}  # by group: the attempt's, or one control
+        self._control: Control | None = None
         self._suspects: dict[Slot, Host] = {}  # groups that have failed, and where they are tried again
         self._failed: tuple[Slot, Mishap] | None = None  # in the latest attempt that did, apart from controls
         self._stuck_at: dict[Slot, int] = {}  # a group's trouble is over once it has given this answer
@@ -56,10 +56,6 @@ class Starter:
             slot.history.refused_since_s = None
             if slot.working and not adopted:
                 self._start(slot.working)
-
-    def _offers(self, slot: Slot, unit: UnitSpec) -> Iterator[Offered]:
-        hosts = self._hosts.by_supplier[slot.marks.group.supplier]
-        return filter(None, (host.offered(unit) for host in hosts))
 
     def waits(self) -> Iterator[str]:
         if self._clock.now_s - self._started_s >= _SLOW_START_S:
@@ -190,25 +186,40 @@ class Starter:
         dialogues = self._dialogues
         if all(each.has_answered for each in dialogues.values()):
             failures = ((self._slots[at], each) for at, each in dialogues.items() if each.failure)
-            if failed := next(failures, None):
+            if self._search.wants_control:
+                self._follow_control()
+            elif failed := next(failures, None):
                 self._note_failure(*failed)
-            elif self._search.wants_control or not self._attempt.go_on(self._search.takes_step):
+            elif not self._attempt.go_on(self._search.takes_step):
                 self._follow(self._search.note_success(self._hosts.random))
         for at, dialogue in self._dialogues.items():
             if (copy := self._slots[at].working) and (question := dialogue.next_question()):
                 self._roster.send(copy, Exchange(copy.name, *question))
 
+    def _follow_control(self) -> None:
+        control = self._control
+        assert control and control.together and self._failed
+        slot, passed = self._failed[0], control.has_passed()
+        if passed is None:
+            self._run_control(slot)
+        elif passed:
+            self._follow(self._search.note_success(self._hosts.random))
+        else:
+            self._note_failure(slot, control.together)
+
     def _note_failure(self, slot: Slot, dialogue: Dialogue) -> None:
-        assert dialogue.failure
-        (mishap, moment), search, host = dialogue.failure, self._search, self._suspects[slot]
+        symptom = dialogue.symptom
+        assert dialogue.failure and symptom
+        mishap, search, spec = dialogue.failure[0], self._search, slot.marks.group.spec
+        host = self._suspects.get(slot) or self._hosts[slot.last_host or ""]
         if not search.wants_control:
             self._failed = slot, mishap
             self._stuck_at[slot] = max(self._stuck_at.get(slot, 0), dialogue.heard)
-        unit = dialogue.spec.units[mishap.unit].name if 0 <= mishap.unit < len(dialogue.spec.units) else ""
-        if mishap.kind == "load" and not control(slot.marks.group, host):
+        elif symptom.unit in slot.marks.units:  # a control may leave units out
+            mishap = mishap._replace(unit=slot.marks.units.index(symptom.unit))
+        if mishap.kind == "load" and not as_probed(spec, spec.units, host):
             self._search, verdict = Search(), "trouble"  # loading takes nothing from the scenario
         else:
-            symptom = Symptom(unit, mishap.kind if unit else "lost", moment if unit else "setup")
             verdict = search.note_failure(self._exact.plan, symptom, self._hosts.random)
         if search.wants_control and self._deserves_patience(slot, host, mishap):
             verdict = "trouble"
@@ -216,20 +227,18 @@ class Starter:
             if search.has_passed:
                 self._pause_s = min(max(2 * self._pause_s, _SHORTEST_PAUSE_S), _LONGEST_PAUSE_S)
             self._search = Search()
-            units = slot.marks.units
-            mishap = mishap._replace(unit=units.index(unit) if unit else -1)
             self._note_trouble(slot, host, mishap, self._stuck_at.get(slot, 0))
         self._follow("fail" if verdict == "fail" else "again")
 
     def _deserves_patience(self, slot: Slot, host: Host, mishap: Mishap) -> bool:
-        """For a model that has started before, but not in a probe. Only time can tell its troubles."""
-        spec = slot.marks.group.spec.units[failure.culprit(slot.marks, mishap)]
-        offered, now_s = host.offered(spec), self._clock.now_s
-        if (offered and offered.start) or mishap.kind in _SCENARIOS_FAULT:
+        """For a model that has no control, and could ask for a licence. Only time can tell its troubles."""
+        offered = host.offered(slot.marks.group.spec.units[failure.culprit(slot.marks, mishap)])
+        if mishap.kind in _SCENARIOS_FAULT or (
+            offered and (offered.start or not offered.interface.own_process)
+        ):
             return False
-        self._patient_until_s = min(self._patient_until_s, now_s + _PATIENCE_S)
-        known = any(each.has_started or each.start for each in self._offers(slot, spec))
-        return known and now_s < self._patient_until_s
+        self._patient_until_s = min(self._patient_until_s, self._clock.now_s + _PATIENCE_S)
+        return self._clock.now_s < self._patient_until_s
 
     def _follow(self, verdict: Verdict) -> None:
         if verdict == "go":
@@ -250,19 +259,29 @@ class Starter:
                 slot.history.retry_s = self._clock.now_s + self._pause_s
                 if slot.working:
                     self._release(slot.working)
-        if search.wants_control:
-            assert self._failed
-            slot = self._failed[0]
-            host = self._suspects.get(slot) or next(iter(self._candidates(slot)), None)
-            if not (host and (dialogue := control(slot.marks.group, host))):
-                self._follow(search.note_success(self._hosts.random))  # nothing speaks for a trouble
-                return
-            if slot.working:
-                self._release(slot.working)
-            self._dialogues = {slot.marks.index: dialogue}
-        else:
+        if not search.wants_control:
             self._attempt = Attempt(self._exact, search.treatments)
-            self._dialogues = self._attempt.dialogues
+            self._open(self._attempt.dialogues)
+            return
+        assert self._failed
+        slot, random = self._failed[0], self._hosts.random
+        host = self._suspects.get(slot) or next(iter(self._candidates(slot)), None)
+        symptoms = [symptom for _, symptom in search.tried if symptom]
+        spec, steps = slot.marks.group.spec, self._exact.plan.steps
+        self._control = Control(spec, host, steps, symptoms, random) if host else None
+        if self._control and self._control.dialogue:
+            self._run_control(slot)
+        else:
+            self._follow(search.note_success(random))  # nothing speaks for a trouble
+
+    def _run_control(self, slot: Slot) -> None:
+        assert self._control and self._control.dialogue
+        if slot.working:
+            self._release(slot.working)
+        self._open({slot.marks.index: self._control.dialogue})
+
+    def _open(self, dialogues: dict[int, Dialogue]) -> None:
+        self._dialogues = dialogues
         for slot in (self._slots[at] for at in self._dialogues):
             if slot.working:
                 self._resume(slot.working)
