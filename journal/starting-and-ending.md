@@ -34,7 +34,7 @@ Three things were not in the first sketch:
 | **Eight trials of each failure and eight of the cure, shuffled, and one more of the cure** | A fixed series of answers: one order of 12,870. Independent refusals, at their worst rate: under one run in 65,536. |
 
 If no treatment helps, four trials of each failure are shuffled with four *controls*: the group's models with their default values, started as
-the host's probe once did. A control that fails shows a trouble, and the run stalls. Groups that had no part in a failure keep their workers
+the host's probe once did. A control that fails shows a trouble, and the run stalls, unless [the blamed unit alone](bugs/276-a-control-start-that-cannot-pass.md) shows otherwise. Groups that had no part in a failure keep their workers
 through all trials, since their hosts answer the same questions from memory.
 
 The price is that a model which needs a stop time is instantiated 19 times, and a broken one with inputs about 20 times before its run

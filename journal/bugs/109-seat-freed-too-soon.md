@@ -9,12 +9,28 @@ waits for them, and is not declined.
 
 **Cost.** Each change of a seat takes as long as the model takes to end, 5 s at most. With the second computation a run has two.
 
-**Still open,** each with a test that is expected to fail:
+## Probes took no seat: fixed
 
-- *A host that is cut off keeps its instances,* while their seats go to the recovery. Brokers cannot tell it from a dead one. Keeping its seats would
-  stall a run for good after a real death. Ending its instances after 3 s of silence would turn each short outage of a supplier into a replay of all its
-  licensed models, and would not help on a paused host. Neither was built. Those instances are idle.
-- *Probes take no seat.* A host probes before it has dialled, and a probe that queued would leave a restarted host useless to the very runs that
-  hold the seats. It was weighed on paper only. A probe that a licence server refuses does not keep its model off offer.
+A probe now queues for a seat as a run does, behind second copies and ahead of all else, and then waits for one of `host_seats` (`host/probe_seats.py`). It has one instance at a time.
+A restarted host keeps its probes' results, so it needs no seat. A run whose host has withdrawn its model, to probe it again, gives up its seat once its rows are saved. Or the two would wait for each other.
 
-**Tests.** `tests/master/test_seats.py`, `tests/host/test_seats_fleet.py`.
+**Cost.** A new file is not on offer while runs hold every seat. A new host with `seats` probes only once brokers answer it, about 3 s after it dials, and a supplier's hosts
+may have to take turns. A model that is slow to start takes up to four times as long to probe. `host check` and `qualify` reach no broker, and still take no seat.
+
+## A host that is cut off keeps its instances: open
+
+Its seats go to the recovery after 3 s. We built a host that ends its seated instances once no broker has been heard for 3 s, and ran it on a fleet with two hosts, `seats = 1`,
+and a model of 1 ms a step. One run each, on a busy machine:
+
+| | Kept | Ended after 3 s |
+| --- | --- | --- |
+| One host is cut off: instances at once | 2 | 1 |
+| The whole supplier is out for 5 s at about step 16,000: starts of the model | 1 | 2 |
+| Then, the time until 6,000 more steps are saved | 2.6 s | 30.3 s |
+
+It was taken out. The replay grows with the run, and would hit every licensed model at once, also when the brokers are what is out.
+
+No rule can serve both rows. A host hears the same silence in each, and must end its instances in the first and keep them in the second. Brokers hear the same silence from a host that is cut
+off and from a dead one, and must keep the seats of the first and give away those of the second. A paused host can end nothing. The extra instances take no steps beyond the inputs that they have.
+
+**Tests.** `tests/master/test_seats.py`, which has the open part as expected to fail, and `tests/host/test_seats_fleet.py`.

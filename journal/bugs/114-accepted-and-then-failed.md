@@ -6,10 +6,13 @@
 | --- | --- | --- |
 | A String parameter of `km/h` | Only the host applied `paths` and `binaries`. | An offer marks the variables that they guard, and `check` and `submit` refuse. The host still checks. |
 | An FMI 2.0 step that answers Pending | It counted as Fatal. | `fmi2GetStatus` is polled, within the hang timeout. |
-| A model that misses its stop time only in step 1 | The search ended at row 0. | Step 1 is part of an attempt. If a stop time does not help it, the run starts as before, and fails after row 0. |
+| A model that misses its stop time only in step 1 | The search ended at row 0. | Step 1 is part of every attempt. If a stop time does not help it, the run starts as before, and fails after row 0. |
 
-**Cost.** Step 1 would cost every opening two round trips, so the cluster takes it there only for a model whose probe failed in that step.
+At first the cluster took that step only for a model whose probe had failed in it, to save two round trips. That missed a model which needs the stop time only
+with a scenario's parameters. Now every opening takes it, and the master keeps the row, so the step is not made or sent twice.
 
-**What remains.** A model that misses the stop time in step 1 only with a scenario's parameters fails on the cluster, and runs in `convoy reference`.
+**Tried.** Fetching the row again with an `Attach`, as before, cost every run a round trip, and a loop with a delay of ten steps fell under 97% of its ideal pace.
 
-**Test.** `tests/master/test_opening_fleet.py`, which also has what remains as expected to fail, and `tests/fmi/test_initialising.py`.
+**Cost.** Row 0 is saved one step later. A run that fails in step 1 starts its models once more, and a hang there takes one more timeout.
+
+**Test.** `tests/master/test_opening_fleet.py` and `tests/fmi/test_initialising.py`.

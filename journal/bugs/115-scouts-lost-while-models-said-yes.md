@@ -10,11 +10,24 @@ supplier's other hosts. Later runs still try, since other parameters may take an
 
 **Cost.** One run with unusual parameters marks its build for good. That changes forecasts and notes, and no run.
 
-**Still open,** with a test that is expected to fail: before the build's first run, nothing is said. These were weighed, and not built.
+**Still open,** with a test that is expected to fail: before the build's first run, nothing is said. We built two probes that go on for 0.25 s, in windows of 256 steps, and offered seven models on a fleet.
+One believes the first call that ends a sealed scout. The other takes that step for real, and goes on as a run would. Wrong answers of `models` are in bold:
 
-| Option | Why not |
+| The model looks for a file | Keeps its scouts in a run | As it is | Sealed | With real steps |
+| --- | --- | --- | --- | --- |
+| never | yes | yes | yes | yes |
+| from step 200 on | no | **yes** | no | no |
+| from step 1,000,000 on | no | **yes** | **yes** | **yes** |
+| only with the scenario's parameter | no | **yes** | **yes** | **yes** |
+| once, at step 200 | yes | yes | **no** | yes |
+| past the end of its data, where no run goes | yes | yes | **no** | **no** |
+| there, and then aborts | yes | yes | **no** | yes, but the crash cost its platform a digest |
+
+Both were taken out: the first is wrong more often, and the second as often on these, while it drives models into crashes that change their platform.
+No probe can be right for all. For any steps and parameters that it tries, there is a model that does just what the first row's does with those, and looks for a file with others.
+
+| Not built | Why |
 | --- | --- |
-| A longer probe | Any length is too short for some model, and each step delays every offer. |
 | Judging by the model's imports | Most exporters' libraries import file calls, and keep their scouts. |
 | Letting scouts look at files | A scout's writes are not made, so it could get another answer than its unit: bug 24. |
 

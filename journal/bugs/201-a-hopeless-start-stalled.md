@@ -7,8 +7,13 @@ So was one with a bad parameter in a group of over 65,536 outputs. Found by a te
 
 **Fix.** It is told the stop time that the probe was, and reads no more outputs than fit in a row. A scenario that fails in a different way each time, while the control passes, fails too.
 
-**What remains.** The control keeps the unit's name. A model that refuses that name stalls its run, with the supplier's reference to the error.
+A model that only computes is given the probe's instance name too, so a name that it refuses fails the run.
+
+**What remains.** For a model that calls on the system the control keeps the unit's name, and a name that it refuses stalls the run, with the supplier's reference to the error.
+Take a model that refuses the name `a`, and one that locks a file of that name, which another run's instance holds for now. Both fail as `a` and start under any other name.
+The first run must fail, and the second must wait. A stall can be cancelled and a failure cannot be undone, so both stall.
 
 **Cost.** A host publishes that time.
 
-**Test.** `test_a_stop_time_past_a_models_data_fails_the_run_and_is_not_taken_for_its_hosts_trouble` in `tests/master/test_opening_fleet.py`.
+**Test.** `test_a_stop_time_past_a_models_data_fails_the_run_and_is_not_taken_for_its_hosts_trouble` in `tests/master/test_opening_fleet.py`. `test_hopeless_starts_fleet.py` has
+both models of the names, the first as expected to fail.

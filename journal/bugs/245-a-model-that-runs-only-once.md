@@ -4,7 +4,19 @@
 
 **Cause.** The second copy meets what the first has left. So would any recovery.
 
-**Why it stays.** Nothing tells that from a licence server that is down, which must not fail a run, and finishing unchecked is [bug 20](020-unrepeated-rows-finished.md). The rows can be
+**Tried.** After two second copies had failed to start, the next was given an empty folder of its own in place of each shared path. Its rows were compared as ever. On a fleet, one run each, watched for 14 s:
+
+| The model | As it is | With an empty folder |
+| --- | --- | --- |
+| will not overwrite its report | stalls | finishes in 2.9 s |
+| does that, and reads a licence file from the same folder | stalls | stalls |
+| locks a file there for its one licence, which another process holds | waits, rightly | **runs without a licence**, and finishes in 8.3 s |
+
+It was taken out: it defeats a supplier's licence check, which is what shared paths are for.
+
+**Why it stays.** Take a model that makes a report with `O_EXCL`, and one that makes a licence's token so, which its manager clears some time later. Both first copies leave a file, and both second copies fail on it, with the same calls.
+The file must be hidden from the first, and must not be from the second. Failing the run would be wrong for the second too, and finishing unchecked is [bug 20](020-unrepeated-rows-finished.md), which is how 0.4.0 ran it. The rows can be
 read with `--partial`, and the run goes on once the file is removed. The supplier's guide says so.
 
-**Test.** `test_while_it_cannot_be_done_the_run_stalls_with_the_reason_and_may_be_cancelled` in `tests/master/test_repeats.py` shows the stall and its reason.
+**Tests.** `test_a_model_that_will_not_overwrite_its_report_finishes` in `tests/master/test_hopeless_starts_fleet.py` is expected to fail.
+`test_while_it_cannot_be_done_the_run_stalls_with_the_reason_and_may_be_cancelled` in `tests/master/test_repeats.py` shows the stall and its reason.

@@ -8,6 +8,15 @@
 **Cause.** The control start of [201](201-a-hopeless-start-stalled.md) does what no probe did. It rounds the probe's stop time up to one of the scenario's steps,
 and it starts every unit of the group with its defaults. So it fails, which counts as the host's trouble.
 
-**Open.** No fix was tried. The control could take the probe's step, and one unit of each model. But then a host with one licence for two units would pass it, and its trouble would fail the run.
+**Fix.** The control takes the probe's step. If a group's control fails, the unit that the scenario failed in is started alone, three times in a random order: with its
+defaults, and with its own parameters with and without the stop time. The run fails only if the first passes, and the others fail in every way that the scenario did (`starting/control.py`).
 
-**Tests.** `tests/master/test_hopeless_starts_fleet.py`, expected to fail.
+**Not built.** A control with one unit of each model, and no more. A host with one licence for two units would pass it, and its trouble would fail the run. With the fix, that unit
+starts alone with its own parameters too, so the run stalls.
+
+**Cost.** Up to three more starts for each control that fails.
+
+**What remains.** The lone unit gets no inputs. So the second scenario still stalls if its mistake shows only in what one unit feeds the other. The group then fails, its control fails, and each
+unit starts alone, all just as with one licence for two. Telling them apart needs the values of the group's inner connections, which its worker does not give out as it fails.
+
+**Tests.** `tests/master/test_hopeless_starts_fleet.py`, which has both sides, and what remains as expected to fail.

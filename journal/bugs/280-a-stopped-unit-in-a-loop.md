@@ -5,10 +5,11 @@ A lone unit's run is `stalled`, and says why.
 
 **Cause.** A host looks at the process that last signed the worker's progress. A unit's process signs when it takes a call, which a stopped one never does.
 
-**Fix.** A worker that has waited a while for an answer already asked whether the child had ended. It now also learns whether it is stopped, and then signs for it.
+**Fix.** A worker that has waited a while for an answer already asked whether the child had ended. It now also reads the child's state, and signs for one that is stopped.
+It does the same while a call waits for room in the socket.
+
+**Tried.** Asking `waitid` for stops. It does not tell a parent of a child that a debugger holds, and a call larger than the socket's buffer never came to the question.
 
 **Cost.** No further system call while units answer.
 
-**Limit.** From the code, not tried: a unit that a debugger holds between two calls still shows as running. So does a stopped one whose call does not fit in the socket's buffer.
-
-**Test.** `tests/host/test_stopped_units_fleet.py`.
+**Test.** `tests/host/test_stopped_units_fleet.py`, with a signal, a debugger and a call of 8 MiB.

@@ -76,3 +76,13 @@ def test_a_model_that_will_not_overwrite_its_report_finishes(lab):
     lab.fmu("m", [Y, GAIN], top=CLAIMS, leave=report)
     lab.up()
     assert outcome(lab, lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")})) == "finished"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 276: a unit that is tried alone gets no inputs")
+def test_a_bad_input_fails_a_loop_of_two_units_that_each_need_a_channel_of_their_own(lab):
+    leave = "if (R[1] < -1) return 3;" + claim(lab, "channel-%g", "R[4]")
+    channel = var("channel", 4, "parameter", 1)
+    lab.fmu("m", [U, Y, GAIN, channel], top=CLAIMS, get="R[2] = R[3];", leave=leave)
+    lab.up(more="defaults.seats = 2")
+    units = {"a": "m", "b": ("m", "parameters = { channel = 2, gain = -2 }")}
+    assert outcome(lab, lab.scenario("run", units, LOOP)) == "failed"
