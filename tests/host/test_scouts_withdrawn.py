@@ -62,7 +62,7 @@ def test_a_scout_that_first_differs_after_the_probe_misleads_no_real_unit(monkey
     for name in "ash", "birch":
         world.supplier(name, hosts=2, round_trip_s=0.06)
     world.run(2)
-    world.flaw = lambda what, step: what == "scout" and step == 500
+    world.flaw = lambda what, step: what == "scout" and step == 503  # within a window
     world.submit(scenario)
     world.finish()
     assert sum(given != due for given, due in taken) == 0
