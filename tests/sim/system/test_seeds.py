@@ -36,9 +36,9 @@ def test_a_seed_repeats_itself_in_another_process():
     assert trace("1") == trace("2")
 
 
-def violations(seeds=3000, aim=lambda story: None):
+def violations(seeds=3000, aim=lambda story: None, passed_over=TimeoutError):
     for seed in range(seeds):
-        with suppress(TimeoutError):  # only broken promises count
+        with suppress(passed_over):  # only broken promises count
             try:
                 aim(story := Story(seed))
                 story.run()
@@ -98,7 +98,8 @@ def test_a_retention_that_outlives_an_override_is_caught(monkeypatch):
 def test_a_planted_bug_is_caught_under_the_faults_that_expose_it(plant, aim, monkeypatch):
     """Any seeds would do, but it would take dozens or hundreds of them."""
     plant(monkeypatch)
-    assert next(violations(aim=aim), None)
+    # The system's own assertions may end a story first, which shows nothing of the checker.
+    assert next(violations(aim=aim, passed_over=(TimeoutError, AssertionError)), None)
 
 
 @pytest.mark.parametrize("digests", [True, False])
