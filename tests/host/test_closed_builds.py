@@ -16,7 +16,7 @@ from support.trust import wait_for
 
 from convoy.host import former, shelf
 from convoy.host.config import Policy
-from convoy.host.library import scan
+from convoy.host.model_folder import scan
 from convoy.host.version import Version
 from convoy.scenario.plan import GroupSpec, UnitSpec
 from convoy.wire.terms import Terms

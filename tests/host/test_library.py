@@ -15,7 +15,7 @@ from support.supplier import host_config
 
 from convoy.examples.build import build
 from convoy.host import library as library_module
-from convoy.host import workshop
+from convoy.host import scrub, workshop
 from convoy.host.config import Policy
 from convoy.host.library import Library
 from convoy.host.shelf import Order
@@ -274,7 +274,7 @@ def test_a_slow_model_holds_up_no_other(tmp_path, fmus, monkeypatch):
 
 
 def test_damage_is_mended_though_no_run_meets_it(tmp_path, fmus, monkeypatch):
-    monkeypatch.setattr(library_module, "_SCRUB_EVERY_S", 0)
+    monkeypatch.setattr(scrub, "_EVERY_S", 0)
     config = host_config(tmp_path)
     (config.models / "lag.fmu").write_bytes(fmus["lag2"])
 

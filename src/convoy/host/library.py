@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import math
-import os
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable
@@ -14,27 +12,28 @@ from pathlib import Path
 from msgspec import structs
 
 from convoy.errors import Refused
-from convoy.fmi import pristine
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
 from convoy.host import former, policy, shelf
-from convoy.host.config import HostConfig, Rules, chosen, least
+from convoy.host.config import HostConfig, Rules, least
 from convoy.host.depot import Depot, Stock
+from convoy.host.model_folder import Files, is_in, scan
+from convoy.host.offering import offer_of
 from convoy.host.pins import Key, Pinned
 from convoy.host.rota import Rota
+from convoy.host.scrub import Scrub
 from convoy.host.selection import Selection
 from convoy.host.shelf import Answer, Order, Prepared, Shelf
-from convoy.host.version import Stamp, Version, lasting
+from convoy.host.version import Version, lasting
 from convoy.host.workshop import Workshop
 from convoy.scenario import limits, platforms
 from convoy.scenario.fitting import inlets
-from convoy.scenario.interface import PROBED_STEPS, Interface
 from convoy.scenario.plan import GroupSpec
 from convoy.scenario.wording import printable, quoted, suggestion
-from convoy.vault.access import in_thread, remove
+from convoy.vault.access import in_thread
 from convoy.wire.background import Background
 from convoy.wire.hosting import Offered
-from convoy.wire.terms import EVERYONE, Terms, narrowed
+from convoy.wire.terms import EVERYONE, Terms
 
 logger = logging.getLogger(__name__)
 
@@ -44,36 +43,10 @@ FOLDER = "models/"  # stands for all of them in `problems`
 _LONGEST_RETRY_S = 600  # a licence server may have come right
 _LONGEST_PASSING_RETRY_S = 10  # after a fault of the disk, or a shortage
 _LONGEST_PINNED_RETRY_S = 60
-_SCRUB_EVERY_S = 60
-_SCRUB_BYTES_S = 1e6  # on average, so a large shelf is read less often
 # From a version's withdrawal to its deletion, as a run may have been accepted just then. A count of
 # refreshes, unlike a clock, stands still while the host is paused or a broker is silent.
 _PARTING_REFRESHES = 300
 _FORMER = "former"
-_DAMAGED = "its files on this host are damaged"
-_UNREADABLE: Stamp = (-1, -1, -1, -1)
-
-Files = dict[str, tuple[Path, Stamp]]  # by model
-
-
-def scan(folder: Path) -> Files:
-    """The FMUs by model name. Hidden files are those of copying tools.
-
-    One that cannot be looked at passes for a changed file, so that preparing it tells what is wrong.
-    """
-    found = {}
-    with os.scandir(folder) as files:
-        for file in files:
-            if file.name.lower().endswith(".fmu") and not file.name.startswith("."):
-                try:
-                    stat = file.stat()
-                    stamp = (stat.st_size, stat.st_ino, stat.st_mtime_ns, stat.st_ctime_ns)
-                except FileNotFoundError:
-                    continue
-                except OSError:
-                    stamp = _UNREADABLE
-                found[os.fsencode(file.name[:-4]).decode(errors="backslashreplace")] = Path(file.path), stamp
-    return found
 
 
 class Library:
@@ -110,8 +83,7 @@ class Library:
         self._lock = asyncio.Lock()
         self._tasks = Background()
         self._rota = Rota()
-        self._scrub_due_s = time.monotonic() + _SCRUB_EVERY_S
-        self._spoilt: set[Key] = set()  # found by the scrub to be beyond mending
+        self._scrub = Scrub(self._shelf, self._prepared)
 
     def offers(self) -> list[Offered]:
         """Current versions first."""
@@ -239,9 +211,7 @@ class Library:
         self.problems.pop(FOLDER, None)
         if self._preparing:
             await asyncio.wait([task for _, task in self._preparing.values()], timeout=patience_s)
-        if time.monotonic() >= self._scrub_due_s:
-            self._scrub_due_s = math.inf
-            self._tasks.start(self._scrub())
+        self._scrub.start_if_due(self._tasks)
         if self._config.models_in_vault:
             self._depot.tend(self._stock(), self._lacking())
 
@@ -261,7 +231,7 @@ class Library:
         terms = [(lasting(self._config.rules_of(each.name)), self._stated(each)) for each in current]
         files = await in_thread(lambda: scan(self._config.models))
         for version, before in zip(current, terms, strict=True):
-            if _is_in(files, version) and (version.terms, version.outlived) != before:
+            if is_in(files, version) and (version.terms, version.outlived) != before:
                 version.terms, version.outlived = before
                 version.borrowers, self._offers_stale = None, True
         return files
@@ -282,7 +252,7 @@ class Library:
                 name, f"the host's file names it, but there is no such FMU{suggestion(name, sorted(files))}"
             )
         for key, version in self._versions.items():
-            if version.name not in files or not (key in self._prepared or _is_in(files, version)):
+            if version.name not in files or not (key in self._prepared or is_in(files, version)):
                 version.stamp = None
         self._take_up([name for name in files if before.get(name) == files[name]], files)
         self._retain(files)
@@ -290,7 +260,7 @@ class Library:
 
     def _take_up(self, names: list[str], files: Files) -> None:
         """Prepares these files if they are new. Those left out may be on their way in."""
-        known = {version.name: key for key, version in self._versions.items() if _is_in(files, version)}
+        known = {version.name: key for key, version in self._versions.items() if is_in(files, version)}
         # A replaced version keeps its table from passing for misspelt, though its file may have a new name.
         held = {name for name, _ in self._versions}
         renamed = (
@@ -321,7 +291,7 @@ class Library:
         """Keeps replaced versions ready, until every broker says that no run pins them."""
         now_s = time.monotonic()
         for key, version in list(self._versions.items()):
-            if not _is_in(files, version):
+            if not is_in(files, version):
                 self._offers_stale |= version.lend_to(self.pinned.customers.get(key, ()))
             if self._is_needed(key) or key not in self._needed_s:
                 self._needed_s[key] = now_s
@@ -337,36 +307,14 @@ class Library:
             if is_lacking and self._rota.is_due((key, key in self.pinned.customers)):
                 self._prepare(version, self._shelf.fmu(version.sha256))
 
-    async def _scrub(self) -> None:
-        try:
-            for key, prepared in list(self._prepared.items()):
-                is_sound = await in_thread(partial(self._shelf.mend, prepared))
-                if not is_sound and self._prepared.get(key) is prepared:
-                    self._spoilt.add(key)
-        except OSError as error:
-            logger.debug("the models' files cannot be read just now: %s", error)
-        finally:
-            files = (file for each in self._prepared.values() for file in each.model.stock.files)
-            reading_s = sum(file.size_bytes for file in files) / _SCRUB_BYTES_S
-            self._scrub_due_s = time.monotonic() + _SCRUB_EVERY_S + reading_s
-
     async def _withdraw_spoilt(self) -> None:
         """Such a version is prepared again: from the owner's file, the shelf's or the vault's."""
-        prepared = dict(self._prepared)
-        flaws = await in_thread(lambda: {key: self._flaw(each) for key, each in prepared.items()})
-        flaws, self._spoilt = flaws | dict.fromkeys(self._spoilt & prepared.keys(), _DAMAGED), set()
-        for name, sha256 in filter(flaws.get, flaws):
-            logger.error("%s: %s, so it is prepared again", printable(name), flaws[name, sha256])
+        for (name, sha256), flaw in (await self._scrub.flaws()).items():
+            logger.error("%s: %s, so it is prepared again", printable(name), flaw)
             del self._prepared[name, sha256]
             self._offers.pop((name, sha256), None)
             self._wanted.pop((name, sha256), None)
             self._offers_stale = True
-
-    def _flaw(self, prepared: Prepared) -> str | None:
-        if pristine.is_beyond_mending(prepared.model):
-            return _DAMAGED
-        holds = prepared.footing.holds(self._shelf.setting)
-        return None if holds else "its libraries or its environment have changed"
 
     async def _reopen(self) -> None:
         """Takes up what an earlier life of this host left on the shelf. A read error is no empty index."""
@@ -378,7 +326,7 @@ class Library:
             # An earlier release stored no terms. The present ones may be meant for a successor only.
             if version.terms is None and version.borrowers is None:
                 own, *_ = version.terms = lasting(self._config.rules_of(version.name))
-                if not _is_in(files, version):
+                if not is_in(files, version):
                     version.terms, version.borrowers = (structs.replace(own, customers=(EVERYONE,)),), ()
             self._versions[key] = version
             prepared = self._shelf.load(version.sha256, text_bytes)
@@ -475,46 +423,11 @@ class Library:
             self._indexed = known
         if self._untidy and all(version is finished for version, _ in self._preparing.values()):
             kept = {sha256 for _, sha256 in (*self._versions, *self.pinned.customers)}
-            self._untidy = not await in_thread(partial(self._tidy, kept, self.pinned.is_complete))
-
-    def _tidy(self, kept: set[str], all_pins_known: bool) -> bool:
-        """False if it had to leave a build that the index may only have lost."""
-        others = [each for each in self._shelf.folder.iterdir() if each.is_dir() and each.name not in kept]
-        spare = [each for each in others if all_pins_known or not self._shelf.fmu(each.name).exists()]
-        for folder in spare:
-            remove(folder)
-        return spare == others
+            self._untidy = not await in_thread(partial(self._shelf.tidy, kept, self.pinned.is_complete))
 
     def _offer(self, name: str, sha256: str, current: bool, customer: str | None = None) -> Offered:
-        config, prepared = self._config, self._prepared[name, sha256]
-        model, rules = prepared.model, self._rules(name, [sha256], customer)
-        interface = Interface(
-            supplier=config.supplier,
-            name=name,
-            sha256=sha256,
-            platform=prepared.footing.stem,
-            fmi_version=model.fmi_version,
-            inputs=tuple(model.inputs),
-            outputs=tuple(model.outputs),
-            parameters=tuple(model.parameters),
-            version=model.version,
-            description=model.description,
-            timing=model.timing,
-            scouts=chosen(config.scouts, name) and not prepared.scouts_problem,
-            scouts_problem=prepared.scouts_problem if chosen(config.scouts, name) else None,
-            exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
-            repeatable=prepared.repeatable,
-            own_process=bool(model.own_process),
-            one_a_host=bool(model.addresses),
-        )
-        interface = narrowed(interface, rules.terms)
-        platform = prepared.footing.platform(each.name for each in interface.outputs)
-        interface = structs.replace(interface, platform=platform)
-        shared_seats = least(rules.seats, rules.instances)
-        seats = least(shared_seats, rules.host_seats)
-        costs = prepared.step_cost_s, prepared.memory_bytes
-        stop_s = PROBED_STEPS * model.default_step_s * (prepared.start == "told_stop")
-        return Offered(interface, *costs, current, seats, shared_seats, prepared.start, probed_stop_s=stop_s)
+        rules = self._rules(name, [sha256], customer)
+        return offer_of(self._config, name, self._prepared[name, sha256], rules, current)
 
     def _stock(self) -> list[Stock]:
         return [
@@ -546,8 +459,3 @@ class Library:
             _, task = self._preparing[version.name, fmu]
         await task
         return key in self._prepared
-
-
-def _is_in(files: Files, version: Version) -> bool:
-    """Whether the owner's file is still this version."""
-    return version.name in files and version.stamp == files[version.name][1]

@@ -19,6 +19,7 @@ from convoy.fmi import pristine
 from convoy.fmi.footing import Footing, present_setting
 from convoy.fmi.model import Model
 from convoy.scenario.interface import ProbedStart
+from convoy.vault.access import remove
 
 T = TypeVar("T")
 
@@ -156,6 +157,14 @@ class Shelf:
         except pristine.Damaged:
             return False
         return True
+
+    def tidy(self, kept: set[str], all_pins_known: bool) -> bool:
+        """False if it had to leave a build that the index may only have lost."""
+        others = [each for each in self.folder.iterdir() if each.is_dir() and each.name not in kept]
+        spare = [each for each in others if all_pins_known or not self.fmu(each.name).exists()]
+        for folder in spare:
+            remove(folder)
+        return spare == others
 
     def _has_fmu(self, prepared: Prepared) -> bool:
         try:

@@ -1,0 +1,35 @@
+"""Reads the folder in which a host's owner keeps the FMUs."""
+
+import os
+from pathlib import Path
+
+from convoy.host.version import Stamp, Version
+
+_UNREADABLE: Stamp = (-1, -1, -1, -1)
+
+Files = dict[str, tuple[Path, Stamp]]  # by model
+
+
+def scan(folder: Path) -> Files:
+    """The FMUs by model name. Hidden files are those of copying tools.
+
+    One that cannot be looked at passes for a changed file, so that preparing it tells what is wrong.
+    """
+    found = {}
+    with os.scandir(folder) as files:
+        for file in files:
+            if file.name.lower().endswith(".fmu") and not file.name.startswith("."):
+                try:
+                    stat = file.stat()
+                    stamp = (stat.st_size, stat.st_ino, stat.st_mtime_ns, stat.st_ctime_ns)
+                except FileNotFoundError:
+                    continue
+                except OSError:
+                    stamp = _UNREADABLE
+                found[os.fsencode(file.name[:-4]).decode(errors="backslashreplace")] = Path(file.path), stamp
+    return found
+
+
+def is_in(files: Files, version: Version) -> bool:
+    """Whether the owner's file is still this version."""
+    return version.name in files and version.stamp == files[version.name][1]
