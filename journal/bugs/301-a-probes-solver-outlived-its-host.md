@@ -17,3 +17,4 @@ no instance is led to it. A real port at which a program with a model's mark lis
 one that had a real port, if it dials before it binds, and has stand-ins or was not seen to need that port.
 
 **Tests.** `test_no_run_talks_to_the_solver_of_a_killed_probe` in `tests/host/test_fixed_ports.py`, and `test_no_instance_asks_a_solver_that_a_killed_command_has_left` in `tests/host/test_real_ports.py`.
+What remains is expected to fail in `tests/fmi/test_switchboard.py`.

@@ -11,7 +11,7 @@ import psutil
 import pytest
 from support.solvers import port as port
 
-from convoy.fmi import addresses, calls
+from convoy.fmi import addresses, calls, offspring
 from convoy.fmi.switchboard import Switchboard
 
 pytestmark = pytest.mark.skipif(not calls.can_borrow_from(os.getpid()), reason="pidfd_getfd is refused")
@@ -163,3 +163,18 @@ def test_a_model_that_binds_ever_new_ports_keeps_those_in_use_and_no_others(port
         assert ours.accept()[0].recv(9) == ME
     """
     instances(code.replace("BEFORE", str(psutil.Process().num_fds())), port, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 301: it passes for a licence server")
+def test_none_reaches_a_solver_that_was_left_on_a_real_port(port, tmp_path):
+    family = offspring.family_of(tmp_path)
+    code = f"""import socket; from convoy.fmi import offspring; offspring.join({family})
+left = socket.create_server(("127.0.0.1", {port})); print(flush=True); input()"""
+    with subprocess.Popen(
+        [sys.executable, "-c", code], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as left:
+        try:
+            left.stdout.readline()
+            instances("meet(); assert socket.socket().connect_ex(HERE) == errno.ECONNREFUSED", port, 1)
+        finally:
+            left.kill()
