@@ -643,6 +643,34 @@ def test_an_operator_who_was_revoked_since_the_backup_cannot_vouch(state):
     cluster.demand(rq.GetMembers(), who=OPERATOR)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither(seed):
+    cluster, kept = with_known_hosts(seed)
+    (gone,) = cluster.finish(cluster.submit([ring(2)]))
+    cluster.demand(rq.Delete(gone.id))
+    (long,) = cluster.submit([ring(100)])
+    cluster.run(1)
+    monday = back_up(cluster)
+    cluster.demand(rq.Delete(kept))
+    cluster.demand(rq.Cancel(long))
+    cluster.run(2)
+    tuesday = back_up(cluster)
+    reboot(cluster, list(monday), monday)
+    cluster.run(10)
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(5)
+    cluster.finish([long])
+    reboot(cluster, ["b3"], tuesday)
+    for names in [], ["b1"], ["b2"], ["b3"]:
+        reboot(cluster, names)
+        for _ in range(20):
+            reply = cluster.ask(rq.GetStatus([long]), "b3")
+            assert isinstance(reply, rq.Failure) or reply.runs[0].state != "cancelled"
+        cluster.run(10)
+    assert all(machine.runs() == {kept, long} for machine in cluster.machines.values())
+    assert {status.state for status in cluster.status([kept, long], "b3")} == {"finished"}
+
+
 def test_an_accepted_loss_brings_no_withdrawn_or_spent_invitation_back():
     def invite(token):
         cluster.demand(rq.Invite(token, "customer", "acme", cluster.unix_s + 1e6, 1), who=OPERATOR)

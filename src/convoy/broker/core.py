@@ -265,6 +265,7 @@ class Broker:
                     self.held.discard([*batch.run_ids(), *batch.table_ids()])
                 elif entry.index is not None:
                     self.held.discard([batches.run_id(batch.id, entry.index)])
+        self._logs.note_settled(directory.settled_overrides)
         kinds = {type(entry) for entry in applied}
         if revoked := kinds & {entries.Revoked, entries.RevokedAgain}:
             self.membership.discard_what_was_sent(self._hosts)

@@ -59,6 +59,7 @@ class Engine:
         self._losses = Losses(state, self._elections, self._replication)
         self._scrub = Scrub(state, self._repairs)
         self._halted = False
+        self._predates_override = False  # its disk did, at this start
         self._ticked_at_s: float | None = None
         self._writing_since_s = self._store_claims_at_s = 0.0
         self._slow_at_s = float("-inf")  # when a write was last seen to be slow
@@ -92,6 +93,12 @@ class Engine:
         self._state.removed = self._state.removed.union(removed)
         self._review_all()
 
+    def note_settled(self, overrides: int) -> None:
+        """Every broker that is left has said what it holds after so many overrides."""
+        if overrides > self._state.ledger.settled:
+            self._state.ledger.settled = overrides
+            self._state.outbox.store_ledger(self._state.ledger)
+
     def peer_closed(self, peer: str) -> None:
         """A hint that the peer has died, which shortens the wait for its next heartbeat."""
         self._state.peers.closed(peer, self._state.now_s)
@@ -123,6 +130,9 @@ class Engine:
             self._merge.note_veteran(state.name, 0)
             self._merge.begin_life(ledger.lives[state.name])
             self._void(state.name)
+        if envelope.settled > state.overrides:
+            self._distrust_ends()
+        self.note_settled(envelope.settled)
         if envelope.written_off != ledger.written_off:
             self._write_off(envelope.written_off, envelope.dispensable, envelope.spared)
         if envelope.accepted > ledger.accepted:
@@ -242,6 +252,19 @@ class Engine:
             self._elections.review(replica)
             del self._state.replicas[log]
             self._state.deleted[log] = replica.head.involved
+
+    def _distrust_ends(self) -> None:
+        """This disk is a backup from before an override, which may have undone its deletions and ends.
+
+        Peers tell it again of the deletions that stand. Its records stay, as they may be the last copies.
+        """
+        state, self._predates_override = self._state, True
+        deleted, state.deleted = state.deleted, {}
+        for log, involved in deleted.items():
+            replica = state.replica(log)
+            replica.involve(involved)
+            replica.store()
+            self._elections.review(replica)
 
     def _handle(self, peer: str, message: m.Message) -> None:
         match message:

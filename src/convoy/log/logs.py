@@ -100,7 +100,11 @@ class Logs(Engine):
     def ended(self, log: str) -> bool:
         """Whether the END record is saved and can be read here."""
         replica = self._held(log)
-        return replica is not None and 0 < replica.head.end <= replica.readable
+        if replica is None or (
+            self._predates_override and (replica.behind or not self._merge.has_listened())
+        ):
+            return False
+        return 0 < replica.head.end <= replica.readable
 
     def holds(self, log: str) -> bool:
         return self._held(log) is not None

@@ -200,6 +200,7 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     slow: bool = False  # the sender's disk has lately been slow
     claims: Counts = {}  # what the sender has heard of all brokers' commits
     spared: Spared | None = None  # as in the sender's ledger, until the receiver has heard of that override
+    settled: int = 0  # as in the sender's ledger
 
 
 def payload_bytes(message: Message) -> int:

@@ -107,6 +107,7 @@ class Ledger(Struct):
     hears_all: bool = False  # it was halted, and takes part in no log until it has merged from every broker
     dispensable: tuple[str, ...] = ()  # those of `written_off` whose going put no log at risk
     spared: Spared | None = None
+    settled: int = 0  # so many overrides are known to have reached every broker
     claims: Counts = {}  # what it has heard of the others' commits
     # Its lives since a disk was last in question, with the commits of each that ended without a witness.
     own_lives: dict[int, int | None] = {}

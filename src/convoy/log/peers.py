@@ -201,7 +201,7 @@ class Peers:
                     self.full, self.forgetful, ledger.losses, ledger.accepted,
                     told, commits if life == ledger.lives.get(name) else 0, ledger.dispensable,
                     self.slow,
-                    claims=ledger.claims,
+                    claims=ledger.claims, settled=ledger.settled,
                     spared=None if peer.written_off == ledger.written_off else ledger.spared,
                 )  # fmt: skip
                 self._send(name, envelope)
