@@ -671,6 +671,29 @@ def test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither
     assert {status.state for status in cluster.status([kept, long], "b3")} == {"finished"}
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("brokers", "newer"), [(3, ["b3"]), (5, ["b4", "b5"])])
+def test_a_newer_disk_that_turns_up_outranks_the_masters_that_restored_brokers_elected(brokers, newer, seed):
+    cluster, _ = with_known_hosts(seed, brokers=brokers)
+    backups = back_up(cluster)
+    later = cluster.submit([ring(2)] * 6)
+    cluster.finish(later)
+    cluster.run(2)
+    kept = [run for run in later if any(run in cluster[name].runs() for name in newer)]
+    disks = back_up(cluster)
+    cut(cluster, cluster.hosts)
+    for images in backups, None:
+        reboot(cluster, list(backups), images)
+        cluster.run(10)
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    reboot(cluster, newer, disks)
+    cluster.run(5)
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(20)
+    assert {status.state for status in cluster.status(kept)} == {"finished"}
+
+
 def test_an_accepted_loss_brings_no_withdrawn_or_spent_invitation_back():
     def invite(token):
         cluster.demand(rq.Invite(token, "customer", "acme", cluster.unix_s + 1e6, 1), who=OPERATOR)

@@ -121,6 +121,8 @@ class Losses:
         for replica in list(state.replicas.values()):
             self._replication.step_down(replica)
             replica.master = replica.ballot = None
+            if state.ledger.unvouched:
+                replica.drop_idle_epochs()
             if replica.position < replica.head.known:
                 # A former member asks again, or it would refuse all candidates for a log that was lost.
                 replica.head.waived, replica.head.successors = True, None

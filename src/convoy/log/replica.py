@@ -8,7 +8,7 @@ from operator import itemgetter
 from msgspec import msgpack
 
 from convoy.log.messages import Retire, Trust
-from convoy.log.model import DIRECTORY, START, Cut, Head, Members, OwnKind, Position, Put, Reader, Record
+from convoy.log.model import DIRECTORY, START, Cut, Head, Members, OwnKind, Position, Put, Reader, Record, era
 from convoy.log.outbox import Outbox
 from convoy.wire.records import Kind
 
@@ -179,6 +179,18 @@ class Replica:
         """Drops the unsaved records from this index on."""
         require(first_index > self.head.saved, self, f"saved record {first_index} would be cut off")
         self.give_up(first_index)
+
+    def drop_idle_epochs(self) -> None:
+        """Drops the last epochs while they hold only an opening record that changed nothing.
+
+        Restored brokers elect masters before anybody shows them the loss. Those epochs would rank a backup
+        above a newer disk.
+        """
+        head = self.head
+        while len(head.epochs) > 1 and head.epochs[-1][1] == head.length > head.members[-1][0]:
+            if era(head.epochs[-1][0]) > era(head.epochs[-2][0]):
+                return  # it stands for an earlier override's choice
+            self.give_up(head.length)
 
     def give_up(self, first_index: int) -> None:
         """Drops saved records too: of a log that is deleted, has moved away, or was overridden."""
