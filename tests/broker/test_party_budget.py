@@ -2,10 +2,12 @@
 
 import asyncio
 import sys
+import tracemalloc
 from contextlib import asynccontextmanager
 from unittest.mock import Mock
 
 import pytest
+from msgspec import msgpack
 from support.net import Keys, Recorder, broker, on_uvloop, until
 
 from convoy.broker import links
@@ -67,7 +69,6 @@ async def test_a_request_beyond_the_budget_is_put_off_until_an_earlier_one_is_an
         await until(lambda: len(front.asked) == 3)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 83: the budget counts bytes as sent, and not once decoded")
 @on_uvloop
 async def test_a_request_counts_with_the_memory_that_it_takes(tmp_path):
     targets = [f"{number:04x}" for number in range(5000)]  # 25 kB as sent
@@ -76,7 +77,22 @@ async def test_a_request_counts_with_the_memory_that_it_takes(tmp_path):
         link, heard = await front.connect("ann")
         link.send(rq.GetStatus(targets))
         await until(lambda: link.closed or heard.messages or front.asked)
-        assert not front.asked
+        assert not front.asked and heard.messages[0].refused
+
+
+@pytest.mark.parametrize("letters", ["ab", "\u0100", "\U0001f600"])
+@pytest.mark.parametrize("kind", [rq.GetStatus, rq.GetVerdicts])
+def test_no_request_grows_by_more_than_it_is_counted_with(kind, letters):
+    words = [letters[:-1] + chr(ord(letters[-1]) + number) for number in range(25)] * 400
+    data = msgpack.encode(
+        kind(words if kind is rq.GetStatus else {f"{w}{n:x}": -20 for n, w in enumerate(words)})
+    )
+    tracemalloc.start()
+    try:
+        links._decode_request(data)
+        assert len(data) < tracemalloc.get_traced_memory()[1] < links._MOST_GROWTH * len(data)
+    finally:
+        tracemalloc.stop()
 
 
 @on_uvloop

@@ -6,6 +6,8 @@ import time
 from collections import deque
 from functools import partial
 
+from msgspec import DecodeError, Raw, Struct, msgpack
+
 from convoy.broker.core import Broker
 from convoy.broker.disk import Damaged
 from convoy.broker.inbox import Inbox
@@ -39,6 +41,7 @@ _UNREAD_FAILURES = 1000
 # For all the links of one person's credentials:
 PARTY_LINKS = 512
 PARTY_REQUEST_BYTES = 256 << 20  # of requests that are arriving, waiting or being worked on
+_MOST_GROWTH = 32  # of a request in being decoded, if it is all tiny values
 _PARTY_REQUESTS_AT_ONCE = 64
 _PARTY_UNREAD_BYTES = 128 << 20
 _OVER_BUDGET = f"the open requests of these credentials would take over {PARTY_REQUEST_BYTES >> 20} MiB"
@@ -192,6 +195,18 @@ class HostLinks:
             log.warning("host lost", extra={"host": link.peer.name, "reason": link.close_reason})
 
 
+class _Outline(Struct):
+    """What can be read of any request without building its values."""
+
+    type: str
+    id: int = 0
+    scenarios: Raw = Raw()  # bytes, which take no more memory once decoded
+
+
+_decode_outline = msgpack.Decoder(_Outline).decode
+_decode_request = msgpack.Decoder(AnyRequest | Shown).decode
+
+
 class _Client:
     """The open requests of one link."""
 
@@ -226,7 +241,7 @@ class _Party:
 class ClientLinks:
     """Customers and operators. One that does not read its replies waits, with only a few held here."""
 
-    message_type = AnyRequest | Shown
+    message_type = Raw  # decoded here, once it is known to fit the budget
     broker: Broker
 
     def __init__(self) -> None:
@@ -250,31 +265,40 @@ class ClientLinks:
         if link.arriving_bytes and party.is_over_budget:
             link.close(_OVER_BUDGET)
 
-    def received(self, link: Link, request: AnyRequest | Shown) -> None:
-        client = self._clients[link]
-        party, size_bytes = client.party, link.parcel_bytes  # any one of its requests may be nearly all of it
-        if isinstance(request, Shown):
+    def received(self, link: Link, data: Raw) -> None:
+        try:
+            self._take(link, data)
+        except (DecodeError, UnicodeDecodeError, RecursionError, Refused) as error:
+            link.close(f"malformed request: {str(error)[:200]!r}")
+
+    def _take(self, link: Link, data: Raw) -> None:
+        client, outline = self._clients[link], _decode_outline(data)
+        party, packed_bytes = client.party, len(outline.scenarios)
+        size_bytes = packed_bytes + (len(data) - packed_bytes) * _MOST_GROWTH
+        if size_bytes > PARTY_REQUEST_BYTES:
+            self._put_off(link, outline, "the request names too much; ask for it in parts", refused=True)
+        elif len(client.waiting) + client.working >= MAX_OPEN_REQUESTS:
+            self._put_off(link, outline, f"more than {MAX_OPEN_REQUESTS} requests are open")
+        elif party.request_bytes + size_bytes > PARTY_REQUEST_BYTES and outline.type != Shown.__name__:
+            self._put_off(link, outline, _OVER_BUDGET)
+        elif isinstance(request := _decode_request(data), Shown):
             if not client.keeps_receipts:  # once, as each may cost a look at the disk
                 self.broker.receipts.check(request.receipts)
             client.keeps_receipts = True
-        elif len(client.waiting) + client.working >= MAX_OPEN_REQUESTS:
-            self._put_off(link, request, f"more than {MAX_OPEN_REQUESTS} requests are open")
-        elif party.request_bytes + size_bytes > PARTY_REQUEST_BYTES:
-            self._put_off(link, request, _OVER_BUDGET)
         else:
             party.request_bytes += size_bytes
             client.waiting.append((request, size_bytes))
             party.turns[link] = client
             self._serve(party)
 
-    def _put_off(self, link: Link, request: AnyRequest, reason: str) -> None:
+    def _put_off(self, link: Link, request: _Outline, reason: str, refused: bool = False) -> None:
         """Even these answers would pile up for one who goes on asking and never reads."""
         client = self._clients[link]
         client.put_off = client.put_off + 1 if link.backlog_bytes else 0
         if client.put_off > _UNREAD_FAILURES:
             link.close(reason)
         else:
-            link.send(Failure(reason, refused=False, id=request.id))
+            link.send(Failure(reason, refused, id=request.id))
 
     def disconnected(self, link: Link) -> None:
         client = self._clients.pop(link)
