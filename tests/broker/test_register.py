@@ -91,7 +91,6 @@ def test_a_name_whose_key_was_never_seen_comes_back_only_by_invitation():
     assert not register_of(cluster).is_revoked(redeem(cluster, A, "ann", "new key"))
 
 
-@pytest.mark.xfail(strict=True, reason="bug 74: `--all` goes by time for a key that no broker knows")
 def test_a_companys_revocation_ends_an_unseen_key_that_was_issued_by_a_clock_ahead():
     cluster = Cluster()
     invite(cluster, A)
@@ -99,6 +98,8 @@ def test_a_companys_revocation_ends_an_unseen_key_that_was_issued_by_a_clock_ahe
     unseen = Holder("customer", "acme", "ann", "key", cluster.unix_s + 7200)
     cluster.demand(rq.Revoke("acme", None), who=OPERATOR)
     assert register_of(cluster).is_revoked(unseen)
+    invite(cluster, B)
+    assert not register_of(cluster).is_revoked(redeem(cluster, B, "ann", "new key"))
 
 
 def test_entries_of_earlier_releases_keep_their_effect_and_their_revocations_gain_the_keys():

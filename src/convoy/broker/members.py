@@ -151,13 +151,15 @@ class Membership:
         unix_s = max(self._cluster.unix_s(), request.unix_s)
         if not unix_s < _FOR_EVER_UNIX_S:
             raise Refused("the time of a revocation must be a date; check the clock")
-        if name is not None and (company, name) not in register.ever:
+        if name is None or (company, name) not in register.ever:
             unix_s = _FOR_EVER_UNIX_S  # nobody can tell the key that is meant from a later one
         assert request.ticket
         entry = entries.Revoked(
             company, name, unix_s, f"{request.ticket.version} {request.ticket.nonce[:64]}"
         )
         text = f"revoked {name or 'all hosts, customers and viewers'} of {company}"
+        if name is None:
+            text += "; from now on they get in only by invitation, and not from `convoy deploy`"
         return Proposal(entry, f"{text}\nBut {doubt}" if doubt else text)
 
     def _parties(self) -> set[tuple[str, str | None]]:

@@ -24,7 +24,8 @@ class Revocation(Struct, frozen=True):
     """Voids all that a party had been given. It is stored.
 
     A certificate from an invitation is void unless it says that it follows this revocation. Any other is void
-    if the brokers knew its key. Only for the rest, which were issued where no broker saw it, a time decides.
+    if the brokers knew its key. Only for the rest, which were issued where no broker saw it, a time decides:
+    one that never comes, unless this revokes a name whose key the brokers knew.
     """
 
     company: str
