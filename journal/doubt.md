@@ -15,7 +15,7 @@ cases apart, and [a fixed wait for the hosts](lost-data.md) failed whenever the 
 | Every host, or every supplier | Rejected: one supplier's outage would need an operator after every power cut. |
 | Half of the hosts | Rejected: of two hosts, the stale one would do. |
 | **More than half of the hosts** | Chosen. To mislead it, most hosts must have been away since the backup. |
-| **An operator** | Chosen as the way out. It is the command that accepts a loss, since the risk is the same. |
+| **An operator** | Chosen as the way out. It is the command that accepts a loss, since the risk is the same. It needs [a code from a broker's machine](bugs/233-a-revoked-operator-after-a-restore.md). |
 
 Brokers vouch for each other only by answering a fresh question. A heartbeat may have lain in a socket throughout a pause.
 

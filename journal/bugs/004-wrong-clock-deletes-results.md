@@ -12,11 +12,14 @@ same way.
 two middle ones the later, since only an early stamp gets anything deleted. A batch expires by the earliest clock among the
 brokers that are up, and only if those are a majority. The brokers log a clock that is ten minutes off.
 
-**Cost.** A clock that is behind holds the retention up until it is set or its broker stops. A cluster of one broker still has
-one clock. Stamps that earlier releases stored are believed.
+**Cost.** A clock that is behind holds the retention up until it is set or its broker stops. Stamps that earlier releases stored are believed.
 
-**Test.** `tests/broker/test_clocks.py`. Its test of a lone broker is expected to fail.
+**Test.** `tests/broker/test_clocks.py`.
 
 **Tried.** With the time only in routine beats, an invitation outlived its end by a quarter of a second when all clocks were
-stepped together. A broker whose clock is set now beats at once. Counting days on monotonic clocks would need no dates, but
-it would have to be stored all the time, and would not count the time that a cluster is off.
+stepped together. A broker whose clock is set now beats at once.
+
+**One machine.** Brokers that share a machine have one clock. There the directory's master also counts time on its monotonic clock while a retention is set (`broker/retention.py`).
+It saves the count every hundredth of the retention, or hourly, with the batches that it has seen ended. A batch goes only once that count too has grown by the retention.
+So deletion is late by the time that the broker was off, and batches that are there at the upgrade, or when a retention is first set, stay for one more period.
+That is why clusters with several clocks do not count: their disks would need room for two periods. The directory grows by at most 24 small entries a day.

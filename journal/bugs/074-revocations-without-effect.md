@@ -13,10 +13,12 @@ Read: a revoked operator kept the invitations that it had made, and a request th
 
 **Cost.** See the register. A name that was revoked before any key of it was known returns only by invitation.
 
-**Limits.** `--all` still goes by time for a key from `deploy` that no broker was told of or has seen. A broker that is cut off ends a download only once it hears of the revocation.
+**Limits.** A broker that is cut off ends a download only once it hears of the revocation.
 Invitations from before 0.5.0 do not say who made them.
 
 **Test.** `tests/broker/test_register.py`, `tests/trust/test_revoking.py`, and `tests/releases`. The race with a repeated join is rare: in one rerun of 8 tries
 it did not show on 0.4.0 either. A repeated join now gives a certificate that follows the same revocations, so there is nothing left to race.
 
-The limit of `--all` has a test in `tests/broker/test_register.py` that is expected to fail. Voiding every unknown key instead would also void all that `deploy` issues to that company later.
+**`--all`** at first went by time for a key from `deploy` that no broker knew. Nothing can put such a key in order with a revocation, so it now voids them all, as revoking an unknown name does.
+The cost is that the company's later hosts and people need invitations, which the reply says. `deploy` could name the revocations that a key follows, but it never speaks to a broker.
+Test: `test_a_companys_revocation_ends_an_unseen_key_that_was_issued_by_a_clock_ahead`.

@@ -10,7 +10,10 @@ Hosts' messages were limited only by how long they had waited.
 its link. A person's links take turns. Once 256 MiB of hosts' messages wait, the broker takes them before it reads more. A parcel
 holds no more messages than a sender can put in one.
 
-**Cost.** The budget counts bytes as sent. One message of many tiny values takes several times its size once decoded, and a company
+**Decoding.** The budget at first counted bytes as sent, and a request of tiny values takes over 20 times that once decoded. A request now counts 32 times, apart from its packed
+scenarios, and is decoded only if that fits. Limits on the lengths of lists would not have done, as one parcel can hold thousands of requests.
+
+**Cost.** A request of more than 8 MiB besides its scenarios is refused: that is about 500,000 ids. Each is scanned once more. A company
 has a budget for each of its members. Pausing the socket in place of turning requests away would hide the peer's keepalives too.
 
-**Test.** `tests/broker/test_party_budget.py`, where the case of a decoded message is expected to fail.
+**Test.** `tests/broker/test_party_budget.py`.

@@ -5,7 +5,7 @@
 
 **Cause.** A host's receipt had the directory and its own supplier's runs, and the directory does not change during a night.
 
-**Fix.** Each receipt also has the positions of the four runs that its broker saved last, under hashes of their ids.
+**Fix.** Each receipt also has the positions of the four runs that its broker saved last, under [keyed](391-masks-could-be-guessed.md) hashes of their ids.
 
 **Rejected on paper.** A directory entry every few seconds, which grows for ever. Encrypting the positions, as brokers need share no key.
 

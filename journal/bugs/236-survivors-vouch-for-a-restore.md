@@ -15,8 +15,15 @@ Seed 13 of the operations halted again after the override, as a merge that had w
 
 **Not taken.** Vouching only while few brokers are unproven. The survivors would go on passing on the restored brokers' answers, and honest reboots would wait for hosts.
 
-**Limit.** Claims are kept in memory. The restore still shows only when a host dials if all survivors were stopped together after those machines, and hosts vouched for
-them and then left; or if the restored brokers' processes restart before they have heard any survivor.
+**Claims are stored.** At first they were in memory. The restore then went unnoticed if all survivors restarted together, or if the restored brokers restarted before they
+had heard one. The ledger now has the others' claims, and what the broker's own disk had at each start without a witness. That costs an idle broker one commit a second while others are busy.
 
-**Test.** `tests/broker/test_probation.py`: `test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it`.
-`test_the_restore_of_a_runs_machines_shows_though_the_other_brokers_restart_together` shows the limit, and is expected to fail.
+- A commit that only stores claims is not claimed, or the brokers would store each other's claims for ever.
+- A broker claims nothing in a life that is not on its disk, so a claim in a life that it does not know shows an old disk.
+- A slow disk stores claims only along with other changes. With commits of their own, a log on a disk that took 2 s a step elected no master in 30 s.
+
+Whole machines that were backed up one after another now halt when they are restored, with no host: the later backups have claims that the earlier ones lack.
+
+**Limit.** If all brokers die within a second of the first commit that the backup lacks, only receipts show it.
+
+**Tests.** `tests/broker/test_probation.py`: `test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it`, and the three after it.

@@ -6,15 +6,19 @@ and confirmed on a fleet with the first test below.
 
 **Cause.** Brokers took "I know of no loss" from a host that had every reason to think that it had forgotten.
 
-**Fix.** A host says that its receipts have a gap if, at its start, the file is damaged or cannot be written, or the last write had failed. An empty file in
+**Fix.** A host says that its receipts have a gap if, at its start, the file cannot be written, or the last write had failed. An empty file in
 its data folder marks a failed write. Such a host still shows what it has, but does not count towards the hosts that vouch. Its next receipt closes the gap, so
 brokers that may have been restored give it none.
 
-**Not taken.** Counting a missing file as a gap. Every new host has none, and a new cluster whose hosts dialled quickly would wait for an operator.
-So a host whose file was deleted still vouches, like one that has been away since the backup.
+**A deleted file.** Every new host has none, so the host cannot tell. The brokers can: a host whose terms are in the directory has had receipts. So a host that shows none
+does not vouch, and a new host's terms are saved only once the doubt is over, so that nobody waits for it. That also ends the vouching of hosts that joined after the restore.
 
-**Cost.** If most brokers reboot while half the hosts have a gap, an operator must vouch. A host writes the file once more at its start.
+**What failed.** Applying that to all hosts halted the upgrade in `tests/releases`, where one host of two has an emptied data folder. 0.4.0 kept receipts there. A host whose terms
+date from then vouches once without any; its terms are then saved again.
 
-**Tests.** `test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore` in `tests/promises/test_restores.py`, and
-`test_hosts_that_have_lost_their_receipts_do_not_vouch_however_often_they_dial` in `tests/broker/test_probation.py`.
-`test_hosts_whose_files_of_receipts_were_deleted_do_not_vouch`, beside the second, is expected to fail.
+**Not taken.** A mark in the host's data folder. A host that is set up afresh under its old name would have lost that too.
+
+**Cost.** If most brokers reboot while half the hosts have a gap or no receipts, an operator must vouch. A host writes the file once more at its start.
+
+**Tests.** `test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore` in `tests/promises/test_restores.py`, and in `tests/broker/test_probation.py`
+`test_hosts_that_have_lost_their_receipts_do_not_vouch_however_often_they_dial` and the four after it.

@@ -15,7 +15,7 @@ from support.fmus import build as build_quirk
 from support.net import Keys, Recorder
 
 from convoy.cli.main import main
-from convoy.errors import Refused
+from convoy.errors import ConvoyError, Refused
 from convoy.examples.build import build
 from convoy.host import check, config, report
 from convoy.host.audit import Audit
@@ -251,3 +251,23 @@ def test_masking_takes_features_out_of_the_platform():
     if "+fma" not in plain:
         pytest.skip("this CPU has no FMA to mask")
     assert "+fma" not in masked.replace("+fma4", "") and "+avx2" not in masked
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 234: only a greeting shows what is there")
+def test_a_join_greets_no_local_service_that_an_invitation_names(tmp_path):
+    greeted, keys = [], Keys(tmp_path / "cluster")
+
+    def serve(_, writer):
+        greeted.append(True)
+        writer.close()
+
+    async def main():
+        async with await asyncio.start_server(serve, "127.0.0.1", 0) as service:
+            brokers = {"broker-1": f"127.0.0.1:{service.sockets[0].getsockname()[1]}"}
+            ca = keys.authority.ca.public_bytes(Encoding.DER)
+            text = Invitation("host", "voltcell", "token", time.time() + 60, brokers, ca).text()
+            with pytest.raises(ConvoyError):
+                await join(text, Answers(tmp_path), tmp_path / "site" / "host.toml")
+
+    asyncio.run(main())
+    assert not greeted
