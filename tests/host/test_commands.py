@@ -267,7 +267,7 @@ def test_a_join_greets_no_local_service_that_an_invitation_names(tmp_path):
             ca = keys.authority.ca.public_bytes(Encoding.DER)
             text = Invitation("host", "voltcell", "token", time.time() + 60, brokers, ca).text()
             with pytest.raises(ConvoyError):
-                await join(text, Answers(tmp_path), tmp_path / "site" / "host.toml")
+                await join(text, Answers(tmp_path, customers=["acme"], scouts=False), tmp_path / "host.toml")
 
     asyncio.run(main())
     assert not greeted
