@@ -16,7 +16,7 @@ is refused if it is the only state, or lies beyond the unnamed samples. Exempt a
 names too, and a gear selector's positions. That list of words only allows, so a word that it lacks gives a refusal.
 
 **Cost.** `Error` in an unscaled channel with an unknown unit is refused, and so is `Initial position` among measured
-values, or `Crawler` = 9 beside unnamed gears.
+values, or `Crawler` = 9 beside unnamed gears, until `named_values` lists it (381).
 
 **Open.** A code 0 or 1 with an unknown name, such as `No target`, is fed as that number. So is a code in a recording
 that has no unnamed sample, if its table names other states. The file cannot show that this is wrong: a model that was

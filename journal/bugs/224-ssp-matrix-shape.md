@@ -7,6 +7,6 @@ readers.
 
 **Fix.** The import compares the shape with the variable's, or else the connector's.
 
-**Cost.** Where neither states a fixed shape, as can happen offline, only the number is checked.
+**Cost.** Where neither states a fixed shape, as can happen offline, only the number was checked, until 380.
 
 **Test.** `test_a_matrix_must_have_its_parameters_shape` in `tests/scenario/test_ssp.py`.

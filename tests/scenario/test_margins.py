@@ -136,7 +136,7 @@ def test_a_temperature_or_the_same_clock_starts_no_second_table(tmp_path, headin
 
 
 @pytest.mark.parametrize(
-    ("heading", "first", "last"), [("t_ref", 0, 500), ("time_min", 0, 60), ("Time", 100, 160)]
+    ("heading", "first", "last"), [("t_ref", 0, 500), ("time_min", 0, 90), ("Time", 100, 160)]
 )
 def test_but_another_clock_does(tmp_path, heading, first, last):  # bug 370
     csv = f"time,gear,{heading},speed\n0,1,{first},0\n60,1,{last},20"
@@ -168,3 +168,45 @@ def test_a_swept_resolution_keeps_its_place(tmp_path):  # bug 372
     assert resolutions('"*" = 1\n"pack.*" = 0.01', "*") == [0.5, 0.01]
     assert resolutions('"pack.*" = 0.01\n"*" = 1', "pack.*") == [1, 0.5]
     assert "would change nothing" in refusal(tmp_path, text('"*" = 1\n"p*" = 2\n"i*" = 3', "*"))
+
+
+@pytest.mark.parametrize(("to", "how"), [("demand", ""), ("speed", "factor = 0.278")])
+def test_a_sweep_does_not_feed_two_units_in_one_way(tmp_path, to, how):  # bug 378
+    for name, measure in ("a", "km/h"), ("b", "mph"), ("c", "kph"):
+        (tmp_path / f"{name}.csv").write_text(f"time,v [{measure}]\n0,60\n9,60\n")
+
+    def night(second, to=to, how=how):
+        files = f'[tables.c]\nfile = "a.csv"\n[sweep.grid]\nc.file = ["a.csv", "{second}"]\n'
+        return vehicle(wire("c.v", f"inverter.{to}", how) + files)
+
+    assert 'is in "mph" here and in "km/h" elsewhere' in refusal(tmp_path, night("b.csv"))
+    assert plans(tmp_path, night("c.csv"))
+    assert plans(tmp_path, night("b.csv", "speed", "convert = true"))
+    constant = '[constants]\nv = "96 km/h"\n' + wire("constants.v", f"inverter.{to}", how)
+    csv = "name,constants.v [mph]\nus,60" + "\nown," * (not how)
+    assert "elsewhere, but reaches" in refusal(tmp_path, swept(tmp_path, csv, constant))
+
+
+def test_times_of_day_do_not_leave_a_run_only_the_first_row(tmp_path):  # bug 379
+    def extended(first, last):
+        text = driven(tmp_path, f"time,speed\n{first},0\n{last},20")
+        return text.replace('"c.csv"', '"c.csv"\nextend = true')
+
+    for times in ("14:00:00", "14:00:20"), (1700000000, 1700000020):
+        assert "after the run's end" in refusal(tmp_path, extended(*times))
+    assert plans(tmp_path, extended(600, 601))
+
+
+@pytest.mark.parametrize("other", ["time_s", "Elapsed [s]"])
+def test_a_time_without_a_unit_is_held_against_one_that_has_it(tmp_path, other):  # bug 379
+    csv = f"time,{other},speed\n0,0,0\n20000,20,20"
+    assert 'add time_unit = "ms"' in refusal(tmp_path, driven(tmp_path, csv))
+    assert plans(tmp_path, driven(tmp_path, csv.replace("20000", "20")))
+    assert plans(tmp_path, driven(tmp_path, csv).replace('"c.csv"', '"c.csv"\ntime_unit = "ms"'))
+
+
+def test_a_check_does_not_subtract_a_matrix_of_another_shape(tmp_path):  # bug 380
+    outputs = tuple(Variable(name, shape=shape, cells=6) for name, shape in (("p", (3, 2)), ("q", (2, 3))))
+    rule = '[checks.same]\nsignal = "a.p"\nminus = "a.q"\nmax = 0\n'
+    with pytest.raises(Refused, match="has the shape"):
+        planned(tmp_path, "name\nfirst", interface("acme/m", outputs=outputs), rule)

@@ -107,3 +107,26 @@ def test_a_logger_may_have_its_own_names(tmp_path, names):  # bug 371
     [plan] = plans(tmp_path, recorded(tmp_path, [10, 20], "u1", modes(*names), to="mode"))
     assert plan.stated.headings["c.v"].items == tuple(zip(names, (10, 20), strict=True))
     assert resolve(pinned(plan), MODELS) == plan
+
+
+@pytest.mark.parametrize(("scale", "right"), [({}, [50, 100]), ({"a": 0.5, "b": 1}, [26, 51])])
+def test_a_table_may_say_that_a_named_code_is_a_value(tmp_path, scale, right):  # bug 381
+    conversion = {"val_0": 100, "text_0": b"Full"} | ({"default_addr": from_dict(scale)} if scale else {})
+    text = recorded(tmp_path, [50, 100], "u1", conversion, unit="%")
+    assert 'add named_values = ["Full"]' in refusal(tmp_path, text)
+    [plan] = plans(tmp_path, text.replace("[tables.c]", '[tables.c]\nnamed_values = ["Full"]'))
+    assert floats(plan.tables[0].values) == right
+
+
+@pytest.mark.parametrize("unit", ["--", "unitless", "n/a"])
+def test_states_may_say_in_any_way_that_they_have_no_unit(tmp_path, unit):  # bug 381
+    names = {"val_0": 0, "text_0": b"Off", "val_1": 2, "text_1": b"Error"}
+    assert values(tmp_path, [0, 2], "u1", names, unit=unit) == [0, 2]
+
+
+@pytest.mark.parametrize(("own", "converted"), [("1/min", "rpm"), ("Nm", "N*m")])
+def test_a_channel_and_its_conversion_may_spell_one_unit_in_two_ways(tmp_path, own, converted):  # bug 381
+    assert values(tmp_path, [0, 8], "u1", {"a": 2, "b": 0, "unit": converted}, unit=own) == [0, 16]
+    assert "in both" in refusal(
+        tmp_path, recorded(tmp_path, [0, 8], "u1", {"a": 2, "b": 0, "unit": "V"}, unit=own)
+    )

@@ -691,6 +691,23 @@ def test_offline_so_does_one_of_a_row_or_one_that_comes_through_a_connection(tmp
     assert list(unit(plan_of(tmp_path, weaker, **OFFLINE), "pack").parameters["map"]) == [1, 9, 1, 1]
 
 
+def test_offline_a_matrix_keeps_its_shape_for_the_submission(tmp_path):  # bug 380
+    models = [
+        interface(
+            "voltcell/cells", outputs=(Variable("T"),), parameters=(Variable("map", shape=(3, 2), cells=6),)
+        )
+    ]
+
+    def resolved(rows, columns):
+        text = system(pack(bound({"map": matrix(rows, columns)})))
+        (tmp_path / "car.toml").write_text(imported(tmp_path, text, **OFFLINE).toml)
+        return resolve_all(load(tmp_path / "car.toml"), models)
+
+    assert resolved(3, 2)
+    with pytest.raises(Refused, match="must be a list of 3 x 2"):
+        resolved(2, 3)
+
+
 def test_a_matrix_must_have_its_parameters_shape(tmp_path):
     models = [interface("voltcell/cells", parameters=(Variable("map", shape=(3, 2), cells=6),))]
     assert imported(tmp_path, system(pack(bound({"map": matrix(3, 2)}))), models)

@@ -202,6 +202,9 @@ def _probe(rule: Rule, plan: Plan, columns: dict[str, Column]) -> tuple[Probe, V
         other_cells, other = _find(rule.minus, columns)
         if other_cells.count not in (1, cells.count):
             raise Refused(f"{rule.minus} has {other_cells.count} elements, and {rule.signal} {cells.count}")
+        shapes = [[size for size in each.shape if size != 1] for each in (other, variable)]
+        if min(map(len, shapes)) > 1 and shapes[0] != shapes[1]:
+            raise Refused(f"{rule.minus} has the shape {shapes[0]}, and {rule.signal} {shapes[1]}")
         in_table, other_in_table = (each.first >= plan.row_cells for each in (cells, other_cells))
         if in_table:
             variable = compared(plan, rule.signal, variable, other)

@@ -49,6 +49,14 @@ def between(first: Variable | None, second: Variable | None) -> Change | None:
         raise
 
 
+def differ(first: str, second: str) -> bool:
+    """Whether two names are not known to mean one unit."""
+    try:
+        return between(measure(first), measure(second)) is not None
+    except Refused:
+        return True
+
+
 def _are_spelled_alike(first: Variable, second: Variable) -> bool:
     """As `N*m` and `N.m` are, or `1/min` and `rpm`."""
     names = [re.sub(r"[\s*.·^]", "", measures.bare(each.unit or "")) for each in (first, second)]

@@ -1,5 +1,6 @@
 """Reading scenario files, with the tables and sweeps that they name."""
 
+import struct
 from collections import Counter
 from collections.abc import Iterable
 from contextlib import nullcontext
@@ -10,13 +11,15 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import checks, form, limits, patterns, plain, sweep, table_file, toml_file
+from convoy.scenario import checks, connectors, form, limits, patterns, plain, sweep, table_file, toml_file
 from convoy.scenario.definition import CONSTANTS, Mention, Origin, Series, Unit, Wire, at
 from convoy.scenario.definition import Scenario as Scenario
 from convoy.scenario.rules import Check, Figure, Rules
 from convoy.scenario.sweep import Case, SweepEntry
 from convoy.scenario.table_file import TableEntry
 from convoy.scenario.wording import quoted
+
+_TIME_OF_DAY_S = 3600.0  # a table that starts earlier may just hold an event that a short run never reaches
 
 _TablesRead = dict[tuple[TableEntry, tuple[str, ...]], Series]
 
@@ -123,12 +126,14 @@ def _load(path: Path, tables_read: _TablesRead) -> list[Scenario]:
     vehicle.file_labels = _file_labels({s.value for c in cases for s in c.settings if s.key.kind == "file"})
     # A fault may lie in the case or in the vehicle, so a message names both.
     prefix = f"{vehicle.path} with "
-    return [
+    scenarios = [
         vehicle.scenario(
             c if c.origin.startswith(f"{vehicle.path}:") else c._replace(origin=prefix + c.origin)
         )
         for c in cases
     ]
+    vehicle.require_one_unit(scenarios)
+    return scenarios
 
 
 def _file_labels(paths: set[Path]) -> dict[Path, str]:
@@ -139,6 +144,16 @@ def _file_labels(paths: set[Path]) -> dict[Path, str]:
         uses = Counter(tails.values())
         labels = {path: tail for path, tail in tails.items() if uses[tail] == 1} | labels
     return labels
+
+
+def _require_from_start(name: str, table: Series, stop_s: float) -> None:
+    """Times of day, or dates, would leave the run nothing but the first row."""
+    (first_s,) = struct.unpack_from("<d", table.times_s)
+    if first_s > max(stop_s, _TIME_OF_DAY_S):
+        raise Refused(
+            f"tables.{name}: starts at {first_s:.12g} s, after the run's end; name a column that counts from "
+            'the start with time = "HEADING", or add a row for time 0'
+        )
 
 
 class _Vehicle:
@@ -242,7 +257,37 @@ class _Vehicle:
                 seeming_labels=case.seeming_labels,
             )
             form.check(scenario)
+            for name in entries:
+                _require_from_start(name, tables[name], scenario.stop_s)
         return scenario
+
+    def require_one_unit(self, cases: list[Scenario]) -> None:
+        """A connection that does not convert is right for only one unit of the column that it reads."""
+        for wire in (each for each in self._file.connections if not each.convert):
+            (producer, _, column), consumer = wire.source.partition("."), wire.target.partition(".")[0]
+            if (
+                consumer not in self._units
+                or column not in self._columns.get(producer, self.constants)
+                or producer not in cases[0].tables
+            ):
+                continue
+            first: dict[tuple[str, str | None], str] = {}  # by the model that it feeds
+            if (
+                producer not in self._columns
+                and wire.has_factor
+                and (own := table_file.unit_of_constant(self.constants[column]))
+            ):
+                first[self._units[consumer].model, self._units[consumer].version] = own
+            place = cases[0].tables[producer].columns.index(column)
+            for case in cases:
+                if unit := case.tables[producer].column_units[place]:
+                    other = first.setdefault((case.units[consumer].model, case.units[consumer].version), unit)
+                    if other != unit and connectors.differ(other, unit):
+                        raise Refused(
+                            f"{case.origin}: {wire.source} is in {quoted(unit)} here and in {quoted(other)} "
+                            f"elsewhere, but reaches {wire.target} in the same way; use convert = true, or "
+                            "one unit, or a sweep for each"
+                        )
 
     def _require_effect(self, pattern: str) -> None:
         """Of a pattern whose resolution a sweep sets."""

@@ -1,6 +1,7 @@
 """Reading an input table from the channels of an MDF file."""
 
 import re
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
@@ -9,7 +10,17 @@ from asammdf import MDF
 from numpy.typing import NDArray
 
 from convoy.errors import Refused
-from convoy.scenario import headings, limits, mdf_conversions, measures, spreadsheet, titles, unit_words
+from convoy.scenario import (
+    connectors,
+    headings,
+    limits,
+    mdf_conversions,
+    measures,
+    spreadsheet,
+    titles,
+    unit_words,
+)
+from convoy.scenario.connectors import NO_UNITS
 from convoy.scenario.definition import Mention, Series, at
 from convoy.scenario.plan import IN_A_COMMENT
 from convoy.scenario.spreadsheet import Row
@@ -29,7 +40,7 @@ _GAP_WORDS = re.compile(  # of which the name of a gap among measured values is 
     r"(?i)errors?|faulty?|fail(ed|ure)?|init(iali[sz][a-z]+)?|unknown|undefined|reserved|fehler(haft)?"
     r"|sensor|signal|value|wert|indicator|\bor\b|[\W\d_]"
 )
-_NO_UNIT = re.compile(r"(?i)|-|1|bool(ean)?|enum(eration)?|bits?|flag|state|status|none")
+_NO_UNIT = re.compile(r"(?i)|-|1|bool(ean)?|enum(eration)?|bits?|flag|state|status|none|-+|unitless|n/?a")
 _TURNS = re.compile(r"(?i)[1u]? ?/ ?min|min\^?-1|upm")  # physical, though too vague to convert
 _SELECTOR = re.compile(  # these often have a code beyond those of the numbered gears
     r"(?i)(gear[ _]?)?([prnd]|rev(erse)?|r(ü|ue)ckw(ä|ae)rts|park(ing|en)?|neutral|leerlauf|drive)"
@@ -61,12 +72,13 @@ def read(
     extend: bool,
     time: str | None,
     time_unit: str | None,
+    named_values: Collection[str],
 ) -> Series:
     """Each channel keeps its own times, so that none depends on which others are read."""
     with at(str(path)):
         try:
             with path.open("rb") as file, MDF(file) as mdf:
-                channels = [_channel(mdf, name, time, time_unit) for name in columns]
+                channels = [_channel(mdf, name, time, time_unit, named_values) for name in columns]
         except Refused:
             raise
         except OSError as error:
@@ -96,7 +108,9 @@ def read(
     )
 
 
-def _channel(mdf: Any, name: str, time: str | None, time_unit: str | None) -> _Channel:
+def _channel(
+    mdf: Any, name: str, time: str | None, time_unit: str | None, named_values: Collection[str]
+) -> _Channel:
     places = mdf.channels_db.get(name, ())
     if not places:
         raise Refused(f"has no channel {quoted(name)}{suggestion(name, mdf.channels_db)}")
@@ -112,8 +126,11 @@ def _channel(mdf: Any, name: str, time: str | None, time_unit: str | None) -> _C
         channel = mdf.groups[group].channels[index]
         own_unit = getattr(channel, "unit", "")
         stated = (raw.unit, own_unit, *(each.unit for each in mdf_conversions.inner(raw.conversion)))
-        unit = spreadsheet.one_unit(name, *(measures.bare(each.strip()) for each in stated))
-        values, valid, items = _physical(raw, unit)
+        first, *others = [measures.bare(each.strip()) for each in stated if each.strip()] or [""]
+        unit = spreadsheet.one_unit(
+            name, first, *(each for each in others if first in NO_UNITS or connectors.differ(first, each))
+        )
+        values, valid, items = _physical(raw, unit, named_values)
         if not valid.any() or (mdf.version >= "4" and channel.flags & _ALL_INVALID):
             raise Refused("has no valid sample")
         times_s, values = raw.timestamps[valid].astype("<f8") * seconds, values[valid]
@@ -140,7 +157,9 @@ def _seconds(mdf: Any, group: int, time: str | None, chosen: str | None) -> floa
         return measures.COMMON[spreadsheet.one_unit(master.name, *names) or "s"].factor
 
 
-def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[np.bool_], _Items]:
+def _physical(
+    raw: Any, unit: str | None, named_values: Collection[str]
+) -> tuple[NDArray[np.float64], NDArray[np.bool_], _Items]:
     """The converted samples, which of them are values, and the names of those that are states."""
     conversion, every = raw.conversion, np.ones(len(raw.samples), bool)
     if not conversion:
@@ -169,6 +188,12 @@ def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[
     left_out = []
     for code, name in names.items():
         text = _text(name)
+        place = np.searchsorted(codes, code)
+        [number] = mdf_conversions.meanings(default, codes[place : place + 1])
+        has_number = not (scales and isinstance(number, bytes))
+        if text in named_values and has_number:
+            numbers[place] = code if isinstance(number, bytes) else number
+            continue
         if measured:
             # Where no sample is a plain number, the channel may be one of states in spite of its unit.
             is_gap = bool(_MISSING.fullmatch(text)) or (_is_gap(text) and bool(unnamed))
@@ -191,6 +216,8 @@ def _physical(raw: Any, unit: str | None) -> tuple[NDArray[np.float64], NDArray[
             raise Refused(
                 f"its code {code} stands for {quoted(text)}, which is neither surely a value nor known to "
                 f"mean that there is none; {_ADVICE}"
+                + has_number
+                * f"; if it is a value, add named_values = [{quoted(text)}] to the table"
             )
     items = tuple(
         (_text(name), int(code)) for code, name in names.items() if code in states and code == int(code)

@@ -47,6 +47,7 @@ class TableEntry(Struct, frozen=True):
     time_unit: str | None = None
     decimal: Mark | None = None
     sheet: str | None = None  # of a workbook
+    named_values: tuple[str, ...] = ()  # the names of an MDF file's codes that are values
 
 
 def _is_mdf(path: Path) -> bool:
@@ -65,7 +66,13 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         if entry.sheet is not None:
             raise Refused(f"{entry.file}: is no .xlsx workbook, so it has no sheet {quoted(entry.sheet)}")
         return measurement.read(
-            entry.file, columns, entry.interpolation, entry.extend, entry.time, entry.time_unit
+            entry.file,
+            columns,
+            entry.interpolation,
+            entry.extend,
+            entry.time,
+            entry.time_unit,
+            entry.named_values,
         )
     time_names = (entry.time,) if entry.time else _TIME_NAMES
     expected = {_folded(name) for name in (*time_names, *columns)}
@@ -116,6 +123,14 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         sheet = sheet._replace(rows=rows)
         mark = entry.decimal or numerals.decimal_mark(sheet, places)
         times_s = _times(sheet, places[0], units[0], entry.time_unit, mark, said[places[0]])
+        first = rows[0].cells[places[0]]
+        if not (
+            units[0]
+            or entry.time_unit
+            or CLOCK.fullmatch(first)
+            or time_columns.shows_unit(sheet.header.cells[places[0]])
+        ):
+            time_columns.require_seconds(sheet, places, mark, times_s)
         time_columns.refuse_others(sheet, places, mark, unit_row, times_s, is_named=bool(entry.time))
         values = array("d", (_value(sheet, row, place, mark) for row in rows for place in places[1:]))
     return Series(

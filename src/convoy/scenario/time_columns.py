@@ -1,6 +1,7 @@
 """Which of a sheet's columns may hold times, so that a second table does not run on those of the first."""
 
 import itertools
+import math
 import re
 from collections.abc import Sequence
 from contextlib import suppress
@@ -70,6 +71,9 @@ class _Column:
         number = numerals.number(text, mark)
         return None if number is None else number * self._scale
 
+    def span_s(self) -> float:
+        return self._times_s[-1] - self._times_s[0] if self._times_s else 0.0
+
     def _keeps_pace(self, slack_s: float = 0.0) -> bool:
         """Whether it stays within half a row of the table's times, but for where it starts."""
         own, other = self._own_s, self._times_s
@@ -104,6 +108,27 @@ class _Column:
             return bool(unit_of(self._heading, self._below))
         unit = spreadsheet.split_unit(self._heading)[1]
         return not unit or bool(unit_of(unit))
+
+
+def require_seconds(sheet: Sheet, places: list[int], mark: Mark, times_s: Sequence[float]) -> None:
+    """Of times that state no unit. Refused if another column gives the same times, and shows their unit."""
+    ends, own_s = sheet._replace(rows=[sheet.rows[0], sheet.rows[-1]]), (times_s[0], times_s[-1])
+    for place, heading in enumerate(sheet.header.cells):
+        if place not in places and shows_unit(heading) and may_hold_times(heading, "", starts_table=True):
+            span_s = _Column(ends, place, "", mark, own_s).span_s()
+            for unit in ("ms", "us", "ns", "min", "h") if span_s else ():
+                if math.isclose((own_s[1] - own_s[0]) * measures.COMMON[unit].factor, span_s, rel_tol=1e-3):
+                    raise Refused(
+                        f"column {quoted(sheet.header.cells[places[0]])}: going by {quoted(heading)}, "
+                        f'it may be in {unit}; add time_unit = "{unit}" or "s"'
+                    )
+
+
+def shows_unit(heading: str) -> bool:
+    """Whether a time's heading has its unit, set apart or in its name."""
+    with suppress(Refused):
+        return bool(unit_of(heading) or headings.unit(heading, headings.SECONDS))
+    return False
 
 
 def refuse_others(

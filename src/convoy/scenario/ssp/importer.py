@@ -253,6 +253,9 @@ class _Draft:
         if unit:
             given = [f"{element!r} {unit}" for element in given]
         value = given if is_array else given[0]
+        if not own_shape and sum(size > 1 for size in bound.shape) > 1:  # so that the submission checks it
+            for size in reversed(bound.shape[1:]):
+                value = [value[first : first + size] for first in range(0, len(value), size)]
         if kind == "parameter" or (kind == "input" and (is_wired or not is_number)):
             owner, _, parameter = name.partition(".")
             self.units[owner].setdefault("parameters", {})[parameter] = value
@@ -316,7 +319,7 @@ class _Draft:
 
 
 def _require_shape(bound: Bound, name: str, shape: tuple[int, ...]) -> None:
-    """A scenario lists an array's values flat, so later only their number can be checked."""
+    """Against a shape that the model or the connector fixes."""
     given, wanted = ([size for size in each if size != 1] for each in (bound.shape, shape))
     if min(len(given), len(wanted)) > 1 and given != wanted and math.prod(given) == math.prod(wanted):
         sizes = [" x ".join(map(str, each)) for each in (bound.shape, shape)]
