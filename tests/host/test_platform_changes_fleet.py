@@ -277,3 +277,35 @@ def test_only_a_run_that_has_not_begun_and_names_no_platform_gets_a_new_one(lab,
         assert lab.columns(bound)["a.y"][-1] == 1
         lab.wait(begun, lambda status: (status["saved_step"] or 0) > stalled_at)
         assert set(client.result(begun, partial=True).table()["a.y"].to_pylist()[1:]) == {1}
+
+
+def update_under_a_run(lab, monkeypatch):
+    """Gives a run that has begun, and one that waits for its seat. The update changes no bit."""
+    old, new = (
+        lab.compile(f"int release = {n}; double density(double t) {{ return t; }}", "libprops.so")
+        for n in (1, 2)
+    )
+    library = lab.write("system/libprops.so", old)
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(library.parent))
+    step = f'{STEP} while (R[3] == 2 && t > 0.5 && access("{lab.folder}/go", F_OK)) usleep(10000);'
+    lab.fmu("m", [Y, GAIN], link=["-L.", "-lprops"], top="double density(double);", step=step)
+    lab.up(more="defaults.seats = 1")
+    begun = lab.submit(lab.scenario("begun", {"a": ("m", "parameters = { gain = 2 }")}))
+    lab.wait(begun, lambda status: status["saved_step"] not in (None, -1))
+    queued = lab.submit(lab.scenario("queued", {"a": "m"}))
+    lab.write("new", new).replace(library)
+    lab.wait(queued, lambda status: status["state"] == "stalled" or "platform" in str(status["notes"]))
+    lab.write("go", "")
+    return begun, queued
+
+
+def test_a_run_that_has_lost_its_platform_leaves_its_seat_to_the_others(lab, monkeypatch):
+    _, queued = update_under_a_run(lab, monkeypatch)
+    assert lab.wait(queued, seconds=60)["state"] == "finished"
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, reason="bug 352: a run that has begun keeps its platform")
+def test_a_run_that_has_begun_outlasts_an_update_that_changes_no_bit(lab, monkeypatch):
+    begun, _ = update_under_a_run(lab, monkeypatch)
+    assert lab.wait(begun, seconds=30)["state"] == "finished"
