@@ -315,3 +315,16 @@ def test_a_broker_that_was_never_added_leaves_an_override_to_the_others():
     reply = cluster.ask(rq.Override(["b1", "b2"], True), "b4", OPERATOR)
     assert isinstance(reply, rq.Failure) and not reply.refused
     assert "Done" in cluster.demand(rq.Override(["b1", "b2"], True), "b3", OPERATOR).text
+
+
+def test_a_broker_keeps_the_machine_and_public_address_that_a_later_add_leaves_out():
+    cluster = Cluster()
+
+    def added(*fields):
+        return cluster.demand(rq.AddBroker(*fields), who=OPERATOR).text
+
+    assert "the machine north;" in added("n1", "10.0.0.1:1", "north", "north.example:1")
+    assert added("n2", "10.0.0.1:2").endswith("the machine north")
+    assert added("s1", "10.0.0.2:1").endswith("the machine 10.0.0.2")
+    assert added("n1", "10.0.0.1:3").endswith("north; hosts and customers reach it at north.example:1")
+    assert {each.machine for each in cluster.demand(rq.GetBrokers()).brokers if "n" in each.name} == {"north"}

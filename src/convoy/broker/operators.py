@@ -21,6 +21,7 @@ from convoy.wire import override_code
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
 from convoy.wire.peers import AtRisk, Doomed, FindDoomed, Risks
+from convoy.wire.route import split_address
 
 log = logging.getLogger(__name__)
 
@@ -123,8 +124,17 @@ class OperatorRequests:
 
     # Brokers
 
+    def _site(self, request: rq.AddBroker) -> Site:
+        """A new broker is taken to be on the machine of those that have its HOST."""
+        sites, host = self._directory.brokers, split_address(request.address)[0]
+        beside = {each.machine for each in sites.values() if split_address(each.address)[0] == host}
+        guess = Site(request.address, beside.pop() if len(beside) == 1 else host.replace(":", "_"))
+        before = sites.get(request.name, guess)
+        public_address = request.public_address or before.public_address
+        return Site(request.address, request.machine or before.machine, public_address)
+
     def _add(self, request: rq.AddBroker) -> Proposal:
-        name, site = request.name, Site(request.address, request.machine, request.public_address)
+        name, site = request.name, self._site(request)
         check_site(name, site)
         if name in self._directory.removed | self._directory.leaving | self._cluster.logs.written_off():
             raise Refused(f"{name} was removed, and a broker's name is never used again; choose a new one")
@@ -133,6 +143,9 @@ class OperatorRequests:
                 raise Refused(f"{other} has the address {site.address}; remove it first, or choose another")
         known_before = name in self._directory.brokers
         text = f"{name} is {'now' if known_before else 'added,'} at {site.address}"
+        text += f", on the machine {site.machine}"
+        if site.public_address:
+            text += f"; hosts and customers reach it at {site.public_address}"
         return Proposal(entries.BrokerAdded(name, site), text)
 
     def _require_broker(self, name: str) -> None:

@@ -21,7 +21,8 @@ app = typer.Typer(no_args_is_help=True)
 Name = Annotated[str, typer.Argument(metavar="NAME", help="A broker's name.")]
 Address = Annotated[str, typer.Argument(metavar="HOST:PORT", help="Where the other brokers reach it.")]
 Machine = Annotated[
-    str | None, typer.Option(help="Brokers on one machine share no log's replicas [default: its HOST].")
+    str | None,
+    typer.Option(help="Brokers on one machine share no log's replicas [default: as before, or by HOST]."),
 ]
 PublicAddress = Annotated[
     str | None, typer.Option(metavar="HOST:PORT", help="Where hosts and customers reach it, if elsewhere.")
@@ -111,9 +112,6 @@ def add(
     profile: Profile = None,
 ) -> None:
     """Take a new broker into the cluster, or change a broker's address."""
-    from convoy.wire.route import split_address
-
-    machine = machine or split_address(address)[0].replace(":", "_")
     _order(profile, rq.AddBroker(name, address, machine, public_address))
 
 

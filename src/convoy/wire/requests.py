@@ -350,11 +350,11 @@ class Delete(Change):
 
 
 class AddBroker(Change):
-    """Reply: Done."""
+    """Reply: Done. A known broker keeps what is left out."""
 
     name: str
     address: str
-    machine: str
+    machine: str | None = None
     public_address: str | None = None  # where hosts and customers reach it, if not at `address`
 
 
