@@ -80,3 +80,13 @@ def test_a_running_host_dials_a_removed_broker_that_a_restore_has_brought_back(l
     cluster.fleet.start("broker-1")
     assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
     assert finishes(cluster)
+
+
+def test_a_host_follows_a_broker_that_moves_unless_its_file_has_another_way_there():
+    book = BrokerBook({"a": "a:1", "b": "tunnel:1"})
+    book.hear("a", listing("ab", 1))
+    for index in 2, 3:
+        book.hear("a", Brokers((0, 1, index), {"a": f"a:{index}", "b": f"b:{index}"}, True))
+        assert book.to_dial() == {"a": f"a:{index}", "b": "tunnel:1"}
+    book.lose("a")
+    assert book.to_dial() == {"a": "a:3", "b": "tunnel:1"}

@@ -226,7 +226,7 @@ class Service:
             if addresses.get(name) != dialer.address:
                 self._dialers.pop(name).stop()
         for name in addresses.keys() - self._dialers.keys():
-            vet = None if name in self._config.brokers else self._reach.vet
+            vet = None if addresses[name] == self._config.brokers.get(name) else self._reach.vet
             route = Route(self._config.proxy, self._config.ca_file, vet)
             self._dialers[name] = Dialer(name, addresses[name], self._credentials, self, ToHost, route)
             self._dialers[name].start()
