@@ -1,12 +1,13 @@
 """A run whose worker is held up by its machine says so, long before the worker is given up."""
 
+import json
 import os
 import signal
 from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
-from support.lab import GAIN, Y
+from support.lab import GAIN, U, Y
 
 from convoy.host.standstill import Standstill
 
@@ -42,8 +43,8 @@ def test_a_stopped_worker_stalls_its_run_until_it_goes_on(lab):
 
 def test_a_hanging_disk_stalls_a_run_that_waits_but_a_slow_step_does_not(lab):
     """Opening a pipe that nobody reads hangs as a disk does."""
-    run = start(lab, f'do usleep(2000); while (!access("{lab.folder}/hang", F_OK));')
-    hang = lab.write("hang", "")
+    run = start(lab, f'usleep(2000); close(open("{lab.folder}/hang", O_RDONLY));')
+    os.mkfifo(hang := lab.folder / "hang")
     assert (
         lab.wait(run, lambda status: status.get("held_up") or status["state"] != "running")["state"]
         == "running"
@@ -55,7 +56,7 @@ def test_a_hanging_disk_stalls_a_run_that_waits_but_a_slow_step_does_not(lab):
             os.link(pipe, draft)
     stalled = stall_of(lab, run)
     assert stalled["notes"][0] == "The worker of x on s-1 waits for a disk that does not answer."
-    hang.unlink()
+    hang.rename(lab.folder / "over").write_text("")
     pipe.read_bytes()
     assert goes_on(lab, run, stalled)
 
@@ -66,3 +67,17 @@ def test_a_long_wait_in_the_kernel_counts_though_the_agents_own_disk_answers(tic
     for _ in range(ticks):
         standstill.tick(0.5, is_still=True, disk_hangs=False)
     assert standstill.why == why
+
+
+@pytest.mark.parametrize("in_a_call", [True, False])
+def test_a_stopped_worker_is_rebuilt_after_the_hang_timeout(lab, in_a_call):
+    lab.fmu("m", [U, Y], step="R[2] += h;" + "if (m->s.k == 20) sleep(4);" * in_a_call)
+    lab.fmu("far", [U, Y], step="R[2] += h;", supplier="t")
+    lab.up(round_trip_ms=20, more="defaults.hang_timeout_s = 6")
+    wires = [("a.y", "b.u"), ("b.y", "a.u")]
+    run = lab.submit(lab.scenario("loop", {"a": "m", "b": "t/far"}, wires, stop=1000))
+    lab.wait(run, lambda status: (status["saved_step"] or 0) >= 19)
+    nodes = json.loads(lab.fleet("status", "--json").stdout)["nodes"]
+    for pid in next(node for node in nodes if node["name"] == "s-1")["pids"][2:]:
+        os.kill(pid, signal.SIGSTOP)
+    lab.wait(run, lambda status: status["recoveries"], seconds=50)

@@ -303,9 +303,12 @@ class Tenant:
         self._stuck_s = self._stuck_s + elapsed_s if still and unit >= 0 else 0.0
         idle = still and unit < 0 and not self._waits_for_link
         units, library = self.place.spec.units, self._agent.library
-        if self._dues.silent_s(elapsed_s, idle) >= _SILENT_S:
+        patience_s = _SILENT_S
+        if self.standstill.why == "stopped":
+            patience_s = max(library.hang_timeout_s(each.model) for each in units)
+        if self._dues.silent_s(elapsed_s, idle) >= patience_s:
             cause: Literal["hung", "unknown"] = "hung" if self.snapshotting.writing else "unknown"
-            self._lose(cause, f"the worker did not answer within {_SILENT_S:.0f} s")
+            self._lose(cause, f"the worker did not answer within {patience_s:.0f} s")
         elif self._stuck_s and self._stuck_s >= library.hang_timeout_s(units[unit % len(units)].model):
             self._lose("hung", f"a call did not return within {self._stuck_s:.0f} s")
         else:
