@@ -1,5 +1,6 @@
 """Instances of real models, counted by a lock that each holds for as long as its process lives."""
 
+import json
 import time
 
 import pytest
@@ -70,3 +71,35 @@ def test_runs_that_wait_for_a_seat_hold_up_no_run_of_another_model(lab, key):
     lab.wait(waiting[0], lambda status: "waiting for seats" in str(status["notes"]))
     lab.convoy("cancel", first)
     assert [lab.wait(run)["state"] for run in waiting] == ["finished"] * 3
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("limit", ["seats = 2", "host_seats = 1"])
+def test_a_run_keeps_its_seats_between_two_attempts_to_start(lab, limit):
+    """Its licensed model needs the stop time, and each attempt waits for another that is slow to start."""
+    lab.fmu("licensed", [U, Y], step="R[2] += h;", setup="R[6] = has_stop;", enter="if (!R[6]) return 3;")
+    lab.fmu("slow", [U, Y], step="R[2] += h;", new="sleep(2);", supplier="t")
+    lab.up(hosts=2, round_trip_ms=40, more=f"cores = 8\npolicy.licensed.{limit}")
+    units = {"a": "licensed", "b": "licensed", "c": "t/slow"}
+    runs = [lab.submit(lab.scenario(f"c{n}", units)) for n in range(3)]
+    assert [lab.wait(run)["state"] for run in runs] == ["finished"] * 3
+    for host in "s-1", "s-2":
+        logs = sorted(lab.dir.glob(f"nodes/{host}/data/audit/*.jsonl"))
+        entries = [json.loads(line) for log in logs for line in log.read_text().splitlines()]
+        starts = [each["run"] for each in entries if each["event"] == "started"]
+        assert starts and starts == sorted(starts, key=runs.index)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 424: its second computation waits for a seat")
+def test_a_run_beyond_a_lowered_limit_finishes(lab):
+    lab.fmu("m", [U, Y], step="R[2] += h;")
+    lab.fmu("far", [U, Y], step="R[2] += h;", supplier="t")
+    lab.up(round_trip_ms=20, more="cores = 4\npolicy.m.seats = 2")
+    units, wires = {"a": "m", "b": "t/far"}, [("a.y", "b.u"), ("b.y", "a.u")]
+    short, long = (lab.submit(lab.scenario(f"c{stop}", units, wires, stop=stop)) for stop in (30, 10_000))
+    for run in short, long:
+        lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    config = lab.dir / "nodes/s-1/host.toml"
+    config.write_text(config.read_text().replace("seats = 2", "seats = 1"))
+    lab.wait(short, lambda status: status["saved_step"] == 300)
+    assert lab.wait(short, seconds=15)["state"] == "finished"

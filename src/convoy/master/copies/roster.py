@@ -76,7 +76,7 @@ class Roster:
             slot.working, slot.last_host = copy, copy.host.name
         elif role is Role.SECOND:
             slot.second = copy
-        else:
+        elif role is not Role.RETIRED:
             slot.successor = copy
 
     def adopt_place(self, slot: Slot, place: Place, role: Role = Role.WORKING) -> Copy | None:
@@ -98,6 +98,14 @@ class Roster:
         second = role is Role.SECOND
         rank = (_BEFORE_EVERY_RUN, *self.rank[1:]) if second else self.rank
         self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, urgent, second))
+        return copy
+
+    def keep_seats(self, slot: Slot, host: Host) -> Copy:
+        """A reservation that is never started. Being first in line, it keeps queued runs from those seats."""
+        job, marks = self._job, slot.marks
+        copy = self.adopt(f"{job.id}.{next(self._numbers):x}", slot, host, Role.RETIRED)
+        place = job.id, marks.index, self._epoch, job.customer, marks.group.spec
+        self.send(copy, Reserve(copy.name, *place, (_BEFORE_EVERY_RUN, *self.rank[1:]), 0.0, 0, False, True))
         return copy
 
     def attach(self, copy: Copy) -> None:

@@ -45,12 +45,13 @@ class Starter:
         self._patient_until_s = float("inf")
         self._granted: set[Copy] = set()  # sent a Start in the place that they queued for, and yet to answer
         self._resuming: set[Copy] = set()  # until they have confirmed their new turn
+        self._keepers: dict[Slot, Copy] = {}  # of the seats of groups that are between two copies
 
     def begin(self, adopted: bool) -> None:
         """With the copies that the slots have: just granted, or `adopted` from an earlier master."""
         self._started_s, self._search, self._suspects = self._clock.now_s, Search(), {}
         self._attempt = Attempt(self._exact, self._search.treatments)
-        self._dialogues, self._resuming = self._attempt.dialogues, set()
+        self._dialogues, self._resuming, self._keepers = self._attempt.dialogues, set(), {}
         self._granted = set() if adopted else {slot.working for slot in self._slots if slot.working}
         for slot in self._slots:
             slot.history.refused_since_s = None
@@ -112,6 +113,9 @@ class Starter:
             self._replace(slot)
 
     def _release(self, copy: Copy) -> None:
+        slot, host = copy.slot, copy.host
+        if slot not in self._keepers and host.reachable and self._hosts.ration(slot.marks.group):
+            self._keepers[slot] = self._roster.keep_seats(slot, host)
         self._roster.release(copy)
         self._granted.discard(copy)
         self._resuming.discard(copy)
@@ -119,6 +123,8 @@ class Starter:
     def receive(self, copy: Copy, message: FromCopy) -> None:
         dialogue = self._dialogues.get(copy.slot.marks.index)
         match message:
+            case _ if copy.role is Role.RETIRED:
+                return  # it only keeps seats
             case Resumed() if message.turn == copy.stream.turn:
                 self._resuming.discard(copy)
             case Lost() | Declined():
@@ -289,6 +295,8 @@ class Starter:
                 self._replace(slot)
 
     def _finish(self) -> None:
+        for keeper in self._keepers.values():
+            self._roster.release(keeper)
         for slot in self._slots:
             copy, slot.history = slot.working, History()
             assert copy
