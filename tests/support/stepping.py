@@ -244,6 +244,8 @@ class Host:
     def forget(self, run, group):
         self.world.vault.pop((run, group), None)
 
+    unready = ()
+
     def offers(self):
         shared = least(self.config.defaults.seats, self.config.defaults.instances)
         return [

@@ -3,7 +3,7 @@
 import functools
 import logging
 from collections import ChainMap, Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 
 import msgspec
 
@@ -26,6 +26,8 @@ Version = bytes
 """An encoded Interface. Comparing these is quick, and holds even where a start value is NaN."""
 
 _Entry = tuple[str, Version, bool]  # of an offer: model, version, current
+
+_StandIn = tuple[Version, set[str]]  # it is current for want of its successor; all that host's builds
 
 _REMEMBERED_VERSIONS = 8
 _SLICE_BYTES = 256 << 10
@@ -54,6 +56,7 @@ class Catalogue:
         self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
+        self._stand_ins: dict[str, dict[str, _StandIn]] = {}  # by model and host
         self._draining: set[str] = set()  # hosts
         self._drained: Counter[Version] = Counter()  # how many of those call a version current
         self._withdrawn: set[Version] = set()  # by a host that is up, while the directory has them
@@ -89,7 +92,7 @@ class Catalogue:
         if last.statement:
             self.statements.hear(supplier, host, last.statement)
         before = self._offers.get(host, [])
-        self._replace(host, entries)
+        self._replace(host, entries, {f"{supplier}/{name}" for name in last.unready})
         self._withdrawn |= {version for _, version, _ in before}
         self._withdrawn &= {
             version
@@ -112,8 +115,15 @@ class Catalogue:
         offers = (entry for host in self._draining for entry in self._offers.get(host, ()))
         self._drained = Counter(version for _, version, current in offers if current)
 
-    def _replace(self, host: str, entries: list[_Entry]) -> None:
+    def _replace(self, host: str, entries: list[_Entry], unready: Container[str] = ()) -> None:
         self._baskets.pop(host, None)
+        for model, _, _ in self._offers.get(host, ()):
+            if self._stand_ins.get(model, {}).pop(host, None) and not self._stand_ins[model]:
+                del self._stand_ins[model]
+        for model, version, current in entries:
+            if current and model in unready:
+                builds = {_build(each) for other, each, _ in entries if other == model}
+                self._stand_ins.setdefault(model, {})[host] = version, builds
         self._count(self._offers.pop(host, []), -1)
         if entries:
             self._offers[host] = entries
@@ -155,6 +165,8 @@ class Catalogue:
         """
         known = self._directory.models.get(model, ())
         votes = self._current.get(model)
+        if votes and known and model in self._stand_ins:
+            votes = votes - self._outdated(model, _build(known[0]))
         if not votes:
             return self._known.get(model, ())
         current = known[0] if known and known[0] in votes else max(votes, key=lambda v: (votes[v], v))
@@ -163,6 +175,12 @@ class Catalogue:
             alike = [version for version in serving if _build(version) == _build(current)]
             current = max(alike, key=lambda v: (serving[v], v), default=current)
         return (current, *sorted(version for version in self._offered[model] if version != current))
+
+    def _outdated(self, model: str, current: str) -> Counter[Version]:
+        """A host that was down while a build was replaced stands in with the old one, and lacks the new."""
+        return Counter(
+            version for version, builds in self._stand_ins[model].values() if current not in builds
+        )
 
     def news(self) -> Iterator[ModelKnown]:
         """What the directory lacks or should forget. A version that merely went out of reach is no news."""

@@ -109,7 +109,8 @@ class Agent:
                 interface = replace(interface, scouts=False, scouts_problem=SCOUTS_LOST)
             models[index] = replace(model, interface=interface)
         distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts), sorted(self.lost_scouts)
-        self.shell.send(broker, Offer(models, config.cores, config.memory_bytes, self.statement, *distrusted))
+        room = config.cores, config.memory_bytes
+        self.shell.send(broker, Offer(models, *room, self.statement, *distrusted, self.library.unready))
 
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""

@@ -56,6 +56,7 @@ class Library:
         self.problems: dict[str, str] = {}  # by model: why its file is not on offer
         # Held while a model is prepared. It allows one instance at a time.
         self.seat: Callable[[str], contextlib.AbstractAsyncContextManager[object]] = contextlib.nullcontext
+        self.unready: list[str] = []  # the models in the folder that are not prepared as they are there
         self._config = config
         self._on_change = on_change
         self._shelf = Shelf(config.data.absolute() / "models", platform_id())
@@ -412,7 +413,10 @@ class Library:
             key: bool(self._versions[key].stamp) for key in self._prepared if key not in self._withdrawn
         }
         self.former = former.updated(self.former, self._versions.values())
-        if self._offers_stale or wanted != self._wanted:
+        files = self._seen or {}
+        ready = {name for name, sha256 in wanted if is_in(files, self._versions[name, sha256])}
+        before, self.unready = self.unready, sorted(files.keys() - ready)
+        if self._offers_stale or wanted != self._wanted or before != self.unready:
             self._offers_stale, self._untidy, self._wanted = False, True, wanted
             self._make_offers()
             self._on_change()

@@ -40,7 +40,7 @@ from convoy.host.unfaithful import Unfaithful
 from convoy.vault.access import discard, in_thread, remove
 from convoy.wire.background import Background
 from convoy.wire.hosting import Brokers, Elsewhere, Load, Message, Offer, Pins
-from convoy.wire.identity import Credentials
+from convoy.wire.identity import Barred, Credentials
 from convoy.wire.link import Dialer, Link, Route
 from convoy.wire.offers import in_parts
 from convoy.wire.stepping import ForCopy, Guess, Inputs, ToHost
@@ -247,14 +247,17 @@ class Service:
             await asyncio.gather(self._beat(), *map(_persist, jobs))
         finally:
             self._agent.on_room = lambda: None
-            for tenant in list(self._agent.tenants.values()):
-                self._agent.evict(tenant)  # for the audit log
+            self._evict_all()  # for the audit log
             self._closed = True
             self._follow_brokers()
             self._nursery.close()
             self._snapshots.close()
             self._library.close()
             self._audit.close()
+
+    def _evict_all(self) -> None:
+        for tenant in list(self._agent.tenants.values()):
+            self._agent.evict(tenant)
 
     async def _read_drain_order(self) -> None:
         self._told_to_drain = await in_thread(report.drain_file(self._config).exists)
@@ -278,6 +281,8 @@ class Service:
             sum(range(_PROBE_SIZE))
             self._agent.meter.note_probe(time.thread_time() - began_s)
             self._agent.tick()
+            if not self._links and any(isinstance(each.problem, Barred) for each in self._dialers.values()):
+                self._evict_all()  # no broker will ever release them
             settled = (
                 not self._library.is_preparing or self._probes.behind_runs or time.monotonic() > ready_by_s
             )

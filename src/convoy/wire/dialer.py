@@ -20,7 +20,7 @@ from convoy.errors import ConvoyError, Unavailable
 from convoy.wire import handshake
 from convoy.wire.channel import HANDSHAKE_LIMIT_S, Handler, Link
 from convoy.wire.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome
-from convoy.wire.identity import Certificate, Credentials, Denied, Identity
+from convoy.wire.identity import Barred, Certificate, Credentials, Denied, Identity
 from convoy.wire.opening import open_websocket
 from convoy.wire.route import Route, describe_proxy, public_tls, split_address
 from convoy.wire.write_offs import WriteOffs
@@ -72,7 +72,7 @@ class Greeter:
         try:
             if isinstance(message, Refusal):
                 reason = "".join(filter(str.isprintable, message.reason))
-                raise Denied(reason) if message.final else Unavailable(reason)
+                raise (Barred if self._broker else Denied)(reason) if message.final else Unavailable(reason)
             if isinstance(message, Challenge):
                 self._broker = self._check(link, message)
                 statement = handshake.statement("dialler", self._broker.name, self.nonce, message.nonce)

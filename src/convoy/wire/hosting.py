@@ -56,6 +56,7 @@ class Offer(Message):
     unfaithful: Builds = []
     unlike_scouts: Builds = []
     lost_scouts: Builds = []  # in a run, by what their models did
+    unready: list[str] = []  # models whose files it has yet to prepare. A predecessor may stand in as current
 
 
 class Elsewhere(Message):

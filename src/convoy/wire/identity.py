@@ -47,6 +47,10 @@ class Denied(Refused):
     """One side of a connection would not accept the other. Dialling again will not help."""
 
 
+class Barred(Denied):
+    """A broker that has proven itself will not have these credentials."""
+
+
 class Identity(msgspec.Struct, frozen=True):
     """What a certificate says about its holder."""
 
@@ -164,7 +168,7 @@ class Credentials:
         self.certificate = Certificate(der, ca)
         self.identity = self.certificate.identity
         self.cluster = ca.fingerprint(hashes.SHA256()).hex()[:16]  # the folder may have served another before
-        self.write_offs = WriteOffs(folder, self.cluster)
+        self.write_offs = WriteOffs(folder, self.cluster, shared=self.identity.role not in ("host", "broker"))
         self._key = key
         if self.certificate.key != key.public_key():
             raise Denied("the certificate belongs to another key")

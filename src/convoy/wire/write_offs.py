@@ -33,10 +33,14 @@ class _Link(Protocol):
 
 
 class WriteOffs:
-    """They lie beside the credentials, whose other users add to them too."""
+    """They lie beside the credentials."""
 
-    def __init__(self, folder: Path, cluster: str) -> None:
-        """`cluster` tells them from those of one that the folder was used for before."""
+    def __init__(self, folder: Path, cluster: str, shared: bool = True) -> None:
+        """`cluster` tells them from those of one that the folder was used for before.
+
+        If other programs add to them, they are `shared`, and read at each dial. A node cannot wait for that.
+        """
+        self._shared = shared
         self._path = folder / WRITE_OFFS_FILE
         self._prefix = f"{cluster} "
         self._links: WeakKeyDictionary[_Link, str] = WeakKeyDictionary()
@@ -52,7 +56,8 @@ class WriteOffs:
 
     def watch(self, link: _Link, broker: str) -> None:
         """Tells a written-off broker so, and raises Unavailable. Closes the link should it ever be one."""
-        self._read()
+        if self._shared:
+            self._read()
         if broker in self.notices:
             link.send(self.notices[broker])
             raise Unavailable(_reason(broker))  # not Denied: the others may only be out of reach

@@ -189,8 +189,12 @@ class Hosts:
             groups = [group for group in plan.groups if group.supplier == supplier]
             hosts = list(self.by_supplier[supplier])
             reason = yield from packing.over_quota(supplier, groups, hosts)
-            # A host that is away may come back with more.
-            if any(h.connected for h in hosts) and all(h.connected or h.quiet_s > _RETIRED_S for h in hosts):
+            # A host that is away may come back with more, and so may one that is preparing a model.
+            models = {unit.model for group in groups for unit in group.spec.units}
+            settled = (
+                models.isdisjoint(h.offer.unready) if h.connected else h.quiet_s > _RETIRED_S for h in hosts
+            )
+            if any(h.connected for h in hosts) and all(settled):
                 reason = reason or (yield from packing.obstacle(supplier, groups, hosts))
             if reason:
                 return reason
