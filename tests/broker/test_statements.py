@@ -58,5 +58,5 @@ def test_a_host_is_told_of_each_change_once_and_only_of_its_own_supplier():
     assert statements.greet("ash", "ash-1").shared == []
     statements.hear("ash", "ash-2", Statement(1, {"toy": STRICT}))
     for _ in range(2):
-        statements.tell(lambda host, message: sent.append((host, message.shared)))
+        statements.tell(lambda host, message: sent.append((host, message.shared + message.unsaved)))
     assert sent == [("ash-1", [Shared("toy", STRICT, ("ash-2",))])]
