@@ -8,6 +8,18 @@ machine: 5 of the 320 runs with scouts paused for over 5 s, the worst for 6.7 s.
 
 **What was tried.** Resting after a slow fork, plain steps beside a late scout, a lot for the first try, and two kinds of niceness: see that page. They took the worst from 27 s to 7 s.
 
+Then a gate: one worker of a host forks at a time, and one that finds it shut takes plain steps, so that no fork queues behind another. It was taken out.
+`bench standstill --seconds 35 --runs 150 --costly 50` on three cores of a busy machine, two runs each, by turns, with no check of the rows:
+
+| Runs with scouts | Worst pause | Median steps of cheap runs | Of costly runs |
+| --- | --- | --- | --- |
+| As it is | 5.8, 3.2 s | 451, 489 | 34, 39 |
+| With the gate | 2.9, 4.1 s | 35, 28 | 32, 41 |
+
+The pauses differ no more than two runs of one build do, and cheap runs lose over nine tenths of their steps. With 400 runs, the worst pauses were 16.9 and 8.4 s
+without it, and 5.9 and 5.5 s with it. But plain runs then paused for 4 to 10 s too, and in three of those four runs the batch had barely started by the end, so they decide nothing.
+A worker that gets through the gate can still lose its core in the fork. It is worth measuring again on cores of its own.
+
 | Not built | Why |
 | --- | --- |
 | Fork from another thread | A scout must be a copy of the units between two steps, so they must stand still until the fork is done. |
