@@ -12,7 +12,7 @@ have taken what it leaves, the directory abandons it. Its client tries again by 
 The cost is that second try, when batches overlap and a disk is nearly full. Test:
 `test_two_batches_at_once_are_not_both_promised_the_same_room`.
 
-**Growth: traced, and partly open.** With tracemalloc on three simulated brokers, over batches of 100 runs, leaving out the fake disks:
+**Growth.** With tracemalloc on three simulated brokers, over batches of 100 runs, leaving out the fake disks:
 
 | What | Bytes a run and broker | Until |
 | --- | --- | --- |
@@ -22,6 +22,8 @@ The cost is that second try, when batches overlap and a disk is nearly full. Tes
 | The id and members of a deleted log | about 200 | never |
 
 So the 3 kB were mostly caches that were still filling, and the index of what is stored. The last row is real growth: 30 MB a year
-at 400 runs a night. A deleted log's id is what stops a broker that was away from bringing the log back, and I found no moment at
-which it is safe to forget without asking every broker. That was not built. Test, expected to fail:
-`test_a_broker_holds_nothing_for_each_run_of_a_batch_deleted_long_ago`.
+at 400 runs a night. A deleted log's id is what stops a broker that was away from bringing the log back. Once a whole batch is deleted, one
+mark under the batch's id now stands for all its logs, in memory and on disk. What is left grows with batches, as the directory does.
+
+Asking the directory in place of keeping marks would need none, but a directory from a backup would then spread a deletion that has been undone
+([bug 394](394-a-backup-spread-an-undone-deletion.md)). Tests: `test_a_broker_holds_nothing_for_each_run_of_a_batch_deleted_long_ago`, and the one after it.

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 from support import toys
-from support.front import OPERATOR, Cluster, ring
+from support.front import OPERATOR, Cluster, batch_of, ring
 
 from convoy.broker.entries import Stated
 from convoy.host.receipts import KeptReceipts, ReceiptFile
@@ -643,17 +643,17 @@ def test_an_operator_who_was_revoked_since_the_backup_cannot_vouch(state):
     cluster.demand(rq.GetMembers(), who=OPERATOR)
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither(seed):
+@pytest.mark.parametrize(("seed", "age_s"), [(0, 2), (1, 2), (2, 2), (0, 40)])
+def test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither(seed, age_s):
     cluster, kept = with_known_hosts(seed)
     (gone,) = cluster.finish(cluster.submit([ring(2)]))
     cluster.demand(rq.Delete(gone.id))
     (long,) = cluster.submit([ring(100)])
     cluster.run(1)
     monday = back_up(cluster)
-    cluster.demand(rq.Delete(kept))
+    cluster.demand(rq.Delete(batch_of([kept])))
     cluster.demand(rq.Cancel(long))
-    cluster.run(2)
+    cluster.run(age_s)
     tuesday = back_up(cluster)
     reboot(cluster, list(monday), monday)
     cluster.run(10)

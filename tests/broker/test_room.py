@@ -200,7 +200,6 @@ def test_ended_runs_are_collected_once_they_take_much_memory_however_long_the_la
         assert len(collections) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="bug 106: a broker keeps the id of every deleted log in memory")
 def test_a_broker_holds_nothing_for_each_run_of_a_batch_deleted_long_ago():
     cluster = Cluster()
     runs = cluster.submit([ring(2)] * 5)
@@ -208,3 +207,22 @@ def test_a_broker_holds_nothing_for_each_run_of_a_batch_deleted_long_ago():
     cluster.demand(rq.Delete(batch_of(runs)))
     cluster.run(120)
     assert not cluster["b1"].logs._state.deleted.keys() & set(runs)
+    assert cluster["b1"].disk.platter.heads.keys() == {"directory", batch_of(runs)}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_broker_that_was_away_brings_back_no_run_of_a_batch_deleted_long_ago(seed):
+    cluster = Cluster(seed)
+    runs = cluster.submit([ring(2), ring(60), ring(60)])
+    cluster.run(2)
+    cluster["b3"].kill()
+    cluster.finish(runs)
+    cluster.demand(rq.Delete(batch_of(runs)))
+    cluster.run(70)
+    cluster["b2"].kill(empty_disk=True)
+    for name in "b2", "b3":
+        cluster[name].boot()
+    cluster.run(70)
+    for machine in cluster.machines.values():
+        assert machine.broker.state == "up" and not machine.runs()
+        assert all(machine.logs.copy_of(run).deleted for run in runs)

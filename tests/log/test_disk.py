@@ -47,6 +47,14 @@ def spoil(folder, text):
     path.write_bytes(content.replace(text, text.swapcase()))
 
 
+def test_a_store_that_has_forgotten_a_log_is_still_whole(tmp_path):
+    with opened(tmp_path) as (disk, _):
+        disk.commit(Batch([], {"gone": b"head", "kept": b"head"}, b"ledger"))
+        disk.commit(Batch([], {"gone": b"", "never there": b""}, None))
+    with opened(tmp_path) as (_, stored):
+        assert (stored.heads, stored.current) == ({"kept": b"head"}, True)
+
+
 def test_what_is_committed_is_found_after_a_restart(tmp_path):
     records = [record(index) for index in range(1, 1001)]
     with opened(tmp_path) as (disk, stored):

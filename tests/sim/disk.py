@@ -28,6 +28,8 @@ class Image:
             else:
                 self.records[change.log] = {i: row for i, row in rows.items() if i < change.first_index}
         self.heads |= batch.heads
+        for log in [log for log, head in batch.heads.items() if not head]:
+            del self.heads[log]
         self.ledger = batch.ledger or self.ledger
         self.stamps = (*self.stamps[-1:], stamp)
         self.commits += 1

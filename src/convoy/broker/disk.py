@@ -266,12 +266,16 @@ class Disk:
         self._insert("records", rows)
         self._put_rows("litter", {log: b"%d" % i for log, i in litter.items() if i != self.litter.get(log)})
         self._sweep(litter)
-        self._logs.update(batch.heads)
+        heads = {log: head for log, head in batch.heads.items() if head}
+        forgotten = batch.heads.keys() - heads.keys()
+        self._logs.update(heads)
+        self._logs -= forgotten
+        self._writer.executemany("DELETE FROM heads WHERE name = ?", [(log,) for log in forgotten])
         own = {"name": self._name.encode(), "logs": b"%d" % len(self._logs)}
         own |= {"stamp": stamp, "stamp before": self._stamp, "commits": b"%d" % (self._commits + 1)}
         if batch.ledger is not None:
             own["ledger"] = batch.ledger
-        self._put_rows("heads", batch.heads)
+        self._put_rows("heads", heads)
         self._put_rows("broker", own)
 
     def _sweep(self, litter: dict[str, int]) -> None:

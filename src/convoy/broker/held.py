@@ -403,6 +403,7 @@ class Held:
 
     async def sweep(self) -> None:
         """Free the logs of deleted runs, and of submissions whose broker died before the commit."""
+        self._logs.fold_deletions(cache(lambda batch: self._directory.fate(batch) == "gone"))
         undecided: dict[str, float] = {}
         begun: dict[str, str] = {}  # a run of each such batch that has saved more than its job
 

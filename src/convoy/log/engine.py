@@ -244,7 +244,7 @@ class Engine:
 
     def delete(self, log: str) -> None:
         """Removes a log from this broker for good. Peers that still speak of it are told to do the same."""
-        if log not in self._state.deleted:
+        if log in self._state.replicas or not self._state.is_deleted(log):
             replica = self._state.replica(log)
             self._replication.step_down(replica)
             replica.head = Head(involved=replica.head.involved, deleted=True)
@@ -259,12 +259,9 @@ class Engine:
         Peers tell it again of the deletions that stand. Its records stay, as they may be the last copies.
         """
         state, self._predates_override = self._state, True
-        deleted, state.deleted = state.deleted, {}
-        for log, involved in deleted.items():
-            replica = state.replica(log)
-            replica.involve(involved)
-            replica.store()
-            self._elections.review(replica)
+        for log in state.deleted:
+            state.outbox.store(log, None)
+        state.deleted = {}
 
     def _handle(self, peer: str, message: m.Message) -> None:
         match message:
@@ -285,7 +282,7 @@ class Engine:
                 self._confirmations.on_confirmed(peer, message)
             case m.Gone():
                 self.delete(message.log)
-            case _ if message.log in self._state.deleted:
+            case _ if self._state.is_deleted(message.log):
                 self._state.outbox.send(peer, m.Gone(message.log))
             case m.Search():
                 self._losses.on_search(peer, message)
@@ -335,7 +332,7 @@ class Engine:
             self._elections.review(replica)
 
     def _adopt(self, summary: m.Summary) -> None:
-        if summary.log not in self._state.deleted:
+        if not self._state.is_deleted(summary.log):
             follow.adopt(self._elections, self._state.replica(summary.log), summary)
             if summary.deleted:
                 self.delete(summary.log)

@@ -1,6 +1,7 @@
 """What a broker does with its logs. docs/log.md describes the protocol."""
 
 from collections.abc import Callable, Iterable, Sequence
+from itertools import islice
 from typing import NamedTuple
 
 from convoy.errors import Refused, Unavailable
@@ -9,11 +10,13 @@ from convoy.log.model import (
     DIRECTORY,
     FIRST_USER_KIND,
     MAX_RECORD_BYTES,
+    Head,
     Members,
     Position,
     Record,
     Spared,
     era,
+    family,
 )
 from convoy.log.replica import Replica
 from convoy.log.state import Events
@@ -22,6 +25,7 @@ from convoy.wire.records import Kind
 __all__ = ["Copy", "Events", "Logs"]
 
 _WISH_S = 1.0  # a wish for other members lapses unless it is repeated
+_FOLDS = 2000  # at a time
 _MOST_SPARED = 1000  # logs that the ledger names; a restore shows by any one of them
 
 
@@ -45,7 +49,7 @@ class Logs(Engine):
         Any broker may repeat this at any time, but always with the same members.
         """
         founders = _checked(members)
-        if log not in self._state.deleted and (self._state.name in founders or log == DIRECTORY):
+        if not self._state.is_deleted(log) and (self._state.name in founders or log == DIRECTORY):
             replica = self._state.replica(log)
             replica.found(Members(founders))
             self._elections.review(replica)
@@ -208,16 +212,26 @@ class Logs(Engine):
 
     def copy_of(self, log: str) -> Copy:
         state, replica = self._state, self._held(log)
-        if log in state.deleted or replica is None:
-            return Copy(deleted=log in state.deleted)
+        if state.is_deleted(log) or replica is None:
+            return Copy(deleted=state.is_deleted(log))
         members = replica.members.everyone if replica.members else ()
         settled = state.name in members and replica.settled_members is not None
         has_records = self.ended(log) or bool(state.reader.find_last(log, Kind.JOB, replica.head.length))
         return Copy(members, has_records, has_records and settled and not replica.behind)
 
+    def fold_deletions(self, is_gone: Callable[[str], bool]) -> None:
+        """Keeps one mark in place of many, for each family that has been deleted as a whole."""
+        state = self._state
+        gone = (log for log in state.deleted if family(log) and is_gone(family(log)))
+        for log in list(islice(gone, _FOLDS)):
+            involved = tuple(sorted({*state.deleted.pop(log), *state.deleted.get(family(log), ())}))
+            state.deleted[family(log)] = involved
+            state.outbox.store(family(log), Head(involved=involved, deleted=True))
+            state.outbox.store(log, None)
+
     def revive(self, log: str) -> None:
         """Of a log that an override has left on no broker. Once all confirm that, it begins empty here."""
-        if log not in self._state.deleted:
+        if not self._state.is_deleted(log):
             replica = self._state.replica(log)
             replica.orphaned, replica.head.successors = True, None
             replica.store()

@@ -23,6 +23,11 @@ ERA_EPOCHS = 1 << 32
 """Each override begins an era of epochs. Only a master of a later era may undo a saved record."""
 
 
+def family(log: str) -> str:
+    """A name that stands for all the logs NAME-N once they are deleted. Empty for any other log."""
+    return log.rpartition("-")[0]
+
+
 def era(epoch: int) -> int:
     return epoch // ERA_EPOCHS
 
@@ -131,7 +136,7 @@ class Batch(Struct, frozen=True):
     """Changes to many logs, to be made durable all together or not at all."""
 
     changes: list[Put | Cut]
-    heads: dict[str, bytes]
+    heads: dict[str, bytes]  # an empty one is to be removed
     ledger: bytes | None
 
 

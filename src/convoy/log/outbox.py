@@ -18,7 +18,7 @@ class Outbox:
         self.wake = wake
         self.writing: Batch | None = None
         self._changes: list[Put | Cut] = []
-        self._heads: dict[str, Head] = {}
+        self._heads: dict[str, Head | None] = {}
         self._ledger: Ledger | None = None
         self._claims: Ledger | None = None  # the ledger, if only its claims have changed
         self._writes_ledger = False
@@ -28,7 +28,8 @@ class Outbox:
         self._after_writing: list[tuple[str, Message]] = []
         self._ready: list[tuple[str, Message]] = []
 
-    def store(self, log: str, head: Head, change: Put | Cut | None = None) -> None:
+    def store(self, log: str, head: Head | None, change: Put | Cut | None = None) -> None:
+        """With no head, the store forgets the log."""
         self._heads[log] = head
         if change is not None:
             self._changes.append(change)
@@ -72,7 +73,7 @@ class Outbox:
         if self.writing is not None or not (self._has_changes() or (self._claims and for_claims_alone)):
             return None
         self._writes_ledger, self.writes_only_claims = self._ledger is not None, not self._has_changes()
-        heads = {log: msgpack.encode(head) for log, head in self._heads.items()}
+        heads = {log: msgpack.encode(head) if head else b"" for log, head in self._heads.items()}
         ledger, self._claims = self._ledger or self._claims, None
         self.writing = Batch(self._changes, heads, msgpack.encode(ledger) if ledger else None)
         self._changes, self._heads, self._ledger, self._spare_bytes = [], {}, None, _FEW_BYTES

@@ -8,7 +8,7 @@ from random import Random
 from typing import Protocol
 
 from convoy.log.messages import Fetch, Message, Seek
-from convoy.log.model import DIRECTORY, Head, Ledger, Members, Position, Reader, era
+from convoy.log.model import DIRECTORY, Head, Ledger, Members, Position, Reader, era, family
 from convoy.log.outbox import Outbox
 from convoy.log.peers import Peers
 from convoy.log.replica import Replica, require
@@ -52,6 +52,9 @@ class LogState:
         if log not in self.replicas:
             self.replicas[log] = Replica(log, Head(), self.reader, self.outbox)
         return self.replicas[log]
+
+    def is_deleted(self, log: str) -> bool:
+        return log in self.deleted or family(log) in self.deleted
 
     def present(self, replica: Replica) -> set[str]:
         """The brokers that can serve this log just now."""
