@@ -15,7 +15,7 @@ from support.fleets import convoy, running
 from support.net import Recorder
 
 from convoy.broker.disk import Damaged
-from convoy.broker.links import HostLinks
+from convoy.broker.links import ClientLinks, HostLinks
 from convoy.broker.service import Service
 from convoy.client.api import Client
 from convoy.errors import ConvoyError, Unavailable
@@ -173,3 +173,10 @@ def test_written_off_brokers_that_come_back_do_not_form_a_second_cluster(night):
     night.fleet.start(*lost)  # they remember, with nobody to remind them
     until(lambda: all(open_log(node).count('"listening"') == 3 for node in night.fleet.status(*lost)))
     assert [get(night, name, "/health") for name in lost] == [(503, "removed\n")] * 2
+
+
+def test_so_does_one_that_is_met_in_a_clients_receipts():
+    links, link = ClientLinks(), Mock()
+    links._take = Mock(side_effect=Damaged("logs.sqlite is damaged"))
+    links.received(link, None)
+    link.close.assert_called_once_with("the broker's store is damaged")

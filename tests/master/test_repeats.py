@@ -267,3 +267,24 @@ def test_a_finished_run_shows_all_its_steps_repeated_though_a_link_broke_at_the_
     assert log.status().repeated_step == 100
     world.finish()
     assert log.status().repeated_step == 100
+
+
+def test_an_audit_is_no_second_computation_of_a_copy_that_was_restored_beside_it(late_second_copies):
+    """That may have loaded the audit's own snapshot."""
+    world = world_of(hosts=4)
+    for host in world.hosts.values():
+        host.successor_delay_s = 20.0
+    world.supplier("cedar")
+    ring = toys.ring(["ash", "birch", "cedar"], 1600)  # u1 is taken out of the loop, so that it can run ahead
+    first, second, last = ring.connections
+    wires = [first, replace(second, source=first.source), last]
+    log = world.submit(replace(ring, connections=wires), scouts=False)
+    world.until(lambda: log.status().saved_step >= 1400)
+    world.hosts[log.status().units["u1"].host].kill()
+    world.steps.clear()
+    world.until(lambda: log.status().recoveries)
+    world.run(1)
+    world.hosts[log.status().units["u1"].host].kill()
+    world.finish()
+    assert log.status().state == "finished" and len(log.status().recoveries) == 2
+    assert world.steps.count(1) == 4, "the audit, and a second computation of each group"

@@ -268,6 +268,8 @@ class ClientLinks:
     def received(self, link: Link, data: Raw) -> None:
         try:
             self._take(link, data)
+        except Damaged:
+            link.close("the broker's store is damaged")
         except (DecodeError, UnicodeDecodeError, RecursionError, Refused) as error:
             link.close(f"malformed request: {str(error)[:200]!r}")
 

@@ -265,6 +265,8 @@ class Crew:
         slot, marks = copy.slot, copy.slot.marks
         snapshots, awaited = self.may_restore(slot), copy.role in (Role.WORKING, Role.STANDBY)
         copy.may_restore, copy.repeats = awaited and self._would_restore(slot), True
+        if copy.may_restore and slot.successor and slot.successor.role is Role.AUDIT:
+            slot.successor.repeats = False  # the snapshot may be its own
         snapshot_step = max(self._exact.saved_step - SNAPSHOT_MARGIN_STEPS, 0) if copy.may_restore else 0
         beginning = self.exchange.beginnings[marks.index]
         start = Start(copy.name, copy.stream.turn, snapshots, beginning, snapshot_step, marks.real)
