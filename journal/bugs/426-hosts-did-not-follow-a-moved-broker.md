@@ -4,8 +4,12 @@
 
 **Cause.** An address in the file always stood, as the owner's choice. But joining and `deploy` write every broker there.
 
-**Fix.** It stands unless the brokers' list had the same address, and now has another. The host keeps that with what it has learnt, and vets the new address as any learnt one.
+**Fix.** While the file's address does not answer, the host tries the listed one too, vetted as any learnt one. The two are dialled side by side, so that a firewall which
+swallows one delays nothing.
 
-**Cost.** A host that never heard the list with the old address takes its file's for a tunnel, and keeps it.
+**What failed.** A first fix dropped the file's address once the list had moved away from it. Another tester (a model) then mistyped a lone broker's address, which cut
+every host off for good: none could hear the correction.
 
-**Test.** `test_a_host_follows_a_broker_that_moves_unless_its_file_has_another_way_there` in `tests/host/test_brokers.py`.
+**Cost.** A host whose file names a tunnel dials the listed address every 2 s while the tunnel is down.
+
+**Test.** `test_a_host_reaches_a_broker_at_its_listed_address_if_that_in_its_file_is_dead` in `tests/host/test_brokers.py`.

@@ -1,6 +1,10 @@
 """A host finds the cluster's brokers, whichever were replaced, emptied or restored."""
 
+import socket
+import tomllib
+
 import pytest
+import tomli_w
 from support import front
 from support.brokers import Cluster, until
 
@@ -82,11 +86,14 @@ def test_a_running_host_dials_a_removed_broker_that_a_restore_has_brought_back(l
     assert finishes(cluster)
 
 
-def test_a_host_follows_a_broker_that_moves_unless_its_file_has_another_way_there():
-    book = BrokerBook({"a": "a:1", "b": "tunnel:1"})
-    book.hear("a", listing("ab", 1))
-    for index in 2, 3:
-        book.hear("a", Brokers((0, 1, index), {"a": f"a:{index}", "b": f"b:{index}"}, True))
-        assert book.to_dial() == {"a": f"a:{index}", "b": "tunnel:1"}
-    book.lose("a")
-    assert book.to_dial() == {"a": "a:3", "b": "tunnel:1"}
+def test_a_host_reaches_a_broker_at_its_listed_address_if_that_in_its_file_is_dead(lab):
+    cluster = Cluster(lab, 1)
+    until(lambda: any((lab.dir / "nodes/s-1/credentials").glob("brokers-*")), 20)
+    cluster.fleet.kill("s-1")
+    config = tomllib.loads((file := lab.dir / "nodes/s-1/host.toml").read_text())
+    with socket.socket() as dead:
+        dead.bind((config["brokers"]["broker-1"].rpartition(":")[0], 0))
+        config["brokers"]["broker-1"] = "{}:{}".format(*dead.getsockname())
+        file.write_text(tomli_w.dumps(config))
+        cluster.fleet.start("s-1")
+        assert finishes(cluster)

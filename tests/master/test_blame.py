@@ -58,14 +58,14 @@ def test_a_models_own_failure_after_a_sound_restore_is_not_blamed_on_the_snapsho
 
 
 def refuse_to_load(host, how="load"):
-    def read():
+    def read(unit):
         if how == "crash":
             raise toys.Crash(0, 0, False)
-        raise ModelError("u1", 0, how, "no licence")
+        raise ModelError(unit, 0, how, "no licence")
 
     def make_group(spec, make=host.make_group):
         group = make(spec)
-        group.read = read
+        group.read = lambda: read(spec.units[0].name)  # a control start has a name of its own
         return group
 
     host.make_group = make_group

@@ -21,7 +21,6 @@ class Learnt(Struct, frozen=True):
     version: tuple[int, int, int] = (-1, -1, -1)
     addresses: dict[str, str] = {}
     former: dict[str, str] = {}  # of earlier lists, the latest last. A restore may bring these back
-    left: dict[str, str] = {}  # addresses in the host's file that their brokers have moved away from
 
 
 class BrokerBook:
@@ -38,22 +37,19 @@ class BrokerBook:
         if message.proven and message.addresses and message.version > self.learnt.version:
             known = self.learnt.former | self.learnt.addresses
             former = [(name, at) for name, at in known.items() if name not in message.addresses]
-            had = {*known.items(), *self.learnt.left.items()} & self._own.items()
-            left = {name: at for name, at in sorted(had) if message.addresses.get(name, at) != at}
-            self.learnt = Learnt(message.version, message.addresses, dict(former[-_MOST_FORMER:]), left)
+            self.learnt = Learnt(message.version, message.addresses, dict(former[-_MOST_FORMER:]))
 
     def lose(self, broker: str) -> None:
         self._heard.pop(broker, None)
 
     def to_dial(self) -> dict[str, str]:
-        """An address in the host's file is the owner's choice, unless its broker has moved from there."""
+        """An address in the host's file is the owner's choice, so it stands."""
         learnt = self.learnt
-        own = dict(self._own.items() - learnt.left.items())
         if any(each.proven and each.version == learnt.version for each in self._heard.values()):
-            return {name: own.get(name, at) for name, at in learnt.addresses.items()}
+            return {name: self._own.get(name, at) for name, at in learnt.addresses.items()}
         heard = sorted(self._heard.values(), key=lambda each: each.version)
         listed = {name: at for each in heard for name, at in each.addresses.items()}
-        return learnt.former | listed | learnt.addresses | own
+        return learnt.former | listed | learnt.addresses | self._own
 
 
 class BrokerFile:

@@ -225,11 +225,15 @@ class Service:
         for name, dialer in list(self._dialers.items()):
             if addresses.get(name) != dialer.address:
                 self._dialers.pop(name).stop()
+        config = self._config
+        unvetted, vetted = (Route(config.proxy, config.ca_file, vet) for vet in (None, self._reach.vet))
         for name in addresses.keys() - self._dialers.keys():
-            vet = None if addresses[name] == self._config.brokers.get(name) else self._reach.vet
-            route = Route(self._config.proxy, self._config.ca_file, vet)
+            route = unvetted if name in self._config.brokers else vetted
             self._dialers[name] = Dialer(name, addresses[name], self._credentials, self, ToHost, route)
             self._dialers[name].start()
+        for name, dialer in self._dialers.items():  # it may have moved from the address in the host's file
+            listed = self._brokers.learnt.addresses.get(name, dialer.address)
+            dialer.other_way = (listed, vetted) if listed != dialer.address else None
         self._library.pinned.expect(self._dialers)
 
     async def run(self) -> None:

@@ -7,6 +7,7 @@ import os
 import random
 import ssl
 from collections.abc import Callable
+from contextlib import suppress
 from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import Any
@@ -33,6 +34,7 @@ SILENCE_LIMIT_S = 5.0
 _FIRST_BACKOFF_S = 0.05
 _LAST_BACKOFF_S = 1.0
 _DENIED_BACKOFF_S = 5.0
+_OTHER_WAY_S = 2.0
 _DEFAULT_ROUTE = Route()
 _NAME_THE_PROXY = "if a proxy inspects TLS, set ca_file to the certificate of the proxy's authority"
 _tls = lru_cache(maxsize=16)(Route.tls)
@@ -229,7 +231,10 @@ class Dialer:
         self.address = address
         self.link: Link | None = None  # set just after `handler.connected`
         self.problem: ConvoyError | None = None  # why the last attempt failed
-        self._dial = partial(dial, name, address, credentials, handler, message_type, route)
+        self.other_way: tuple[str, Route] | None = None  # an address to try while its own does not answer
+        self._route = route
+        self._dial = partial(dial, name, credentials=credentials, handler=handler, message_type=message_type)
+        self._backoff_s = _FIRST_BACKOFF_S
         self._task: asyncio.Task[None] | None = None
 
     def start(self) -> None:
@@ -245,25 +250,52 @@ class Dialer:
 
     async def _keep_up(self) -> None:
         loop = asyncio.get_running_loop()
-        backoff_s = _FIRST_BACKOFF_S
+        while True:
+            address, link = await self._connect()
+            self.link = link
+            log.info("connected to %s at %s", self.name, address)
+            self.problem = None
+            connected_s = loop.time()
+            await link.wait_closed()
+            self.link = None
+            log.warning("lost %s: %s", self.name, link.close_reason)
+            if loop.time() - connected_s > _LAST_BACKOFF_S:
+                self._backoff_s = _FIRST_BACKOFF_S
+            await self._back_off()
+
+    async def _back_off(self) -> None:
+        await asyncio.sleep(self._backoff_s * random.uniform(0.5, 1.0))
+        self._backoff_s = min(2 * self._backoff_s, _LAST_BACKOFF_S)
+
+    async def _connect(self) -> tuple[str, Link]:
+        """Side by side, as a firewall may swallow one way, which must not delay the other."""
+        ways = [asyncio.create_task(way()) for way in (self._insist, self._try_other_way)]
+        try:
+            done, _ = await asyncio.wait(ways, return_when=asyncio.FIRST_COMPLETED)
+            ways.remove(first := done.pop())
+            return first.result()
+        finally:
+            for way in ways:
+                if not way.cancel() and not way.cancelled():  # it connected in the same turn
+                    way.result()[1].close()
+
+    async def _insist(self) -> tuple[str, Link]:
         while True:
             try:
-                link = self.link = await self._dial()
+                return self.address, await self._dial(self.address, route=self._route)
             except Exception as error:  # whatever went wrong, giving up would strand the host
                 problem = error if isinstance(error, ConvoyError) else Unavailable(f"{self.name}: {error!r}")
                 if str(problem) != str(self.problem):
                     log.warning("%s", problem, exc_info=problem is not error)
                 self.problem = problem
                 if isinstance(problem, Denied):
-                    backoff_s = _DENIED_BACKOFF_S
-            else:
-                log.info("connected to %s at %s", self.name, self.address)
-                self.problem = None
-                connected_s = loop.time()
-                await link.wait_closed()
-                self.link = None
-                log.warning("lost %s: %s", self.name, link.close_reason)
-                if loop.time() - connected_s > _LAST_BACKOFF_S:
-                    backoff_s = _FIRST_BACKOFF_S
-            await asyncio.sleep(backoff_s * random.uniform(0.5, 1.0))
-            backoff_s = min(2 * backoff_s, _LAST_BACKOFF_S)
+                    self._backoff_s = _DENIED_BACKOFF_S
+            await self._back_off()
+
+    async def _try_other_way(self) -> tuple[str, Link]:
+        while True:
+            await asyncio.sleep(_OTHER_WAY_S)
+            if self.problem and self.other_way:
+                address, route = self.other_way
+                with suppress(Exception):  # the first way says what is wrong
+                    return address, await self._dial(address, route=route)
