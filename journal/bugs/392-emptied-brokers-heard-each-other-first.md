@@ -5,7 +5,9 @@ and in 10 after it. The logs went on from the third, which might have lagged.
 
 **Cause.** Brokers that are not founders know of no log when their disks are empty. Each merged from the other, found nothing to wait for, and stopped counting as forgetful before the survivor had dialled.
 
-**Fix.** A broker stays forgetful until it has listened for all brokers, and until it hears one that remembers or is itself a member of the directory.
+**Fix.** A broker stays forgetful until it has listened for all brokers, and until it hears one that remembers, has merged from every broker, or is itself a member of the directory.
+
+**What failed.** Without the second of those, the last survivor of an override stayed forgetful until it led the directory alone, and then halted in vain (seed 80112 of `sim.write_offs`).
 
 **Cost.** Beside a dead broker, an emptied one counts as forgetful for up to 3 s longer.
 

@@ -162,7 +162,7 @@ class Merge:
         is_member = not (directory and directory.members) or state.name in directory.members.everyone
         others = state.peers.alive - {state.name}
         remembering = any(ledger.veterans.get(peer) == ledger.lives.get(peer) for peer in others)
-        return (is_member or remembering) and self.has_listened()
+        return (is_member or remembering or self.covers(state.all_peers())) and self.has_listened()
 
     def _ask(self, covered: bool) -> None:
         state = self._state
