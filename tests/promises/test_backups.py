@@ -71,7 +71,7 @@ def test_a_backup_of_every_broker_is_restored_and_a_revoked_customer_stays_out(t
         for name in BROKERS:
             shutil.rmtree(data(night, name))
             shutil.copytree(tmp_path / name, data(night, name))
-        for file in night.fleet.folder.rglob("revoked.json") if restored != "data" else ():
+        for file in night.fleet.folder.glob("nodes/*/credentials/revoked.json") if restored != "data" else ():
             file.unlink()
         night.fleet.start(*BROKERS)
         convoy("models", profile=rival, expect=2 if restored == "data" else 1)
