@@ -7,6 +7,8 @@ That broker also showed an undone cancellation.
 
 **Fix.** Envelopes say how many overrides have reached every broker. A disk that knows of fewer is a backup from before. Its broker drops its marks, hears again of those that stand, and serves an end only once it has merged and caught up.
 
+**What failed.** Knowing that in memory only. A tester (a model) restarted the broker before it had caught up, and its old directory deleted the run again. The ledger now has it, and the broker deletes nothing until its directory is the present one.
+
 **Not taken.** Setting that store aside. It may have the last copies of other runs.
 
 **Cost.** None while no such disk starts.

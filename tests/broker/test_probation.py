@@ -644,7 +644,8 @@ def test_an_operator_who_was_revoked_since_the_backup_cannot_vouch(state):
 
 
 @pytest.mark.parametrize(("seed", "age_s"), [(0, 2), (1, 2), (2, 2), (0, 40)])
-def test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither(seed, age_s):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither(seed, age_s, restarts):
     cluster, kept = with_known_hosts(seed)
     (gone,) = cluster.finish(cluster.submit([ring(2)]))
     cluster.demand(rq.Delete(gone.id))
@@ -660,7 +661,14 @@ def test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither
     cluster.demand(rq.Override([], True), who=OPERATOR)
     cluster.run(5)
     cluster.finish([long])
+    if restarts:
+        cluster["b2"].kill()
     reboot(cluster, ["b3"], tuesday)
+    if restarts:  # before it can catch up
+        cluster.run(5)
+        restart(cluster, ["b3"])
+        cluster.run(5)
+        cluster["b2"].boot()
     for names in [], ["b1"], ["b2"], ["b3"]:
         reboot(cluster, names)
         for _ in range(20):

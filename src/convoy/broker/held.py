@@ -197,6 +197,8 @@ class Held:
         self._counted()
 
     def discard(self, runs: Iterable[str]) -> None:
+        if self._logs.directory_may_be_undone:
+            return  # `sweep` frees them later, if they stay deleted
         for run in runs:
             if self._logs.holds(run):
                 self.deposed(run)

@@ -59,7 +59,7 @@ class Engine:
         self._losses = Losses(state, self._elections, self._replication)
         self._scrub = Scrub(state, self._repairs)
         self._halted = False
-        self._predates_override = False  # its disk did, at this start
+        self._predates_override = ledger.predates_override  # its disk has, since this start
         self._ticked_at_s: float | None = None
         self._writing_since_s = self._store_claims_at_s = 0.0
         self._slow_at_s = float("-inf")  # when a write was last seen to be slow
@@ -94,7 +94,18 @@ class Engine:
         self._review_all()
 
     def note_settled(self, overrides: int) -> None:
-        """Every broker that is left has said what it holds after so many overrides."""
+        """This broker's directory says that all brokers have told what they hold after so many overrides."""
+        self._raise_settled(overrides)
+        ledger = self._state.ledger
+        if ledger.predates_override and overrides >= ledger.settled:
+            ledger.predates_override = False
+            self._state.outbox.store_ledger(ledger)
+
+    @property
+    def directory_may_be_undone(self) -> bool:
+        return self._state.ledger.predates_override
+
+    def _raise_settled(self, overrides: int) -> None:
         if overrides > self._state.ledger.settled:
             self._state.ledger.settled = overrides
             self._state.outbox.store_ledger(self._state.ledger)
@@ -132,7 +143,7 @@ class Engine:
             self._void(state.name)
         if envelope.settled > state.overrides:
             self._distrust_ends()
-        self.note_settled(envelope.settled)
+        self._raise_settled(envelope.settled)
         if envelope.written_off != ledger.written_off:
             self._write_off(envelope.written_off, envelope.dispensable, envelope.spared)
         if envelope.accepted > ledger.accepted:
@@ -258,7 +269,9 @@ class Engine:
 
         Peers tell it again of the deletions that stand. Its records stay, as they may be the last copies.
         """
-        state, self._predates_override = self._state, True
+        state = self._state
+        self._predates_override = state.ledger.predates_override = True
+        state.outbox.store_ledger(state.ledger)
         for log in state.deleted:
             state.outbox.store(log, None)
         state.deleted = {}

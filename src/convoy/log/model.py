@@ -113,6 +113,7 @@ class Ledger(Struct):
     dispensable: tuple[str, ...] = ()  # those of `written_off` whose going put no log at risk
     spared: Spared | None = None
     settled: int = 0  # so many overrides are known to have reached every broker
+    predates_override: bool = False  # its directory is from a backup made before the last of those
     claims: Counts = {}  # what it has heard of the others' commits
     # Its lives since a disk was last in question, with the commits of each that ended without a witness.
     own_lives: dict[int, int | None] = {}
