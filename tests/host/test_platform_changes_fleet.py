@@ -309,3 +309,27 @@ def test_a_run_that_has_lost_its_platform_leaves_its_seat_to_the_others(lab, mon
 def test_a_run_that_has_begun_outlasts_an_update_that_changes_no_bit(lab, monkeypatch):
     begun, _ = update_under_a_run(lab, monkeypatch)
     assert lab.wait(begun, seconds=30)["state"] == "finished"
+
+
+def test_no_run_leaves_the_platform_of_a_host_that_is_only_silent(lab, monkeypatch):
+    for n in 1, 2:
+        library = lab.compile(f"double density(double t) {{ return {n}; }}", "libprops.so")
+        lab.write(f"release-{n}/libprops.so", library)
+    lab.fmu("m", [Y], link=["-L.", "-lprops"], top="double density(double);", step="R[2] = density(t);")
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(lab.folder / "release-1"))
+    lab.up(hosts=2)
+    lab.fleet("kill", "s-2")
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(lab.folder / "release-2"))
+    lab.fleet("start", "s-2")
+    first = lab.submit(lab.scenario("run", {"a": "m"}))
+    assert lab.columns(first)["a.y"][-1] == 1
+    lab.fleet("pause", "s-1")
+    rerun, plain = (
+        json.loads(lab.convoy("rerun", first, "--json").stdout)["runs"][0]["id"],
+        lab.submit("run.toml"),
+    )
+    time.sleep(
+        12
+    )  # for the host to count as away, and then twice the time after which a run is pinned afresh
+    lab.fleet("resume", "s-1")
+    assert (lab.wait(rerun)["state"], lab.columns(plain)["a.y"][-1]) == ("finished", 1)

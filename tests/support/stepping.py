@@ -262,7 +262,7 @@ class Host:
     def awaits_pin(self, customer, spec):
         return False
 
-    def refusal(self, customer, spec, running, of_customer):
+    def refusal(self, customer, spec, running, of_customer=None, has_started=False):
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None
 
     def model(self, name, sha256, customer=None):

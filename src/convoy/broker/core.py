@@ -190,6 +190,7 @@ class Broker:
         self.cluster.catalogue.statements.tell(self._shell.to_host)
         others = (beat.heard_hosts for name, beat in self._peers.beats.items() if name != self.name)
         self._masters.hosts.heard_elsewhere = frozenset[str]().union(*others)
+        self._masters.hosts.enrolled = self.cluster.directory.statements
         self._masters.tick(now_s, now_s + self._clock.offset_s, wait_s)
 
     def work(self, now_s: float) -> bool:

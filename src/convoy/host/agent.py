@@ -123,7 +123,7 @@ class Agent:
             place, master = tenant.place, tenant.master
             tenant.follow_policy()
             outdated = any(self._is_outdated(unit, before) for unit in place.spec.units)
-            if outdated or self._refusal(place, Counter(), Counter()):
+            if outdated or self.library.refusal(place.customer, place.spec, Counter(), has_started=True):
                 self.evict(tenant)
                 if master:
                     self.shell.send(master, Lost(place.copy))

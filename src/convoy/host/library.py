@@ -72,6 +72,7 @@ class Library:
         self.former: former.Former = {}
         self._indexed: list[Version] = []  # as the disk has them
         self._prepared: dict[Key, Prepared] = {}
+        self._last_prepared: dict[Key, Prepared] = {}  # of those that are being prepared again
         self._needed_s: dict[Key, float] = {}  # when each was last current, pinned or in use
         self._withdrawn: Counter[Key] = Counter()  # with the refreshes since, that found it unneeded
         self._wanted: dict[Key, bool] = {}  # all that should be on offer, and whether each is current
@@ -112,9 +113,12 @@ class Library:
         rules = self._config.rules_of(name)
         versions = [self._versions[name, sha256] for sha256 in sha256s]
         kept = [terms for each in versions for terms in each.limits(rules, customer, self._stated(each))]
-        if any(self._prepared[name, sha256].model.addresses for sha256 in sha256s):
+        if any(self._known(name, sha256).model.addresses for sha256 in sha256s):
             rules = structs.replace(rules, host_seats=least(rules.host_seats, 1))
         return structs.replace(rules, terms=(*rules.terms, *kept))
+
+    def _known(self, name: str, sha256: str) -> Prepared:
+        return self._prepared.get((name, sha256)) or self._last_prepared[name, sha256]
 
     def _stated(self, version: Version) -> frozenset[Terms]:
         own = self.former.get(version.label) if version.borrowers is not None else None
@@ -162,18 +166,22 @@ class Library:
         return any(version and version.could_be_lent_to(customer) for version in versions)
 
     def refusal(
-        self, customer: str, spec: GroupSpec, running: Counter[str], of_customer: Counter[str] | None = None
-    ) -> str | None:
+        self, customer: str, spec: GroupSpec, running: Counter[str], of_customer: Counter[str] | None = None,
+        has_started: bool = False,
+    ) -> str | None:  # fmt: skip
         """Why this host will not run the group, in words that the customer may see.
 
         The counters hold this host's instances by model: all of them, and this customer's. What is
-        refused with an empty counter does not pass by waiting.
+        refused with an empty counter does not pass by waiting. A group that `has_started` may go on while
+        its models are off offer to be probed again.
         """
         if not 1 <= len(spec.units) <= limits.UNITS:
             return f"a group must have 1 to {limits.UNITS:,} units"
         interfaces = []
         for unit in spec.units:
-            offer = self._offers.get((unit.model, unit.sha256))
+            offer = self._offers.get(key := (unit.model, unit.sha256))
+            if has_started and key in self._last_prepared and key not in self._prepared:
+                offer = self._offer(*key, current=False)
             allowed = offer.interface.customers if offer else ()
             if offer is None or (allowed is not None and customer not in allowed):
                 return (
@@ -302,6 +310,7 @@ class Library:
             if self._withdrawn[key] > _PARTING_REFRESHES:
                 del self._versions[key], self._needed_s[key], self._withdrawn[key]
                 self._prepared.pop(key, None)
+                self._last_prepared.pop(key, None)
                 self._untidy = True
                 continue
             is_lacking = not (version.stamp or key in self._prepared or key in self._withdrawn)
@@ -312,7 +321,7 @@ class Library:
         """Such a version is prepared again: from the owner's file, the shelf's or the vault's."""
         for (name, sha256), flaw in (await self._scrub.flaws()).items():
             logger.error("%s: %s, so it is prepared again", printable(name), flaw)
-            del self._prepared[name, sha256]
+            self._last_prepared[name, sha256] = self._prepared.pop((name, sha256))
             self._offers.pop((name, sha256), None)
             self._wanted.pop((name, sha256), None)
             self._offers_stale = True
@@ -431,7 +440,7 @@ class Library:
 
     def _offer(self, name: str, sha256: str, current: bool, customer: str | None = None) -> Offered:
         rules = self._rules(name, [sha256], customer)
-        return offer_of(self._config, name, self._prepared[name, sha256], rules, current)
+        return offer_of(self._config, name, self._known(name, sha256), rules, current)
 
     def _stock(self) -> list[Stock]:
         return [

@@ -19,6 +19,7 @@ from convoy.wire.stepping import Attach, Detach, Release, Reserve, Resume, Start
 _TURNS = 1 << 63  # hosts hold a turn in 64 bits, and only ask whether it is the present one
 _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
 _NO_SESSION = -1
+_BEFORE_QUEUED_RUNS = -(1 << 60)  # but after second copies, and after probes, for which a start may wait
 _BEFORE_EVERY_RUN = -(1 << 62)  # a second copy gets the place that its own run gives up
 
 
@@ -101,11 +102,12 @@ class Roster:
         return copy
 
     def keep_seats(self, slot: Slot, host: Host) -> Copy:
-        """A reservation that is never started. Being first in line, it keeps queued runs from those seats."""
+        """A reservation that is never started. Being early in line, it keeps queued runs from those seats."""
         job, marks = self._job, slot.marks
         copy = self.adopt(f"{job.id}.{next(self._numbers):x}", slot, host, Role.RETIRED)
         place = job.id, marks.index, self._epoch, job.customer, marks.group.spec
-        self.send(copy, Reserve(copy.name, *place, (_BEFORE_EVERY_RUN, *self.rank[1:]), 0.0, 0, False, True))
+        rank = _BEFORE_QUEUED_RUNS, *self.rank[1:]
+        self.send(copy, Reserve(copy.name, *place, rank, 0.0, 0, urgent=False, second=True))
         return copy
 
     def attach(self, copy: Copy) -> None:

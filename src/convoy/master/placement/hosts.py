@@ -1,7 +1,7 @@
 """What one broker knows of the suppliers' hosts, and which of them a group should go to."""
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from random import Random
 from statistics import median
 
@@ -35,6 +35,7 @@ class Hosts:
         self.random = Random(seed)
         self.heard = frozenset[str]()  # those that are reachable
         self.heard_elsewhere = frozenset[str]()  # by any other broker
+        self.enrolled: Mapping[str, Collection[str]] = {}  # by supplier: all its hosts, however long away
         self._age_s = self._deaf_s = 0.0  # the latter: its age when it last heard none
         self._by_name: dict[str, Host] = {}
         self.by_supplier: defaultdict[str, list[Host]] = defaultdict(list)
@@ -102,6 +103,12 @@ class Hosts:
                 host.quiet_s = min(host.quiet_s, UNREACHABLE_S)
             host.steady_s = host.steady_s + elapsed_s if reachable else 0.0
         self.heard = frozenset(host.name for host in self if host.reachable)
+
+    def has_heard_all_of(self, group: Group) -> bool:
+        """Whether every host of its supplier is here, and has prepared what it has of the group's models."""
+        hosts, models = self.by_supplier[group.supplier], {unit.model for unit in group.spec.units}
+        here = {host.name for host in hosts if host.steady and models.isdisjoint(host.offer.unready)}
+        return here.issuperset(self.enrolled.get(group.supplier, (host.name for host in hosts)))
 
     def long_gone(self) -> list[Host]:
         return [host for host in self if host.quiet_s >= _FORGOTTEN_S]

@@ -14,7 +14,7 @@ def repinned(job: Job, hosts: Hosts) -> Job | None:
         return None
     groups, left = list(job.plan.groups), dict[str, str]()
     for at, group in enumerate(job.plan.groups):
-        if hosts.would_take(group):
+        if hosts.would_take(group) or not hosts.has_heard_all_of(group):  # one that is away may have them
             continue
         # In one order, so that the runs of a batch get the same platform, whichever broker leads them.
         steady = sorted((h for h in hosts.by_supplier[group.supplier] if h.steady), key=lambda h: h.name)

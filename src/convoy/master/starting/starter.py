@@ -142,6 +142,8 @@ class Starter:
     def _take(self, copy: Copy, reading: Reading, dialogue: Dialogue) -> None:
         slot, history = copy.slot, copy.slot.history
         self._granted.discard(copy)
+        if not self._search.wants_control and (keeper := self._keepers.pop(slot, None)):
+            self._roster.release(keeper)  # this copy has the seats
         further = dialogue.is_leaving or dialogue.heard >= self._stuck_at.get(slot, 0)
         if further and not self._search.wants_control:
             history.trouble = history.refused_since_s = None

@@ -1,0 +1,70 @@
+"""Runs that start, second copies and probes all want seats, and none of them shuts another out."""
+
+import re
+
+from support.lab import GAIN, U, Y
+from support.trust import wait_for
+
+SLOW = ("m", "parameters = { gain = 2 }")
+
+
+def with_library(lab, monkeypatch, **snippets):
+    """Gives what installs the same library ahead, which has the model probed again on the same platform."""
+    library = lab.compile("double density(double t) { return t; }", "libprops.so")
+    lab.write("system/libprops.so", library), lab.write("local/empty", "")
+    monkeypatch.setenv("LD_LIBRARY_PATH", f"{lab.folder}/local:{lab.folder}/system")
+    step = "R[2] = density(t); if (R[3] == 2) usleep(2000);"
+    lab.fmu("m", [Y, GAIN], link=["-L.", "-lprops"], top="double density(double);", step=step, **snippets)
+
+    def reinstall():
+        lab.write("new", library).replace(lab.folder / "local/libprops.so")
+        wait_for(lambda: "prepared again" in (lab.dir / "nodes/s-1/log.txt").read_text())
+
+    return reinstall
+
+
+def test_a_starting_run_lets_its_models_probe_go_first(lab, monkeypatch):
+    reinstall = with_library(lab, monkeypatch, enter=f'if (!access("{lab.folder}/busy", F_OK)) return 3;')
+    lab.up(more="defaults.seats = 1")
+    lab.run({"a": "m"})
+    busy = lab.write("busy", "")
+    lab.wait(run := lab.submit("run.toml"), lambda status: status["state"] == "stalled")
+    reinstall()
+    busy.unlink()
+    assert lab.wait(run, seconds=60)["state"] == "finished"
+
+
+def test_a_probe_that_waits_for_a_runs_seat_ends_no_run_and_refuses_none(lab, monkeypatch):
+    reinstall = with_library(lab, monkeypatch)
+    lab.up(more="defaults.seats = 1\ndefaults.instances = 5")
+    long = lab.submit(lab.scenario("long", {"a": SLOW}, stop=100_000))
+    lab.wait(long, lambda status: status["saved_step"])
+    reinstall()
+    lab.submit(lab.scenario("short", {"a": "m"}))
+    config, log = lab.dir / "nodes/s-1/host.toml", lab.dir / "nodes/s-1/log.txt"
+    config.write_text(config.read_text().replace("instances = 5", "instances = 6"))
+    wait_for(lambda: "the policy has changed" in log.read_text())
+    step = lab.status(long)["saved_step"]
+    lab.wait(long, lambda status: status["saved_step"] > step + 999, seconds=40)
+    assert not lab.status(long)["recoveries"]
+    config.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", config.read_text()))
+    assert lab.wait(long, lambda status: status["state"] == "stalled")["state"] == "stalled"
+
+
+def test_a_starting_run_that_waits_for_another_supplier_holds_its_seats_only_once(lab):
+    def until(name):
+        return f'while (access("{lab.folder}/{name}", F_OK)) usleep(10000);'
+
+    enter = f"if (R[3] == 3 && !R[6]) {{ {until('begin')} return 3; }}"
+    step = f"R[2] += h; if (R[3] == 2 && t > 0.5) {{ {until('end')} }}"
+    lab.fmu("m", [U, Y, GAIN], setup="R[6] = has_stop;", enter=enter, step=step)
+    hang = f'if (R[3] == 2) {{ fclose(fopen("{lab.folder}/there", "w")); {until("never")} }}'
+    lab.fmu("far", [U, Y, GAIN], supplier="t", leave=hang)
+    lab.up(more="cores = 8\ndefaults.seats = 2\ndefaults.hang_timeout_s = 600")
+    lab.submit(lab.scenario("early", {"a": ("m", "parameters = { gain = 3 }"), "b": ("t/far", SLOW[1])}))
+    late = lab.submit(lab.scenario("late", {"a": SLOW}))
+    lab.wait(late, lambda status: status["saved_step"] not in (None, -1))
+    lab.write("begin", "")
+    wait_for((lab.folder / "there").exists)
+    lab.write("end", "")
+    assert lab.wait(late, seconds=40)["state"] == "finished"
