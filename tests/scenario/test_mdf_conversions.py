@@ -130,3 +130,74 @@ def test_a_channel_and_its_conversion_may_spell_one_unit_in_two_ways(tmp_path, o
     assert "in both" in refusal(
         tmp_path, recorded(tmp_path, [0, 8], "u1", {"a": 2, "b": 0, "unit": "V"}, unit=own)
     )
+
+
+def timed(folder, formula, version):
+    """A file whose times have the formula."""
+    with MDF(version=version) as mdf:
+        mdf.append([Signal(np.array([0.0, 7.0]), np.array([0.0, 5.0]), "", "v")])
+        mdf.groups[0].channels[0].conversion = (
+            from_dict({"formula": formula})
+            if version >= "4"
+            else ChannelConversion(conversion_type=10, formula=formula)
+        )
+        saved = mdf.save(folder / "c", overwrite=True)
+    return vehicle(f'[tables.c]\nfile = "{saved.name}"\n' + wire("c.v", "inverter.demand"))
+
+
+@pytest.mark.parametrize("version", ["4.10", "3.30"])
+@pytest.mark.parametrize("place", ["channel", "times"])
+def test_a_formula_is_no_program(tmp_path, monkeypatch, version, place):  # bug 382
+    monkeypatch.chdir(tmp_path)
+    formula = "X*2+0*len(open('touched','a').name)"
+    if place == "times":
+        text = timed(tmp_path, formula, version)
+    else:
+        text = recorded(tmp_path, [1, 6], "u2", {"formula": formula}, version)
+    assert "cannot be computed" in refusal(tmp_path, text)
+    assert not (tmp_path / "touched").exists()
+
+
+@pytest.mark.parametrize("version", ["4.10", "3.30"])
+def test_the_times_may_have_a_formula(tmp_path, version):  # bug 382
+    assert floats(plans(tmp_path, timed(tmp_path, "X*2", version))[0].tables[0].times_s) == [0, 10]
+
+
+@pytest.mark.parametrize(
+    ("formula", "right"),
+    [("pow(X,2)", [1, 36]), ("ln(exp(x))", [1, 6]), (" -X1 / 4 + 1e1", [9.75, 8.5]), ("7", [7, 7]),
+     ("where((X > 2) & (X < 9), X - 10, X)", [1, -4]), ("2 ** -X", [0.5, 1 / 64]),
+     ("(X & 0x06) / 4", [0, 1.5])],
+)  # fmt: skip
+def test_a_formula_needs_no_optional_library(tmp_path, monkeypatch, formula, right):  # bug 382
+    monkeypatch.setattr("asammdf.blocks.v4_blocks.lambdify", None)
+    assert values(tmp_path, [1, 6], "u2", {"formula": formula}) == pytest.approx(right)
+
+
+@pytest.mark.parametrize("formula", ["X.real", "sin(X, X)", "(X / 4) & 1", "'1'", "1j", "-" * 1999 + "X"])
+def test_a_formula_holds_only_arithmetic(tmp_path, formula):  # bug 382
+    assert "cannot be computed" in refusal(tmp_path, recorded(tmp_path, [1, 6], "u2", {"formula": formula}))
+
+
+def test_a_named_zero_beside_a_scaled_range_is_a_value_only_if_that_starts_at_zero(tmp_path):  # bug 383
+    def scaled(offset):
+        return ranges((0, 0, b"Below range"), (1, 250, from_dict({"a": 2, "b": offset})))
+
+    assert "neither surely a value" in refusal(tmp_path, recorded(tmp_path, [10, 0], "u1", scaled(-40)))
+    assert values(tmp_path, [10, 0], "u1", scaled(0)) == [20, 0]
+
+
+@pytest.mark.parametrize("form", ["Mode_{}", "DI_MODE_{}_Sel", "Mode{}"])
+def test_a_states_name_counts_without_what_all_share(tmp_path, form):  # bug 383
+    def text(raw, *letters):
+        return recorded(tmp_path, raw, "u1", modes(*map(form.format, letters)), to="mode")
+
+    for raw in [10, 20], [10, 10]:
+        assert "number their items differently" in refusal(tmp_path, text(raw, "S", "E"))
+        assert plans(tmp_path, text(raw, "E", "S"))
+
+
+def test_a_comment_may_be_in_cdata(tmp_path):  # bug 383
+    comment = "<CNcomment><TX><![CDATA[Vehicle speed in km/h]]></TX></CNcomment>"
+    text = recorded(tmp_path, [0, 72], "f8", to="speed", comment=comment)
+    assert '"km/h" in its comment' in refusal(tmp_path, text)

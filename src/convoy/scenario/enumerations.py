@@ -1,10 +1,13 @@
 """Whether two enumerations mean the same by their numbers."""
 
 import re
+from collections import Counter
 from collections.abc import Collection, Iterable
 
 from convoy.scenario.interface import Value, Variable
 from convoy.scenario.wording import quoted
+
+_WORD = re.compile(r"[A-Z]+(?![a-zß-ÿ])|[A-Z]?[^\W\d_A-Z]+|\d+")
 
 
 def disagreement(source: Variable, target: Variable, mapped: Collection[int] = ()) -> str | None:
@@ -27,11 +30,33 @@ def misnumbered(recorded: Iterable[tuple[str, int]], target: Variable, mapped: C
     Loggers have names of their own, so one counts only if it is, starts or ends like one of the target's.
     """
     names = {value: name for name, value in target.items}
-    for name, value in recorded if names else ():
-        likeness = {number: _likeness(_folded(name), _folded(item)) for number, item in names.items()}
+    states = list(recorded) if names else []
+    own, theirs = _cores([name for name, _ in states]), _cores(names.values())
+    for name, value in states:
+        # A lone name does not show which of its words the others would share.
+        cores = [own[name]] if len(states) > 1 else _words(name)
+        likeness = {
+            number: max(_likeness(_folded(name), _folded(item)), *(_likeness(c, theirs[item]) for c in cores))
+            for number, item in names.items()
+        }
         if value in names and value not in mapped and likeness[value] < max(likeness.values()):
             return f"{value} is {quoted(name)} in one and {quoted(names[value])} in the other"
     return None
+
+
+def _cores(names: Collection[str]) -> dict[str, str]:
+    """Each name without the words that it shares with most others, as the D of `Gear_D`."""
+    words = {name: _words(name) for name in names}
+    uses = Counter(word for each in words.values() for word in set(each))
+    shared = {word for word, count in uses.items() if count > max(1, len(words) / 2)}
+    return {
+        name: "".join(word for word in each if word not in shared) or _folded(name)
+        for name, each in words.items()
+    }
+
+
+def _words(name: str) -> list[str]:
+    return [word.casefold() for word in _WORD.findall(name)] or [name]
 
 
 def _likeness(first: str, second: str) -> int:

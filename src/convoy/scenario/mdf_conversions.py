@@ -1,7 +1,7 @@
 """What an MDF channel's conversion makes of its codes.
 
-The library does the arithmetic. Its lookups in tables depend on their order and on the number of samples, and
-miss whole codes within a range, so those are done here.
+The library does the arithmetic, except for `mdf_formulas`. Its lookups in tables depend on their order and on
+the number of samples, and miss whole codes within a range, so those are done here.
 """
 
 import re
@@ -96,15 +96,26 @@ def meanings(conversion: Any, codes: NDArray[Any]) -> NDArray[Any]:
 
 
 def _computed(conversion: Any, codes: NDArray[Any]) -> NDArray[Any]:
-    """In doubles, since the codes' own type may overflow. Only a formula that picks bits needs integers."""
-    formula = getattr(conversion, "formula", "")
-    picks_bits = codes.dtype.kind != "f" and re.search(r"[&|~]|>>|<<", formula)
-    given = codes.astype("<i8" if picks_bits else "<f8")
-    result: NDArray[Any] = conversion.convert(given, as_object=True)
-    # The library returns its input where a formula fails. Tools differ on whether ^ is a power.
-    if formula and (result is given or "^" in formula):
-        raise Refused(f"its formula {quoted(formula)} cannot be computed; save the channel as numbers")
+    """In doubles, since the codes' own type may overflow. A formula gets that type, as it may pick bits."""
+    result: NDArray[Any] = conversion.convert(
+        codes if conversion.formula else codes.astype("<f8"), as_object=True
+    )
     return result
+
+
+def keeps_zero(conversion: Any) -> bool:
+    """Whether each of its scales, also one for other codes, makes 0 of a code 0."""
+    computed = (_computed(each, np.zeros(1, int)) for each in inner(conversion) if not table(each))
+    return not any(each.dtype.kind in "iuf" and each.any() for each in computed)
+
+
+def times(master: Any, read: NDArray[Any]) -> NDArray[np.float64]:
+    """From those that the library has read. In MDF 3 it applies no conversion to them but a linear one."""
+    conversion = master.conversion
+    is_left = isinstance(conversion, v2_v3_blocks.ChannelConversion) and (
+        conversion.conversion_type != v2_v3_constants.CONVERSION_TYPE_LINEAR
+    )
+    return meanings(conversion if is_left else None, read).astype("<f8")
 
 
 def scales(conversion: Any) -> bool:

@@ -15,6 +15,7 @@ from convoy.scenario import (
     headings,
     limits,
     mdf_conversions,
+    mdf_formulas,
     measures,
     spreadsheet,
     titles,
@@ -50,7 +51,7 @@ _CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
 _STATE_CODES = 128  # a list of states names some code below this
 _FAR_CODE = 14  # codes for no value lie at the end of a field of four bits or more
 _ALL_INVALID = 1  # of an MDF 4 channel's flags
-_MARKUP = re.compile(r"<[^<>]*>")
+_MARKUP = re.compile(r"<!\[CDATA\[|\]\]>|<(?!!\[)[/?!]?[a-zA-Z][^<>]*>")
 _COMMENT_CHARACTERS = 1000
 _ADVICE = "save the channel with those samples marked invalid, or as numbers"
 
@@ -77,7 +78,9 @@ def read(
     """Each channel keeps its own times, so that none depends on which others are read."""
     with at(str(path)):
         try:
-            with path.open("rb") as file, MDF(file) as mdf:
+            # To sort a bus's frames, the library would compute formulas while it opens the file.
+            with path.open("rb") as file, MDF(file, process_bus_logging=False) as mdf:
+                mdf_formulas.take_over(mdf)
                 channels = [_channel(mdf, name, time, time_unit, named_values) for name in columns]
         except Refused:
             raise
@@ -133,7 +136,8 @@ def _channel(
         values, valid, items = _physical(raw, unit, named_values)
         if not valid.any() or (mdf.version >= "4" and channel.flags & _ALL_INVALID):
             raise Refused("has no valid sample")
-        times_s, values = raw.timestamps[valid].astype("<f8") * seconds, values[valid]
+        master = mdf.groups[group].channels[mdf.masters_db[group]]
+        times_s, values = mdf_conversions.times(master, raw.timestamps[valid]) * seconds, values[valid]
         if not np.isfinite(values).all() or not (np.diff(times_s) >= 0).all():
             raise Refused("has a value that is not finite, or times that go back")
         comment = Row(IN_A_COMMENT, [_MARKUP.sub(" ", raw.comment or "")[:_COMMENT_CHARACTERS]])
@@ -182,7 +186,7 @@ def _physical(
     has_quantity = not unitless and bool(unit_words.quantity(unit or "") or _TURNS.fullmatch(unit or ""))
     measured = has_quantity or (numbers != codes).any() or scales
     [zero] = mdf_conversions.meanings(default, np.zeros(1, codes.dtype))
-    zero_is_zero = isinstance(zero, bytes) or zero == 0
+    zero_is_zero = (isinstance(zero, bytes) or zero == 0) and mdf_conversions.keeps_zero(conversion)
     states = set() if measured else _states(conversion, codes)
     unnamed = [code for code in codes.tolist() if code not in names]
     left_out = []
