@@ -11,9 +11,10 @@ It lasts until the next copy has answered. The run's own trials are urgent, and 
 
 A claim that outlives its copy was weighed. Each ledger would have had to count the larger of the two, and the master to move it from host to host.
 
-**What failed.** At first it ranked with second copies, and lasted for the whole start. Another tester (a model) found two stalls. A start that waited for its model's new
+**What failed.** At first it ranked with second copies, and lasted for the whole start. Another tester (a model) found three stalls. A start that waited for its model's new
 probe kept the seat from that probe, for ever. And a start that waited for another supplier counted twice, and took the seat of a later run's second computation.
+A start in trouble kept its seat from sound runs between its tries, so it now keeps none.
 
 **Cost.** Until a trial first answers, as many seats again are kept from queued runs, if there are that many.
 
-**Test.** `test_a_run_keeps_its_seats_between_two_attempts_to_start` in `tests/host/test_seats_fleet.py`, and two of `test_seats_and_probes_fleet.py`.
+**Test.** `test_a_run_keeps_its_seats_between_two_attempts_to_start` in `tests/host/test_seats_fleet.py`, and three of `test_seats_and_probes_fleet.py`.

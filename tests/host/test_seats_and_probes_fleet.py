@@ -1,5 +1,6 @@
 """Runs that start, second copies and probes all want seats, and none of them shuts another out."""
 
+import json
 import re
 
 from support.lab import GAIN, U, Y
@@ -68,3 +69,19 @@ def test_a_starting_run_that_waits_for_another_supplier_holds_its_seats_only_onc
     wait_for((lab.folder / "there").exists)
     lab.write("end", "")
     assert lab.wait(late, seconds=40)["state"] == "finished"
+
+
+def test_a_run_that_cannot_start_leaves_its_seat_to_sound_runs_between_its_tries(lab):
+    """The model calls on the system and needs a parameter, so a bad one looks like a refused licence."""
+    lab.fmu("m", [Y, GAIN], enter='access("/", F_OK); if (R[3] < 2) return 3;')
+    lab.up(more="defaults.seats = 1")
+    bad = lab.submit(lab.scenario("bad", {"a": "m"}))
+    lab.wait(bad, lambda status: status["state"] == "stalled")
+
+    def starts():
+        text = "".join(log.read_text() for log in sorted(lab.dir.glob("nodes/s-1/data/audit/*")))
+        return [each["run"] for each in map(json.loads, text.splitlines()) if each["event"] == "started"]
+
+    sound, before = lab.submit(lab.scenario("sound", {"a": SLOW})), len(starts())
+    assert lab.wait(sound)["state"] == "finished"
+    assert starts().index(sound) <= before + 4, "the bad run gives up all its places after ten starts"

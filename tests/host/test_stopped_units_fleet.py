@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 
 import pytest
 from support.lab import GAIN, U, Y
@@ -56,7 +57,14 @@ def test_a_unit_that_is_held_between_two_calls_shows_as_stopped(tmp_path, how):
         while not progress.is_stopped(fd):
             time.sleep(0.01)
         os._exit(0)"""
-    code = subprocess.run([sys.executable, "-c", script, how], cwd=tmp_path, timeout=30).returncode
+    process = subprocess.Popen([sys.executable, "-c", script, how], cwd=tmp_path, start_new_session=True)
+    try:
+        code = process.wait(30)
+    finally:
+        with suppress(ProcessLookupError):
+            os.killpg(
+                process.pid, signal.SIGKILL
+            )  # its child may be stopped before it can ask to end with it
     if code == 77:
         pytest.skip("this machine lets no debugger attach")
     assert code == 0

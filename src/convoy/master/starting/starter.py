@@ -114,11 +114,16 @@ class Starter:
 
     def _release(self, copy: Copy) -> None:
         slot, host = copy.slot, copy.host
-        if slot not in self._keepers and host.reachable and self._hosts.ration(slot.marks.group):
+        wanted = host.reachable and self._hosts.ration(slot.marks.group) and not slot.history.trouble
+        if wanted and slot not in self._keepers:
             self._keepers[slot] = self._roster.keep_seats(slot, host)
         self._roster.release(copy)
         self._granted.discard(copy)
         self._resuming.discard(copy)
+
+    def _drop_keeper(self, slot: Slot) -> None:
+        if keeper := self._keepers.pop(slot, None):
+            self._roster.release(keeper)
 
     def receive(self, copy: Copy, message: FromCopy) -> None:
         dialogue = self._dialogues.get(copy.slot.marks.index)
@@ -142,8 +147,8 @@ class Starter:
     def _take(self, copy: Copy, reading: Reading, dialogue: Dialogue) -> None:
         slot, history = copy.slot, copy.slot.history
         self._granted.discard(copy)
-        if not self._search.wants_control and (keeper := self._keepers.pop(slot, None)):
-            self._roster.release(keeper)  # this copy has the seats
+        if not self._search.wants_control:
+            self._drop_keeper(slot)  # this copy has the seats
         further = dialogue.is_leaving or dialogue.heard >= self._stuck_at.get(slot, 0)
         if further and not self._search.wants_control:
             history.trouble = history.refused_since_s = None
@@ -182,6 +187,7 @@ class Starter:
         """The run's other models may hold the very licences that another run waits for."""
         slot.history.trouble = failure.trouble(slot.marks, host.name, mishap)
         self._stuck_at[slot] = stuck_at
+        self._drop_keeper(slot)  # the trouble may last, and be this run's alone
         losses.shun(slot, host, self._clock.now_s)
         if mishap.kind == "port" and losses.clashes_everywhere(slot, host, self._hosts):
             self.outcome = failure.describe(slot.marks, mishap)
@@ -297,9 +303,8 @@ class Starter:
                 self._replace(slot)
 
     def _finish(self) -> None:
-        for keeper in self._keepers.values():
-            self._roster.release(keeper)
         for slot in self._slots:
+            self._drop_keeper(slot)
             copy, slot.history = slot.working, History()
             assert copy
             copy.restored_step = 0
