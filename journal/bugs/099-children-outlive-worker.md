@@ -13,6 +13,6 @@ adopted, and a variable of the environment does not survive `env -i`.
 
 **Cost.** One look at every process each time that some workers have ended: 3 ms for 700. A daemon that a model starts no longer serves later instances.
 
-**What remains.** A program that changes its user or resets its limits escapes. It may keep a licence, but no instance is led to [its ports](../private-ports.md).
+**What remains.** A program that changes its user or resets its limits escapes. It may keep a licence, or [a port](../fixed-ports.md).
 
 **Test.** `tests/host/test_offspring.py`.

@@ -19,16 +19,16 @@ gain 7 finished with the other's 2 in 200 of 201 rows. Both of its computations 
 | A network namespace for each instance | It cuts off licence servers, on the network and on the loopback. |
 | One only for models that pass the probe in it | A model may take its licence late in a run. |
 | Listing the trial's listening sockets | It sees nothing just when the port is taken, as when two agents probe at once. |
-| Watching every worker, and giving each `bind` a port of its own | It would need no probe and no seat. But `connect`, `sendto` and `sendmsg` must be redirected too, by a supervisor that lives as long as the worker. It is the second fix. |
+| Watching every worker, and giving each `bind` a port of its own | It would need no probe and no seat. But `connect`, `sendto` and `sendmsg` must be redirected too, by a supervisor that lives as long as the worker. It was built, and [taken out](../fixed-ports.md). |
 
 **Cost.** One more trial for such a model. It runs one instance a host, even if its port could be set by a parameter.
 A run that needs one port twice on one machine, through two models or two agents, waits for ever and says why. A probe that finds the port in use
 for all of `hang_timeout_s` records that as the model's problem, so the model is offered without snapshots.
 
 **Second fix.** That saw nothing of an address that is bound only with other parameters or after the probe's steps, and `convoy reference` kept no instances apart.
-Bugs 301, 302 and 304 to 306 were found in it. Now every instance is watched, and gets [stand-ins](../private-ports.md). The seat and the locks remain for real ports.
+Bugs 301, 302 and 304 to 306 were found in it. Now [every instance is watched](../fixed-ports.md), and locks what it binds.
 
-**What remains.** Where seccomp's notifications are refused, only the ports at which a probe listens are locked. Calls through io_uring and by undumpable programs are not seen.
-With real ports, a call that is let through can reach a solver that binds in the same moment, if no probe or earlier clash has shown that port. Only the second computation guards against that.
+**What remains.** Where seccomp's notifications are refused, only the ports at which a probe listens are locked. Calls through io_uring and by undumpable programs are not seen,
+nor is a run's datagram to a port that it has yet to bind. A call that is let through can reach a solver that binds in the same moment, if no probe or earlier clash has shown that port. Only the second computation guards against that.
 
-**Tests.** `tests/host/test_fixed_ports.py`, where the case with no notifications is expected to fail, `tests/host/test_real_ports.py` and `tests/fmi/test_switchboard.py`.
+**Tests.** `tests/host/test_fixed_ports.py`, `test_real_ports.py` and `test_sockets_as_usual.py`, and `tests/fmi/test_switchboard.py`. What is not seen is expected to fail there, but for io_uring.

@@ -12,6 +12,6 @@ session and descent, which the solver had left.
 
 **What remains.** Outside a fleet, whoever kills agent and nursery together must end the rest, as systemd does for a unit; else the next start
 of the agent does. A program that a probe detached has another mark, and is the subject of [301](301-a-probes-solver-outlived-its-host.md).
-No instance is led to the [ports](../private-ports.md) of a program that is left.
+A program that is left keeps its ports ([301](301-a-probes-solver-outlived-its-host.md)).
 
 **Test.** `test_nor_a_host_of_a_fleet_whose_processes_are_all_killed_at_once` in `tests/host/test_offspring.py`.

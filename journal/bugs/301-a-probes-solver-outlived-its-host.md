@@ -10,11 +10,11 @@ finished with the probe's 1.0 in every row. Found by a tester (a model) of the f
 
 **Cost.** One look at the shelf at each start.
 
-**Second fix.** Another agent could still reach that solver, and nothing ends what a killed `convoy qualify` or `convoy host check` leaves. With [stand-ins](../private-ports.md),
-no instance is led to it. A real port at which a program with a model's mark listens counts as taken, and the message names that process.
+**Second fix.** Another agent could still reach that solver, and nothing ends what a killed `convoy qualify` or `convoy host check` leaves.
+A port at which a program with a model's mark listens counts as taken, and the message names that process.
 
-**What remains.** Such a program lives until someone ends it. Only a probe or `convoy reference` with real ports looks for it at each `connect`. So a run can still reach
-one that had a real port, if it dials before it binds, and has stand-ins or was not seen to need that port.
+**What remains.** Such a program lives until someone ends it. Only a probe or `convoy reference` looks for it at each `connect`. So a run can still reach
+one if it dials before it binds, and was not seen to need that port.
 
 **Tests.** `test_no_run_talks_to_the_solver_of_a_killed_probe` in `tests/host/test_fixed_ports.py`, and `test_no_instance_asks_a_solver_that_a_killed_command_has_left` in `tests/host/test_real_ports.py`.
 What remains is expected to fail in `tests/fmi/test_switchboard.py`.

@@ -8,11 +8,11 @@ Four units of one were refused on two hosts. Both had been accepted before the f
 **Fix.** A model is not limited if it gives the same rows when refused, never connects to the address in any trial, has no problem in its first trial, and
 has no other process at the end of that. The last keeps the limit for a solver that starts early and is asked only after the probe's steps.
 
-**Cost.** A model whose solver is a thread of its own, and is first asked after the probe's steps, is no longer limited.
+**Cost.** A model whose solver is a thread of its own, and is first asked after the probe's steps, is no longer limited ([347](347-an-optional-port-mattered.md)).
 
-**Second fix.** A run of two models that do need one port, on one machine, was still accepted and waited for ever. With [stand-ins](../private-ports.md) it finishes.
-With real ports, a lock tells whether another unit of the same run has it. A run that meets this as it starts, on each host that has the model, fails and says why.
+**Second fix.** A run of two models that do need one port, on one machine, was still accepted and waited for ever.
+Now a lock tells whether another unit of the same run has it. A run that meets this as it starts, on each host that has the model, fails and says why.
 
-**What remains.** With real ports, a run still stalls if two of its units first bind one port in a step, and no probe saw that. Failing it then could turn a machine's death into a failed run.
+**What remains.** A run still stalls if two of its units first bind one port in a step, and no probe saw that. Failing it then could turn a machine's death into a failed run.
 
-**Tests.** `tests/host/test_real_ports.py`, where the late case is expected to fail, and `test_units_with_one_port_run_side_by_side_as_in_the_reference` in `tests/host/test_fixed_ports.py`.
+**Tests.** `tests/host/test_real_ports.py`, where the late case is expected to fail.

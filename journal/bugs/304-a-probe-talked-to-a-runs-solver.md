@@ -12,7 +12,7 @@ The other option was for a new build to inherit its predecessor's addresses. Tha
 
 **Cost.** Each `connect` of a trial goes through its parent. The probe of such a build waits for the run, for up to `hang_timeout_s`.
 
-**Second fix.** A `sendto` was not seen, nor a `connect` to one of the machine's other addresses held back. Now each call that names an address of this machine is
-led to the caller's own [stand-ins](../private-ports.md), or held back from another's real port.
+**Second fix.** A `sendto` was not seen, nor a `connect` to one of the machine's other addresses held back. Now each call of a trial that names an address of this machine is
+[held back](../fixed-ports.md) from another instance's port.
 
 **Tests.** `test_the_probe_of_a_new_build_leaves_the_solver_of_a_run_alone` in `tests/host/test_fixed_ports.py`, and `tests/fmi/test_switchboard.py`.

@@ -5,7 +5,7 @@ saving another run's values. With the gap held open, a run finishes with them. F
 
 **Cause.** The lock ends with the worker. The solver is killed only once the nursery has reaped that, and another agent's instance can start in between.
 
-**Fix.** With [stand-ins](../private-ports.md), no other instance is led to the solver. The lock of a real port is held by the nursery, until the kernel says that the instance's last program has ended.
+**Fix.** The lock of [a port](../fixed-ports.md) is held by the nursery, until the kernel says that the instance's last program has ended.
 
 **Cost.** See that page.
 

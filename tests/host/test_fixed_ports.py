@@ -8,7 +8,7 @@ import threading
 import psutil
 import pytest
 from support import refusing
-from support.lab import GAIN, U, Y, var
+from support.lab import GAIN, Y, var
 from support.solvers import PARTS, SOLVER, two_runs, until
 from support.solvers import port as port
 
@@ -16,33 +16,13 @@ from convoy.fleet import startup
 from convoy.fleet.layout import Node
 
 
-@pytest.fixture(params=[(), ("pidfd_getfd",)], ids=["own ports", "real ports"])
-def either_machine(request, lab):
-    lab.prefix = refusing.prefix(*request.param) if request.param else []
-
-
-@pytest.mark.usefixtures("either_machine")
 @pytest.mark.parametrize(("models", "hosts"), [("mm", 1), ("mm", 2), ("mn", 1)])
 def test_each_run_gets_the_values_of_its_own_solver(lab, port, models, hosts):
     assert two_runs(lab, f"on_port({port}, R[3]);", models, hosts) == [{2}, {7}]
 
 
-@pytest.mark.usefixtures("either_machine")
 def test_even_if_only_some_parameters_make_it_use_a_fixed_port(lab, port):
     assert two_runs(lab, f"on_port(R[3] > 1 ? {port} : 0, R[3]);") == [{2}, {7}]
-
-
-@pytest.mark.parametrize("refused", [(), ("unshare",)], ids=["namespaces", "none"])
-def test_units_with_one_port_run_side_by_side_as_in_the_reference(lab, port, refused):
-    lab.prefix = refusing.prefix(*refused) if refused else []
-    for name in "mn":
-        start, step = f"on_port({port}, R[3]);", "if (!ask(&R[2])) return 3;"
-        lab.fmu(name, [U, Y, GAIN], top=SOLVER, leave=start, step=step)
-    gains = {"a": ("m", 2), "b": ("m", 3), "c": ("n", 4)}
-    units = {unit: (name, f"parameters.gain = {gain}") for unit, (name, gain) in gains.items()}
-    columns = lab.run(units, [("a.y", "b.u"), ("b.y", "a.u")])
-    assert [set(columns[f"{unit}.y"][1:]) for unit in gains] == [{2}, {3}, {4}]
-    assert lab.reference() == columns
 
 
 def test_the_reference_gives_each_row_once_if_a_port_is_first_bound_late(lab, port):
@@ -85,14 +65,13 @@ def test_a_model_that_is_called_from_outside_has_its_real_port(lab, port):
         assert set(lab.reference()["a.y"][1:]) == {5}
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 340: it gets a stand-in")
-
-
-@pytest.mark.parametrize("policy", ["defaults.host_seats = 1", pytest.param("", marks=UNSEEN)])
+@pytest.mark.parametrize("policy", ["defaults.host_seats = 1", ""])
 def test_also_if_only_some_parameters_make_it_wait_for_a_call(lab, port, policy):
     with called_from_outside(lab, port, "R[3] > 1"):
         lab.up(more=policy)
         assert set(lab.run({"a": ("m", "parameters.gain = 2")})["a.y"][1:]) == {5}
+        lab.down()
+        assert set(lab.reference()["a.y"][1:]) == {5}
 
 
 @pytest.mark.parametrize(
@@ -177,7 +156,6 @@ def test_the_probe_of_a_new_build_leaves_the_solver_of_a_run_alone(lab, port):
     assert lab.columns(run)["a.y"] == list(range(0, 22, 2))
 
 
-@pytest.mark.usefixtures("either_machine")
 def test_a_solver_that_outlives_its_worker_by_a_moment_answers_no_other_run(lab, port):
     gate, pid = lab.write("gate", ""), lab.folder / "pid"
     start = f"""int l = listener({port});

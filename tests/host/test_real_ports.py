@@ -1,4 +1,4 @@
-"""Where instances can get no ports of their own, as in most containers, they take turns."""
+"""Instances that need one fixed port take turns, and a run that needs it twice at once fails."""
 
 import contextlib
 import os
@@ -12,15 +12,9 @@ from support.lab import GAIN, U, Y
 from support.solvers import PARTS, SOLVER, killed_command, model, probed, two_runs
 from support.solvers import port as port
 
-from convoy.fmi import addresses, calls
+from convoy.fmi import addresses
 from convoy.fmi.describe import unpack
 from convoy.fmi.qualify import probe
-
-
-@pytest.fixture(autouse=True)
-def _container(lab, monkeypatch):
-    lab.prefix = refusing.prefix("pidfd_getfd")
-    monkeypatch.setattr(calls, "can_borrow_from", lambda _: False)
 
 
 def test_customers_and_the_owner_are_told(lab, port):
@@ -116,7 +110,9 @@ def test_a_probe_connects_to_any_server_but_the_solver_of_a_run(lab, port, is_a_
     assert (found.ports.needed, was_reached, not found.problem) == (held, not is_a_runs, not is_a_runs)
 
 
-def test_the_reference_refuses_two_units_that_need_one_port(lab, port):
+@pytest.mark.parametrize("refused", [(), ("unshare",)], ids=["namespaces", "none"])
+def test_the_reference_refuses_two_units_that_need_one_port(lab, port, refused):
+    lab.prefix = refusing.prefix(*refused) if refused else []
     model(lab, f"on_port({port}, R[3]);")
     done = lab.convoy(
         "reference", lab.scenario("two", {"a": "m", "b": "m"}), "--models", "models", "-o", "x.csv"
@@ -158,6 +154,14 @@ def test_a_run_whose_units_need_one_port_on_one_machine_fails_and_says_so(lab, p
     units = {"a": ("m", "parameters.gain = 2"), "b": ("n", "parameters.gain = 7")}
     status = lab.wait(lab.submit(lab.scenario("run", units, wires)))
     assert status["state"] == "failed" and "needs a fixed port that another of" in status["error"]
+
+
+def test_a_clash_limits_no_later_run_that_needs_no_port(lab, port):
+    assert two_runs(lab, f"on_port(R[3] > 1 ? {port} : 0, R[3]);") == [{2}, {7}]
+    (lab.folder / "gate").touch()
+    first = lab.submit(lab.scenario("holds", {"a": ("m", "parameters.gain = 2")}))
+    lab.wait(first, lambda status: status["state"] == "running" and status["saved_step"] >= 0)
+    assert lab.wait(lab.submit(lab.scenario("free", {"a": "m"})), seconds=60)["state"] == "finished"
 
 
 def test_a_model_is_not_told_that_a_port_is_taken_unless_its_probe_did_without(lab, port):

@@ -9,7 +9,7 @@ import os
 import struct
 import sys
 
-CALLS = {"landlock": 444, "pidfd_getfd": 438} | {
+CALLS = {"landlock": 444} | {
     "x86_64": {"unshare": 272, "seccomp": 317},
     "aarch64": {"unshare": 97, "seccomp": 277},
 }[os.uname().machine]

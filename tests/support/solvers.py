@@ -81,10 +81,14 @@ def probed(lab, start, **options):
 
 
 def two_runs(lab, start, models=("m", "m"), hosts=1):
-    """The first holds still until the second has finished, or is seen to wait."""
     gate = lab.write("gate", "")
     for name in set(models):
         model(lab, start, name, f'while (R[3] == 2 && t > 0.5 && !access("{gate}", F_OK)) usleep(9999);')
+    return in_turn(lab, gate, models, hosts)
+
+
+def in_turn(lab, gate, models=("m", "m"), hosts=1):
+    """The first run holds still at `gate` until the second has finished, or is seen to wait."""
     lab.up(hosts=hosts, more="cores = 4")
     first = lab.submit(lab.scenario("a", {"a": (models[0], "parameters.gain = 2")}))
     lab.wait(first, lambda status: status["state"] == "running" and status["saved_step"] >= 0)

@@ -80,9 +80,12 @@ def _can_bind(host: str, scope: tuple[int, ...], _second: int) -> bool:
 
 
 def listeners() -> dict[str, int | None]:
-    """The addresses that are served on this machine, and by which process if that can be seen."""
+    """The addresses that are served on this machine, and by which process if that can be seen.
+
+    Of several processes that have one port, it gives a model's.
+    """
     found: dict[str, int | None] = {}
-    for each in psutil.net_connections("all"):
+    for each in sorted(psutil.net_connections("all"), key=lambda each: _is_a_models(each.pid)):
         if isinstance(name := each.laddr, str):
             if name.startswith("@"):
                 found[abstract(os.fsencode(name))] = each.pid
@@ -110,13 +113,18 @@ def lock(address: str) -> socket.socket | None:
     return held
 
 
-def take(address: str) -> socket.socket | None:
-    """Its lock. None if it is a server's that no model started, which all may ask. Raises Taken."""
+def take(address: str, caller: int | None = None) -> socket.socket | None:
+    """Its lock. None if it is a server's that no model started, which all may ask. Raises Taken.
+
+    The kernel may have picked that port for the instance whose thread `caller` is.
+    """
     if not is_locked(address):
         served = listeners()
-        if (pid := served.get(address)) and offspring.family_by_pid(pid):  # whoever held its lock was killed
+        pid = served.get(address)
+        is_own = bool(pid and caller and offspring.are_kin(pid, caller))
+        if _is_a_models(pid) and not is_own:  # whoever held its lock was killed
             raise Taken(address, f"process {pid}, which a model has started,")
-        if address not in served and (held := lock(address)):
+        if (is_own or address not in served) and (held := lock(address)):
             return held
         if address in served and not is_locked(address):
             return None
@@ -144,6 +152,10 @@ def claim(addresses: Iterable[str]) -> dict[str, socket.socket]:
 def abstract(name: bytes) -> str:
     """Spelt as /proc/net/unix does, without its padding."""
     return "the abstract socket " + repr(name.replace(b"\0", b"@").strip(b"@")).removeprefix("b")
+
+
+def _is_a_models(pid: int | None) -> bool:
+    return bool(pid and offspring.family_by_pid(pid))
 
 
 def _lock_name(address: str) -> str:

@@ -51,10 +51,8 @@ class Stock(Struct, frozen=True):
 class Ports(Struct, frozen=True, omit_defaults=True):
     """What a probe has seen of the fixed ports and abstract sockets that a model binds."""
 
-    has_stand_ins: bool = False  # it bound some, and stand-ins served
-    must_be_real: bool = False  # and no stand-ins, as something outside the model calls it there
-    needed: tuple[str, ...] = ()  # real ones, which one instance has at a time
-    are_optional: bool = False  # it gave the same rows when told that the real ones were in use
+    needed: tuple[str, ...] = ()  # those that one instance has at a time
+    are_optional: bool = False  # it gave the same rows when told that they were in use
 
 
 class Model(Struct, frozen=True, omit_defaults=True):

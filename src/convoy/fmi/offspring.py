@@ -70,11 +70,21 @@ def has_others(family: int) -> bool:
 
 
 def family_by_pid(pid: int) -> int | None:
+    return _mark(pid) >> _PID_BITS or None
+
+
+def are_kin(one: int, other: int) -> bool:
+    """Whether both stem from the same member of a family."""
+    return _mark(one) == _mark(other) != 0
+
+
+def _mark(pid: int) -> int:
+    """0 if it has none."""
     try:
-        family = resource.prlimit(pid, _RLIMIT_LOCKS)[0] >> _PID_BITS
+        mark = resource.prlimit(pid, _RLIMIT_LOCKS)[0]
     except (ProcessLookupError, PermissionError):
-        return None
-    return family if family >> _FAMILY_BITS == 1 else None
+        return 0
+    return mark if mark >> _PID_BITS >> _FAMILY_BITS == 1 else 0
 
 
 def _marked(family: int, members: Collection[int] | None) -> set[int]:

@@ -157,34 +157,10 @@ class _Trials:
         self._step_s = step_s
         self._processes = processes
         self.varies = bool(model.inputs)
-        self.sweeps = self.late = self.real_ports = False
+        self.sweeps = self.late = False
         self.stop_step = 0
 
     def baseline(self, *passes: Pass) -> list[Outcome]:
-        """With ports of its own, unless it does better with the real ones: something outside may call it."""
-        processes, given = self._processes, self._manner
-        own = self._started(passes)
-        first, found = own[0], self._manner
-        is_enough = not first.problem and self.varies == given[1] and processes.stood_in <= processes.dialled
-        if is_enough or not processes.stood_in:
-            return own
-        self._manner, self.real_ports = given, True
-        (real,) = self._started(passes[:1])
-        differs = any(first.rows.get(step, row) != row for step, row in real.rows.items())
-        if differs or (first.problem and (len(real.rows) > len(first.rows) or processes.was_kept_waiting)):
-            return self.run(*passes) if real.rows and passes[1:] else [real] * len(passes)
-        self._manner, self.real_ports = found, False
-        return own
-
-    @property
-    def _manner(self) -> tuple[bool, bool, int, bool]:
-        return self.sweeps, self.varies, self.stop_step, self.late
-
-    @_manner.setter
-    def _manner(self, manner: tuple[bool, bool, int, bool]) -> None:
-        self.sweeps, self.varies, self.stop_step, self.late = manner
-
-    def _started(self, passes: Sequence[Pass]) -> list[Outcome]:
         """With the first initialisation that the model passes, as a run would find it."""
         sweeps, varies, stop_step = self.sweeps, self.varies, passes[0].steps or 0
         plain = self._tolerated(passes)
@@ -198,17 +174,15 @@ class _Trials:
         return plain
 
     def ports(self, first: Outcome) -> Ports:
-        """It needs the real addresses that it asks for each time, unless it can do without them."""
-        if self._processes.stood_in and not self.real_ports:
-            return Ports(has_stand_ins=True)
+        """It needs the addresses that it asks for each time, unless it can do without them."""
         found = tuple(sorted(each for each, count in self._processes.bound.items() if count > 1))
         if found and first.rows and not first.served:
             (refused,) = self.run(Pass(max(first.rows), refused=found))
             # A program of its own may be a solver that it asks only later, or past the point where it failed.
             may_use = first.has_programs or first.problem or not self._processes.dialled.isdisjoint(found)
             if refused.rows == first.rows and (self._processes.moved or not may_use):
-                return Ports(must_be_real=self.real_ports, are_optional=True)
-        return Ports(must_be_real=self.real_ports, needed=found)
+                return Ports(are_optional=True)
+        return Ports(needed=found)
 
     def growth(self, steps: int) -> tuple[tuple[int, float], ...]:
         """What becomes of a change in its inputs' last bits, as a share of each output's largest size."""
@@ -255,7 +229,7 @@ class _Trials:
 
     def run(self, *passes: Pass) -> list[Outcome]:
         """The passes, one after another, each in a new process."""
-        model = replace(self._model, ports=Ports(must_be_real=self.real_ports))
+        model = replace(self._model, ports=Ports())
         task = Task(model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
         return self._processes.run(task, passes)
 

@@ -3,13 +3,13 @@
 That process holds each instance's locks until the last of the instance's programs has ended.
 """
 
-import errno
 import os
 import select
 import signal
 import socket
 import struct
 import threading
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from typing import NamedTuple
@@ -17,7 +17,7 @@ from typing import NamedTuple
 import msgspec
 
 from convoy.fmi import addresses, calls, offspring
-from convoy.fmi.binds import Later, Notes, Private, Real, Unprobed
+from convoy.fmi.binds import Binds, Later, Notes
 from convoy.fmi.model import Model, Ports
 
 _MOST_FILES = 253  # that one message can carry
@@ -25,9 +25,10 @@ _REQUEST_BYTES = 1 << 17
 
 line: int | None = None  # from this process to its switchboard, until it has joined
 is_unseen = False  # this process has joined, but its kernel or container tells of no calls
+_sees_datagrams = False
 _run = ""  # whose units this process has
 _kept: list[socket.socket] = []  # the locks of an instance whose calls cannot be seen
-_learnt: dict[str, set[str]] = {}  # by model: the addresses of its clashes, which a fork claims as it starts
+_clashes: deque[tuple[addresses.Holder, str]] = deque(maxlen=1024)  # a fork claims its unit's as it starts
 _serving: set["Switchboard"] = set()  # in threads of this process
 
 
@@ -43,11 +44,13 @@ class _Request(msgspec.Struct):
 
 class _Instance(NamedTuple):
     request: _Request
-    binds: Private | Real
+    binds: Binds
 
 
-def plug_in(fd: int) -> None:
-    global line
+def plug_in(fd: int, sees_datagrams: bool = False) -> None:
+    """Only a trial `sees_datagrams`: a run that sends one in each step would take 20 times as long."""
+    global line, _sees_datagrams
+    _sees_datagrams = sees_datagrams
     os.set_inheritable(line := fd, False)
 
 
@@ -66,17 +69,19 @@ def join(models: Sequence[Model], unit: str) -> None:
     model = next((each for each in models if each.own_process), None)  # no other can use a socket
     if line is None or not model:
         return
-    locks = addresses.claim([*model.addresses, *_learnt.get(model.sha256, ())][: _MOST_FILES - 1])
+    holder = addresses.Holder(_run, unit)
+    learnt = {address for whose, address in _clashes if whose == holder}
+    locks = addresses.claim([*model.addresses, *learnt][: _MOST_FILES - 1])
     with socket.socket(fileno=line) as ours:
         line = None
         try:
-            listener = calls.install_filter()
+            listener = calls.install_filter(_sees_datagrams)
         except OSError:
             is_unseen = True
             _kept.extend(locks.values())
             return
         fds = [listener, *(each.detach() for each in locks.values())]
-        request = _Request(os.getpid(), model.sha256, model.ports, addresses.Holder(_run, unit), list(locks))
+        request = _Request(os.getpid(), model.sha256, model.ports, holder, list(locks))
         files = socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack(f"{len(fds)}i", *fds)
         ours.sendmsg([msgspec.msgpack.encode(request)], [files], calls.UNSEEN)
         for fd in fds:
@@ -166,30 +171,25 @@ class Switchboard:
         for fd in fds:
             os.set_inheritable(fd, False)
         listener, *locks = fds
-        ports = request.ports
-        if locks or (ports and ports.must_be_real) or not calls.can_borrow_from(request.pid):
-            held = {name: socket.socket(fileno=fd) for name, fd in zip(request.addresses, locks, strict=True)}
-            self._instances[listener] = _Instance(request, Real(self._notes, ports, request.holder, held))
-        else:
-            self._instances[listener] = _Instance(request, Private(self._notes, is_probed=bool(ports)))
+        held = {name: socket.socket(fileno=fd) for name, fd in zip(request.addresses, locks, strict=True)}
+        self._instances[listener] = _Instance(
+            request, Binds(self._notes, request.ports, request.holder, held)
+        )
         calls.wake_on_one_core(listener)
         self._ready.register(listener, select.EPOLLIN)
 
     def _answer(self, listener: int, call: calls.Call) -> bool:
         request, binds = self._instances[listener]
         try:
-            call.check()
-            binds.answer(call)
+            if call.is_waiting():
+                call.answer(binds.error_for(call))
         except Later:
             return False
-        except (addresses.Taken, Unprobed) as why:  # the call gets no answer, so nothing is computed from one
+        except Exception as why:  # the call gets no answer, so nothing is computed from one
             self._on_kill(request.model, why)
             if isinstance(why, addresses.Taken):
-                _learnt.setdefault(request.model, set()).add(why.address)
+                _clashes.append((request.holder, why.address))
             _kill(request)
-        except OSError as error:
-            with suppress(OSError):
-                call.answer(error=error.errno or errno.EIO)
         return True
 
     def _release(self, listener: int) -> None:

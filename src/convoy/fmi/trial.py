@@ -80,7 +80,7 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     folder, parent = Path.cwd(), os.getppid()
     task = msgspec.msgpack.decode((folder / "task").read_bytes(), type=Task)
-    switchboard.plug_in(int(sys.argv[1]))
+    switchboard.plug_in(int(sys.argv[1]), sees_datagrams=True)
     offspring.join(family := offspring.family_of(folder))
     folder.with_name(_STATES).mkdir(exist_ok=True)
     confinement.confine(folder, [task.model], [folder.with_name(_STATES)])

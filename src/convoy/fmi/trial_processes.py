@@ -32,9 +32,7 @@ class Processes:
 
     def __init__(self, folder: Path, timeout_s: float, spares: int) -> None:
         self.hung = False  # the last process did
-        self.was_kept_waiting = False  # it did so, as another instance had its address
-        self.bound: Counter[str] = Counter()  # how many processes asked for each real address
-        self.stood_in: set[str] = set()  # those for which any process got one of its own
+        self.bound: Counter[str] = Counter()  # how many processes asked for each fixed address
         self.dialled: set[str] = set()  # those that any process connected or sent to
         self.moved = False  # the last process was refused one, and then bound another
         self._folder = folder
@@ -81,9 +79,7 @@ class Processes:
         self._slowest_s = max(self._slowest_s, time.monotonic() - began_s)
         self.hung, self.moved = child.hung, child.binds.has_bound_another
         self.bound.update(child.binds.fixed)
-        self.stood_in |= child.binds.stood_in
         self.dialled |= child.binds.dialled
-        self.was_kept_waiting = child.hung and bool(child.binds.awaited)
         if child.hung and child.binds.awaited:
             self.bound.update([child.binds.awaited.address])  # as has the instance that it waited for
             ending = str(child.binds.awaited)

@@ -255,14 +255,9 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
         yield Finding("note", name, f"it can have no scouts: {prepared.scouts_problem}")
     if model.own_process:
         yield Finding("ok", name, f"each of its units gets a process of its own, as {model.own_process}")
-    if model.ports and model.addresses:
+    if model.addresses:
         text = f"this machine runs one instance of it at a time, as it binds {listed(model.addresses)}"
-        why = (
-            "does not work as well with a port of its own"
-            if model.ports.must_be_real
-            else "can get no port of its own"
-        )
-        yield Finding("note", name, f"{text}, and {why}; see docs/fmus.md")
+        yield Finding("note", name, f"{text}. To run more, have it bind port 0, or a socket file in /tmp")
     rules = config.rules_of(name)
     settable = (*interface.inputs, *interface.parameters)
     if closed := [v.name for v in settable if v.type == "Binary" and not rules.opens_binary(v.name)]:

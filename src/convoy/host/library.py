@@ -96,9 +96,6 @@ class Library:
         prepared = self._prepared[name, sha256]
         model = structs.replace(prepared.model, host_libraries=prepared.footing.libraries)
         rules = self._rules(name, [sha256], customer)
-        if rules.host_seats == 1 and model.ports and not model.ports.has_stand_ins:
-            # Something outside may call it at a port that it binds only with other parameters.
-            model = structs.replace(model, ports=structs.replace(model.ports, must_be_real=True))
         texts = tuple(variable.name for variable in inlets(model) if policy.guarded(variable, rules))
         return structs.replace(model, guarded_text=texts, shared_paths=self._shared_paths(name))
 

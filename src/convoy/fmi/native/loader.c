@@ -7,9 +7,11 @@
  *
  * For the first two, libc's symbol table is edited, so that the loader itself binds them before any constructor runs.
  * Python's are put right after loading, and so is the `dlopen` of a model's code, whose tail calls hide the caller.
+ * The same edit gives a model the socket calls of steady.h.
  */
 #define _GNU_SOURCE
 #include "loader.h"
+#include "steady.h"
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -76,6 +78,10 @@ static void divert_libc(void) {
     divert(dlsym(dlopen(LIBC_SO, RTLD_NOW), "environ"), &environ);
     plain_dlopen = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlopen");
     divert(plain_dlopen, discerning_dlopen);
+    void *libc = dlopen(LIBC_SO, RTLD_NOW);
+    divert(plain_bind = dlsym(libc, "bind"), steady_bind);
+    divert(plain_connect = dlsym(libc, "connect"), steady_connect);
+    divert(plain_sendto = dlsym(libc, "sendto"), steady_sendto);
 }
 
 /* One loaded library. */

@@ -1,0 +1,14 @@
+# 343: a timer made a watched call fail
+
+**How it showed.** A model with a 10 ms timer sent a datagram in each step. `sendto` failed with EINTR, and the run stalled near step 3,400 of 20,000.
+Found by a tester (a model) of [stand-ins for ports](../fixed-ports.md), before any release had them.
+
+**Cause.** A watched call waits interruptibly until its watcher has received it (`seccomp_do_user_notification` in the kernel). `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` holds only from then on.
+
+**Fix.** A run's datagrams are not watched. A model's libraries get a `bind`, `connect` and `sendto` that repeat such a call (`fmi/native/steady.h`).
+A wait for a TCP peer is still interrupted. The rare wait for room in a local socket's queue no longer is.
+
+**What remains.** A program that the model starts has libc's own calls, as may Python's `socket`, and so has a probe's `sendmsg`. Preloading a library would reach only some programs.
+A patch for Linux adds `SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV`, which would settle it. The test machine's 7.3 refuses a further flag.
+
+**Tests.** `test_a_timer_interrupts_no_datagram` and the three after it, of which one is expected to fail, in `tests/host/test_sockets_as_usual.py`.
