@@ -2,9 +2,14 @@
 
 import json
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from support.lab import var
+
+from convoy import Client
+from convoy.client.report import assemble
+from convoy.scenario.rules import Check, Rules
 
 
 @pytest.mark.parametrize("size", [280, 5000])
@@ -51,3 +56,18 @@ def test_a_report_does_not_judge_by_another_limit_than_its_file_names(lab):
     assert [run["verdict"] for run in runs] == ["passed", "not judged"]
     stricter = report(lab.scenario("stricter", {"a": "pack"}, more=car.replace("330", "310")))
     assert stricter.returncode == 2 and "is not as it was submitted" in " ".join(stricter.stderr.split())
+
+
+def test_a_check_that_does_not_fit_hides_no_broken_limit(lab):  # bugs 388 and 389
+    lab.fmu("echo", [var("p", 1, "parameter", 0), var("y", 2, "output")], get="R[2] = R[1];")
+    night = lab.scenario("night", {"a": "echo"}, more="[sweep.grid]\na.p = [1, 9]")
+    lab.up()
+    with Client(lab.dir / "profile.toml") as client:
+        runs = client.wait(client.submit(night))
+        rules = Rules({"lost": Check(signal="a.z", max=5), "low": Check(signal="a.y", max=5)})
+        report = assemble(runs, client.judge(runs, rules).get)
+        assert [run.verdict for run in report.runs] == ["not judged", "broke a limit"]
+        assert all("checks.lost" in run.reason for run in report.runs)
+        numpy_id = np.str_(runs[0].id)
+        assert client.run(numpy_id).id == client.job(numpy_id).id == runs[0].id
+        assert client.result(numpy_id).table().equals(client.result(runs[0]).table())

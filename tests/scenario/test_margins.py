@@ -3,7 +3,7 @@
 import openpyxl
 import pytest
 from msgspec.structs import replace
-from support.scenario import floats, interface, plans, refusal, unit, vehicle, wire
+from support.scenario import MODELS, floats, interface, plans, refusal, unit, vehicle, wire
 
 from convoy.errors import Refused
 from convoy.scenario.file import load
@@ -210,3 +210,125 @@ def test_a_check_does_not_subtract_a_matrix_of_another_shape(tmp_path):  # bug 3
     rule = '[checks.same]\nsignal = "a.p"\nminus = "a.q"\nmax = 0\n'
     with pytest.raises(Refused, match="has the shape"):
         planned(tmp_path, "name\nfirst", interface("acme/m", outputs=outputs), rule)
+
+
+@pytest.mark.parametrize(
+    ("heading", "first", "last"),
+    [("timestamp", "14:00:00", "14:00:20"), ("Uhrzeit", "23:59:50", "00:00:10"), ("time_s", 0, 20),
+     ("timestamp", 1700000000, 1700000020), ("timestamp", 1700000000000, 1700000020260),
+     ("date", "2024-03-14 10:00:00", "2024-03-14 10:00:20")],
+)  # fmt: skip
+def test_milliseconds_show_beside_a_clock_of_whole_seconds(tmp_path, heading, first, last):  # bug 384
+    def logged(end):
+        return driven(tmp_path, f"{heading},time,speed\n{first},0,0\n{last},{end},20")
+
+    assert "it may be in ms" in refusal(tmp_path, logged(20260))
+    assert floats(plans(tmp_path, logged(20.26))[0].tables[0].times_s) == [0, 20.26]
+
+
+def test_a_numbered_baseline_is_no_comment(tmp_path):  # bug 385
+    assert len(plans(tmp_path, swept(tmp_path, "name,pack.T0\n# 1,\n# 2,300\n# 3,310"))) == 3
+
+
+def test_a_column_of_units_may_spell_them_out(tmp_path):  # bug 385
+    assert "may be the unit" in refusal(tmp_path, swept(tmp_path, "name,pack.T0,Einheit\none,40,Grad C"))
+
+
+@pytest.mark.parametrize(
+    ("heading", "other", "plain", "is_read"),
+    [("pack.T0", "5 °C", 40, False), ("pack.T0", "5 °C", 0, False), ("pack.T0", "278 K", 300, True),
+     ("stop", "2 min", 3, False), ("constants.v", "50 km/h", 80, False), ("stop", "2 s", 3, True)],
+)  # fmt: skip
+def test_a_plain_number_may_share_its_neighbours_unit(tmp_path, heading, other, plain, is_read):  # bug 385
+    rest = "[constants]\nv = 0\n" + wire("constants.v", "inverter.speed")
+    text = swept(tmp_path, f"name,{heading}\ntwo,{plain}\none,{other}", rest)
+    if is_read:
+        assert len(plans(tmp_path, text)) == 2
+    else:
+        assert "may be the" in refusal(tmp_path, text)
+
+
+@pytest.mark.parametrize("heading", ["speed [km/h]", "speed_kmh"])
+def test_a_remark_among_the_rows_may_not_change_the_unit(tmp_path, heading):  # bug 385
+    def text(remark):
+        csv = f"time [s],{heading}\n0,0\n# {remark}\n20,72"
+        return driven(tmp_path, csv, heading.split()[0]) + "\nconvert = true"
+
+    assert "said to be in both" in refusal(tmp_path, text("US part (mph)"))
+    for remark in "EU part (km/h)", "limit 55 mph", "cruise (100 mph)", "idle (10 min)", "Duration [min]: 5":
+        assert plans(tmp_path, text(remark))
+
+
+def test_one_factor_does_not_serve_files_whose_titles_differ_in_unit(tmp_path):  # bug 385
+    def night(first, second):
+        for name, top in ("a", first), ("b", second):
+            (tmp_path / f"{name}.csv").write_text(f"{top}\n0,60\n9,60\n")
+        files = '[tables.c]\nfile = "a.csv"\n[sweep.grid]\nc.file = ["a.csv", "b.csv"]\n'
+        return vehicle(wire("c.v", "inverter.speed", "factor = 0.278") + files)
+
+    for first in "Speed in km/h\ntime,v", "time,v [km/h]":
+        assert '"mph" here and in "km/h"' in refusal(tmp_path, night(first, "Speed in mph\ntime,v"))
+        for title in "Speed in kph", "Ambient in °F", "Town":
+            assert plans(tmp_path, night(first, f"{title}\ntime,v"))
+
+
+def test_a_sweep_over_a_constant_that_nothing_reads_is_refused(tmp_path):  # bug 385
+    text = swept(tmp_path, "name,constants.v\nslow,1\nfast,2", "[constants]\nv = 0\n")
+    assert "constants.v would change nothing" in refusal(tmp_path, text)
+    assert plans(tmp_path, 'keep = ["*", "constants.*"]\n' + text)
+
+
+@pytest.mark.parametrize(
+    "csv",
+    ["t,a,s,speed\n0,1,0,0\n20,1,200,72", "time,a,h,speed\n0,1,0,0\n20,1,200,72",
+     "time [s],gear,cpu_time [s],speed\n0,1,0,0\n20,1,3.2,72", "No,T,speed\n-,s,m/s\n1,0,0\n2,20,72",
+     "timestamp,t,speed\n10:00:00,0,0\n10:00:20,20,72", "time,speed,comment\n0,0,ramp up in 10 s\n20,72,",
+     "time,speed,comment\n0,0,idle (10 s)\n20,72,", "time,speed,comment\n0,0,to 50 km/h in 10 s\n20,72,"],
+)  # fmt: skip
+def test_a_plain_table_is_read(tmp_path, csv):  # bug 386
+    [plan] = plans(tmp_path, driven(tmp_path, csv))
+    assert (floats(plan.tables[0].times_s), floats(plan.tables[0].values)) == ([0, 20], [0, 72])
+
+
+@pytest.mark.parametrize("note", ["time in 10 ms", "Speeds in 10 km/h", "in 10 ms", "all values in 100 ms"])
+def test_a_note_may_still_scale_a_unit(tmp_path, note):  # bug 386
+    assert "may be" in refusal(tmp_path, driven(tmp_path, f"time,speed,comment\n0,0,{note}\n20,72,"))
+
+
+def test_a_requirement_after_a_spacer_starts_no_second_table(tmp_path):  # bug 386
+    csv = "name,pack.T0,,requirement,stop\none,300,,REQ-1,1\ntwo,310,,REQ-2,1"
+    assert len(plans(tmp_path, swept(tmp_path, csv))) == 2
+
+
+def test_a_plain_rerun_doubts_no_name(tmp_path, monkeypatch):  # bug 387
+    def doubt(*_):
+        raise Refused("a later release has a doubt")
+
+    (tmp_path / "c.csv").write_text("time,v_kmh\n0,0\n20,72")
+    rest = '[constants]\nair = 290\n[tables.c]\nfile = "c.csv"\n'
+    rest += wire("c.v_kmh", "inverter.speed", "convert = true") + wire("constants.air", "inverter.coolant")
+    rest += '[checks.low]\nsignal = "pack.voltage"\nminus = "constants.limit"\nmax = 0\n'
+    text = swept(
+        tmp_path, "Range in km\nname,pack.T0\na,300", rest.replace("air = 290", "air = 290\nlimit = 1")
+    )
+    [plan] = plans(tmp_path, text)
+    for name in "unit_beside", "headings.require_plain":
+        monkeypatch.setattr(f"convoy.scenario.table_columns.{name}", doubt)
+    assert resolve(pinned(plan), MODELS) == plan
+    with pytest.raises(Refused, match="a later release"):
+        resolve(pinned(plan, current_models=True), MODELS)
+
+
+def test_a_plain_zero_needs_no_unit_beside_others(tmp_path):  # bug 385
+    model = interface("acme/m", outputs=(Variable("y"),), parameters=(Variable("v", unit="m/s"),))
+    found = planned(tmp_path, "name,a.v\nrest,0\ntown,36 km/h", model)
+    assert [unit(plan, "a").parameters["v"] for plan in found] == [0, 10]
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 386: a word of it may be a unit")
+@pytest.mark.parametrize("name", ["posLft", "driveshft_len"])
+def test_a_name_that_only_ends_like_a_unit_is_read(tmp_path, name):
+    model = interface("acme/m", inputs=(Variable("u", unit="m"),), outputs=(Variable("y"),))
+    assert planned(
+        tmp_path, "name,stop\none,1", model, f"[constants]\n{name} = 1\n" + wire(f"constants.{name}", "a.u")
+    )

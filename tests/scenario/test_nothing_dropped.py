@@ -238,7 +238,9 @@ def test_a_title_about_another_quantity_leaves_the_cases_alone(tmp_path, title):
      "Temperatures in °C\nname,constants.t [°C],pack.T0"],
 )  # fmt: skip
 def test_a_case_is_refused_if_its_number_may_be_in_a_titles_unit(tmp_path, top):
-    said = refusal(tmp_path, swept(tmp_path, top + "\na,1,20", "[constants]\nt = 0"))
+    said = refusal(
+        tmp_path, 'keep = ["*", "constants.t"]\n' + swept(tmp_path, top + "\na,1,20", "[constants]\nt = 0")
+    )
     assert 'may be the unit of "pack.T0"; put "[' in said
 
 

@@ -16,7 +16,7 @@ def columns(found):
 
 def swept(folder, values, more=""):
     grid = f"[constants]\nt = 0\n[sweep.grid]\nconstants.t = {values}\n"
-    return columns(plans(folder, vehicle(grid + more)))
+    return columns(plans(folder, 'keep = ["*", "constants.t"]\n' + vehicle(grid + more)))
 
 
 def test_a_constant_in_several_units_is_converted_as_its_input_takes_it(tmp_path):

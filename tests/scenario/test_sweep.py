@@ -112,7 +112,9 @@ def test_a_sweep_file_can_replace_its_vehicles_times_and_signals(folder):
 def test_a_sweep_file_names_its_vehicle_and_each_path_is_beside_its_own_file(folder):
     (folder / "cars").mkdir()
     (folder / "cars/city.csv").write_text("time,v\n0,3\n9,3\n")
-    (folder / "cars/van.toml").write_text(vehicle(CYCLE + "[constants]\nair = 1"))
+    (folder / "cars/van.toml").write_text(
+        'keep = ["*", "constants.*"]\n' + vehicle(CYCLE + "[constants]\nair = 1")
+    )
     (folder / "cases.csv").write_text("cycle.file,pack.soc0\nroad.csv,1\n,0\n")
     batch = plans(folder, f'base = "cars/van.toml"\n{CASES}grid.constants.air = [5]')
     assert [(p.name, floats(p.tables[0].values)[0], floats(p.tables[1].values)) for p in batch] == [

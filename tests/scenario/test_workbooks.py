@@ -104,6 +104,8 @@ def test_cases_come_from_a_workbook(tmp_path):
         [7, 300],
     ]
     save(tmp_path, {"B2": '0 "°C"'}, Cases=rows)
+    assert '"°C" may be the unit' in refusal(tmp_path, vehicle('[sweep]\ncases = "c.xlsx"'))  # bug 385
+    save(tmp_path, {"B2": '0 "°C"', "B3": '0 "K"'}, Cases=rows)
     cold, seventh = plans(tmp_path, vehicle('[sweep]\ncases = "c.xlsx"'))
     assert unit(cold, "pack").parameters == {"T0": 273.15 - 20, "soc0": 0.125, "aged": True, "label": "1.5"}
     assert (seventh.name, unit(seventh, "pack").parameters) == ("night-7", {"T0": 300})
@@ -139,9 +141,10 @@ def test_a_unit_merged_over_two_columns_is_that_of_both(tmp_path):
 def test_so_is_one_that_begins_in_the_first_column_but_a_title_is_not(tmp_path):
     rows = [["constants.t", "pack.T0"], [20, 30]]
     save(tmp_path, merged=["A1:B1"], Cases=[["°C"], *rows])
-    assert unit(plans(tmp_path, SWEPT + "\n[constants]\nt = 0")[0], "pack").parameters == {"T0": 303.15}
+    night = f'keep = ["*", "constants.t"]\n{SWEPT}\n[constants]\nt = 0'
+    assert unit(plans(tmp_path, night)[0], "pack").parameters == {"T0": 303.15}
     save(tmp_path, merged=["A1:B1"], Cases=[["Temperature [°C]", None, "Info"], *rows])
-    assert "may be the unit" in refusal(tmp_path, SWEPT + "\n[constants]\nt = 0")
+    assert "may be the unit" in refusal(tmp_path, night)
 
 
 def with_saved_values(folder, calculation):

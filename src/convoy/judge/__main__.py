@@ -50,7 +50,7 @@ class _Judge:
         except ConvoyError:
             self._shelf.save(case, None, notes)
             raise
-        self._shelf.save(case, judgement, notes)
+        self._shelf.save(case, None if judgement.error else judgement, notes)
         return judgement
 
 

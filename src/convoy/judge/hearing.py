@@ -36,12 +36,14 @@ Blocks = Callable[[int, Sequence[int]], Iterable[tuple[int, int, bytes]]]
 def judge(case: Case, plan: Plan, blocks: Blocks, notes: Notes) -> Judgement:
     """Adds to the notes, which stay right if it is interrupted."""
     rules = plan.rules if case.rules is None else case.rules
-    limits, figures = checks.resolve(plan, rules)
+    limits, figures, refusal = checks.resolve_each(plan, rules)
     found = Judgement(plan.step_s, settings(plan), basis=basis(plan))
+    if refusal:  # a limit that is broken stays so, whatever is wrong with another rule
+        found.error, found.refused = str(refusal), True
     if case.survey:
         with np.errstate(all="ignore"):
             _Hearing(plan, blocks, notes, case.last_step + 1, []).survey()
-    if rules:
+    if limits or figures:
         hearing = _Hearing(plan, blocks, notes, case.last_step + 1, [*limits.values(), *figures.values()])
         with np.errstate(all="ignore"):  # an infinity is a value like any other
             hearing.tally()

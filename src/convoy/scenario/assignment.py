@@ -59,7 +59,9 @@ class _Given(NamedTuple):
             raise placed(f"parameter {self.key}", error) from None
 
 
-def assign(name: str, unit: Unit, entry: Entry, only: Collection[str] | None = None) -> Assigned:
+def assign(
+    name: str, unit: Unit, entry: Entry, only: Collection[str] | None = None, *, heeds_titles: bool = False
+) -> Assigned:
     """Of all the unit's parameters, or `only` of these."""
     by_variable: dict[str | int, list[_Given]] = defaultdict(list)
     for key, value in unit.parameters.items():
@@ -67,7 +69,7 @@ def assign(name: str, unit: Unit, entry: Entry, only: Collection[str] | None = N
         spelled = entry.as_spelled(key) if origin and origin.cell is not None else key
         if only is None or spelled in only:
             part = entry.part(name, "parameter", spelled)
-            if origin and origin.mentions and origin.gave(value):
+            if heeds_titles and origin and origin.mentions and origin.gave(value):
                 headings.require_plain(f"{name}.{key}", origin.mentions, part.variable)
             by_variable[part.whole.identity].append(_Given(key, part, value, origin))
     found = Assigned({}, {}, {})

@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Collection, Mapping
 
 from convoy.errors import Refused
-from convoy.scenario import headings, labels, margins, spreadsheet, titles
+from convoy.scenario import headings, labels, margins, spreadsheet, titles, unit_words
 from convoy.scenario.definition import Mention
 from convoy.scenario.spreadsheet import Row, Sheet
 from convoy.scenario.wording import quoted
@@ -13,6 +13,7 @@ from convoy.scenario.workbook import Stored
 
 NAME_HEADINGS = ("name", "case", "run")
 QUANTITY = re.compile(r"(.*\d)\s([^\s\d]\S*|1/\S+)")  # as a spreadsheet's number format writes it
+_DESCRIBES = re.compile(r"(?i)requirement|ticket|issue|revision|date\b")  # and so names no case
 
 
 def split(heading: str) -> tuple[str, str | None]:
@@ -77,7 +78,8 @@ def refuse_second_table(
         heading, first, after_spacer = sheet.header.cells[place], firsts[cells[place]], not cells[place - 1]
         if after_spacer and cells[place] in NAME_HEADINGS and name_place is not None:
             first = name_place
-        may_name = place == name_place or split(heading)[0] in seeming_labels
+        describes = name_place is not None and _DESCRIBES.match(heading)
+        may_name = place == name_place or (split(heading)[0] in seeming_labels and not describes)
         if first != place and cells[place] not in labels.REMARKS and column(first) != column(place):
             if first == name_place or (after_spacer and first < first_setting):
                 raise Refused(
@@ -107,9 +109,11 @@ def take_remarks(sheet: Sheet, name_place: int | None) -> list[Row]:
     """The rows of nothing but a phrase where a name belongs. Those that are comments leave the sheet."""
     lone = [row for row in sheet.rows if name_place is not None and not any(_without(row, name_place))]
     comments = {row.line for row in lone if spreadsheet.COMMENT.match("".join(row.cells))}
-    if len(comments) < len(sheet.rows):
+    names = (row.cells[name_place or 0] for row in sheet.rows if row.line not in comments)
+    # Where cases with values are named "# 2" and "# 3", the "# 1" without any is a case too.
+    if len(comments) < len(sheet.rows) and not any(map(spreadsheet.COMMENT.match, names)):
         sheet.rows[:] = [row for row in sheet.rows if row.line not in comments]
-    return [row for row in lone if " " in "".join(row.cells)]
+    return [margins.with_plain_figures(row, sheet.header) for row in lone if " " in "".join(row.cells)]
 
 
 def _without(row: Row, place: int) -> list[str]:
@@ -140,9 +144,9 @@ def stray_units(
             if kind == "constant" and unit in ("-", "1"):  # it stays a plain number, which is no percentage
                 found[place] = (Mention(unit, sheet.header.line),)
         elif any(cell[-1:].isdigit() and not _own_unit(cell) for cell in cells):
-            found[place] = said[place]
+            found[place] = (*said[place], *_units_among(sheet.rows, place))
             if kind in ("step", "stop"):
-                headings.require_plain(heading, said[place], headings.SECONDS)
+                headings.require_plain(heading, found[place], headings.SECONDS)
             for mention in said[place] if kind == "resolution" else ():
                 if mention.by_name or mention.unit not in shown:
                     raise Refused(
@@ -150,6 +154,18 @@ def stray_units(
                         "but a resolution is in its input's own unit; take the unit out of that line"
                     )
     return found
+
+
+def _units_among(rows: list[Row], place: int) -> list[Mention]:
+    """Those of a column's other cells, which its plain numbers may share. A 0 is 0 in most units."""
+    lines = {unit: line for line, cells in reversed(rows) if (unit := _own_unit(cells[place]))}
+    only_zeros = not any(row.cells[place].strip("0.,") for row in rows if not _own_unit(row.cells[place]))
+    return [
+        Mention(unit, line)
+        for unit, line in lines.items()
+        if unit_words.quantity(unit) is not None
+        and (not only_zeros or unit_words.quantity(unit) == unit_words.quantity("K"))
+    ]
 
 
 def _own_unit(cell: str) -> str | None:

@@ -3,8 +3,8 @@
 import math
 import re
 import struct
-from collections.abc import Collection
-from contextlib import suppress
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager, suppress
 
 import msgspec
 from msgspec import Struct
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario import elements, enumerations, limits, measures, parameters
-from convoy.scenario.definition import at
+from convoy.scenario.definition import at, placed
 from convoy.scenario.interface import FLOATS, Variable, VariableType
 from convoy.scenario.plan import STEP_TOLERANCE, Column, Plan
 from convoy.scenario.rules import Check, Figure, Level, Rule, Rules, Take, Time
@@ -62,20 +62,37 @@ class Watch(Struct, frozen=True, array_like=True):
 
 def resolve(plan: Plan, rules: Rules) -> tuple[dict[str, Watch], dict[str, Watch]]:
     """The checks and the figures, by name, or Refused."""
+    checks, figures, refusal = resolve_each(plan, rules)
+    if refusal:
+        raise refusal
+    return checks, figures
+
+
+def resolve_each(plan: Plan, rules: Rules) -> tuple[dict[str, Watch], dict[str, Watch], Refused | None]:
+    """The checks and the figures that fit the plan, and why the first of the others does not."""
     require_few(rules)
     columns = {column.name: column for column in (*plan.columns, *table_columns(plan))} if rules else {}
     checks, figures = {}, {}
+    refusals: list[Refused] = []
+
+    @contextmanager
+    def trying(place: str) -> Iterator[None]:
+        try:
+            yield
+        except Refused as error:
+            refusals.append(placed(place, error))
+
     for name, check in rules.checks.items():
-        with at(f"checks.{name}"):
+        with trying(f"checks.{name}"):
             _check_name(name)
             checks[name] = _check(check, plan, columns)
     for name, figure in rules.figures.items():
-        with at(f"figures.{name}"):
+        with trying(f"figures.{name}"):
             _check_name(name)
             figures[name] = _figure(figure, plan, columns)
     cells = sum(watch.probe.signal.count for watch in (*checks.values(), *figures.values()))
     limits.require(cells, MOST_CELLS, "values a row in checks and figures")
-    return checks, figures
+    return checks, figures, next(iter(refusals), None)
 
 
 def watch_of(plan: Plan, name: str, check: Check) -> Watch:

@@ -119,6 +119,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     seeming_labels: tuple[str, ...] = ()  # the headings that nobody declared to be labels
     earlier: Stated | None = None  # of the plan of edition 0 that this repeats, by that edition's rules
     original: Original | None = None
+    read_as: dict[str, str] | None = None  # of a repeated plan: its columns' units. No name is judged again
 
 
 @contextmanager

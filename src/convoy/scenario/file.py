@@ -1,5 +1,6 @@
 """Reading scenario files, with the tables and sweeps that they name."""
 
+import itertools
 import struct
 from collections import Counter
 from collections.abc import Iterable
@@ -11,7 +12,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import checks, connectors, form, limits, patterns, plain, sweep, table_file, toml_file
+from convoy.scenario import (
+    checks,
+    connectors,
+    form,
+    limits,
+    patterns,
+    plain,
+    sweep,
+    table_file,
+    toml_file,
+    unit_words,
+)
 from convoy.scenario.definition import CONSTANTS, Mention, Origin, Series, Unit, Wire, at
 from convoy.scenario.definition import Scenario as Scenario
 from convoy.scenario.rules import Check, Figure, Rules
@@ -21,6 +33,7 @@ from convoy.scenario.wording import quoted
 
 _TIME_OF_DAY_S = 3600.0  # a table that starts earlier may just hold an event that a short run never reaches
 
+_Said = tuple[str, bool]  # a unit, and whether it is surely the column's
 _TablesRead = dict[tuple[TableEntry, tuple[str, ...]], Series]
 
 
@@ -156,6 +169,29 @@ def _require_from_start(name: str, table: Series, stop_s: float) -> None:
         )
 
 
+def _possible_units(table: Series, place: int, has_factor: bool) -> frozenset[_Said]:
+    """A column's unit, or else those in its titles, which nothing else looks at once there is a factor."""
+    if unit := table.column_units[place]:
+        return frozenset([(unit, True)])
+    said = table.mentions[place] if table.mentions and has_factor else ()
+    return frozenset(
+        (each.unit, False)
+        for each in said
+        if each.line and (each.by_name or unit_words.quantity(each.unit) != unit_words.quantity("s"))
+    )
+
+
+def _clash(first: frozenset[_Said], second: frozenset[_Said]) -> tuple[str, str] | None:
+    """Two units in which they differ. One from a title counts only beside another of its quantity."""
+    for (one, is_sure), (other, is_sure_too) in itertools.product(
+        sorted(first - second), sorted(second - first)
+    ):
+        is_alike = unit_words.quantity(one) == unit_words.quantity(other) is not None
+        if one != other and ((is_sure and is_sure_too) or is_alike) and connectors.differ(one, other):
+            return one, other
+    return None
+
+
 class _Vehicle:
     """A file's units and wiring, which its cases share."""
 
@@ -177,7 +213,9 @@ class _Vehicle:
         wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
         self._rules = Rules(file.checks, file.figures)
         kept = (name for name in file.keep or () if "*" not in name and "?" not in name)
-        for signal in (*(wire.source for wire in file.connections), *self._rules.signals(), *kept):
+        sources = (wire.source for wire in file.connections)
+        self._read = dict.fromkeys([*sources, *self._rules.signals(), *kept])
+        for signal in self._read:
             producer, _, column = signal.partition(".")
             if producer in wired:
                 wired[producer][column] = None
@@ -204,6 +242,11 @@ class _Vehicle:
             if kind in times_s:
                 times_s[kind] = value
             elif kind == "constant":
+                if not self._is_read(f"{CONSTANTS}.{parameter}"):
+                    raise Refused(
+                        f"{case.origin}: {CONSTANTS}.{parameter} would change nothing, as no connection, "
+                        "check or figure reads it; connect it, or if it is for later checks, name it in keep"
+                    )
                 constants[parameter], mentions[parameter] = value, said
                 if (own := table_file.unit_of_constant(self.constants[parameter])) and not isinstance(
                     value, str
@@ -271,23 +314,29 @@ class _Vehicle:
                 or producer not in cases[0].tables
             ):
                 continue
-            first: dict[tuple[str, str | None], str] = {}  # by the model that it feeds
+            seen: dict[tuple[str, str | None], set[frozenset[_Said]]] = {}  # by the model that it feeds
             if (
                 producer not in self._columns
                 and wire.has_factor
                 and (own := table_file.unit_of_constant(self.constants[column]))
             ):
-                first[self._units[consumer].model, self._units[consumer].version] = own
+                seen[self._units[consumer].model, self._units[consumer].version] = {frozenset([(own, True)])}
             place = cases[0].tables[producer].columns.index(column)
             for case in cases:
-                if unit := case.tables[producer].column_units[place]:
-                    other = first.setdefault((case.units[consumer].model, case.units[consumer].version), unit)
-                    if other != unit and connectors.differ(other, unit):
+                units = _possible_units(case.tables[producer], place, wire.has_factor)
+                others = seen.setdefault((case.units[consumer].model, case.units[consumer].version), set())
+                for other in () if units in others else others:
+                    if clash := _clash(units, other):
                         raise Refused(
-                            f"{case.origin}: {wire.source} is in {quoted(unit)} here and in {quoted(other)} "
-                            f"elsewhere, but reaches {wire.target} in the same way; use convert = true, or "
-                            "one unit, or a sweep for each"
+                            f"{case.origin}: {wire.source} is in {quoted(clash[0])} here and in "
+                            f"{quoted(clash[1])} elsewhere, but reaches {wire.target} in the same way; use "
+                            "convert = true with the unit in each heading, or one unit, or a sweep for each"
                         )
+                others.add(units)
+
+    def _is_read(self, constant: str) -> bool:
+        kept = (each for each in self._file.keep or () if each.startswith(f"{CONSTANTS}."))
+        return constant in self._read or patterns.fits(constant, kept)
 
     def _require_effect(self, pattern: str) -> None:
         """Of a pattern whose resolution a sweep sets."""

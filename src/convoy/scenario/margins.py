@@ -3,13 +3,15 @@
 import re
 from collections.abc import Collection, Iterator, Sequence
 
-from convoy.scenario import measures, titles, unit_words
+from convoy.scenario import headings, measures, titles, unit_words
 from convoy.scenario.spreadsheet import Row, split_unit
 
 _TEXTS_A_COLUMN = 200  # different ones that are read; a column with more holds data
 _OF_UNITS = re.compile(r"(?i)(?<![a-z])(units?|uom)(?![a-z])|einheit")
 _ANNOUNCES = re.compile(r"(?i)\bin\b|[\[(]")
+_LEADS_TO_A_UNIT = ("unit", "units", "all", "given", "measured", "is", "are", "angaben", "werte")
 _WORDY = re.compile(r"[^\W\d_].|.[^\W\d_]|%")
+_ROUND_FIGURE = re.compile(r"(?<!\w)(\w+)(?: in | ?\()(10+) ?(?=[^\d.,])")
 
 
 def notes(header: Row, rows: Sequence[Row], used: Collection[int]) -> tuple[Row, list[Row]]:
@@ -25,8 +27,25 @@ def notes(header: Row, rows: Sequence[Row], used: Collection[int]) -> tuple[Row,
             cells[place], texts = "", {heading: header.line}
         # In a column that describes each row, a word such as the rpm of "High rpm" says nothing of a unit.
         is_remark = len(texts) == 1 or 2 * filled < len(rows)
-        found += _noted(texts, is_remark, bool(_OF_UNITS.search(heading)))
+        noted = _noted(texts, is_remark, bool(_OF_UNITS.search(heading)))
+        found += (with_plain_figures(row, header) for row in noted)
     return header._replace(cells=cells), found
+
+
+def with_plain_figures(remark: Row, header: Row) -> Row:
+    """So that the 10 of "ramp up in 10 s" is a figure. That of "time in 10 s" stays a part of the unit."""
+
+    def plainly(found: re.Match[str]) -> str:
+        word = found[1].casefold()
+        is_subject = word in _LEADS_TO_A_UNIT or any(
+            headings.is_time(each)
+            or headings.is_shared_quantity(each)
+            or any(each in re.findall(r"[^\W_]+", split_unit(cell)[0].casefold()) for cell in header.cells)
+            for each in (word.rpartition("_")[2], word.removesuffix("s"))
+        )
+        return found[0] if is_subject else f"{found[1]} {found[2]} "
+
+    return remark._replace(cells=[_ROUND_FIGURE.sub(plainly, cell) for cell in remark.cells])
 
 
 def _is_note(heading: str) -> bool:
@@ -57,7 +76,7 @@ def _noted(texts: dict[str, int], is_remark: bool, holds_units: bool) -> Iterato
     """A letter alone is a unit only in a column of units. Elsewhere it is a class or a gear."""
     for text, line in texts.items():
         is_unit = unit_words.quantity(measures.bare(text)) is not None
-        if holds_units and (is_unit or len(text) == 1):
+        if holds_units:
             yield Row(line, [f"in {text}"])
-        elif _WORDY.search(text) and (is_remark or is_unit or holds_units or _ANNOUNCES.search(text)):
+        elif _WORDY.search(text) and (is_remark or is_unit or _ANNOUNCES.search(text)):
             yield Row(line, [text])

@@ -42,6 +42,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         stops=plan.stated.stops,
         labels=plan.stated.labels,
         earlier=plan.stated if repeats_earlier else None,
+        read_as=None if current_models else plan.stated.column_units,
     )
 
 

@@ -97,7 +97,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
                 name, unit, entry.without_aliases() if scenario.earlier else entry
             )
             timing.check(scenario.step_s, entry.interface)
-            assigned[name] = assign(name, unit, entry)
+            assigned[name] = assign(name, unit, entry, heeds_titles=scenario.read_as is None)
         except Refused as error:
             raise placed(f"units.{name}", error) from None
         members.append(
@@ -138,7 +138,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
     )  # fmt: skip
     if scenario.rules:
         plan = replace(plan, rules=scenario.rules)
-        if scenario.earlier:  # a rule that no longer fits leaves it unjudged, like the run that it repeats
+        if scenario.read_as is not None:  # a rule that no longer fits stays unjudged, as in the repeated run
             checks.require_few(plan.rules)
         else:
             checks.resolve(plan, plan.rules)
@@ -168,9 +168,10 @@ def _stated(
         for column, heading in headings_of(table).items()
     }
     column_units = {signal: heading.unit for signal, heading in headings.items() if heading.unit}
+    column_units |= {signal: unit for signal, unit in (scenario.read_as or {}).items() if signal in headings}
     for coupling in (each for each in couplings.values() if each.producer in scenario.tables):
         heading, measure = headings[coupling.signal], coupling.input.measure
-        if coupling.output.unit:
+        if coupling.output.unit and scenario.read_as is None:
             column_units[coupling.signal] = coupling.output.unit
         if measure.unit and not coupling.wire.has_factor and measure not in heading.fed:
             headings[coupling.signal] = replace(heading, fed=(*heading.fed, measure))

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from convoy.errors import Refused
 from convoy.scenario import (
@@ -83,7 +83,7 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
     sheet = spreadsheet.read(entry.file, is_heading, entry.sheet)
     with at(str(entry.file)):
         _refuse_earlier_header(sheet, is_heading)
-        header = _Headings(sheet.header)
+        header = _Headings(sheet, entry.decimal or ".")
         places = [header.column(name) for name in columns]
         places.insert(0, header.column(entry.time) if entry.time else header.time_column(places))
         for name, place in zip(columns, places[1:], strict=True):
@@ -120,6 +120,8 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         for place, unit in zip(places[1:], units[1:], strict=True):
             if unit:
                 titles.require_agreement(sheet.header.cells[place], unit, said[place])
+        among = [row for row in prose if sheet.header.line < row.line < rows[-1].line]
+        _refuse_change_of_unit(among, columns_only, dict(zip(places, units, strict=True)))
         sheet = sheet._replace(rows=rows)
         mark = entry.decimal or numerals.decimal_mark(sheet, places)
         times_s = _times(sheet, places[0], units[0], entry.time_unit, mark, said[places[0]])
@@ -204,6 +206,15 @@ def _stated_units(
     return units, prose
 
 
+def _refuse_change_of_unit(remarks: list[Row], header: Row, units: dict[int, str | None]) -> None:
+    """A remark among the rows, such as "US part (mph)", may overrule a heading for the rows that follow."""
+    for place, said in titles.mentions(remarks, header, units).items():
+        if unit := units[place]:
+            titles.require_agreement(header.cells[place], unit, (replace(m, by_name=True) for m in said))
+        for mention in () if unit else said:
+            titles.require_as_named(header.cells[place], mention.unit, is_time=False)
+
+
 def _strip_unit(rows: list[Row], place: int, heading: str, stated: str | None) -> str | None:
     """A column's unit. A spreadsheet's number format may have written it after every value."""
     if shown := {cell.unit for row in rows if isinstance(cell := row.cells[place], Stored)} - {None}:
@@ -220,8 +231,9 @@ def _strip_unit(rows: list[Row], place: int, heading: str, stated: str | None) -
 class _Headings:
     """A header's columns by name: as written, or else without their unit, or else in another letter case."""
 
-    def __init__(self, header: Row) -> None:
-        self._header = header
+    def __init__(self, sheet: Sheet, mark: Mark) -> None:
+        self._sheet, self._mark = sheet, mark
+        self._header = header = sheet.header
         self._plain = [spreadsheet.split_unit(cell)[0] for cell in header.cells]
         self._places: dict[tuple[int, str], list[int]] = {}
         for place, (cell, plain) in enumerate(zip(header.cells, self._plain, strict=True)):
@@ -249,10 +261,13 @@ class _Headings:
     def _is_surely_time(self, place: int) -> bool:
         """Of a `t` or a `T`, which may also be a temperature or a torque."""
         cells = self._header.cells
-        others = (cell for at, cell in enumerate(cells) if at != place and cell)
-        is_alone = not any(time_columns.may_hold_times(cell, "", True) for cell in others)
+        is_alone = all(
+            time_columns.counts_stamped_seconds(self._sheet, place, at, self._mark)
+            for at, cell in enumerate(cells)
+            if at != place and cell and time_columns.may_hold_times(cell, "", True)
+        )
         signs = (self._plain[place] == "t") + (not any(cells[:place])) + is_alone
-        return signs > 1 or bool(time_columns.unit_of(cells[place]))
+        return signs > 1 or bool(time_columns.unit_of(cells[place], self._sheet.rows[0].cells[place]))
 
     def _matches(self, name: str) -> list[int]:
         keys = enumerate((name, name, _folded(name), _folded(name)))

@@ -5,6 +5,7 @@ import math
 import re
 from collections.abc import Sequence
 from contextlib import suppress
+from datetime import datetime
 
 from convoy.errors import Refused
 from convoy.scenario import headings, measures, numerals, spreadsheet, unit_words
@@ -23,6 +24,8 @@ _TEMPERATURE = re.compile(
 )
 _SYMBOL = re.compile(r"t[ _.]?([^\W\d_]{3,})[\d_]*")  # with a word that says whose it is
 _STAMP_S = 1e9  # a time from here on is a date
+_DAY_S = 86_400
+_COST = re.compile(r"(?i)cpu|wall|comput|exec|solver|rechen")  # what a simulator spent on its rows
 
 
 def clock_s(text: str) -> float | None:
@@ -74,6 +77,9 @@ class _Column:
     def span_s(self) -> float:
         return self._times_s[-1] - self._times_s[0] if self._times_s else 0.0
 
+    def has_whole_seconds(self) -> bool:
+        return self._scale == 1 and all(each == round(each, 0) for each in self._times_s)
+
     def _keeps_pace(self, slack_s: float = 0.0) -> bool:
         """Whether it stays within half a row of the table's times, but for where it starts."""
         own, other = self._own_s, self._times_s
@@ -114,14 +120,50 @@ def require_seconds(sheet: Sheet, places: list[int], mark: Mark, times_s: Sequen
     """Of times that state no unit. Refused if another column gives the same times, and shows their unit."""
     ends, own_s = sheet._replace(rows=[sheet.rows[0], sheet.rows[-1]]), (times_s[0], times_s[-1])
     for place, heading in enumerate(sheet.header.cells):
-        if place not in places and shows_unit(heading) and may_hold_times(heading, "", starts_table=True):
-            span_s = _Column(ends, place, "", mark, own_s).span_s()
-            for unit in ("ms", "us", "ns", "min", "h") if span_s else ():
-                if math.isclose((own_s[1] - own_s[0]) * measures.COMMON[unit].factor, span_s, rel_tol=1e-3):
-                    raise Refused(
-                        f"column {quoted(sheet.header.cells[places[0]])}: going by {quoted(heading)}, "
-                        f'it may be in {unit}; add time_unit = "{unit}" or "s"'
-                    )
+        if place in places:
+            continue
+        span_s, is_rounded = _stamped_span_s(heading, ends.rows, place, mark), True
+        if not span_s and shows_unit(heading) and may_hold_times(heading, "", starts_table=True):
+            column = _Column(ends, place, "", mark, own_s)
+            span_s, is_rounded = column.span_s(), column.has_whole_seconds()
+        for unit in ("s", "ms", "us", "ns", "min", "h") if span_s else ():
+            if _spans_agree((own_s[1] - own_s[0]) * measures.COMMON[unit].factor, span_s, is_rounded):
+                if unit == "s":
+                    break
+                raise Refused(
+                    f"column {quoted(sheet.header.cells[places[0]])}: going by {quoted(heading)}, "
+                    f'it may be in {unit}; add time_unit = "{unit}" or "s"'
+                )
+
+
+def _spans_agree(own_s: float, other_s: float, is_rounded: bool) -> bool:
+    """`is_rounded`: the other clock may show only whole seconds. A single one of them proves nothing."""
+    return math.isclose(own_s, other_s, rel_tol=1e-3, abs_tol=1.0 if is_rounded and other_s > 1 else 0.0)
+
+
+def _stamped_span_s(heading: str, rows: Sequence[Row], place: int, mark: Mark) -> float:
+    """How long a column of clocks, dates or epoch stamps lasts. 0 for any other."""
+    first, last = rows[0].cells[place], rows[-1].cells[place]
+    if (start_s := clock_s(first)) is not None and (end_s := clock_s(last)) is not None:
+        return end_s - start_s + _DAY_S * (end_s < start_s)
+    start, end = numerals.number(first, mark), numerals.number(last, mark)
+    if start is None or end is None:
+        with suppress(ValueError, TypeError):
+            return (datetime.fromisoformat(last) - datetime.fromisoformat(first)).total_seconds()
+    elif may_hold_times(heading, "", starts_table=True):
+        for per_second in 1, 1e3, 1e6, 1e9:
+            if all(_STAMP_S * per_second <= each < 5 * _STAMP_S * per_second for each in (start, end)):
+                return (end - start) / per_second
+    return 0.0
+
+
+def counts_stamped_seconds(sheet: Sheet, place: int, other: int, mark: Mark) -> bool:
+    """Whether a column counts from 0 the seconds that pass in another column's time stamps."""
+    filled = [row for row in sheet.rows if numerals.number(row.cells[place], mark) is not None]
+    if not filled or not (span_s := _stamped_span_s(sheet.header.cells[other], filled, other, mark)):
+        return False
+    first, last = (numerals.number(filled[end].cells[place], mark) or 0 for end in (0, -1))
+    return first == 0 and abs(last) < _STAMP_S and _spans_agree(last, span_s, is_rounded=True)
 
 
 def shows_unit(heading: str) -> bool:
@@ -151,6 +193,8 @@ def refuse_others(
         heading = cells[place]
         if may_hold_times(heading, below[place], starts[place]):
             return True
+        if _COST.match(heading) or (len(heading) == 1 and not below[place]):  # s is also a distance
+            return False
         shows_time = unit_of(heading, below[place]) or (
             _HAS_TIME.search(heading) and not _stated(heading, below[place])
         )

@@ -1,6 +1,7 @@
 """Checking connections against the models: both ends exist, and their types and units agree."""
 
 from collections import defaultdict
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -52,7 +53,7 @@ def couple(scenario: Scenario, entries: dict[str, Entry]) -> dict[str, Coupling]
     first_by_variable: dict[tuple[str, str | int], Coupling] = {}
     for number, wire in enumerate(scenario.connections, 1):
         try:
-            coupling = _couple(wire, entries, columns, scenario.earlier is not None)
+            coupling = _couple(wire, entries, columns, scenario)
             wire = coupling.wire
             if earlier := couplings.get(wire.target):
                 raise Refused(
@@ -103,7 +104,13 @@ def check_parts(couplings: dict[str, Coupling], given: dict[str, dict[str | int,
             )
 
 
-def _column_unit(wire: Wire, name: str, heading: Heading, target: Variable) -> str | None:
+def _column_unit(
+    wire: Wire, name: str, heading: Heading, target: Variable, read_as: dict[str, str] | None
+) -> str | None:
+    if unit := (read_as or {}).get(wire.source):
+        with suppress(Refused):  # it was found beside an input of another quantity, as the ms of v_ms may be
+            measures.conversion(Variable(name, unit=unit, relative=target.relative), target)
+            return unit
     try:
         return table_columns.unit_beside(name, heading, target)
     except Refused as doubt:
@@ -116,10 +123,11 @@ def _column_unit(wire: Wire, name: str, heading: Heading, target: Variable) -> s
 
 
 def _couple(
-    wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, Heading]], as_stated: bool
+    wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, Heading]], scenario: Scenario
 ) -> Coupling:
-    """`as_stated`: the connection has been run before, and what its numbers mean is not judged again."""
-    as_stated = as_stated or wire.has_factor
+    # Where a connection has been run before, what its numbers mean is not judged again.
+    is_repeated = scenario.read_as is not None and wire.source.partition(".")[0] in tables
+    as_stated = wire.has_factor or scenario.earlier is not None or (is_repeated and not wire.convert)
     producer, _, output_name = wire.source.partition(".")
     consumer, _, input_name = wire.target.partition(".")
     if producer not in entries and producer not in tables:
@@ -142,7 +150,9 @@ def _couple(
         # A column has no type of its own: it takes that of the input, if numbers can be of that type.
         kind = "Float64" if target.type in ("String", "Binary") else target.type
         heading = tables[producer][output_name]
-        unit = heading.unit if as_stated else _column_unit(wire, output_name, heading, target)
+        unit = (
+            heading.unit if as_stated else _column_unit(wire, output_name, heading, target, scenario.read_as)
+        )
         read = elements.part(
             Variable(output_name, kind, unit=unit, relative=target.relative, items=target.items)
         )
@@ -159,7 +169,7 @@ def _couple(
         why = enumerations.misnumbered(tables[producer][output_name].items, target, pairs)
     else:
         why = enumerations.disagreement(source, target, pairs)
-    if why and not as_stated:
+    if why and not (as_stated or is_repeated):
         raise Refused(
             f"{wire.source} and {wire.target} number their items differently: {why}; "
             "pair them with map, or add factor = 1 if their numbers mean the same"

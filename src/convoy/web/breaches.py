@@ -14,7 +14,7 @@ from convoy.web import outline
 def signals_outside(plan: Plan, blocks: Blocks, first_steps: dict[str, int]) -> dict[str, list[str]]:
     """The signals that each of these checks reads. Of an array, the element that was first outside."""
     names = {signal.cell: signal.name for signal in outline.signals(plan)}
-    watches, _ = checks.resolve(plan, plan.rules)
+    watches, *_ = checks.resolve_each(plan, plan.rules)
     found = {}
     for name, step in first_steps.items():
         probe = watches[name].probe

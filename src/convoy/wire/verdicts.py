@@ -57,6 +57,6 @@ class Judgement(Struct):
     settings: dict[str, Any] = {}  # see `scenario.settings`
     checks: list[CheckResult] = []
     figures: list[FigureResult] = []
-    error: str | None = None  # why there are none
+    error: str | None = None  # why some or all are missing
     refused: bool = False  # so that asking again will not help
     basis: Basis = field(default_factory=Basis)  # of the settings

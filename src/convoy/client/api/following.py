@@ -187,7 +187,7 @@ class Following:
 
     def job(self, run_id: str) -> Job:
         """A run as it was accepted, with its plan."""
-        return fetch_job(self.session, run_id)
+        return fetch_job(self.session, str(run_id))
 
     def jobs(self, runs: Sequence[RunStatus]) -> list[Job]:
         return in_parallel(self._job_of, runs, at_once=JOBS_AT_ONCE)
@@ -200,5 +200,5 @@ def _word(target: Target) -> str:
     if not isinstance(target, Target):
         raise Refused(f"a run or a batch is wanted, not a {type(target).__name__}")
     if isinstance(target, str):
-        return target
+        return str(target)  # messages take no subclass, such as numpy's
     return target.batch if isinstance(target, requests.Submitted) else target.id

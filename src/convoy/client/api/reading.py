@@ -103,7 +103,7 @@ class Reading(Following):
         from convoy.wire.pages import stream
 
         return functools.partial(
-            stream, lambda step: self.session.ask(requests.GetRows(run_id, step), requests.Rows)
+            stream, lambda step: self.session.ask(requests.GetRows(str(run_id), step), requests.Rows)
         )
 
 

@@ -1,0 +1,18 @@
+# 386: Plain sheets were refused
+
+**How it showed.** Release 0.4.0 read these rightly, and the fixes of 147, 294, 360 and 361 refused them: `t,v,s,slope`; a `cpu_time [s]`;
+`timestamp,t,speed`; `No,T,speed` over a row of units; a remark `ramp up in 10 s`; a `requirement` after an empty column. Found by a tester
+(a model) of the readers.
+
+**Cause.** A letter passed for a unit of time, and a round figure after `in` for a scale. The test for `t` saw neither the row of units nor
+the values.
+
+**Fix.** With no empty column before it, a letter or a simulator's cost starts no table. A `t` is the time if its unit says so, or if it
+counts a stamp's seconds. In a remark, 10 or 100 is a scale only after a quantity, a column's name or a word such as `given`. A requirement,
+ticket, issue, revision or date names no cases.
+
+**Cost.** A second table whose times are headed by a bare `s`, with no empty column before it, is read as more columns (294). These stay
+refused, as they are ambiguous and the message names a way out: `T,speed,s`, a label `HP` beside a plain power, and a new constant `posLft`
+that feeds metres.
+
+**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
