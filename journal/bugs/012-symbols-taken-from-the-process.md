@@ -16,7 +16,7 @@ Found by the directed tests of 0.4.0.
 | So would any model under a preloaded allocator | It is left out of `LD_PRELOAD` for processes that run models. |
 | The flag is not inherited by what a model loads later | Its `dlopen` is rebound to one that adds it. |
 | A constructor calls `dlopen` before that can be rebound | libc's own entries for `dlopen` are edited in memory, so the loader binds it to a function that adds the flag for a model's code or files. |
-| Python loads extension modules and `ctypes` libraries without the flag | An audit hook loads them first, with it, but only those that define a name of the process's, or need one that does (`fmi/python_models.py`). |
+| Python loads extension modules and `ctypes` libraries without the flag | An audit hook loads them first, with it, but only those that use a name which both they, or a library that they need, and the process define (`fmi/python_models.py`). |
 
 gcc also folds `y1(3)` into the Bessel function's value, so sources are built with `-fno-builtin-` for such names.
 
@@ -31,8 +31,10 @@ gcc also folds `y1(3)` into the Bessel function's value, so sources are built wi
 | `dlmopen` for every unit | glibc has about ten namespaces, and PythonFMU needs the worker's interpreter. |
 
 **Cost.** A preloaded library no longer replaces what a model calls. FMPy still gives such a model the process's symbols, so the two can
-differ. A Python model's libraries are read at each start: 0.3 to 0.6 s for copies of NumPy, pandas and PyArrow, none of whose 107 libraries clashes.
+differ. A Python model's libraries are read as it loads them: 0.3 to 0.6 s for all those in copies of NumPy, pandas and PyArrow, none of whose 107 libraries clashes.
 A library that both clashes and is overridden through `RTLD_GLOBAL` is refused, as neither way of binding gives what its author meant.
 The 96 public FMUs that load gave the same rows before and after, in up to 500 steps. They were not run again after the change for constructors.
 
 **Test.** `tests/fmi/test_own_symbols.py` and `test_ctypes.py`. A first version asked only `dlsym` what the process defines, and missed libc's obsolete `step`.
+A second listed the files of `resources` at the start, and took any definition for a clash. A tester (a model) found that an unused function then changed a model's rows, that a program
+lost its allocator, that constructors ran in another folder, and that a library copied elsewhere was missed. Each file is now judged as it is loaded.

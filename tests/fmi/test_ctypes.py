@@ -23,6 +23,7 @@ EXTENSION = """void *PyModule_Create2(void *, int); double use(double);
 int PyModule_AddIntConstant(void *, const char *, long); static void *module[13] = {(void *)1, [5] = "a"};
 void *PyInit_a(void) {
     void *a = PyModule_Create2(module, 3); return PyModule_AddIntConstant(a, "six", use(3)), a; }"""
+CLASH = "double gamma; double twice(void) { return 2 * gamma; }"
 SIX = 'six = ctypes.CDLL(here + "/a.so").six()'
 B_FIRST = f'ctypes.CDLL(here + "/b.so", ctypes.RTLD_GLOBAL); {SIX}'
 WEAK_HOOK = "__attribute__((weak)) int hook(void) { return 0; } int six(void) { return hook(); }"
@@ -68,7 +69,7 @@ def test_and_those_of_another_that_it_needs_on_a_fleet(lab):
     assert lab.run({"a": "m"})["a.y"][-1] == 6
 
 
-@pytest.mark.parametrize("clash", ["", "double gamma;"])
+@pytest.mark.parametrize("clash", ["", CLASH])
 def test_a_library_that_brings_an_allocator_can_free_what_libc_gives(lab, clash):
     build(lab, 'six = ctypes.CDLL(here + "/a.so").use()', a=ALLOCATOR + clash)
     assert lab.reference()["a.y"][-1] == 6
@@ -79,8 +80,31 @@ def test_a_library_that_was_loaded_globally_overrides_a_weak_default(lab):
     assert lab.reference()["a.y"][-1] == 6
 
 
-def test_a_library_that_needs_both_ways_of_binding_is_refused(lab):
-    build(lab, B_FIRST, a=WEAK_HOOK + "double gamma;", b="int hook(void) { return 6; }")
+def test_also_if_it_has_a_name_of_libcs_that_nobody_uses(lab):
+    build(lab, B_FIRST, a=WEAK_HOOK + "void step(void) {}", b="int hook(void) { return 6; }")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_library_that_is_copied_first_uses_its_own_symbols_and_sees_the_working_folder(lab):
+    top = """import shutil, tempfile
+open("three", "w").close()
+six = ctypes.CDLL(shutil.copy(here + "/a.so", tempfile.mkdtemp())).six()"""
+    code = """int three;
+        __attribute__((constructor)) static void look(void) { three = 3 * !access("three", 0); }
+        int six(void) { return use(three); }"""
+    build(lab, top, a=CLASHES["a variable of libm"] + code)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_library_that_was_loaded_with_another_may_then_be_opened_itself(lab):
+    top = 'ctypes.CDLL(here + "/a.so", ctypes.RTLD_GLOBAL); six = ctypes.CDLL(here + "/b.so").six()'
+    build(lab, top, b=CLASH + "int six(void) { return 6; }", a=["int unused;", *NEEDS_B])
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("also", ["", CLASH])
+def test_a_library_that_needs_both_ways_of_binding_is_refused(lab, also):
+    build(lab, B_FIRST, a=WEAK_HOOK + CLASH, b="int hook(void) { return 6; }" + also)
     done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv")
     assert done.returncode and "RTLD_GLOBAL" in done.stderr
 
@@ -92,13 +116,13 @@ def test_a_library_may_be_loaded_globally_before_the_one_that_needs_it(lab):
 
 
 def test_a_library_that_links_another_libpython_uses_the_workers(lab):
-    caller = "double gamma; int Py_IsInitialized(void); int six(void) { return 6 * Py_IsInitialized(); }"
+    caller = CLASH + "int Py_IsInitialized(void); int six(void) { return 6 * Py_IsInitialized(); }"
     build(lab, SIX, b="int Py_IsInitialized(void) { return 0; }", a=[caller, *NEEDS_B])
     assert lab.reference()["a.y"][-1] == 6
 
 
 @pytest.mark.skipif(not sysconfig.get_config_var("Py_ENABLE_SHARED"), reason="this Python has no library")
-@pytest.mark.parametrize("clash", ["", "double gamma;"])
+@pytest.mark.parametrize("clash", ["", CLASH])
 def test_a_library_sees_the_environment_under_a_python_that_has_its_own_environ(lab, clash):
     """Debian's has, by a copy relocation."""
     folder, name = (sysconfig.get_config_var(each) for each in ("LIBDIR", "LDLIBRARY"))

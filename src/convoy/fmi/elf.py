@@ -11,7 +11,7 @@ _DYNAMIC, _LOADS = 6, (1, 0x7FFFFFFD, 0x7FFFFFFF)  # DT_NEEDED, DT_AUXILIARY and
 _ENTRY = struct.Struct("<qQ")  # tag, value
 _SECTION = struct.Struct("<4xIQ8xQQI20x")  # type, flags, offset, size, linked section
 _SYMBOL = struct.Struct("<IBxH16x")  # name, binding and type, section
-_RELOCATION = struct.Struct("<8xI12x")  # type
+_RELOCATION = struct.Struct("<8xII8x")  # type, symbol
 _RELOCATIONS, _EXECUTABLE = 4, 4  # a section's type, and a flag of one
 _X86_64, _AARCH64 = 62, 183
 _THREAD_OFFSET = {_X86_64: 18, _AARCH64: 1030}  # R_X86_64_TPOFF64 and R_AARCH64_TLS_TPREL
@@ -54,6 +54,16 @@ def needed(elf: bytes) -> Iterator[str]:
             tag, name = _ENTRY.unpack_from(elf, offset)
             if tag in _LOADS:
                 yield elf[names + name : elf.index(0, names + name)].decode(errors="replace")
+    except (struct.error, IndexError) as error:
+        raise ValueError(error) from error
+
+
+def relocated(elf: bytes) -> set[bytes]:
+    """The names that the loader looks up for it. Raises ValueError if it is damaged."""
+    names = [each.name for each in symbols(elf)]
+    try:
+        entries = _entries(elf, _RELOCATIONS, _RELOCATION.size)
+        return {names[index] for index in {_RELOCATION.unpack_from(elf, offset)[1] for offset, _ in entries}}
     except (struct.error, IndexError) as error:
         raise ValueError(error) from error
 

@@ -31,4 +31,5 @@ def drop_allocator(library: Path) -> None:
     for symbol in elf.definitions(content):
         if ALLOCATOR.fullmatch(symbol.name):
             elf.undefine(edited, symbol)
-    library.write_bytes(edited)
+    if edited != content:
+        library.write_bytes(edited)

@@ -9,8 +9,7 @@ import ctypes
 import os
 import re
 import sys
-from collections.abc import Iterator
-from functools import cache
+from functools import cache, cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -21,9 +20,9 @@ _FILE_ARGUMENT = {"ctypes.dlopen": 0, "import": 1}  # of the audit events that p
 
 
 class _Library(NamedTuple):
-    path: Path
-    defines: list[bytes]
-    needs: set[str]
+    defines: set[bytes]
+    uses: set[bytes]  # through the loader, its own among them
+    needs: list[str]
 
 
 def is_python_model(resources: Path) -> bool:
@@ -32,60 +31,99 @@ def is_python_model(resources: Path) -> bool:
 
 def prepare(resources: Path) -> None:
     """Call it before a unit is instantiated. It does nothing for other exporters' models."""
-    libraries = list(_libraries(resources)) if is_python_model(resources) else []
-    clashing = {each.path: each for each in libraries if any(map(_is_global, each.defines))}
-    if not clashing:
-        return
-    while more := _dependants(libraries, clashing):
-        clashing |= more
-    for each in libraries:
-        library_copies.drop_allocator(each.path)
-    free = {name for each in clashing.values() for name in each.defines if not _is_global(name)}
+    if is_python_model(resources):
+        sys.addaudithook(_Binder(resources.parent.resolve()).note)
 
-    def load_first(event: str, arguments: tuple[Any, ...]) -> None:
+
+class _Binder:
+    """Sees each file that Python is about to load for one unit."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+        self._loaded_before = _mapped()
+        self._own: dict[Path, _Library] = {}  # all that it has seen, with what they need
+
+    @cached_property
+    def _by_name(self) -> dict[str, Path]:
+        return {path.name: path for path in self._root.rglob("*")}
+
+    def note(self, event: str, arguments: tuple[Any, ...]) -> None:
         file = arguments[_FILE_ARGUMENT[event]] if event in _FILE_ARGUMENT else None
-        if file and (library := clashing.pop(Path(os.fsdecode(file)).resolve(), None)):
-            if taken := [name for name in library.defines if name in free and _is_global(name)]:
-                problem = (
-                    f"{library.path.name} defines names that the process has, and also {taken[0].decode()}, "
-                    "which a library loaded with RTLD_GLOBAL has; rename the former, or hide them"
-                )
-                print(problem, file=sys.stderr, flush=True)  # PythonFMU does not log why it could not start
-                raise OSError(problem)
-            _native.load_library(os.fsencode(library.path))
-            free.difference_update(library.defines)
+        if isinstance(file, str | bytes | os.PathLike) and os.sep in (name := os.fsdecode(file)):
+            path = Path(name).resolve()
+            if self._is_own(path) and path not in _mapped():
+                self._load_if_it_clashes(path)
 
-    sys.addaudithook(load_first)
+    def _is_own(self, path: Path) -> bool:
+        is_systems = any(map(path.is_relative_to, (sys.prefix, sys.base_prefix, "/usr/lib", "/lib")))
+        is_models = path.is_relative_to(self._root) or not (is_systems or path in self._loaded_before)
+        return is_models and library_copies.is_own_library(path)
+
+    def _load_if_it_clashes(self, path: Path) -> None:
+        scope = self._scope(path)
+        new = set(scope) - _mapped()
+        definers = {name: each for each in reversed(scope) for name in self._own[each].defines}
+        used = sorted({name for each in new for name in self._own[each].uses} & definers.keys())
+        owners = {name: _global_owner(name) for name in used}
+        strays = [name for name in used if owners[name] not in (None, definers[name])]
+        clashes = [name for name in strays if owners[name] not in self._own]
+        if clashes and (overridden := [name for name in strays if name not in clashes]):
+            problem = (
+                f"{path.name} needs its own {clashes[0].decode()}, which the process has too, but also the "
+                f"{overridden[0].decode()} of a library loaded with RTLD_GLOBAL; rename the first, or hide it"
+            )
+            print(problem, file=sys.stderr, flush=True)  # PythonFMU does not log why it could not start
+            raise OSError(problem)
+        if clashes:
+            for each in new:
+                library_copies.drop_allocator(each)
+            _native.load_library(os.fsencode(path))
+
+    def _scope(self, path: Path) -> list[Path]:
+        """The library and those of the model that it needs, in the order of the loader's search."""
+        scope = [path]
+        for each in scope:
+            if each not in self._own:
+                self._own[each] = _read(each)
+            for name in self._own[each].needs:
+                beside = each.with_name(name)
+                found = (beside if beside.exists() else self._by_name.get(name, beside)).resolve()
+                if found not in scope and self._is_own(found):
+                    scope.append(found)
+        return scope
 
 
-def _libraries(resources: Path) -> Iterator[_Library]:
-    for path in resources.resolve().rglob("*"):
-        content = path.read_bytes() if library_copies.is_own_library(path) else b""
-        if names := [each.name for each in elf.definitions(content)]:
-            own = [n for n in names if not (_NEVER_OWN.fullmatch(n) or library_copies.ALLOCATOR.fullmatch(n))]
-            yield _Library(path, own, {os.path.basename(name) for name in elf.needed(content)})
+def _read(path: Path) -> _Library:
+    content = path.read_bytes()
+    names = (each.name for each in elf.definitions(content))
+    own = {
+        name for name in names if not (_NEVER_OWN.fullmatch(name) or library_copies.ALLOCATOR.fullmatch(name))
+    }
+    try:
+        return _Library(own, elf.relocated(content), [os.path.basename(name) for name in elf.needed(content)])
+    except ValueError:  # the loader will say what is wrong with it
+        return _Library(set(), set(), [])
 
 
-def _dependants(libraries: list[_Library], known: dict[Path, _Library]) -> dict[Path, _Library]:
-    names = {path.name for path in known}
-    return {each.path: each for each in libraries if each.needs & names and each.path not in known}
+def _mapped() -> set[Path]:
+    return {Path(name) for name in re.findall(r"/.*", Path("/proc/self/maps").read_text(errors="replace"))}
 
 
 @cache
-def _libcs_names() -> set[bytes]:
+def _libcs_names() -> dict[bytes, Path]:
     """Also obsolete ones, such as `step`, which the loader binds although `dlsym` does not find them."""
-    paths = set(re.findall(r"/.*/lib[cm][.-].*", Path("/proc/self/maps").read_text()))
-    return {
-        each.name
-        for path in paths
-        if os.path.exists(path)
-        for each in elf.definitions(Path(path).read_bytes())
-    }
+    paths = (path for path in _mapped() if re.match(r"lib[cm][.-]", path.name) and path.exists())
+    return {each.name: path for path in paths for each in elf.definitions(path.read_bytes())}
 
 
-def _is_global(name: bytes) -> bool:
+def _global_owner(name: bytes) -> Path | None:
+    """The file whose definition a library gets if it is loaded in Python's way."""
+    if name in _libcs_names():
+        return _libcs_names()[name]
     try:
-        ctypes.pythonapi[name]  # type: ignore[index]
+        address = ctypes.pythonapi[name]  # type: ignore[index]
     except AttributeError:
-        return name in _libcs_names()
-    return True
+        return None
+    info = (ctypes.c_char_p * 4)()  # a Dl_info, which begins with the file's name
+    ctypes.pythonapi["dladdr"](address, info)
+    return Path(os.fsdecode(info[0] or b"")).resolve()

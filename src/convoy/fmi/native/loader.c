@@ -141,17 +141,22 @@ static void rebind_from(void *library) {
     if (!dlinfo(library, RTLD_DI_LINKMAP, &next)) dl_iterate_phdr(rebind_if_next, &next);
 }
 
+void *loader_load_from_here(const char *library) {
+    if (!plain_dlopen) divert_libc();
+    void *loaded = plain_dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
+    if (loaded) rebind_from(loaded);
+    return loaded;
+}
+
 /* From its own folder, as FMPy loads it: some libraries name those that they bring by a relative path. */
 void *loader_load(const char *library) {
     char folder[PATH_MAX];
     snprintf(folder, sizeof folder, "%s", library);
     int before = open(".", O_PATH | O_DIRECTORY | O_CLOEXEC);
     bool moved = before >= 0 && !chdir(dirname(folder));
-    if (!plain_dlopen) divert_libc();
-    void *loaded = plain_dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
+    void *loaded = loader_load_from_here(library);
     if (moved && fchdir(before)) abort();
     if (before >= 0) close(before);
-    if (loaded) rebind_from(loaded);
     return loaded;
 }
 

@@ -255,7 +255,7 @@ static PyObject *follow_units(PyObject *module, PyObject *unused) {
 static PyObject *load_library(PyObject *module, PyObject *path) {
     const char *file = PyBytes_AsString(path);
     if (!file) return NULL;
-    loader_load(file);
+    loader_load_from_here(file);
     Py_RETURN_NONE;
 }
 
