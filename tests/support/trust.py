@@ -88,7 +88,7 @@ class Player(Recorder):
         super().__init__()
         self.supplier = supplier
         self.alter = alter
-        self.specs = {}  # by copy
+        self.specs, self.turns = {}, {}  # by copy
 
     def say(self, message):
         self.links[0].send(self.alter(message))
@@ -99,6 +99,8 @@ class Player(Recorder):
 
     def received(self, link, message):
         super().received(link, message)
+        if type(message) is st.Start:
+            self.turns[message.copy] = message.turn
         match message:
             case Pulse():
                 self.say(Load(message.sent_s, 0.1, busy_cores=0.1, units=1))
@@ -107,6 +109,10 @@ class Player(Recorder):
                 self.say(st.Reserved(message.copy, True))
             case st.Start(beginning=st.Beginning()):
                 self.say(st.Attached(message.copy, message.turn, 0, 0, 0))
+            case st.Exchange(copy=copy, steps=True):
+                digest = st.digest(1, message.inputs)
+                self.say(st.Outputs(copy, self.turns[copy], 1, 1, self._zeros(copy, 1), digest, 1e-6, False))
+                self.say(st.Reading(copy, b"", False))
             case st.Start() | st.Exchange():
                 self.say(st.Reading(message.copy, self._zeros(message.copy, 1), False))
             case st.Inputs(copy=copy, first_step=first, count=count):
@@ -118,6 +124,8 @@ class Player(Recorder):
                 self.say(st.Scouted(message.copy, message.turn, 0, b"", 1e-6, number=message.number))
 
     def inputs_of(self, block):
+        if type(block) is st.Exchange:
+            return block.inputs if block.steps else b""
         return unpack_rows(self.specs[block.copy].input_cells, block.count, block.rows)
 
     def _zeros(self, copy, count):

@@ -103,7 +103,9 @@ async def test_a_supplier_gets_only_its_own_signals_and_cannot_speak_for_other_u
     assert [word for word in (b"hidden", b"ash", b"birch", b"plain", b"slow") if word in everything] == []
     kinds = {Elsewhere, Pins, Receipt, st.Reserve, st.Start, st.Exchange, st.Inputs, st.Release}
     assert {type(m) for m in heard} <= kinds
-    fed = b"".join(player.inputs_of(message) for message in heard if type(message) is st.Inputs)
+    fed = b"".join(
+        player.inputs_of(message) for message in heard if type(message) in (st.Inputs, st.Exchange)
+    )
     assert fed == 2 * result["hidden_feeder.y"].to_numpy()[:-1].tobytes()  # for each computation
     assert {m.inputs for m in heard if type(m) is st.Exchange} == {fed[:8], None}
 

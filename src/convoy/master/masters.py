@@ -109,7 +109,8 @@ class Masters:
 
     def _drop(self, run_id: str, error: Exception, host: str | None = None) -> None:
         """Nothing of a run that has raised can be relied on, so none of its code is called."""
-        self._runs.pop(run_id, None)
+        if run := self._runs.pop(run_id, None):
+            host = run.speaker or host
         for copy in [copy for copy in self._copies.values() if copy.run == run_id]:
             del self._copies[copy.name]
             self._around.send(copy.host.name, Detach(copy.name))

@@ -77,6 +77,7 @@ class Run:
         )
         self._paused = False  # for an unreachable supplier. Rows that others can still compute wait here.
         self._end_index: int | None = None
+        self.speaker: str | None = None  # the host whose earlier message it is taking just now
         self.has_begun = False  # its row 0 is settled
         self.opening: Opening | None = Opening(job, self.exact, self.roster, around, under_way=False)
         if exchange:
@@ -168,7 +169,9 @@ class Run:
             self._write_places()  # first, so that a master that finds the exchange also finds the copies
             write_exchange(self._log, opening.outcome)
             for copy, outputs in opening.first_steps:
+                self.speaker = copy.host.name
                 self.receive(copy, outputs)
+            self.speaker = None
             self.tick()
         elif opening.outcome == "placed":
             self.opening = None
