@@ -11,8 +11,8 @@ A try that never gets to 3 leaves logs that belong to no batch; `Held.sweep` fre
 import logging
 import secrets
 from collections import Counter
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from collections.abc import Callable
+from contextlib import ExitStack
 from random import Random
 from typing import NamedTuple, Protocol
 
@@ -102,7 +102,8 @@ class Submissions:
         self._room = Signal(cluster.tasks)
 
     async def check(self, customer: str, request: Check, gone: Gone) -> Checked:
-        async with self._resolution(customer, "", request, gone) as work:
+        with ExitStack() as turn:
+            work = await self._begin(turn, customer, "", request, gone)
             runs, tables, said = await self._resolve(work, None, gone)
             await self._place("", [*runs, *tables])
         jobs = [run.job for run in runs] if request.jobs else []
@@ -114,7 +115,8 @@ class Submissions:
         if abs(request.priority) > MAX_PRIORITY:
             raise Refused(f"the priority must lie between -{MAX_PRIORITY} and {MAX_PRIORITY}")
         batch_id = batches.batch_id(self._random.getrandbits(64))
-        async with self._resolution(who.company, batch_id, request, gone) as work:
+        with ExitStack() as turn:
+            work = await self._begin(turn, who.company, batch_id, request, gone)
             first = await self._next(work, gone)
             assert isinstance(first, Digest)
             batch = self._cluster.directory.batch_of_key(who.company, request.key)
@@ -169,26 +171,24 @@ class Submissions:
 
     # Resolving
 
-    @asynccontextmanager
-    async def _resolution(
-        self, customer: str, batch: str, request: Check | Submit, gone: Gone
-    ) -> AsyncIterator[_Work]:
-        """Waits for its turn. Checks have their own, so that no viewer holds up a submission."""
+    async def _begin(
+        self, turn: ExitStack, customer: str, batch: str, request: Check | Submit, gone: Gone
+    ) -> _Work:
+        """Waits for a turn. Checks have their own, so that no viewer holds up a submission.
+
+        It is no async generator, as asyncio would finalize that, and these coroutines are not asyncio's.
+        """
         in_hand = self._in_hand[type(request)]
         while in_hand.total() >= _AT_ONCE or in_hand[customer] >= _AT_ONCE_FOR_ONE:
             await self._room.wait(_NEWS_S)
             _require_caller(gone)
         in_hand[customer] += 1
-        try:
-            order = await self._order(customer, batch, request)
-            resolution = self._start(order)
-            try:
-                yield _Work(order, resolution, self._cluster.tasks.now_s + _RESOLVING_S)
-            finally:
-                resolution.close()
-        finally:
-            in_hand[customer] -= 1
-            self._room.fire()
+        turn.callback(self._room.fire)
+        turn.callback(in_hand.subtract, [customer])
+        order = await self._order(customer, batch, request)
+        resolution = self._start(order)
+        turn.callback(resolution.close)
+        return _Work(order, resolution, self._cluster.tasks.now_s + _RESOLVING_S)
 
     async def _order(self, customer: str, batch: str, request: Check | Submit) -> Order:
         cluster, models = self._cluster, dict[str, Raw]()
