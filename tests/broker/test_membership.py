@@ -381,3 +381,21 @@ def test_logs_spread_again_when_the_name_of_a_brokers_machine_is_corrected():
     cluster.demand(rq.AddBroker("b2", "b2:443", "b1"), who=OPERATOR)
     cluster.run(15)
     assert machines_of_each_log(cluster) == {(1, 1, 1)}
+
+
+@pytest.mark.parametrize("full", ["b1 b2", "b2 b3", "b1 b2 b3"])
+def test_a_removal_that_waits_for_full_disks_says_so_and_ends_once_they_have_room(full):
+    cluster = Cluster()
+    cluster.finish(cluster.submit([ring(2)] * 3))
+    for name in full.split():
+        cluster[name].disk.nearly_full = True
+    cluster.run(2)
+    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster.start_machine("b4")
+    cluster.demand(rq.RemoveBroker("b1"), who=OPERATOR)
+    cluster.run(20)
+    said = why_it_stays(cluster, "b1", "b4")
+    assert "no room" in said and "convoy delete" in said and "Bring back" not in said
+    for name in full.split():
+        cluster[name].disk.nearly_full = False
+    cluster.until(lambda: "b1" in cluster["b4"].broker.cluster.directory.removed)

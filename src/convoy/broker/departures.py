@@ -92,7 +92,9 @@ class Departures:
             return f"every broker that stays must say what it holds. Start or remove {listed(down)}"
         if any(beats[name].settled_version != version for name in staying):
             awaited = sorted({name for beat in beats.values() for name in beat.moves_wait_for})
-            return f"logs cannot move without {listed(awaited)}" if awaited else "logs are being copied"
+            if not awaited:
+                return "logs are being copied"
+            return f"logs cannot move without {listed(awaited)}{self._full_disks()}"
         counted: list[str] = []
         while len(counted) < len(directory.batches):
             new = list(directory.batches)[len(counted) :]
@@ -108,10 +110,19 @@ class Departures:
                 log.info("broker removed", extra={"removed": name})
         return ""
 
+    def _full(self) -> list[str]:
+        return sorted(name for name, beat in self._cluster.peers.beats.items() if beat.lacks_room)
+
+    def _full_disks(self) -> str:
+        if not (full := self._full()):
+            return ""
+        return f". There is no room on {listed(full)}: free some space there, or use `convoy delete`"
+
     def _explain(self, unsafe: list[str]) -> str:
         cluster = self._cluster
-        text = f"the brokers that stay do not hold {listed(unsafe)} yet"
-        absent = cluster.directory.leaving - cluster.peers.willing().keys() - cluster.logs.written_off()
+        text = f"the brokers that stay do not hold {listed(unsafe)} yet{self._full_disks()}"
+        working = {*cluster.peers.willing(), *self._full()}
+        absent = cluster.directory.leaving - working - cluster.logs.written_off()
         if absent:
             text += (
                 f". Bring back {listed(sorted(absent))}, or see what `convoy broker override "
