@@ -16,4 +16,7 @@ scenarios, and is decoded only if that fits. Limits on the lengths of lists woul
 **Cost.** A request of more than 8 MiB besides its scenarios is refused: that is about 500,000 ids. Each is scanned once more. A company
 has a budget for each of its members. Pausing the socket in place of turning requests away would hide the peer's keepalives too.
 
+**Open.** Hosts' messages still count as sent. Their bulk is packed rows, which do not grow, so counting them 32 times would leave 8 MiB for all hosts' steps. That was not tried.
+`test_hosts_messages_of_tiny_values_keep_to_the_budget` is expected to fail.
+
 **Test.** `tests/broker/test_party_budget.py`.

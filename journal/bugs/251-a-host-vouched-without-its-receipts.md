@@ -16,6 +16,9 @@ does not vouch, and a new host's terms are saved only once the doubt is over, so
 **What failed.** Applying that to all hosts halted the upgrade in `tests/releases`, where one host of two has an emptied data folder. 0.4.0 kept receipts there. A host whose terms
 date from then vouches once without any; its terms are then saved again.
 
+**Open.** Such a host can thus hide a restore, if it has lost its receipts too. Refusing it is what halted the upgrade.
+`test_hosts_of_an_earlier_release_that_have_lost_their_receipts_hide_no_restore` in `tests/broker/test_timelines.py` is expected to fail.
+
 **Not taken.** A mark in the host's data folder. A host that is set up afresh under its old name would have lost that too.
 
 **Cost.** If most brokers reboot while half the hosts have a gap or no receipts, an operator must vouch. A host writes the file once more at its start.

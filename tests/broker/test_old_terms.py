@@ -4,6 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 from support.front import OPERATOR, Cluster
+from support.restores import back_up, reboot
 
 from convoy.host.rulebook import Rulebook
 from convoy.wire import requests as rq
@@ -90,3 +91,21 @@ def test_a_new_limit_reaches_the_other_hosts_through_a_broker_without_a_majority
     cluster.hosts["ash-1"].hang_up()
     cluster.run(2)
     assert NARROW in history[-1], "it stays when its host has gone"
+
+
+def test_revoking_a_host_lifts_a_limit_that_restored_brokers_have_forgotten():
+    cluster = Cluster(hosts=2)
+    state(cluster, "ash-1", 1, WIDE)
+    backups = back_up(cluster)
+    state(cluster, "ash-2", 1, NARROW)
+    stop(cluster, "ash-2")
+    history = watch(cluster.hosts["ash-1"])
+    cluster.run(2)
+    reboot(cluster, list(backups), backups)
+    cluster.run(10)
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(10)
+    assert history[-1] == {NARROW}, "a restore alone lifts no limit"
+    cluster.demand(rq.Revoke("ash", "ash-2"), who=OPERATOR)
+    cluster.run(2)
+    assert history[-1] == set()

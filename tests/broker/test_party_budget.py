@@ -15,7 +15,7 @@ from convoy.broker.tasks import Future
 from convoy.wire import channel
 from convoy.wire import requests as rq
 from convoy.wire.link import Route, dial
-from convoy.wire.stepping import Reading
+from convoy.wire.stepping import Reading, Strays
 
 KIB = 1024
 
@@ -156,3 +156,23 @@ def test_a_parcel_of_more_messages_than_any_sender_makes_is_not_decoded():
     assert len(decode(parcel)) > 32_000
     with pytest.raises(Exception, match="length <="):
         decode(b"\xdd" + (40_000).to_bytes(4) + bytes(40_000))
+
+
+@pytest.mark.xfail(strict=True, reason="bug 83: hosts' messages count as sent, and not as decoded")
+def test_hosts_messages_of_tiny_values_keep_to_the_budget(monkeypatch):
+    monkeypatch.setattr(links, "INBOX_BYTES", 1024 * KIB)
+    data = msgpack.encode(Strays({f"{number:x}": "ab" for number in range(5000)}))
+
+    async def held_bytes():
+        handler = links.HostLinks()
+        handler.broker = Mock(from_host=lambda *_: None)
+        link = Mock(closed=False, parcel_bytes=len(data), parcel_messages=1)
+        tracemalloc.start()
+        try:
+            for _ in range(50):
+                handler.received(link, msgpack.decode(data, type=Strays))
+            return tracemalloc.get_traced_memory()[0]
+        finally:
+            tracemalloc.stop()
+
+    assert asyncio.run(held_bytes()) < 2 * links.INBOX_BYTES

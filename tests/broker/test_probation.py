@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 from support import toys
 from support.front import OPERATOR, Cluster, batch_of, ring
+from support.restores import ANYTHING, back_up, cut, reboot, with_known_hosts
 
 from convoy.broker.entries import Stated
 from convoy.host.receipts import KeptReceipts, ReceiptFile
@@ -13,40 +14,7 @@ from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
 from convoy.wire.receipts import Receipts
 from convoy.wire.revocation import Holder
-from convoy.wire.terms import Statement, Terms
-
-ANYTHING = Terms(customers=("*",), parameters=("*",))
-
-
-def with_known_hosts(seed=0, **options):
-    """With one finished run, whose id it gives too."""
-    cluster = Cluster(seed, **options)
-    for host in cluster.hosts.values():
-        host.agent.statement = Statement(1, {"toy": ANYTHING})
-        host.agent.offer()
-    (run,) = cluster.finish(cluster.submit([ring(2)]))
-    cluster.run(2)
-    return cluster, run.id
-
-
-def cut(cluster, hosts, is_cut=True):
-    for name in hosts:
-        cluster.hosts[name].cut = is_cut
-        cluster.hosts[name].hang_up()
-
-
-def back_up(cluster):
-    return {name: machine.disk.platter.copy() for name, machine in cluster.machines.items()}
-
-
-def reboot(cluster, names, backups=None):
-    for name in names:
-        cluster[name].kill()
-        cluster[name].disk.lose_power()
-        if backups:
-            cluster[name].disk.swap(backups[name])
-    for name in names:
-        cluster[name].boot()
+from convoy.wire.terms import Statement
 
 
 def assert_waits(cluster, request, words="waiting for most hosts"):

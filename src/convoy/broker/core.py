@@ -216,7 +216,7 @@ class Broker:
             moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
             brokers=self.addresses.own(), lacks_room=lacks_room,
             spare_memory_bytes=self.held.room.spare_bytes,
-            code_digest=override_code.digest(self.operators.code),
+            code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
             self._peers.tell(peer, beat)
@@ -337,6 +337,8 @@ class Broker:
                 return await census.doomed(self.cluster, question)
             case peer_wire.Vouch():
                 return self._probation.footing
+            case peer_wire.GetHistory():
+                return self.cluster.logs.history(DIRECTORY)
             case peer_wire.AtRisk():
                 return self.operators.at_risk(question)
 

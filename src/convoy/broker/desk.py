@@ -123,7 +123,7 @@ class Desk:
         match request:
             case rq.GetTicket():
                 issued = tickets.issue(request)
-                issued.code_folder = self.operators.code_folder if who.role == "operator" else ""
+                issued.code_folders = self.operators.code_folders() if who.role == "operator" else []
                 return issued
             case rq.Submit():
                 await tickets.decide(who, request, lambda: self._submissions.prepare(who, request, gone))

@@ -37,6 +37,7 @@ from convoy.broker.entries import (
     SignedOut,
     Site,
     Stated,
+    Vouched,
     Withdrawn,
 )
 from convoy.broker.register import Register
@@ -85,6 +86,7 @@ class Directory:
         # Set it once results are kept elsewhere. See journal/bugs/004-wrong-clock-deletes-results.md.
         self.retention_days: float | None = None
         self._retention_overrides = 0
+        self._vouched_version = 0
         self.counted_s = 0.0
         self.ended_by_count_s: dict[str, float] = {}  # by batch
         self.register = Register()
@@ -131,6 +133,10 @@ class Directory:
             case Retention():
                 self.retention_days = entry.days
                 self._retention_overrides = max(entry.overrides, self.settled_overrides)
+            case Vouched() if entry.version >= self._vouched_version:
+                self._vouched_version, self._retention_overrides = self.version, -1
+                for token in self.register.invitations:
+                    self.register.withdraw(token)
             case Counted():
                 self.counted_s = max(self.counted_s, entry.total_s)
                 for batch in entry.ended:
@@ -298,8 +304,9 @@ class Directory:
         for host in gone:
             statement = hosts.pop(host)
             theirs.update(statement.terms)
-            self._lifted[supplier, host], self.statements_version = statement.revision, self.version
-            self.stated_at[supplier] = self.epoch, self.version
+            self._lifted[supplier, host] = statement.revision
+        if supplier in self.statements:  # its hosts may know terms of this one that a restore has taken away
+            self.statements_version, self.stated_at[supplier] = self.version, (self.epoch, self.version)
         if gone or revocation.name is None or any(each.role == "host" for each in ended):
             kept = {model for statement in hosts.values() for model in statement.terms} - theirs
             for model in self._remembered.of(supplier):

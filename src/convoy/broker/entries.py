@@ -99,6 +99,12 @@ class Retention(Entry, frozen=True):
     overrides: int = 0  # how many there had been; one more suspends the setting
 
 
+class Vouched(Entry, frozen=True):
+    """An operator ends a doubt. It suspends the retention and voids invitations, as they may be old."""
+
+    version: int  # of the directory at the time, so that a repeated entry does nothing
+
+
 class Counted(Entry, frozen=True):
     """Time that a broker has seen pass on its monotonic clock. See `retention`."""
 
@@ -172,7 +178,7 @@ class SignedOut(Entry, frozen=True):
 Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
-    | SignedOut | Met | RevokedAgain | Counted
+    | SignedOut | Met | RevokedAgain | Counted | Vouched
 )  # fmt: skip
 
 

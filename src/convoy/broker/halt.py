@@ -2,6 +2,7 @@
 
 from convoy.broker.tasks import Tasks
 from convoy.log.logs import Logs
+from convoy.scenario.wording import listed
 
 _COUNTING_S = 4.0  # a merge takes a second or two, unless a broker that it needs is down
 _POLL_S = 0.05
@@ -14,8 +15,13 @@ def explanation(logs: Logs) -> str:
     )
 
 
-def statement(logs: Logs) -> str:
+def statement(logs: Logs, outranked: list[str]) -> str:
     """For the operator who is about to accept the loss."""
+    erasure = (
+        f"Going on erases saved entries of the directory that are left only on {listed(outranked)}, with "
+        "their batches, since other brokers have gone on without them. To keep those entries instead, and "
+        "give up what came in their place, first restore the other brokers from their backups again."
+    )
     return "\n".join(
         [
             "The brokers have halted, because saved data may be missing:",
@@ -24,6 +30,7 @@ def statement(logs: Logs) -> str:
             "Runs may lose saved steps, which are computed again. Newer batches may be gone, and "
             "cancellations, deletions, enrolments, revocations and settings undone: check and repeat them.",
             "Every open invitation becomes void.",
+            *([erasure] if outranked else []),
         ]
     )
 
@@ -33,7 +40,8 @@ def statement_of_doubt(doubt: str) -> str:
     return (
         f"No loss is known, but {doubt.partition('. ')[0]}.\n"
         "Go ahead only if they were not restored from a backup, and none of them has been written off. "
-        "Otherwise customers may get old answers, and those revoked since may get in, until a host dials."
+        "Otherwise customers may get old answers, and those revoked since may get in, until a host dials.\n"
+        "Every open invitation becomes void."
     )
 
 

@@ -15,12 +15,13 @@ from convoy.broker.members import Membership, token_digest
 from convoy.broker.probation import Probation
 from convoy.broker.tickets import Proposal, Tickets
 from convoy.errors import Refused, Unavailable
+from convoy.log import forks
 from convoy.log.model import DIRECTORY
 from convoy.scenario.wording import listed, quoted, suggestion
 from convoy.wire import override_code
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
-from convoy.wire.peers import AtRisk, Doomed, FindDoomed, Risks
+from convoy.wire.peers import AtRisk, Doomed, FindDoomed, GetHistory, Risks
 from convoy.wire.route import split_address
 
 log = logging.getLogger(__name__)
@@ -50,6 +51,7 @@ class OperatorRequests:
         self.membership = Membership(cluster)
         self.code = secrets.token_hex(override_code.CODE_BYTES)
         self.code_folder = ""  # where the shell has put it
+        self._told_outranked: list[str] = []  # as this broker's last statement of a loss named them
 
     def brokers(self, current: bool) -> rq.BrokerList:
         rows = []
@@ -93,6 +95,12 @@ class OperatorRequests:
             self._require_code(request.code)
         return rq.Done(
             await self._tickets.decide(operator, request, lambda: self._prepare(operator, request))
+        )
+
+    def code_folders(self) -> list[str]:
+        """Of all brokers that are up, as the operator may be on the machine of any."""
+        return sorted(
+            {self.code_folder, *(beat.code_folder for beat in self._cluster.peers.beats.values())} - {""}
         )
 
     def _needs_code(self) -> bool:
@@ -174,13 +182,13 @@ class OperatorRequests:
         return Risks(logs.at_risk(question.lost), heard, self._directory.version, logs.unended())
 
     async def _override(self, request: rq.Override) -> Callable[[], str]:
-        """Changes nothing itself, but gives the action that does."""
+        """Gives the action. Until that is called, nothing is given up and no doubt ends."""
         cluster, lost = self._cluster, sorted(set(request.lost))
         if request.accept_loss:
             self._require_code(request.code)
         if not lost:
             await halt.counted(cluster.logs, cluster.tasks)
-            return self._accept_losses(request.accept_loss)
+            return await self._accept_losses(request.accept_loss)
         if cluster.logs.written_off().issuperset(lost):
             return lambda: f"{listed(lost)}: written off"
         for name in lost:
@@ -228,13 +236,30 @@ class OperatorRequests:
                 raise Unavailable("its disk has not taken the override yet")
             await tasks.sleep(_POLL_S)
 
-    def _accept_losses(self, accept: bool) -> Callable[[], str]:
+    async def _outranked(self) -> list[str]:
+        cluster, histories = self._cluster, {}
+        asked = {
+            peer: cluster.tasks.spawn(cluster.peers.ask(peer, GetHistory(), forks.History, 5.0))
+            for peer in sorted({*cluster.peers.beats, cluster.name})
+        }
+        for peer, answer in asked.items():
+            if (history := await answer) is None:
+                raise Unavailable(f"{peer} did not say what its directory holds")
+            histories[peer] = history
+        return forks.outranked(histories)
+
+    async def _accept_losses(self, accept: bool) -> Callable[[], str]:
         logs = self._cluster.logs
+        outranked = await self._outranked() if logs.losses else []
         if not logs.losses:
-            return self._vouch(accept)
-        statement = "\n".join([halt.statement(logs), *self._also_down([], "no log goes on"), _SUSPENDS])
+            return await self._vouch(accept)
+        lines = [halt.statement(logs, outranked), *self._also_down([], "no log goes on"), _SUSPENDS]
+        statement = "\n".join(lines)
+        is_news, self._told_outranked = bool(outranked) and outranked != self._told_outranked, outranked
         if not accept:
             return lambda: f"{statement}\n{_UNCHANGED}"
+        if is_news:
+            raise Refused(f"{statement}\nNothing was changed. To go ahead all the same, repeat the command.")
 
         def go_on() -> str:
             log.warning("the loss of saved data was accepted", extra={"losses": logs.losses})
@@ -244,12 +269,15 @@ class OperatorRequests:
 
         return go_on
 
-    def _vouch(self, accept: bool) -> Callable[[], str]:
+    async def _vouch(self, accept: bool) -> Callable[[], str]:
         if not (doubt := self._probation.doubt()):
             raise Refused("the brokers know of no missing data; name those that are gone for good")
-        statement = halt.statement_of_doubt(doubt)
+        statement = f"{halt.statement_of_doubt(doubt)}\n{_SUSPENDS}"
         if not accept:
             return lambda: f"{statement}\n{_UNCHANGED}"
+        await self._cluster.directory_log.propose(entries.Vouched(self._directory.version))
+        if self._cluster.logs.losses:
+            raise Refused(halt.explanation(self._cluster.logs))
 
         def go_on() -> str:
             log.warning("an operator has vouched for the brokers' data")

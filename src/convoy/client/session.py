@@ -141,8 +141,9 @@ class _Brokers:
             if not isinstance(issued, Issued):
                 return issued
             sent = msgspec.structs.replace(request, ticket=issued.ticket)
-            if isinstance(sent, Override | Revoke) and issued.code_folder and not sent.code:
-                sent.code = override_code.read(issued.code_folder, self._credentials)
+            if isinstance(sent, Override | Revoke) and not sent.code:
+                codes = (override_code.read(folder, self._credentials) for folder in issued.code_folders)
+                sent.code = next(filter(None, codes), "")
             try:
                 reply = await self._ask_any(sent, timeout_s)
             except (Unavailable, Denied) as error:  # either way, a copy may be on its way

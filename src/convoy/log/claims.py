@@ -36,6 +36,11 @@ class Claims:
         """What the disk lacked at its starts so far is known or accepted."""
         self._ledger.own_lives = {}
 
+    def forget(self) -> None:
+        """When a loss is accepted: no disk needs to have what was claimed until now."""
+        self.settle()
+        self._ledger.claims = {}
+
     def show_old_disk(self, counts: Counts) -> bool:
         """A broker claims nothing in a life that is not on its disk, so a sound disk knows them all."""
         own = self._ledger.own_lives

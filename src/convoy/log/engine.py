@@ -133,9 +133,9 @@ class Engine:
                 self._void(name)
             if envelope.lives.get(peer) != ledger.lives.get(peer):
                 return
-        state.peers.claims.learn(envelope.claims)
-        state.peers.claims.note(peer, envelope.lives[peer], envelope.commits)
-        if state.peers.shows_rollback(peer, envelope):
+        # Its claims may be of lives that an accepted loss has given up.
+        is_past = envelope.accepted < ledger.accepted
+        if not is_past and state.peers.shows_rollback(peer, envelope):
             state.peers.claims.settle()
             ledger.forgetful = True
             self._merge.note_veteran(state.name, 0)
@@ -149,7 +149,11 @@ class Engine:
         if envelope.accepted > ledger.accepted:
             self._accept_losses(envelope.accepted)
         arrival = state.peers.heard(peer, envelope, state.now_s)
-        if arrival is Arrival.LATE or envelope.accepted < ledger.accepted:
+        if is_past:
+            return
+        state.peers.claims.learn(envelope.claims)
+        state.peers.claims.note(peer, envelope.lives[peer], envelope.commits)
+        if arrival is Arrival.LATE:
             return
         if not envelope.forgetful:
             self._merge.note_veteran(peer, ledger.lives[peer])
@@ -380,7 +384,7 @@ class Engine:
     def _accept_losses(self, accepted: int) -> None:
         """All merge again, since a better disk may have been put in while the logs were halted."""
         self._state.ledger.hears_all |= bool(self._state.ledger.losses)
-        self._state.peers.claims.settle()
+        self._state.peers.claims.forget()
         self._merge.excuse_losses()
         self._losses.accept(accepted)
         self._merge.begin_life(self._state.ledger.lives[self._state.name])

@@ -35,7 +35,7 @@ def _take(state: LogState, replica: Replica, append: Append) -> bool:
             replica.give_up(record.index)
         elif record.index <= head.length:
             replica.cut(record.index)
-        replica.append(record)
+        replica.append(record, state.ledger.unvouched)
     state.mark_saved(replica, min(append.saved, append.after[1] + len(append.records)))
     return True
 

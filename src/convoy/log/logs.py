@@ -5,11 +5,13 @@ from itertools import islice
 from typing import NamedTuple
 
 from convoy.errors import Refused, Unavailable
+from convoy.log import forks
 from convoy.log.engine import Engine
 from convoy.log.model import (
     DIRECTORY,
     FIRST_USER_KIND,
     MAX_RECORD_BYTES,
+    START,
     Head,
     Members,
     Position,
@@ -323,6 +325,12 @@ class Logs(Engine):
         if self._state.ledger.unvouched:
             self._state.ledger.unvouched = False
             self._state.outbox.store_ledger(self._state.ledger)
+            if not self._state.ledger.hears_all:  # or else when that merge ends
+                forks.settle(self._state)
+
+    def history(self, log: str) -> forks.History:
+        replica = self._state.replicas.get(log)
+        return forks.history(replica) if replica else forks.History([], START)
 
     def note_loss(self, evidence: str) -> None:
         self._state.note_loss(evidence)

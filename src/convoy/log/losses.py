@@ -123,6 +123,9 @@ class Losses:
             replica.master = replica.ballot = None
             if state.ledger.unvouched:
                 replica.drop_idle_epochs()
+            if replica.head.in_doubt:  # it may yet give way, and then nobody must miss those records
+                replica.head.known, replica.head.waived = replica.known, True
+                replica.store()
             if replica.position < replica.head.known:
                 # A former member asks again, or it would refuse all candidates for a log that was lost.
                 replica.head.waived, replica.head.successors = True, None

@@ -8,6 +8,7 @@ That is sound while the peers remember. So a majority that has forgotten at the 
 
 from collections.abc import Callable
 
+from convoy.log import forks
 from convoy.log.messages import Answer, Ask, Inquire, Ready, Summary
 from convoy.log.model import DIRECTORY, START, Members, Position
 from convoy.log.replica import Replica
@@ -142,6 +143,7 @@ class Merge:
         if ledger.hears_all and self.covers(set()):
             ledger.hears_all = False
             state.outbox.store_ledger(ledger)
+            forks.settle(state)
         self._wanted = {names: None for names in self._wanted if not self._recovered_for(names)}
         covered = self.covers(state.peers.alive)
         if self._wanted or not covered:
@@ -173,8 +175,14 @@ class Merge:
             answer = self._answers.get(peer)
             wanted = [names for names in self._wanted if peer in names and names not in (answer or ())]
             if wanted or (answer is None and unheard):
-                state.outbox.send(peer, Ask(wanted, again=answer is not None))
+                state.outbox.send(peer, Ask(wanted, answer is not None, self._may_give_way()))
                 self._ask_at_s[peer] = state.now_s + ASK_AGAIN_S
+
+    def _may_give_way(self) -> list[str]:
+        """Only once a loss has been accepted, and before this broker takes part in any log again."""
+        if not self._ledger.hears_all or self._ledger.losses:
+            return []
+        return [log for log, each in self._state.replicas.items() if each.head.in_doubt]
 
     def _current_sets(self) -> set[frozenset[str]]:
         """The member sets of the best copies heard of. An earlier one may name brokers that are long gone."""
@@ -197,9 +205,11 @@ class Merge:
         ]
         ledger = self._ledger
         remembered = ledger.circles + ledger.quorums if ledger.forgetful else None
+        replicas = self._state.replicas
+        saved = {log: forks.history(replicas[log]).saved for log in ask.in_doubt if log in replicas}
         answer = Answer(
             ledger.lives, recovered_for, summaries, ledger.veterans, remembered,
-            self._state.peers.listed, self._state.removed,
+            self._state.peers.listed, self._state.removed, saved,
         )  # fmt: skip
         self._state.outbox.send(peer, answer)
 
@@ -212,6 +222,8 @@ class Merge:
             self._count_forgetful(peer, answer)
         self._state.reported |= answer.brokers
         self._state.removed |= answer.removed
+        for log in self._may_give_way():
+            forks.give_way(self._state.replicas[log], answer.saved.get(log, START))
         for summary in answer.summaries:
             if not self.covers({peer, *summary.involved}):
                 self._adopt(summary)

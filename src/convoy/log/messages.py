@@ -120,6 +120,7 @@ class Ask(_Message, frozen=True):
 
     wanted: list[frozenset[str]]
     again: bool
+    in_doubt: list[str] = []  # after a halt: the logs that the sender has written to in doubt
 
 
 class Summary(Struct, frozen=True, array_like=True):
@@ -147,6 +148,7 @@ class Answer(_Message, frozen=True):
     remembered: list[frozenset[str]] | None  # from a forgetful sender: the only sets that it has merged for
     brokers: frozenset[str]  # these two are as in the sender's directory
     removed: frozenset[str]
+    saved: dict[str, Position] = {}  # of the logs `in_doubt`: the last record that was saved in no doubt
 
 
 class Inquire(_Message, frozen=True):

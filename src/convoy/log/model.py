@@ -87,6 +87,7 @@ class Head(Struct, omit_defaults=True):
     end: int = 0  # the index of the END record
     rest: int = 0  # the index of the last REST record
     deleted: bool = False
+    in_doubt: int = 0  # the first record that was appended since the ledger has been `unvouched`
 
 
 class Spared(Struct, frozen=True):

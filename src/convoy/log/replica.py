@@ -149,13 +149,15 @@ class Replica:
             self.involve(members.now)
             self.store()
 
-    def append(self, record: Record) -> None:
+    def append(self, record: Record, in_doubt: bool) -> None:
         head = self.head
         in_order = record.index == head.length + 1 and self.position[0] <= record.epoch <= head.promised
         require(in_order, self, f"record {record.index} of epoch {record.epoch} is out of order")
         if record.epoch != self.position[0]:
             head.epochs += ((record.epoch, record.index),)
         head.length, head.successors = record.index, None
+        if in_doubt and not head.in_doubt:
+            head.in_doubt = record.index
         if record.kind == OwnKind.MEMBERS:
             members = msgpack.decode(record.data, type=Members)
             if members != self.members:
@@ -199,7 +201,8 @@ class Replica:
         head.saved, self.readable = min(head.saved, head.length), min(self.readable, head.length)
         head.epochs = tuple(start for start in head.epochs if start[1] < first_index)
         head.members = tuple(entry for entry in head.members if entry[0] < first_index)
-        head.end, head.rest = (index if index < first_index else 0 for index in (head.end, head.rest))
+        marks = head.end, head.rest, head.in_doubt
+        head.end, head.rest, head.in_doubt = (index if index < first_index else 0 for index in marks)
         self.unwritten = {index: record for index, record in self.unwritten.items() if index < first_index}
         self.outbox.store(self.log, head, Cut(self.log, first_index))
 

@@ -39,7 +39,8 @@ class Replication:
 
     def append(self, replica: Replica, kind: int, mark: int, data: bytes) -> int:
         assert replica.lead
-        replica.append(Record(replica.head.length + 1, replica.lead.epoch, kind, mark, data))
+        record = Record(replica.head.length + 1, replica.lead.epoch, kind, mark, data)
+        replica.append(record, self._state.ledger.unvouched)
         index = replica.head.length
         if kind == OwnKind.MEMBERS:
             for peer in list(replica.lead.progress):

@@ -40,6 +40,7 @@ class Beat(Part):
     lacks_room: bool = False  # its disk is full, as opposed to hanging or giving errors
     spare_memory_bytes: int = 0  # of its budget for runs under way
     code_digest: bytes = b""  # of its override code, which any broker takes
+    code_folder: str = ""  # where it keeps that
 
 
 class NewRun(Struct, array_like=True):
@@ -116,6 +117,10 @@ class AtRisk(Part):
     lost: list[str]
 
 
+class GetHistory(Part):
+    """Answer: the `History` of this broker's directory."""
+
+
 class Risks(Struct, array_like=True):
     """What one broker has to say against writing some brokers off."""
 
@@ -150,7 +155,18 @@ class Vouch(Part):
 
 
 Question = (
-    Vouch | Store | Propose | Survey | ReadJob | ReadTable | ReadRows | Judge | AtRisk | FindDoomed | Census
+    Vouch
+    | Store
+    | Propose
+    | Survey
+    | ReadJob
+    | ReadTable
+    | ReadRows
+    | Judge
+    | AtRisk
+    | FindDoomed
+    | Census
+    | GetHistory
 )
 
 

@@ -81,7 +81,7 @@ class Issued(Reply):
     """A new ticket."""
 
     ticket: Ticket
-    code_folder: str = ""  # for an operator: where this broker keeps its override code
+    code_folders: list[str] = []  # for an operator: where the brokers keep their override codes
 
 
 class Change(Request, kw_only=True):

@@ -1,0 +1,149 @@
+"""A restore begins a second history of the cluster. Disks of both may meet."""
+
+import pytest
+from support.front import OPERATOR, ring
+from support.restores import back_up, cut, reboot, with_known_hosts
+
+from convoy.broker.entries import Stated
+from convoy.host.receipts import KeptReceipts
+from convoy.wire import requests as rq
+from convoy.wire.terms import Statement, Terms
+
+
+def assert_serve(cluster, runs):
+    assert not any(machine.logs.losses for machine in cluster.machines.values())
+    assert {status.state for status in cluster.status(runs)} == {"finished"}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_one_backup_of_a_history_that_was_given_up_halts_nobody(seed):
+    cluster, run = with_known_hosts(seed)
+    monday = back_up(cluster)
+    for name in ["b1", "b2"] * 4:
+        reboot(cluster, [name])
+        cluster.run(3)
+    cluster.finish(cluster.submit([ring(2)]))
+    cluster.run(2)
+    friday = back_up(cluster)
+    reboot(cluster, list(monday), monday)
+    cluster.run(10)
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(5)
+    for name, images in ("b1", None), ("b2", None), ("b3", friday), ("b1", None), ("b2", None):
+        reboot(cluster, [name], images)
+        cluster.run(10)
+        assert_serve(cluster, [run])
+
+
+def restored_with_later_runs(seed, brokers, newer):
+    """Gives the runs that the `newer` brokers' disks hold and the backups lack, and those disks."""
+    cluster, _ = with_known_hosts(seed, brokers=brokers, hosts=2)
+    stale = next(iter(cluster.hosts))
+    cut(cluster, [stale])
+    cluster.run(2)
+    backups = back_up(cluster)
+    later = cluster.submit([ring(2)] * 6)
+    cluster.finish(later)
+    cluster.run(2)
+    kept = [run for run in later if any(run in cluster[name].runs() for name in newer)]
+    disks = back_up(cluster)
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(backups), backups)
+    cluster.run(10)
+    return cluster, cluster.hosts[stale], kept, disks
+
+
+def halt_and_put_in(cluster, newer, disks):
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    assert all(machine.logs.losses for machine in cluster.machines.values())
+    reboot(cluster, newer, disks)
+    cluster.run(5)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("reboots", [False, True])
+@pytest.mark.parametrize(("brokers", "newer"), [(3, ["b3"]), (5, ["b1"]), (5, ["b4", "b5"])])
+def test_a_newer_disk_outranks_what_restored_brokers_saved_in_doubt(brokers, newer, reboots, seed):
+    cluster, stale, kept, disks = restored_with_later_runs(seed, brokers, newer)
+    version = cluster["b1"].broker.cluster.directory.version
+    stale.agent.statement = Statement(2, {"toy": Terms(customers=("*",))})
+    cut(cluster, [stale.config.name], False)
+    stale.agent.offer()
+    cluster.run(5)
+    assert cluster["b1"].broker.cluster.directory.version > version
+    if reboots:
+        reboot(cluster, list(cluster.machines))
+        cluster.run(10)
+    halt_and_put_in(cluster, newer, disks)
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(20)
+    assert_serve(cluster, kept)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("looks_first", [False, True])
+def test_an_override_asks_before_it_gives_up_what_a_newer_disk_holds(looks_first, seed):
+    cluster, _, _, disks = restored_with_later_runs(seed, 3, ["b3"])
+    cluster.demand(rq.Override([], True), who=OPERATOR)  # vouches, wrongly
+    cluster.run(2)
+    served = cluster.submit([ring(2)])
+    halt_and_put_in(cluster, ["b3"], disks)
+    if looks_first:
+        said = cluster.demand(rq.Override([]), "b1", OPERATOR).text
+    else:
+        said = cluster.refusal(rq.Override([], True), "b1", OPERATOR)
+    assert "saved entries of the directory that are left only on b3," in said
+    assert cluster["b1"].logs.losses
+    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.run(20)
+    assert_serve(cluster, served)
+
+
+def test_vouching_brings_back_no_retention_and_no_invitation():
+    cluster, run = with_known_hosts()
+    days, token = 60 / 86_400, "a" * 64
+    cluster.demand(rq.SetRetention(days), who=OPERATOR)
+    cluster.demand(rq.Invite(token, "customer", "acme", cluster.unix_s + 1e6, 1), who=OPERATOR)
+    cluster.run(1)
+    backups = back_up(cluster)
+    cluster.demand(rq.SetRetention(None), who=OPERATOR)
+    cluster.demand(rq.Withdraw(rq.invitation_id(token)), who=OPERATOR)
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(backups), backups)
+    cluster.run(10)
+    said = cluster.demand(rq.Override([], True), who=OPERATOR).text
+    cluster.run(200)
+    assert_serve(cluster, [run])
+    assert not cluster.demand(rq.GetMembers(), who=OPERATOR).invitations
+    assert cluster.demand(rq.GetBrokers(), who=OPERATOR).suspended_retention_days == days
+    assert "suspends the retention" in said and "invitation becomes void" in said
+    cluster.demand(rq.SetRetention(days), who=OPERATOR)
+    cluster.run(100)
+    assert "deleted by the retention" in cluster.ask(rq.GetStatus([run])).text
+
+
+@pytest.mark.xfail(strict=True, reason="bug 251: a host of 0.4.0 vouches once without receipts")
+def test_hosts_of_an_earlier_release_that_have_lost_their_receipts_hide_no_restore():
+    cluster, _ = with_known_hosts()
+    cut(cluster, cluster.hosts)
+    b1 = cluster["b1"].broker.cluster
+    for name, host in cluster.hosts.items():  # as 0.4.0 saved their terms
+        b1.tasks.spawn(b1.directory_log.propose(Stated(host.config.supplier, name, host.agent.statement)))
+        host.agent.receipts = KeptReceipts()
+    cluster.run(1)
+    backups = back_up(cluster)
+    (later,) = cluster.submit([ring(2)])
+    reboot(cluster, list(backups), backups)
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    assert not cluster.ask(rq.GetStatus([later]), "b1").refused
+
+
+def test_an_operator_is_told_where_every_broker_keeps_its_code():
+    cluster, _ = with_known_hosts()
+    for name, machine in cluster.machines.items():
+        machine.broker.operators.code_folder = f"/{name}"
+    cluster.run(2)
+    assert cluster.demand(rq.GetTicket(True), "b2", OPERATOR).code_folders == ["/b1", "/b2", "/b3"]
+    assert cluster.demand(rq.GetTicket(False), "b2").code_folders == []

@@ -1,0 +1,38 @@
+"""Backups, reboots and absent hosts, for a simulated cluster."""
+
+from support.front import Cluster, ring
+
+from convoy.wire.terms import Statement, Terms
+
+ANYTHING = Terms(customers=("*",), parameters=("*",))
+
+
+def with_known_hosts(seed=0, **options):
+    """With one finished run, whose id it gives too."""
+    cluster = Cluster(seed, **options)
+    for host in cluster.hosts.values():
+        host.agent.statement = Statement(1, {"toy": ANYTHING})
+        host.agent.offer()
+    (run,) = cluster.finish(cluster.submit([ring(2)]))
+    cluster.run(2)
+    return cluster, run.id
+
+
+def cut(cluster, hosts, is_cut=True):
+    for name in hosts:
+        cluster.hosts[name].cut = is_cut
+        cluster.hosts[name].hang_up()
+
+
+def back_up(cluster):
+    return {name: machine.disk.platter.copy() for name, machine in cluster.machines.items()}
+
+
+def reboot(cluster, names, backups=None):
+    for name in names:
+        cluster[name].kill()
+        cluster[name].disk.lose_power()
+        if backups:
+            cluster[name].disk.swap(backups[name])
+    for name in names:
+        cluster[name].boot()
