@@ -36,7 +36,7 @@ def lab(tmp_path):
     lab.down()
 
 
-def build(lab, top, **libraries):
+def build(lab, top, files=None, **libraries):
     """`top` must set `six`. A library is its source, or that and its options."""
     content = fmus.content_of(fmus.build("python", lab.folder))
     code = re.sub(r"self\.y \+= .*", "self.y = six", content["resources/python_lag.py"].decode())
@@ -45,7 +45,7 @@ def build(lab, top, **libraries):
     for name, parts in libraries.items():
         text, *options = [parts] if isinstance(parts, str) else parts
         content[f"resources/{name}.so"] = lab.compile(text, f"{name}.so", "-O0", "-fno-builtin", *options)
-    fmus.pack(lab.write("models/s/m.fmu", ""), content)
+    fmus.pack(lab.write("models/s/m.fmu", ""), content | (files or {}))
     lab.scenario("run", {"a": "m"})
 
 
@@ -80,8 +80,44 @@ def test_a_library_that_was_loaded_globally_overrides_a_weak_default(lab):
     assert lab.reference()["a.y"][-1] == 6
 
 
-def test_also_if_it_has_a_name_of_libcs_that_nobody_uses(lab):
-    build(lab, B_FIRST, a=WEAK_HOOK + "void step(void) {}", b="int hook(void) { return 6; }")
+OVERRIDDEN = ["beside another that clashes", "in a needed library", "a shared variable", "alone"]
+
+
+def overridden(lab, how, clash):
+    hook, mass = "int hook(void) { return 6; }", "int mass;" + clash
+    if how == "a shared variable":
+        top = B_FIRST.replace("GLOBAL)", "GLOBAL).set(6)")
+        build(lab, top, b=mass + "void set(int x) { mass = x; }", a=mass + "int six(void) { return mass; }")
+    elif how == "in a needed library":
+        caller = ["int six(void); int go(void) { return six(); }", *NEEDS_B]
+        top = B_FIRST.replace("b.so", "c.so").replace("six()", "go()")
+        build(lab, top, b=WEAK_HOOK + clash, c=hook, a=caller)
+    else:
+        build(lab, B_FIRST, a=WEAK_HOOK + clash, b=hook + clash * (how != "alone"))
+
+
+@pytest.mark.parametrize("how", OVERRIDDEN)
+def test_a_clashing_name_that_is_not_used_changes_nothing(lab, how):
+    overridden(lab, how, "void step(void) {}")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_program_keeps_its_allocator(lab):
+    main = """#include <stdio.h>
+        void *calloc(size_t a, size_t b) { return malloc(a * b); }
+        int main() { fprintf(stdout, "%d", use()); }"""
+    command = ["cc", "-O0", "-fno-builtin", "-xc", "-", "-o", program := lab.folder / "program"]
+    subprocess.run(command, input=f"{ALLOCATOR}\n{main}", text=True, check=True)
+    top = f"""import subprocess; {SIX}; os.chmod(here + "/p", 0o755)
+six = int(subprocess.check_output(here + "/p"))"""
+    build(lab, top, {"resources/p": program.read_bytes()}, a=WEAK_HOOK + CLASH)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_library_in_binaries_uses_its_own_symbols(lab):
+    code = "double gamma(double x) { return 2 * x; } int six(void) { return gamma(3); }"
+    files = {"binaries/linux64/a.so": lab.compile(code, "a.so", "-O0", "-fno-builtin")}
+    build(lab, SIX.replace("/a.so", "/../binaries/linux64/a.so"), files)
     assert lab.reference()["a.y"][-1] == 6
 
 
@@ -102,9 +138,9 @@ def test_a_library_that_was_loaded_with_another_may_then_be_opened_itself(lab):
     assert lab.reference()["a.y"][-1] == 6
 
 
-@pytest.mark.parametrize("also", ["", CLASH])
-def test_a_library_that_needs_both_ways_of_binding_is_refused(lab, also):
-    build(lab, B_FIRST, a=WEAK_HOOK + CLASH, b="int hook(void) { return 6; }" + also)
+@pytest.mark.parametrize("how", OVERRIDDEN)
+def test_a_library_that_needs_both_ways_of_binding_is_refused(lab, how):
+    overridden(lab, how, CLASH)
     done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv")
     assert done.returncode and "RTLD_GLOBAL" in done.stderr
 
