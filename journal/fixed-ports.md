@@ -37,5 +37,6 @@ and any other port as it binds that. So only a datagram that is sent before such
 | `sendto` another program | 11.5 | 0.6 |
 | `sendto` its own port | 17.4 | 1.0 |
 
+Now the run with a `sendto` to another program takes 0.6 s, computed twice, measured at another time.
 A call that is stopped and let go on takes 55 µs, or 180 without `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, as before Linux 6.6. A run still pays that for each `bind` and `connect`.
 One process answers for a whole host, so it manages about 10,000 a second.

@@ -29,6 +29,7 @@ for all of `hang_timeout_s` records that as the model's problem, so the model is
 Bugs 301, 302 and 304 to 306 were found in it. Now [every instance is watched](../fixed-ports.md), and locks what it binds.
 
 **What remains.** Where seccomp's notifications are refused, only the ports at which a probe listens are locked. Calls through io_uring and by undumpable programs are not seen,
-nor is a run's datagram to a port that it has yet to bind. A call that is let through can reach a solver that binds in the same moment, if no probe or earlier clash has shown that port. Only the second computation guards against that.
+nor is a run's datagram to a port that it has yet to bind. A tester (a model) showed wrong rows from an undumpable model on an ordinary user's host.
+Listing its probe's sockets was not built, as their owner is hidden too. A call that is let through can reach a solver that binds in the same moment, if no probe or earlier clash has shown that port. Only the second computation guards against that.
 
 **Tests.** `tests/host/test_fixed_ports.py`, `test_real_ports.py` and `test_sockets_as_usual.py`, and `tests/fmi/test_switchboard.py`. What is not seen is expected to fail there, but for io_uring.
