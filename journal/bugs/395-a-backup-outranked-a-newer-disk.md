@@ -12,12 +12,12 @@
 Each copy now marks the first record that it took in doubt, until somebody vouches. In the merge after an accepted loss, it drops those records if a peer has saved one that it lacks,
 and only they rank it higher (`log/forks.py`). No customer has seen them, and nothing is dropped unless that peer holds a better copy.
 
+A broker that had missed the halt was sometimes vouched for before it heard of the override, and then kept its records. Nobody now vouches for one that knows of fewer overrides.
+
 **Two confirmed histories.** If the restored brokers were vouched for, they may have served customers, and one history must go. Theirs stays. The override names the brokers whose entries
 of the directory it would erase, and is refused once unless that broker has just said so. Steps of runs are not named, as they are computed again.
 
-**Limit.** A restored broker that was down throughout the halt drops nothing. Its history may then win.
-
-**Cost.** One more write of the head of each log that was written to in doubt. An override asks each broker one more question.
+**Cost.** One more write of the head of each log that was written to in doubt. An override asks each broker one more question. A broker with such records that missed the halt waits for all brokers too, as the halted ones do.
 
 **Tests.** `test_a_newer_disk_that_turns_up_outranks_the_masters_that_restored_brokers_elected` in `tests/broker/test_probation.py`. In `tests/broker/test_timelines.py`,
 `test_a_newer_disk_outranks_what_restored_brokers_saved_in_doubt` and the one after it.

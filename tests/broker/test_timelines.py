@@ -56,15 +56,15 @@ def restored_with_later_runs(seed, brokers, newer):
 def halt_and_put_in(cluster, newer, disks):
     cut(cluster, cluster.hosts, False)
     cluster.run(10)
-    assert all(machine.logs.losses for machine in cluster.machines.values())
+    assert all(cluster[name].logs.losses for name in cluster.live())
     reboot(cluster, newer, disks)
     cluster.run(5)
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("reboots", [False, True])
+@pytest.mark.parametrize("twist", ["none", "all reboot", "one misses the halt"])
 @pytest.mark.parametrize(("brokers", "newer"), [(3, ["b3"]), (5, ["b1"]), (5, ["b4", "b5"])])
-def test_a_newer_disk_outranks_what_restored_brokers_saved_in_doubt(brokers, newer, reboots, seed):
+def test_a_newer_disk_outranks_what_restored_brokers_saved_in_doubt(brokers, newer, twist, seed):
     cluster, stale, kept, disks = restored_with_later_runs(seed, brokers, newer)
     version = cluster["b1"].broker.cluster.directory.version
     stale.agent.statement = Statement(2, {"toy": Terms(customers=("*",))})
@@ -72,11 +72,19 @@ def test_a_newer_disk_outranks_what_restored_brokers_saved_in_doubt(brokers, new
     stale.agent.offer()
     cluster.run(5)
     assert cluster["b1"].broker.cluster.directory.version > version
-    if reboots:
+    if twist == "all reboot":
         reboot(cluster, list(cluster.machines))
         cluster.run(10)
+    if twist == "one misses the halt":
+        cluster["b2"].kill()
     halt_and_put_in(cluster, newer, disks)
-    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    if twist == "one misses the halt":
+        cluster.run(5)
+        cluster["b2"].boot()
+        cluster.run(10)
+        if brokers == 5 and cluster["b1"].logs.losses:  # some evidence needed its answer
+            cluster.demand(rq.Override([], True), "b1", OPERATOR)
     cluster.run(20)
     assert_serve(cluster, kept)
 

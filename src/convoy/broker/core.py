@@ -336,7 +336,7 @@ class Broker:
             case peer_wire.FindDoomed():
                 return await census.doomed(self.cluster, question)
             case peer_wire.Vouch():
-                return self._probation.footing
+                return self._probation.answer(question)
             case peer_wire.GetHistory():
                 return self.cluster.logs.history(DIRECTORY)
             case peer_wire.AtRisk():

@@ -52,6 +52,11 @@ class Probation:
         self.tick(self._unix_s)  # a question may be the first thing that a broker does after a pause
         return self._footing
 
+    def answer(self, question: Vouch) -> Footing:
+        """A peer must first hear of a loss or an override, or it would keep what it wrote in doubt."""
+        has_news = self._logs.losses or question.overrides < self._logs.overrides
+        return "unproven" if has_news else self.footing
+
     def tick(self, unix_s: float) -> None:
         """`unix_s` is by this machine's own clock."""
         now_s = self._tasks.now_s
@@ -111,7 +116,8 @@ class Probation:
     async def _brokers_vouch(self) -> bool:
         cluster, tasks = self._cluster, self._tasks
         names = sorted({*cluster.directory.brokers, cluster.name} - self._logs.written_off())
-        asked = [tasks.spawn(cluster.peers.ask(name, Vouch(), Footing, _ASKING_S)) for name in names]
+        question = Vouch(self._logs.overrides)
+        asked = [tasks.spawn(cluster.peers.ask(name, question, Footing, _ASKING_S)) for name in names]
         answers = [await answer for answer in asked]
         bearable = min(cluster.replicas, len(names)) // 2
         return "sure" in answers or (None not in answers and answers.count("unproven") <= bearable)

@@ -383,7 +383,8 @@ class Engine:
 
     def _accept_losses(self, accepted: int) -> None:
         """All merge again, since a better disk may have been put in while the logs were halted."""
-        self._state.ledger.hears_all |= bool(self._state.ledger.losses)
+        may_give_way = any(replica.head.in_doubt for replica in self._state.replicas.values())
+        self._state.ledger.hears_all |= bool(self._state.ledger.losses) or may_give_way
         self._state.peers.claims.forget()
         self._merge.excuse_losses()
         self._losses.accept(accepted)

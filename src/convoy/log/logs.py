@@ -325,7 +325,7 @@ class Logs(Engine):
         if self._state.ledger.unvouched:
             self._state.ledger.unvouched = False
             self._state.outbox.store_ledger(self._state.ledger)
-            if not self._state.ledger.hears_all:  # or else when that merge ends
+            if not (self._state.ledger.hears_all or self.losses):  # or else when the merge after a halt ends
                 forks.settle(self._state)
 
     def history(self, log: str) -> forks.History:

@@ -143,7 +143,8 @@ class Merge:
         if ledger.hears_all and self.covers(set()):
             ledger.hears_all = False
             state.outbox.store_ledger(ledger)
-            forks.settle(state)
+            if not ledger.losses:  # or else the next acceptance decides
+                forks.settle(state)
         self._wanted = {names: None for names in self._wanted if not self._recovered_for(names)}
         covered = self.covers(state.peers.alive)
         if self._wanted or not covered:

@@ -153,6 +153,8 @@ class Census(Part):
 class Vouch(Part):
     """Answer: the broker's Footing. See `broker.probation`."""
 
+    overrides: int  # that the asker knows of
+
 
 Question = (
     Vouch
