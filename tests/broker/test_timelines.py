@@ -155,3 +155,28 @@ def test_an_operator_is_told_where_every_broker_keeps_its_code():
     cluster.run(2)
     assert cluster.demand(rq.GetTicket(True), "b2", OPERATOR).code_folders == ["/b1", "/b2", "/b3"]
     assert cluster.demand(rq.GetTicket(False), "b2").code_folders == []
+
+
+@pytest.mark.xfail(strict=True, reason="bug 402: its old directory dismisses the broker that is back")
+def test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out():
+    cluster, run = with_known_hosts()
+    monday = back_up(cluster)
+    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster.start_machine("b4")
+    cluster.demand(rq.RemoveBroker("b2"), who=OPERATOR)
+    cluster.until(lambda: "b2" in cluster["b3"].broker.cluster.directory.removed)
+    cluster.run(2)
+    tuesday = back_up(cluster)
+    cluster["b4"].kill()
+    reboot(cluster, list(monday), monday)
+    cluster.run(10)
+    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.run(10)
+    reboot(cluster, ["b3"], tuesday)
+    cluster.run(20)
+    assert not cluster["b3"].broker.has_dismissed("b2")
+    for name in monday:
+        listing = cluster.demand(rq.GetBrokers(), name, OPERATOR).brokers
+        assert [(each.name, each.state) for each in listing] == [(each, "up") for each in monday]
+        assert not cluster[name].logs.absent()
+    assert_serve(cluster, [run])
