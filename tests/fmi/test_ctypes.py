@@ -176,3 +176,14 @@ six = library.use()"""
     done = subprocess.run(command, cwd=lab.folder, env=os.environ | paths, capture_output=True, text=True)
     assert not done.returncode, done.stderr
     assert lab.read("out.csv")["a.y"][-1] == 6
+
+
+def test_a_library_outside_the_units_own_folder_is_never_edited(lab):
+    shared = lab.write(
+        "shared/a.so", content := lab.compile(ALLOCATOR + CLASH, "a.so", "-O0", "-fno-builtin")
+    )
+    build(lab, f'six = ctypes.CDLL("{shared}").use()')
+    options = "--models", "models", "--shared-path", shared.parent, "-o", "out.csv"
+    done = lab.convoy("reference", "run.toml", *options)
+    assert shared.read_bytes() == content
+    assert done.returncode and "put it into the FMU" in done.stderr

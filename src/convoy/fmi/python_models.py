@@ -11,7 +11,7 @@ import re
 import sys
 from functools import cache, cached_property
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 from convoy.fmi import _native, elf, library_copies
 
@@ -68,16 +68,21 @@ class _Binder:
         strays = [name for name in used if owners[name] not in (None, definers[name])]
         clashes = [name for name in strays if owners[name] not in self._own]
         if clashes and (overridden := [name for name in strays if name not in clashes]):
-            problem = (
+            _refuse(
                 f"{path.name} needs its own {clashes[0].decode()}, which the process has too, but also the "
                 f"{overridden[0].decode()} of a library loaded with RTLD_GLOBAL; rename the first, or hide it"
             )
-            print(problem, file=sys.stderr, flush=True)  # PythonFMU does not log why it could not start
-            raise OSError(problem)
         if clashes:
             for each in new:
-                library_copies.drop_allocator(each)
+                self._drop_allocator(each)
             _native.load_library(os.fsencode(path))
+
+    def _drop_allocator(self, library: Path) -> None:
+        """Only the unit's own copies may be edited."""
+        if library.is_relative_to(self._root.parent):
+            library_copies.drop_allocator(library)
+        elif any(each.name == b"malloc" for each in elf.definitions(library.read_bytes())):
+            _refuse(f"{library} has its own malloc, and names that the process has too; put it into the FMU")
 
     def _scope(self, path: Path) -> list[Path]:
         """The library and those of the model that it needs, in the order of the loader's search."""
@@ -91,6 +96,11 @@ class _Binder:
                 if found not in scope and self._is_own(found):
                     scope.append(found)
         return scope
+
+
+def _refuse(problem: str) -> NoReturn:
+    print(problem, file=sys.stderr, flush=True)  # PythonFMU does not log why it could not start
+    raise OSError(problem)
 
 
 def _read(path: Path) -> _Library:

@@ -149,6 +149,8 @@ class Tenant:
         if type(message) is Inputs:
             if message.saved_step >= 0:  # so is the exchange, and no master will ask for it again
                 self._transcript = None
+            elif self._transcript:
+                self._transcript.is_complete = True
             self.snapshotting.note_saved(message.saved_step)
             if not message.count:
                 return
@@ -176,7 +178,7 @@ class Tenant:
         if transcript and isinstance(message, Resume) and (message.spec, message.care) == made:
             self._tell(Resumed(message.copy, message.turn))
             transcript.resume()
-        elif transcript and isinstance(message, Exchange) and transcript.expected in (None, message):
+        elif transcript and isinstance(message, Exchange) and transcript.allows(message):
             if not transcript.expected and message.steps:
                 self.snapshotting.keep_origin(lambda: self._ask(message))
             elif not transcript.expected:

@@ -14,6 +14,7 @@ class Transcript:
 
     def __init__(self, care: Care, tell: Callable[[Reading | Failed], None]) -> None:
         self.care = care
+        self.is_complete = False  # the copy has gone on to its steps, so it can be asked nothing new
         self._tell = tell
         self._questions: list[Exchange] = []
         self._answers: list[Reading | Failed] = []
@@ -27,6 +28,9 @@ class Transcript:
     def expected(self) -> Exchange | None:
         """The question that came next in an earlier turn."""
         return self._questions[self._asked] if self._asked < len(self._questions) else None
+
+    def allows(self, question: Exchange) -> bool:
+        return question == self.expected if self.expected else not self.is_complete
 
     @property
     def owes_answer(self) -> bool:
