@@ -1,8 +1,7 @@
 # Figures: what the fixes of 0.5.0 cost
 
 `86f7b32`, from before the fixes, against `ecf05cf`, on seeds never used before. Every result equalled `convoy reference`, bit for bit, and no run is left out.
-Cells list the three turns in order. [The docs](../../docs/performance.md#what-the-fixes-cost) have the medians and ratios. Later fixes were not timed,
-among them `e900098` and `881084f`, which change the brokers' memory budget and how second copies are fed.
+Cells list the three turns in order. [The docs](../../docs/performance.md#what-the-fixes-cost) have the medians and ratios. Later fixes are [timed below](#with-the-later-fixes).
 
 The machine was virtual, with 32 AMD EPYC cores (family 25), and ran nothing else. Each commit was built by `make install`, and ran its own `python -m bench`.
 They took turns, the older first, with no warm-up. A turn ran the four batches one after another, and then both recoveries at once, each on 16 cores of its own.
@@ -81,3 +80,22 @@ with 8 units of 4 of them, near step 60,000. Those units take up to 8 µs a step
 - **What a restore costs.** The recoveries were cut from 180,000 steps to 72,000. With snapshots on, the median unit still replayed from step 0 in five turns of six.
   The one turn that restored, the last of `ecf05cf`, had the longest pause, and has nothing to be compared with.
 - **What a costly model's recovery costs.** These units replay in half a second, so a pause is mostly the 4 s that a silent host is given. `bench recovery heavy` was not run.
+
+## With the later fixes
+
+`86f7b32` against `f72e572`, by the same method, on 32 virtual AMD EPYC cores. Over a whole turn the cores waited 3 to 29 s for real ones, alike for both.
+The fixes after `f72e572` were not timed. They change readers, overrides and the opening after a takeover.
+
+| Batch | Figure | `86f7b32` | `f72e572` |
+| --- | --- | --- | --- |
+| `night --runs 48 --steps 20000 --seed 970601` | The batch, s | 39.6; 36.8; 36.4 | 45.6; 43.3; 41.4 |
+| | Workers' CPU, s | 715; 682; 672 | 873; 853; 823 |
+| | Brokers' CPU, s | 65; 58; 54 | 76; 70; 64 |
+| | Agents' CPU, s | 54; 51; 46 | 66; 61; 54 |
+| `night --example hard --runs 16 --steps 5000 --seed 970602` | The batch, s | 13.7; 16.1; 16.2 | 18.2; 15.8; 18.5 |
+| | Workers' CPU, s | 70; 72; 69 | 87; 84; 84 |
+| | Brokers' CPU, s | 11; 13; 12 | 16; 15; 15 |
+| `night --example chain --seed 970604` | The batch, s | 4.0; 4.0; 4.2 | 4.9; 5.0; 5.0 |
+| | Workers' CPU, s | 1; 1; 1 | 2; 2; 2 |
+
+Outside the batch's own time, `hard`'s command took 13 to 15 s where it had taken 7 to 8. That is its fleet's start, its check and its end; which of them grew was not traced.
