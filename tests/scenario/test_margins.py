@@ -332,3 +332,65 @@ def test_a_name_that_only_ends_like_a_unit_is_read(tmp_path, name):
     assert planned(
         tmp_path, "name,stop\none,1", model, f"[constants]\n{name} = 1\n" + wire(f"constants.{name}", "a.u")
     )
+
+
+@pytest.mark.parametrize(
+    "note",
+    ["time column in 10 ms", "time column in 10 s", "Zeitstempel in 10 ms", "ticks (10 ms)", "v in 10 km/h",
+     "v (10 km/h)"],
+)  # fmt: skip
+def test_a_note_may_scale_a_unit_after_any_word(tmp_path, note):  # bug 442
+    assert "may be" in refusal(tmp_path, driven(tmp_path, f"time,speed,comment\n0,0,{note}\n20,72,"))
+
+
+@pytest.mark.parametrize(
+    "note", ["highway (100 km/h)", "stop in 100 m", "ramp in 10 seconds", "up in 10 steps"]
+)
+def test_a_round_figure_in_a_note_stays_a_figure(tmp_path, note):  # bug 442
+    assert plans(tmp_path, driven(tmp_path, f"time,speed,comment\n0,0,{note}\n20,72,"))
+
+
+@pytest.mark.parametrize("remark", ["30-mph cruise", "converted from mph", "Phase 2 (min. load)"])
+def test_a_remark_may_name_a_unit_without_changing_it(tmp_path, remark):  # bug 444
+    csv = f"time [s],speed [m/s]\n0,0\n# {remark}\n20,72"
+    assert plans(tmp_path, driven(tmp_path, csv))
+    assert "in both" in refusal(tmp_path, driven(tmp_path, csv.replace(remark, "changed from m/s to mph")))
+
+
+@pytest.mark.parametrize("label", ["F-EDU", "C 200"])
+def test_a_drive_unit_is_no_unit(tmp_path, label):  # bug 444
+    assert plans(tmp_path, swept(tmp_path, f"name,pack.T0,drive unit\none,300,{label}\ntwo,310,R-EDU"))
+
+
+def test_a_case_that_is_commented_out_makes_no_runs_of_comments(tmp_path):  # bug 444
+    csv = "name,pack.T0\n# cold cases\none,250\n# two,300"
+    assert "starts like the comment in line 2" in refusal(tmp_path, swept(tmp_path, csv))
+    assert len(plans(tmp_path, swept(tmp_path, "name,pack.T0\n# cold cases\n# 1,\n# 2,300"))) == 2
+
+
+@pytest.mark.parametrize(
+    ("heading", "first", "last"),
+    [("timestamp", "14.03.2024 10:00:00", "14.03.2024 10:00:20"), ("epoch", 1700000000, 1700000020),
+     ("timestamp", "3/14/2024 12:59:50 PM", "3/14/2024 1:00:10 PM"),
+     ("date", "2024/03/14 23:59:50", "2024/03/15 00:00:10")],
+)  # fmt: skip
+@pytest.mark.parametrize("top", ["", ",-1,0\n"])
+def test_milliseconds_show_beside_a_local_date(tmp_path, heading, first, last, top):  # bug 445
+    def logged(end):
+        return driven(tmp_path, f"{heading},time,speed\n{top}{first},0,0\n{last},{end},20")
+
+    assert "it may be in ms" in refusal(tmp_path, logged(20000))
+    assert floats(plans(tmp_path, logged(20))[0].tables[0].times_s)[-1] == 20
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 448: it looks like a log in milliseconds")
+def test_a_fast_simulators_wall_clock_does_no_harm(tmp_path):
+    assert plans(tmp_path, driven(tmp_path, "timestamp,time,speed\n14:00:00,0,0\n14:00:02,1800,20"))
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 448: a title's unit may be any column's")
+def test_one_factor_serves_files_whose_titles_differ_about_another_quantity(tmp_path):
+    for name, title in ("a", "Ambient in °C"), ("b", "Ambient in °F"):
+        (tmp_path / f"{name}.csv").write_text(f"{title}\ntime,v\n0,60\n9,60\n", encoding="utf-8")
+    files = '[tables.c]\nfile = "a.csv"\n[sweep.grid]\nc.file = ["a.csv", "b.csv"]\n'
+    assert plans(tmp_path, vehicle(wire("c.v", "inverter.speed", "factor = 0.278") + files))

@@ -1,12 +1,18 @@
 """An MDF channel gives the values that its conversion states, or is refused."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 from asammdf import MDF, Signal
+from asammdf.blocks import v4_constants
 from asammdf.blocks.conversion_utils import from_dict
+from asammdf.blocks.source_utils import Source
 from asammdf.blocks.v2_v3_blocks import ChannelConversion
 from support.scenario import MODELS, floats, plans, refusal, vehicle, wire
 
+from convoy.scenario.enumerations import misnumbered
+from convoy.scenario.interface import Variable
 from convoy.scenario.render import pinned
 from convoy.scenario.resolve import resolve
 
@@ -201,3 +207,91 @@ def test_a_comment_may_be_in_cdata(tmp_path):  # bug 383
     comment = "<CNcomment><TX><![CDATA[Vehicle speed in km/h]]></TX></CNcomment>"
     text = recorded(tmp_path, [0, 72], "f8", to="speed", comment=comment)
     assert '"km/h" in its comment' in refusal(tmp_path, text)
+
+
+DBC = b"""VERSION ""
+BU_: ESP
+BO_ 256 Wheels: 8 ESP
+ SG_ v : 0|16@1+ (0.01,0) [0|655.35] "m/s" Vector__XXX
+"""
+
+
+def can_log(folder, formula=None, is_embedded=True):
+    """Raw frames with their database. The formula is that of their times."""
+    fields = {
+        "BusChannel": "u1",
+        "ID": "<u4",
+        "IDE": "u1",
+        "DLC": "u1",
+        "DataLength": "u1",
+        "DataBytes": "8u1",
+    }
+    kind = [(f"CAN_DataFrame.{name}", each) for name, each in fields.items()]
+    frames = np.array([(1, 256, 0, 8, 8, list(code.to_bytes(8, "little"))) for code in (0, 500)], kind)
+    bus = Source("CAN1", "CAN1", "", v4_constants.SOURCE_BUS, v4_constants.BUS_TYPE_CAN)
+    database = (DBC, Path("car.dbc"), None)
+    with MDF(version="4.10") as mdf:
+        signal = Signal(frames, np.array([0.0, 5.0]), name="CAN_DataFrame", source=bus, attachment=database)
+        mdf.append([signal], acq_source=bus)
+        [group] = mdf.groups
+        group.channel_group.flags = v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
+        if formula:
+            group.channels[0].conversion = from_dict({"formula": formula})
+        if not is_embedded:
+            mdf.attachments[0].flags = 0
+        mdf.save(folder / "c.mf4", overwrite=True)
+    return vehicle('[tables.c]\nfile = "c.mf4"\n' + wire("c.v", "inverter.speed"))
+
+
+@pytest.mark.parametrize(("formula", "end_s"), [(None, 5), ("pow(X,2)", 25)])
+def test_a_can_log_is_decoded_by_its_own_database(tmp_path, formula, end_s):  # bug 440
+    [table] = plans(tmp_path, can_log(tmp_path, formula))[0].tables
+    assert (floats(table.times_s), floats(table.values)) == ([0, end_s], [0, 5])
+
+
+def test_a_can_log_runs_no_formula_and_reads_no_other_file(tmp_path, monkeypatch):  # bug 440
+    monkeypatch.chdir(tmp_path)
+    assert refusal(tmp_path, can_log(tmp_path, "X+0*len(open('touched','a').name)"))
+    assert not (tmp_path / "touched").exists()
+    (tmp_path / "car.dbc").write_bytes(DBC)
+    assert 'has no channel "v"' in refusal(tmp_path, can_log(tmp_path, is_embedded=False))
+
+
+def is_misnumbered(states, items):
+    """The items count from 1."""
+    target = Variable("u", items=tuple((name, n) for n, name in enumerate(items.split(), 1)))
+    return misnumbered(states.items(), target, ()) is not None
+
+
+@pytest.mark.parametrize("other", ["Shifting", "Between positions"])
+def test_a_prefix_need_not_be_shared_by_the_recorded_states(other):  # bug 441
+    assert is_misnumbered({"Gear_D": 3, other: 5}, "park drive reverse neutral")
+    assert not is_misnumbered({"Gear_D": 2, other: 5}, "park drive reverse neutral")
+
+
+@pytest.mark.parametrize(
+    ("off", "on", "items"),
+    [("Not pressed", "Pressed", "released pressed"), ("Not active", "Active", "inactive active"),
+     ("Pedal_NotPressed", "Pedal_Pressed", "released pressed"), ("Unlocked", "Locked", "open locked")],
+)  # fmt: skip
+def test_a_negated_state_is_not_like_its_opposite(off, on, items):  # bug 443
+    for states in {off: 1, on: 2}, {off: 1}, {on: 2}:
+        assert not is_misnumbered(states, items)
+    assert is_misnumbered({on: 1, off: 2}, items)
+
+
+@pytest.mark.parametrize(("off", "items"), [("Not pressed", "pressed released"), ("Inactive", "active off")])
+def test_a_negated_state_does_not_run_as_its_opposite(off, items):  # bug 443
+    assert is_misnumbered({off: 1}, items)
+
+
+@pytest.mark.parametrize(("formula", "right"), [("X & 0x0F", [4, 15]), ("ln(exp(x/2))", [130, 255.5])])
+def test_a_formula_of_mdf_3_is_read_as_stored(tmp_path, formula, right):  # bug 446
+    conversion = ChannelConversion(conversion_type=10, formula=formula)
+    assert values(tmp_path, [260, 511], "u2", conversion, "3.30") == pytest.approx(right)
+
+
+def test_only_the_scale_next_to_a_named_zero_must_start_there(tmp_path):  # bug 447
+    fine, coarse = from_dict({"a": 1, "b": 0}), from_dict({"a": 2, "b": -100})
+    conversion = ranges((0, 0, b"Standstill"), (1, 100, fine), (101, 250, coarse))
+    assert values(tmp_path, [0, 10, 200], "u1", conversion) == [0, 10, 300]

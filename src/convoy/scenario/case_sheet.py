@@ -13,6 +13,7 @@ from convoy.scenario.workbook import Stored
 
 NAME_HEADINGS = ("name", "case", "run")
 QUANTITY = re.compile(r"(.*\d)\s([^\s\d]\S*|1/\S+)")  # as a spreadsheet's number format writes it
+_NUMBERED = re.compile(r"# \d")
 _DESCRIBES = re.compile(r"(?i)requirement|ticket|issue|revision|date\b")  # and so names no case
 
 
@@ -109,9 +110,19 @@ def take_remarks(sheet: Sheet, name_place: int | None) -> list[Row]:
     """The rows of nothing but a phrase where a name belongs. Those that are comments leave the sheet."""
     lone = [row for row in sheet.rows if name_place is not None and not any(_without(row, name_place))]
     comments = {row.line for row in lone if spreadsheet.COMMENT.match("".join(row.cells))}
-    names = (row.cells[name_place or 0] for row in sheet.rows if row.line not in comments)
-    # Where cases with values are named "# 2" and "# 3", the "# 1" without any is a case too.
-    if len(comments) < len(sheet.rows) and not any(map(spreadsheet.COMMENT.match, names)):
+    names = {row.line: row.cells[name_place or 0] for row in sheet.rows}
+    marked = [
+        line for line, name in names.items() if line not in comments and spreadsheet.COMMENT.match(name)
+    ]
+    for line in marked if comments else ():
+        if not _NUMBERED.match(names[line]):
+            raise Refused(
+                f"line {line}: {quoted(names[line])} has values like a case, but starts like the comment in "
+                f"line {min(comments)}; remove the row, or the # from its name"
+            )
+    if marked:  # where cases with values are named "# 2" and "# 3", the "# 1" without any is a case too
+        comments = {line for line in comments if not _NUMBERED.match(names[line])}
+    if len(comments) < len(sheet.rows):
         sheet.rows[:] = [row for row in sheet.rows if row.line not in comments]
     return [margins.with_plain_figures(row, sheet.header) for row in lone if " " in "".join(row.cells)]
 

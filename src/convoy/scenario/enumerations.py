@@ -8,6 +8,7 @@ from convoy.scenario.interface import Value, Variable
 from convoy.scenario.wording import quoted
 
 _WORD = re.compile(r"[A-Z]+(?![a-zß-ÿ])|[A-Z]?[^\W\d_A-Z]+|\d+")
+_NOT = ("not", "non", "nicht")
 
 
 def disagreement(source: Variable, target: Variable, mapped: Collection[int] = ()) -> str | None:
@@ -34,12 +35,18 @@ def misnumbered(recorded: Iterable[tuple[str, int]], target: Variable, mapped: C
     own, theirs = _cores([name for name, _ in states]), _cores(names.values())
     for name, value in states:
         # A lone name does not show which of its words the others would share.
-        cores = [own[name]] if len(states) > 1 else _words(name)
+        cores = _words(name)
+        if len(states) > 1:
+            # Too few of the recorded names may have the prefix for it to show.
+            cores = [own[name], cores[-1]] if own[name] == "".join(cores) else [own[name]]
         likeness = {
             number: max(_likeness(_folded(name), _folded(item)), *(_likeness(c, theirs[item]) for c in cores))
             for number, item in names.items()
         }
-        if value in names and value not in mapped and likeness[value] < max(likeness.values()):
+        if value not in names or value in mapped:
+            continue
+        is_opposite = _negates(_words(name)[-1], _folded(names[value]))
+        if is_opposite or likeness[value] < max(likeness.values()):
             return f"{value} is {quoted(name)} in one and {quoted(names[value])} in the other"
     return None
 
@@ -56,12 +63,22 @@ def _cores(names: Collection[str]) -> dict[str, str]:
 
 
 def _words(name: str) -> list[str]:
-    return [word.casefold() for word in _WORD.findall(name)] or [name]
+    """A negation is one word with the next."""
+    words: list[str] = []
+    for word in map(str.casefold, _WORD.findall(name)):
+        words.append(words.pop() + word if words and words[-1] in _NOT else word)
+    return words or [name]
 
 
 def _likeness(first: str, second: str) -> int:
     short, long = sorted((first, second), key=len)
-    return (short == long) + (long.startswith(short) or (len(short) > 2 and long.endswith(short)))
+    ends_alike = len(short) > 2 and long.endswith(short) and not _negates(long, short)
+    return (short == long) + (long.startswith(short) or ends_alike)
+
+
+def _negates(name: str, other: str) -> bool:
+    front = name.removesuffix(other)
+    return front != name and (front.endswith(_NOT) or front in ("in", "un"))
 
 
 def named(value: Value, variable: Variable) -> Value:

@@ -7,11 +7,13 @@ from convoy.scenario import headings, measures, titles, unit_words
 from convoy.scenario.spreadsheet import Row, split_unit
 
 _TEXTS_A_COLUMN = 200  # different ones that are read; a column with more holds data
+_PHRASE = 40  # characters, enough for the word before another
 _OF_UNITS = re.compile(r"(?i)(?<![a-z])(units?|uom)(?![a-z])|einheit")
 _ANNOUNCES = re.compile(r"(?i)\bin\b|[\[(]")
 _LEADS_TO_A_UNIT = ("unit", "units", "all", "given", "measured", "is", "are", "angaben", "werte")
 _WORDY = re.compile(r"[^\W\d_].|.[^\W\d_]|%")
-_ROUND_FIGURE = re.compile(r"(?<!\w)(\w+)(?: in | ?\()(10+) ?(?=[^\d.,])")
+_ROUND_FIGURE = re.compile(r"(?<!\w)(\w+)( in | ?\()(10+) ?(?=[^\d.,])(?=(\w*))")
+_DESIGNATION = re.compile(r"[A-Z](-[A-Z]{2}|[ -]\d)")  # such as F-EDU or C 200, under "drive unit"
 
 
 def notes(header: Row, rows: Sequence[Row], used: Collection[int]) -> tuple[Row, list[Row]]:
@@ -33,17 +35,26 @@ def notes(header: Row, rows: Sequence[Row], used: Collection[int]) -> tuple[Row,
 
 
 def with_plain_figures(remark: Row, header: Row) -> Row:
-    """So that the 10 of "ramp up in 10 s" is a figure. That of "time in 10 s" stays a part of the unit."""
+    """So that the 10 of "ramp up in 10 s" or "town (10 mph)" is a figure.
+
+    It stays a part of the unit in "time in 10 s", before a fraction of a second, and between "in" and a unit
+    that is no time's.
+    """
 
     def plainly(found: re.Match[str]) -> str:
-        word = found[1].casefold()
+        word, time_unit = found[1].casefold(), measures.spelled_as(found[4], headings.SECONDS)
+        if time_unit:
+            earlier = found.string[max(0, found.start() - _PHRASE) : found.start()].casefold().split()
+            may_scale = measures.COMMON[time_unit].factor < 1 or any(map(headings.is_time, earlier[-1:]))
+        else:
+            may_scale = found[2] == " in " or (len(word) == 1 and word.isalpha())
         is_subject = word in _LEADS_TO_A_UNIT or any(
             headings.is_time(each)
             or headings.is_shared_quantity(each)
             or any(each in re.findall(r"[^\W_]+", split_unit(cell)[0].casefold()) for cell in header.cells)
             for each in (word.rpartition("_")[2], word.removesuffix("s"))
         )
-        return found[0] if is_subject else f"{found[1]} {found[2]} "
+        return found[0] if may_scale or is_subject else f"{found[1]} {found[3]} "
 
     return remark._replace(cells=[_ROUND_FIGURE.sub(plainly, cell) for cell in remark.cells])
 
@@ -77,6 +88,7 @@ def _noted(texts: dict[str, int], is_remark: bool, holds_units: bool) -> Iterato
     for text, line in texts.items():
         is_unit = unit_words.quantity(measures.bare(text)) is not None
         if holds_units:
-            yield Row(line, [f"in {text}"])
+            if not _DESIGNATION.match(text):
+                yield Row(line, [f"in {text}"])
         elif _WORDY.search(text) and (is_remark or is_unit or _ANNOUNCES.search(text)):
             yield Row(line, [text])

@@ -104,9 +104,17 @@ def _computed(conversion: Any, codes: NDArray[Any]) -> NDArray[Any]:
 
 
 def keeps_zero(conversion: Any) -> bool:
-    """Whether each of its scales, also one for other codes, makes 0 of a code 0."""
-    computed = (_computed(each, np.zeros(1, int)) for each in inner(conversion) if not table(each))
-    return not any(each.dtype.kind in "iuf" and each.any() for each in computed)
+    """Whether its default, and the scale whose range is nearest to 0, would make 0 of a code 0."""
+    if not hasattr(conversion, "convert"):
+        return True
+    if not (found := table(conversion)):
+        zero = _computed(conversion, np.zeros(1, int))
+        return not (zero.dtype.kind in "iuf" and zero.any())
+    scaled = [
+        (max(lower, -upper, 0), each) for lower, upper, each in found.ranges if hasattr(each, "convert")
+    ]
+    least = min((distance for distance, _ in scaled), default=0)
+    return all(map(keeps_zero, [found.default, *(each for distance, each in scaled if distance == least)]))
 
 
 def times(master: Any, read: NDArray[Any]) -> NDArray[np.float64]:

@@ -48,7 +48,9 @@ def take_over(mdf: Any) -> None:
             seen.add(id(block))
             waiting += (block.referenced_blocks or {}).values()
             if block.formula:
-                block.convert = partial(computed, block.formula)
+                # In MDF 3 the library turns each x into X1, also in exp and 0x0F. The field keeps them.
+                stored = getattr(block, "formula_field", b"").partition(b"\0")[0].decode("latin-1")
+                block.convert = partial(computed, stored or block.formula)
 
 
 def computed(formula: str, codes: NDArray[Any], *_: object, **__: object) -> NDArray[np.float64]:

@@ -14,6 +14,7 @@ from convoy.scenario import (
     connectors,
     headings,
     limits,
+    mdf_buses,
     mdf_conversions,
     mdf_formulas,
     measures,
@@ -81,6 +82,8 @@ def read(
             # To sort a bus's frames, the library would compute formulas while it opens the file.
             with path.open("rb") as file, MDF(file, process_bus_logging=False) as mdf:
                 mdf_formulas.take_over(mdf)
+                if not all(name in mdf.channels_db for name in columns):
+                    mdf_buses.decode(mdf)
                 channels = [_channel(mdf, name, time, time_unit, named_values) for name in columns]
         except Refused:
             raise

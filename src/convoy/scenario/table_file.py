@@ -1,6 +1,7 @@
 """Reading an input table from a CSV file or a workbook. Only the columns that are connected are read."""
 
 import itertools
+import re
 import unicodedata
 from array import array
 from collections.abc import Callable, Mapping
@@ -32,6 +33,8 @@ from convoy.scenario.time_columns import CLOCK, CLOCK_FIELDS, clock_s
 from convoy.scenario.wording import listed, quoted, suggestion
 from convoy.scenario.workbook import Banner, Clock, Stored
 
+# What makes a unit seem to stand alone in "30-mph cruise", "converted from mph" and "(min. load)".
+_NO_CHANGE = re.compile(r"(?<=\d)-(?=[a-z])|(?<=ed )from [a-z/]+|\(min\. (?=\w)")
 _TIME_NAMES = ("time", "time_s", "zeit", "t")
 _MDF_SUFFIXES = (".mf4", ".mdf")
 _TRUTH = {"true": 1.0, "false": 0.0}
@@ -208,6 +211,7 @@ def _stated_units(
 
 def _refuse_change_of_unit(remarks: list[Row], header: Row, units: dict[int, str | None]) -> None:
     """A remark among the rows, such as "US part (mph)", may overrule a heading for the rows that follow."""
+    remarks = [row._replace(cells=[_NO_CHANGE.sub(" ", cell) for cell in row.cells]) for row in remarks]
     for place, said in titles.mentions(remarks, header, units).items():
         if unit := units[place]:
             titles.require_agreement(header.cells[place], unit, (replace(m, by_name=True) for m in said))

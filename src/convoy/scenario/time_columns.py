@@ -16,6 +16,7 @@ from convoy.scenario.wording import quoted
 CLOCK = re.compile(r"(\d{1,6}):([0-5]\d):([0-5]\d(?:[.,]\d+)?)", re.ASCII)
 CLOCK_FIELDS = re.compile(r"(?i)(?<![a-z])(d+|h+|m+|min|s+)(?::[a-z]{1,3})+(?![a-z])")  # as in mm:ss
 
+_CLOCK_IN_A_STAMP = re.compile(r"(?i)(?<![\d:])(\d\d?:\d\d:\d\d(?:[.,]\d+)?)(?: ?([ap])m\b)?")
 _LIKE_TIME = re.compile(r"((?i:time(stamp)?|zeit)|t)(?![a-z])")
 _HAS_TIME = re.compile(r"(?i)time|zeit|elapsed")
 _TEMPERATURE = re.compile(
@@ -118,11 +119,17 @@ class _Column:
 
 def require_seconds(sheet: Sheet, places: list[int], mark: Mark, times_s: Sequence[float]) -> None:
     """Of times that state no unit. Refused if another column gives the same times, and shows their unit."""
-    ends, own_s = sheet._replace(rows=[sheet.rows[0], sheet.rows[-1]]), (times_s[0], times_s[-1])
     for place, heading in enumerate(sheet.header.cells):
-        if place in places:
+        indices = range(len(sheet.rows))
+        first = next((each for each in indices if sheet.rows[each].cells[place]), None)
+        if place in places or first is None:
             continue
-        span_s, is_rounded = _stamped_span_s(heading, ends.rows, place, mark), True
+        last = next(each for each in reversed(indices) if sheet.rows[each].cells[place])
+        ends, own_s = (
+            sheet._replace(rows=[sheet.rows[first], sheet.rows[last]]),
+            (times_s[first], times_s[last]),
+        )
+        span_s, is_rounded = _stamped_span_s(ends.rows, place, mark), True
         if not span_s and shows_unit(heading) and may_hold_times(heading, "", starts_table=True):
             column = _Column(ends, place, "", mark, own_s)
             span_s, is_rounded = column.span_s(), column.has_whole_seconds()
@@ -141,16 +148,23 @@ def _spans_agree(own_s: float, other_s: float, is_rounded: bool) -> bool:
     return math.isclose(own_s, other_s, rel_tol=1e-3, abs_tol=1.0 if is_rounded and other_s > 1 else 0.0)
 
 
-def _stamped_span_s(heading: str, rows: Sequence[Row], place: int, mark: Mark) -> float:
+def _time_of_day_s(stamp: str) -> float | None:
+    """The clock's part of a stamp. The order of a local date's fields cannot be known."""
+    if not (found := _CLOCK_IN_A_STAMP.search(stamp)) or (time_s := clock_s(found[1])) is None:
+        return clock_s(stamp)
+    return time_s % (_DAY_S / 2) + _DAY_S / 2 * (found[2] in "pP") if found[2] else time_s
+
+
+def _stamped_span_s(rows: Sequence[Row], place: int, mark: Mark) -> float:
     """How long a column of clocks, dates or epoch stamps lasts. 0 for any other."""
     first, last = rows[0].cells[place], rows[-1].cells[place]
-    if (start_s := clock_s(first)) is not None and (end_s := clock_s(last)) is not None:
-        return end_s - start_s + _DAY_S * (end_s < start_s)
     start, end = numerals.number(first, mark), numerals.number(last, mark)
     if start is None or end is None:
         with suppress(ValueError, TypeError):
             return (datetime.fromisoformat(last) - datetime.fromisoformat(first)).total_seconds()
-    elif may_hold_times(heading, "", starts_table=True):
+        if (start_s := _time_of_day_s(first)) is not None and (end_s := _time_of_day_s(last)) is not None:
+            return end_s - start_s + _DAY_S * (end_s < start_s)
+    else:
         for per_second in 1, 1e3, 1e6, 1e9:
             if all(_STAMP_S * per_second <= each < 5 * _STAMP_S * per_second for each in (start, end)):
                 return (end - start) / per_second
@@ -160,7 +174,7 @@ def _stamped_span_s(heading: str, rows: Sequence[Row], place: int, mark: Mark) -
 def counts_stamped_seconds(sheet: Sheet, place: int, other: int, mark: Mark) -> bool:
     """Whether a column counts from 0 the seconds that pass in another column's time stamps."""
     filled = [row for row in sheet.rows if numerals.number(row.cells[place], mark) is not None]
-    if not filled or not (span_s := _stamped_span_s(sheet.header.cells[other], filled, other, mark)):
+    if not filled or not (span_s := _stamped_span_s(filled, other, mark)):
         return False
     first, last = (numerals.number(filled[end].cells[place], mark) or 0 for end in (0, -1))
     return first == 0 and abs(last) < _STAMP_S and _spans_agree(last, span_s, is_rounded=True)
