@@ -86,3 +86,19 @@ def test_a_bad_input_fails_a_loop_of_two_units_that_each_need_a_channel_of_their
     lab.up(more="defaults.seats = 2")
     units = {"a": "m", "b": ("m", "parameters = { channel = 2, gain = -2 }")}
     assert outcome(lab, lab.scenario("run", units, LOOP)) == "failed"
+
+
+@pytest.mark.xfail(reason="bug 438: crashes before a replay begins count as the host's trouble")
+def test_a_model_whose_thread_aborts_fails_its_run_though_that_came_late_once(lab):
+    """It is a race: a later copy may get as far as the first."""
+    top = """#include <pthread.h>
+        #include <sys/stat.h>
+        static void *verify(void *ms) { usleep((long)ms * 1000); abort(); }"""
+    delay_ms = f'(mkdir("{lab.folder}/once", 0700) ? 8 : 900)'
+    enter = f"pthread_t t; if (R[3] == 2) pthread_create(&t, 0, verify, (void *)(long){delay_ms});"
+    lab.fmu("threaded", [U, Y, GAIN], link=["-pthread"], top=top, enter=enter)
+    lab.fmu("far", [U, Y], supplier="t")
+    lab.up(round_trip_ms=60)
+    units = {"a": ("threaded", "parameters = { gain = 2 }"), "b": "t/far"}
+    run = lab.submit(lab.scenario("loop", units, [("a.y", "b.u"), ("b.y", "a.u")], stop=100))
+    assert lab.wait(run, lambda status: "no progress" in str(status["notes"]))["state"] == "failed"

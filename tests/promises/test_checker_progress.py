@@ -116,9 +116,36 @@ def test_an_excuse_lapses_once_the_run_has_saved_again(tmp_path, stands_from_s, 
     cut = Fault(effect="outage", what="cut", nodes=["ash-1"], began_s=30, held_s=30, lifted_s=31, ended_s=31)
 
     def status_at(at_s):
-        return {"saved_step": stands_from_s if 0 <= at_s - stands_from_s < 30 else at_s}
+        saved_step = stands_from_s if 0 <= at_s - stands_from_s < 30 else at_s
+        return {"saved_step": saved_step, "recoveries": [REPLAYED] * (at_s >= 60)}
 
     assert keeps_the_rule(tmp_path, status_at, [cut]) == kept
+
+
+def outage(node, from_s, to_s):
+    times = {"began_s": from_s, "held_s": from_s, "lifted_s": to_s, "ended_s": to_s}
+    return Fault(effect="outage", what="cut", nodes=[node], **times)
+
+
+def standing(from_s, seconds):
+    return lambda at_s: from_s if 0 <= at_s - from_s < seconds else at_s
+
+
+def test_a_fault_that_cost_no_copy_excuses_no_start(tmp_path):
+    faults = [outage("ash-1", 30, 31)]
+    assert not keeps_the_rule(tmp_path, lambda at_s: {"saved_step": standing(30, 30)(at_s)}, faults)
+
+
+def test_faults_elsewhere_leave_no_room_for_a_second_start(tmp_path):
+    faults = [outage("birch-1", at_s, at_s + 1) for at_s in (20, 35)]
+    assert not keeps_the_rule(tmp_path, lambda at_s: {"saved_step": -1 if at_s < 62 else at_s}, faults)
+
+
+def test_excuses_do_not_add_up_in_the_second_computation(tmp_path):
+    def status_at(at_s):
+        return {"saved_step": 1000, "repeated_step": standing(150, 30)(at_s)}
+
+    assert not keeps_the_rule(tmp_path, status_at, [outage("ash-2", at_s, at_s + 1) for at_s in (20, 50)])
 
 
 @pytest.mark.parametrize(("period_s", "kept"), [(1000, True), (50, False)])

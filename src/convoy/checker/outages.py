@@ -134,8 +134,8 @@ def _halt(seen: list[tuple[Call, Run]], allowances: Allowances) -> str | None:
         call, run = stalled[0]
         return f"stalled for {run.waiting_for}, from {told(call)}"
     for run, first, last in _standstills([(call, run) for call, run in seen if run.state == "running"]):
-        excess_s = last.asked_s - first.answered_s - _PROGRESS_S
-        if excess_s > 0 and not allowances.excuses(run, first, excess_s):
+        stands = last.asked_s - first.answered_s > _PROGRESS_S
+        if stands and last.asked_s > allowances.started_by_s(run, last) + SETTLE_S + _PROGRESS_S:
             return f"no step saved from {told(first)} to {told(last)}"
     return None
 
