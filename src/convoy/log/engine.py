@@ -59,6 +59,7 @@ class Engine:
         self._losses = Losses(state, self._elections, self._replication)
         self._scrub = Scrub(state, self._repairs)
         self._halted = False
+        self._losses_at_start = ledger.losses
         self._predates_override = ledger.predates_override  # its disk has, since this start
         self._ticked_at_s: float | None = None
         self._writing_since_s = self._store_claims_at_s = 0.0
@@ -147,7 +148,8 @@ class Engine:
         if envelope.written_off != ledger.written_off:
             self._write_off(envelope.written_off, envelope.dispensable, envelope.spared)
         if envelope.accepted > ledger.accepted:
-            self._accept_losses(envelope.accepted)
+            # An acceptance empties the claims, so any of ours were made after we had heard of this one.
+            self._accept_losses(envelope.accepted, is_old=state.name in envelope.claims)
         arrival = state.peers.heard(peer, envelope, state.now_s)
         if is_past:
             return
@@ -381,14 +383,24 @@ class Engine:
             else:
                 self._elections.doubt(replica)
 
-    def _accept_losses(self, accepted: int) -> None:
-        """All merge again, since a better disk may have been put in while the logs were halted."""
+    def _accept_losses(self, accepted: int, is_old: bool = False) -> None:
+        """All merge again, since a better disk may have been put in while the logs were halted.
+
+        An acceptance `is_old` if this broker had heard of it before it lost its disk. It lifts no later halt.
+        """
+        ledger = self._state.ledger
+        # A backup may hold the very losses that were accepted. A forgetful broker's merge finds any others.
+        doubtful = self._losses_at_start if ledger.forgetful else ()
+        standing = [evidence for evidence in ledger.losses if is_old and evidence not in doubtful]
         may_give_way = any(replica.head.in_doubt for replica in self._state.replicas.values())
-        self._state.ledger.hears_all |= bool(self._state.ledger.losses) or may_give_way
+        ledger.hears_all |= bool(ledger.losses) or may_give_way
         self._state.peers.claims.forget()
-        self._merge.excuse_losses()
+        if not is_old:
+            self._merge.excuse_losses()
         self._losses.accept(accepted)
-        self._merge.begin_life(self._state.ledger.lives[self._state.name])
+        for evidence in standing:
+            self._state.note_loss(evidence)
+        self._merge.begin_life(ledger.lives[self._state.name])
 
     def _write_off(
         self, names: Iterable[str], dispensable: Iterable[str] = (), spared: Spared | None = None
