@@ -35,6 +35,9 @@ differ. A Python model's libraries are read as it loads them: 0.3 to 0.6 s for a
 A library that both clashes and is overridden through `RTLD_GLOBAL` is refused, as neither way of binding gives what its author meant.
 The 96 public FMUs that load gave the same rows before and after, in up to 500 steps. They were not run again after the change for constructors.
 
+**What remains,** found by a third tester (a model): a library that takes such a name from a sibling that it does not need by its file's name. Matching `SONAME`s would mend
+one half, and refusing an import that both libc and an earlier global library define the other. Neither was tried. The second half is an expected failure in `test_ctypes.py`.
+
 **Test.** `tests/fmi/test_own_symbols.py` and `test_ctypes.py`. A first version asked only `dlsym` what the process defines, and missed libc's obsolete `step`.
 A second listed the files of `resources` at the start, and took any definition for a clash. A tester (a model) found that an unused function then changed a model's rows, that a program
 lost its allocator, that constructors ran in another folder, and that a library copied elsewhere was missed. Each file is now judged as it is loaded.

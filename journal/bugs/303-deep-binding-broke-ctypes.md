@@ -19,4 +19,7 @@ That also mended a C model that calls `dlopen`, then `setenv`, and then a plugin
 
 **Cost.** See bug 12.
 
+**What remains.** `cffi` is imported after libc's `dlopen` is diverted, and raises no audit event. So all that it loads from the model gets the flag, and the last row above holds for it, where 0.4.0
+gave 6. Found by a tester (a model). Binding it plainly would bring bug 12 back for it; having the diverted `dlopen` ask `python_models` was not tried. It is an expected failure.
+
 **Tests.** `tests/fmi/test_ctypes.py`, each with and without a clash, and the last of `tests/fmi/test_own_symbols.py`.

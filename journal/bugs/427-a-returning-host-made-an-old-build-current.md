@@ -5,8 +5,12 @@ its probe finished with the old build's rows, and only its manifest said so. Fou
 
 **Cause.** A build stays current on its host until its successor is ready, so that a broken file takes no model off offer. Brokers took that for a vote.
 
-**Fix.** An offer names the models whose files the host has yet to prepare. Its predecessor of such a file has no vote, unless the host also has the build that the directory calls current.
+**Fix.** An offer names the models whose files the host has yet to prepare. Its predecessor of such a file has a vote only if it is the build that the directory calls current.
+
+**What failed.** At first a host had a vote if it also kept the current build. Another tester (a model) showed that after a rollback it does.
+Its report of the same after a pause was the rule for roll-outs: for the 10 s that a paused host's link lasts, its build stays current, and `convoy models` says so. Having a host distrust
+an old look at its folder was built for that, changed nothing, and was taken out.
 
 **Cost.** Such runs wait for the probe, or for another host.
 
-**Test.** `test_a_host_that_missed_a_replacement_does_not_make_the_old_build_current` in `tests/host/test_returning_fleet.py`.
+**Test.** The two of hosts that missed something, in `tests/host/test_returning_fleet.py`.

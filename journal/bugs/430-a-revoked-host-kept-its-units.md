@@ -5,7 +5,7 @@ Found by a tester (a model) of operating.
 
 **Cause.** Only a broker releases a unit, and every broker refuses that host.
 
-**Fix.** A host with no link ends its units once a broker has proven itself and refused its credentials for good. Silence ends none.
+**Fix.** A host with no link ends its units once a broker has proven itself and said that its credentials are revoked. Silence ends none, and nor does another refusal, which may rest on one wrong clock.
 
 **Cost.** None.
 

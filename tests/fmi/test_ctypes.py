@@ -187,3 +187,21 @@ def test_a_library_outside_the_units_own_folder_is_never_edited(lab):
     done = lab.convoy("reference", "run.toml", *options)
     assert shared.read_bytes() == content
     assert done.returncode and "put it into the FMU" in done.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="bug 12: only libraries that are needed by their file names are known")
+def test_a_library_gets_a_name_from_one_that_was_loaded_globally_before_it(lab):
+    caller = "double step(double); int six(void) { return step(3); }"
+    build(lab, B_FIRST, b=CLASHES["a function of libc"], a=caller)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.xfail(
+    strict=True, reason="bug 303: what cffi loads is always bound as a C model's libraries are"
+)
+def test_a_library_that_cffi_loaded_globally_overrides_a_weak_default(lab):
+    top = """import cffi
+ffi = cffi.FFI(); ffi.cdef("int six(void);")
+b = ffi.dlopen(here + "/b.so", ffi.RTLD_GLOBAL | ffi.RTLD_NOW); six = ffi.dlopen(here + "/a.so").six()"""
+    build(lab, top, a=WEAK_HOOK, b="int hook(void) { return 6; }")
+    assert lab.reference()["a.y"][-1] == 6

@@ -5,6 +5,7 @@ import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from support.lab import U, Y
 from support.trust import wait_for
 
@@ -28,23 +29,23 @@ def build(lab, gain):
     return hashlib.sha256((lab.folder / "models/s/m.fmu").read_bytes()).hexdigest()
 
 
-def await_host(lab):
-    wait_for(
-        lambda: any(each["connected"] for each in json.loads(lab.convoy("hosts", "--json").stdout)["hosts"])
-    )
+def connected_hosts(lab):
+    hosts = json.loads(lab.convoy("hosts", "--json").stdout)["hosts"]
+    return {each["name"] for each in hosts if each["connected"]}
 
 
-def test_a_host_that_missed_a_replacement_does_not_make_the_old_build_current(lab):
+@pytest.mark.parametrize(("fault", "cure"), [("kill", "start"), ("pause", "resume")])
+def test_a_host_that_missed_a_replacement_does_not_make_the_old_build_current(lab, fault, cure):
     build(lab, 7)
     lab.up(hosts=2)
-    lab.fleet("kill", "s-2")
+    lab.fleet(fault, "s-2")
     new = build(lab, 1)
-    wait_for(lambda: new in lab.convoy("models", "--json").stdout)
+    wait_for(lambda: json.loads(lab.convoy("models", "--json").stdout)["models"][0]["sha256"] == new)
     assert lab.run({"a": "m"})["a.y"][1] == 0.1
     hold = lab.write("hold-1", "")
     lab.fleet("kill", "s-1")
-    lab.fleet("start", "s-2")
-    await_host(lab)
+    lab.fleet(cure, "s-2")
+    wait_for(lambda: connected_hosts(lab) == {"s-2"})
     run = lab.submit(lab.scenario("later", {"a": "m"}))
     hold.unlink()
     assert lab.columns(run)["a.y"][1] == 0.1
@@ -59,7 +60,7 @@ def test_a_run_is_accepted_while_its_only_host_probes_the_model_again(lab):
     hold = lab.write("hold-1", "")
     with ThreadPoolExecutor() as pool:
         pool.submit(lab.fleet, "start", "s-1")  # it returns only once the host is ready
-        await_host(lab)
+        wait_for(lambda: connected_hosts(lab))
         done = lab.convoy("submit", lab.scenario("later", {"a": "m"}))
         hold.unlink()
     assert not done.returncode, done.stderr
@@ -86,3 +87,28 @@ def test_a_revoked_host_ends_its_units(lab):
     assert not lab.convoy("revoke", "s", "s-1", "--profile", lab.dir / "operator.toml").returncode
     done = lab.convoy("host", "drain", "--timeout", 30, "--config", lab.dir / "nodes/s-1/host.toml")
     assert not done.returncode, done.stdout + done.stderr
+
+
+def test_nor_does_a_host_that_missed_a_rollback_and_still_has_both_builds(lab):
+    def put(gain):
+        (lab.folder / f"gain-{gain}").rename(lab.folder / "models/s/m.fmu")
+        wait_for(lambda: models()["models"][0]["sha256"] == builds[gain])
+
+    def models():
+        return json.loads(lab.convoy("models", "--json").stdout)
+
+    builds = {}
+    for gain in 7, 1:
+        builds[gain] = build(lab, gain)
+        shutil.copy(lab.folder / "models/s/m.fmu", lab.folder / f"gain-{gain}")
+    lab.up(hosts=2, more="defaults.seats = 1")
+    put(7)
+    wait_for(lambda: models()["hosts"]["s/m"] == 2)
+    lab.fleet("kill", "s-2")
+    put(1)
+    long = lab.submit(lab.scenario("long", {"a": "m"}, stop=100_000))  # its seat holds up s-2's probe
+    lab.wait(long, lambda status: status["saved_step"])
+    lab.fleet("start", "s-2")
+    lab.fleet("kill", "s-1")
+    wait_for(lambda: connected_hosts(lab) == {"s-2"})
+    assert models()["models"][0]["sha256"] == builds[1]

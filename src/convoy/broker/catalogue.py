@@ -27,8 +27,6 @@ Version = bytes
 
 _Entry = tuple[str, Version, bool]  # of an offer: model, version, current
 
-_StandIn = tuple[Version, set[str]]  # it is current for want of its successor; all that host's builds
-
 _REMEMBERED_VERSIONS = 8
 _SLICE_BYTES = 256 << 10
 
@@ -56,7 +54,9 @@ class Catalogue:
         self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
-        self._stand_ins: dict[str, dict[str, _StandIn]] = {}  # by model and host
+        self._stand_ins: dict[
+            str, dict[str, Version]
+        ] = {}  # by model and host: current for want of a successor
         self._draining: set[str] = set()  # hosts
         self._drained: Counter[Version] = Counter()  # how many of those call a version current
         self._withdrawn: set[Version] = set()  # by a host that is up, while the directory has them
@@ -122,8 +122,7 @@ class Catalogue:
                 del self._stand_ins[model]
         for model, version, current in entries:
             if current and model in unready:
-                builds = {_build(each) for other, each, _ in entries if other == model}
-                self._stand_ins.setdefault(model, {})[host] = version, builds
+                self._stand_ins.setdefault(model, {})[host] = version
         self._count(self._offers.pop(host, []), -1)
         if entries:
             self._offers[host] = entries
@@ -177,10 +176,8 @@ class Catalogue:
         return (current, *sorted(version for version in self._offered[model] if version != current))
 
     def _outdated(self, model: str, current: str) -> Counter[Version]:
-        """A host that was down while a build was replaced stands in with the old one, and lacks the new."""
-        return Counter(
-            version for version, builds in self._stand_ins[model].values() if current not in builds
-        )
+        """A host that was down while a build was replaced stands in with the old one."""
+        return Counter(version for version in self._stand_ins[model].values() if _build(version) != current)
 
     def news(self) -> Iterator[ModelKnown]:
         """What the directory lacks or should forget. A version that merely went out of reach is no news."""

@@ -74,7 +74,9 @@ class Greeter:
         try:
             if isinstance(message, Refusal):
                 reason = "".join(filter(str.isprintable, message.reason))
-                raise (Barred if self._broker else Denied)(reason) if message.final else Unavailable(reason)
+                if message.revoked and self._broker:
+                    raise Barred(reason)
+                raise Denied(reason) if message.final else Unavailable(reason)
             if isinstance(message, Challenge):
                 self._broker = self._check(link, message)
                 statement = handshake.statement("dialler", self._broker.name, self.nonce, message.nonce)

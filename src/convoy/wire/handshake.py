@@ -74,6 +74,7 @@ class Refusal(_Step):
 
     reason: str
     final: bool = True  # False: another broker, or this one later, may answer otherwise
+    revoked: bool = False
 
 
 FromDialler = Proof | Enrol | WriteOff

@@ -48,7 +48,7 @@ class Denied(Refused):
 
 
 class Barred(Denied):
-    """A broker that has proven itself will not have these credentials."""
+    """A broker that has proven itself says that these credentials are revoked."""
 
 
 class Identity(msgspec.Struct, frozen=True):

@@ -38,6 +38,7 @@ from convoy.wire.identity import (
     KEY_FILE,
     PEOPLE,
     Authority,
+    Barred,
     Certificate,
     Credentials,
     Denied,
@@ -184,7 +185,7 @@ class Server:
         """Gives a proven peer's link to its handler."""
         peer = certificate.identity
         if self.is_revoked(certificate):
-            raise Denied(f"the credentials of {peer} were revoked; ask the operator for a new invitation")
+            raise Barred(f"the credentials of {peer} were revoked; ask the operator for a new invitation")
         if self._written_off:  # before any refusal, so that one of them hears it too
             link.send_write_offs(self._written_off.values())
         accepted = self._accept(peer)
@@ -316,7 +317,7 @@ class _Doorman:
 
     def _refuse(self, link: Link, error: ConvoyError) -> None:
         log.warning("refused a connection: %s", error)
-        link.send(Refusal(str(error), final=isinstance(error, Refused)))
+        link.send(Refusal(str(error), isinstance(error, Refused), isinstance(error, Barred)))
         link.close("refused")
 
 
