@@ -19,6 +19,7 @@ Within an hour, sound models that had run before gave wrong rows ([340](bugs/340
 **How.** A process that runs a model with a process of its own installs a seccomp filter, and hands its listener to an ancestor: the nursery, the probe or
 `convoy reference` (`fmi/switchboard.py`). That reads the address, takes its lock, and lets the kernel carry the call out (`fmi/binds.py`).
 It never blocks, so the nursery needs no threads. It releases an instance's locks when the listener hangs up, which is when its last program has ended.
+The lock of a port that the instance did not start with goes sooner, with its sockets ([460](bugs/460-passing-ports.md)).
 It adopts orphans, as Yama lets only an ancestor look into a process. The test machine has no Yama, so that rests on the kernel's documentation.
 
 A clash ends the instance, and the nursery's later workers for that unit of that run lock the address before they load it ([348](bugs/348-one-clash-limited-a-build.md)).

@@ -136,3 +136,35 @@ def test_another_server_at_the_same_number_does_not_hide_a_solver(port, tmp_path
 def test_none_reaches_a_solver_that_was_left_on_a_real_port(port, tmp_path):
     with left_by_a_model(port, tmp_path):
         assert status_of("socket.socket().connect(HERE)", port) == KILLED
+
+
+LOCKED = """
+    import time
+    from convoy.fmi import addresses
+    def is_given_up(port, seconds):
+        for _ in range(50 * seconds):
+            time.sleep(0.02)
+            with open("/proc/net/unix", "rb") as names:
+                if addresses._lock_name(f"port {port}")[1:].encode() not in names.read():
+                    return True
+        return False
+    with socket.socket() as free:
+        free.bind(("127.0.0.1", 0))
+        port = free.getsockname()[1]
+    first = socket.socket()
+    first.bind(("127.0.0.1", port))
+"""
+
+
+def test_a_port_is_given_up_with_its_socket(port):
+    assert status_of(LOCKED + "    first.close(); assert is_given_up(port, 20)", port) == 0
+
+
+def test_but_not_while_a_copy_of_that_is_yet_to_listen(port):
+    code = "    copy = first.dup(); first.close(); assert not is_given_up(port, 1)"
+    assert status_of(LOCKED + code, port) == 0
+
+
+def test_no_process_is_looked_into_for_a_port_that_nobody_serves(port, monkeypatch):
+    monkeypatch.delattr(addresses, "listeners")
+    assert status_of("asking.bind(HERE)", port) == 0

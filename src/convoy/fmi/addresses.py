@@ -8,7 +8,7 @@ import socket
 import struct
 import time
 from collections.abc import Iterable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -17,7 +17,7 @@ import psutil
 from convoy.fmi import offspring
 
 LOOK_S = 0.02
-_PATIENCE_S = 2.0  # for an instance that is ending
+PATIENCE_S = 2.0  # for an instance that is ending, or has just closed its socket
 
 
 class Taken(ValueError):
@@ -94,6 +94,40 @@ def listeners() -> dict[str, int | None]:
     return found
 
 
+def may_be_served(address: str) -> bool:
+    """False only if `listeners` would not have it. That looks into every process, and this into none."""
+    if not (port := port_of(address)):
+        return True
+    for table in "tcp", "tcp6", "udp", "udp6":
+        with suppress(FileNotFoundError), open(f"/proc/net/{table}", "rb") as lines:
+            next(lines)
+            for _, local, remote, *_ in map(bytes.split, lines):
+                if remote.endswith(b":0000"):
+                    if int(local[-4:], 16) == port:
+                        return True
+                elif table.startswith("tcp"):  # its listeners come first
+                    break
+    return False
+
+
+def is_vacant(port: int) -> bool:
+    """No socket has it, not even one that is yet to listen. It binds it, so no instance may be about to."""
+    family = socket.AF_INET6 if socket.has_dualstack_ipv6() else socket.AF_INET
+    try:
+        for kind in socket.SOCK_STREAM, socket.SOCK_DGRAM:
+            with socket.socket(family, kind) as trying:
+                if family == socket.AF_INET6:
+                    trying.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+                trying.bind(("", port))
+    except OSError:
+        return False
+    return True
+
+
+def port_of(address: str) -> int | None:
+    return int(address.removeprefix("port ")) if address.startswith("port ") else None
+
+
 def is_locked(address: str) -> bool:
     """It does not take the lock, so those who only ask never see each other."""
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as asking:
@@ -118,8 +152,12 @@ def take(address: str, caller: int | None = None) -> socket.socket | None:
 
     The kernel may have picked that port for the instance whose thread `caller` is.
     """
+    if (port := port_of(address)) and (turn := lock(f"a look at {address}")):
+        with turn:  # or a look could be in the way of the bind that another's look has allowed
+            if not is_locked(address) and is_vacant(port) and (held := lock(address)):
+                return held
     if not is_locked(address):
-        served = listeners()
+        served = listeners() if may_be_served(address) else {}
         pid = served.get(address)
         is_own = bool(pid and caller and offspring.are_kin(pid, caller))
         if _is_a_models(pid) and not is_own:  # whoever held its lock was killed
@@ -133,7 +171,7 @@ def take(address: str, caller: int | None = None) -> socket.socket | None:
 
 def claim(addresses: Iterable[str]) -> dict[str, socket.socket]:
     """Takes them all, or raises Taken."""
-    deadline_s, locks = time.monotonic() + _PATIENCE_S, {}
+    deadline_s, locks = time.monotonic() + PATIENCE_S, {}
     left = sorted(set(addresses))
     with ExitStack() as stack:
         while left:

@@ -6,13 +6,15 @@ port taken would talk to the solver of another instance. See journal/fixed-ports
 
 import errno
 import socket
+import time
 from collections.abc import Collection
 
 from convoy.fmi import addresses, offspring
-from convoy.fmi.calls import Call
+from convoy.fmi.calls import Call, Descriptor
 from convoy.fmi.model import Ports
 
 _MOST_REMEMBERED = 1024
+_FEW_PORTS = 8  # an instance that has given up more picks them by chance
 
 
 class Later(Exception):
@@ -40,7 +42,10 @@ class Notes:
 
 
 class Binds:
-    """An instance has a lock on each fixed address that it binds."""
+    """An instance has a lock on each fixed address that it binds.
+
+    It keeps those that it starts with. The lock of any other port lasts as long as its sockets.
+    """
 
     def __init__(
         self,
@@ -55,6 +60,25 @@ class Binds:
         self._locks = {address: [held, *holder.sign(address)] for address, held in locks.items()}
         self._denied: dict[str, addresses.Taken] = {}
         self._innocent: set[str] = set()
+        self._passing: dict[str, set[Descriptor]] = {}  # with those whose bind may be yet to happen
+        self._given_up: set[str] = set()
+
+    @property
+    def has_passing_ports(self) -> bool:
+        return bool(self._passing)
+
+    @property
+    def picks_by_chance(self) -> bool:
+        return len(self._given_up) > _FEW_PORTS
+
+    def sweep(self) -> None:
+        """Gives up the ports that it no longer has, as the kernel may hand them to another instance."""
+        for address, binders in list(self._passing.items()):
+            binders -= {each for each in binders if each.is_closed()}
+            if not binders and (port := addresses.port_of(address)) and addresses.is_vacant(port):
+                self._let_go({address})
+                if not self.picks_by_chance:
+                    self._given_up.add(address)
 
     def error_for(self, call: Call) -> int:
         """0 if it may go on. Raises Later, Unprobed, or Taken if the instance must not go on."""
@@ -74,13 +98,28 @@ class Binds:
         if address:
             if not self._ports:
                 raise Unprobed
+            is_new = address not in self._locks
             if not (self._take(call, address) or self._ports.are_optional):
-                raise self._denied[address]
+                raise Later if self._may_wait(call, address) else self._denied[address]
+            if address in self._locks and (is_new or address in self._passing):
+                self._note_binder(call, address)
             if address in self._denied or (notes and address in notes.refused):
                 return errno.EADDRINUSE  # it may do without
         if notes:
             notes.has_bound_another |= not notes.fixed.isdisjoint(notes.refused)
         return 0
+
+    def _may_wait(self, call: Call, address: str) -> bool:
+        """Not where a solver may be at a well-known port: it would get the instance's datagrams meanwhile."""
+        if time.monotonic() > call.since_s + addresses.PATIENCE_S:
+            return False
+        return self.picks_by_chance or not addresses.may_be_served(address)
+
+    def _note_binder(self, call: Call, address: str) -> None:
+        if addresses.port_of(address) and (binder := call.descriptor()):
+            self._passing.setdefault(address, set()).add(binder)
+        else:
+            self._passing.pop(address, None)
 
     def _dial(self, call: Call, sockaddr: bytes, address: str) -> None:
         """Where another instance has the address, it is that one's solver which would answer."""
@@ -126,5 +165,6 @@ class Binds:
 
     def _let_go(self, unused: set[str]) -> None:
         for address in unused:
+            self._passing.pop(address, None)
             for each in self._locks.pop(address):
                 each.close()

@@ -9,8 +9,10 @@ import fcntl
 import os
 import socket
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from typing import NamedTuple
 
 from convoy.fmi.namespaces import call
 
@@ -100,12 +102,26 @@ def shortfall() -> str | None:
     return None
 
 
+class Descriptor(NamedTuple):
+    """A thread's socket."""
+
+    path: str
+    target: str
+
+    def is_closed(self) -> bool:
+        try:
+            return os.readlink(self.path) != self.target
+        except OSError as error:
+            return error.errno in (errno.ENOENT, errno.ESRCH)
+
+
 class Call:
     """One that waits for its answer. Raises OSError if its caller has ended."""
 
     def __init__(self, listener: int) -> None:
         fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
         self._listener = listener
+        self.since_s = time.monotonic()
         self._id, self.thread, number, architecture, *self._arguments = _NOTICE.unpack(notice)
         self._kind = _KINDS[architecture][number]
         self.binds = self._kind == "bind" or (
@@ -124,6 +140,14 @@ class Call:
             if error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):  # this process's own trouble
                 raise
             return []
+
+    def descriptor(self) -> Descriptor | None:
+        """The one that it acts on, if that can be seen."""
+        if self._kind != "socketcall":
+            with suppress(OSError):
+                path = f"/proc/{self.thread}/fd/{self._arguments[0] & 0xFFFFFFFF}"
+                return Descriptor(path, os.readlink(path))
+        return None
 
     def is_waiting(self) -> bool:
         """If so, its thread's number has not gone to another."""

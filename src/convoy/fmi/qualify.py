@@ -177,7 +177,10 @@ class _Trials:
         """It needs the addresses that it asks for each time, unless it can do without them."""
         found = tuple(sorted(each for each, count in self._processes.bound.items() if count > 1))
         if found and first.rows and not first.served:
+            asked = [self._processes.bound[each] for each in found]
             (refused,) = self.run(Pass(max(first.rows), refused=found))
+            if refused.rows == first.rows and asked == [self._processes.bound[each] for each in found]:
+                return Ports()  # two trials had picked them by chance
             # A program of its own may be a solver that it asks only later, or past the point where it failed.
             may_use = first.has_programs or first.problem or not self._processes.dialled.isdisjoint(found)
             if refused.rows == first.rows and (self._processes.moved or not may_use):

@@ -9,6 +9,7 @@ import signal
 import socket
 import struct
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
@@ -22,6 +23,7 @@ from convoy.fmi.model import Model, Ports
 
 _MOST_FILES = 253  # that one message can carry
 _REQUEST_BYTES = 1 << 17
+_SWEEP_S = 0.1
 
 line: int | None = None  # from this process to its switchboard, until it has joined
 is_unseen = False  # this process has joined, but its kernel or container tells of no calls
@@ -104,13 +106,16 @@ class Switchboard:
         self._ready.register(self._ours, select.EPOLLIN)
         self._instances: dict[int, _Instance] = {}  # by listener
         self._waiting: list[tuple[int, calls.Call]] = []
+        self._sweep_at_s = 0.0
 
     def fileno(self) -> int:
         return self._ready.fileno()
 
     @property
     def timeout_s(self) -> float | None:
-        return addresses.LOOK_S if self._waiting else None
+        if self._waiting:
+            return addresses.LOOK_S
+        return _SWEEP_S if any(each.binds.has_passing_ports for each in self._instances.values()) else None
 
     def serve(self, timeout_s: float | None = 0) -> None:
         ready = self._ready.poll(timeout_s)
@@ -123,6 +128,10 @@ class Switchboard:
             elif fd in self._instances:  # no process is left
                 self._ready.unregister(fd)
                 self._release(fd)
+        if time.monotonic() >= self._sweep_at_s:
+            for instance in self._instances.values():
+                instance.binds.sweep()
+            self._sweep_at_s = time.monotonic() + _SWEEP_S
         self._waiting = [each for each in self._waiting if not self._answer(*each)]
 
     @contextmanager
@@ -187,7 +196,7 @@ class Switchboard:
             return False
         except Exception as why:  # the call gets no answer, so nothing is computed from one
             self._on_kill(request.model, why)
-            if isinstance(why, addresses.Taken):
+            if isinstance(why, addresses.Taken) and not binds.picks_by_chance:
                 _clashes.append((request.holder, why.address))
             _kill(request)
         return True

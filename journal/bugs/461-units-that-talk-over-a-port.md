@@ -1,0 +1,13 @@
+# 461: a run fails if one unit connects to another's fixed port
+
+**Open.**
+
+**How it showed.** One unit serves at a fixed port, and another of the run asks it. 0.4.0 finished. Now the run fails, and says that the unit needs a fixed port that another has.
+Found by a tester (a model) of hosts.
+
+**Cause.** [The watch on ports](../fixed-ports.md) takes any dial of another instance's port for a clash.
+
+**Considered, and not built.** Letting an instance dial a holder of its own run. A lock names the run and the unit, but not the computation, so the first computation's solver could serve
+the second, or a replay. And a model that dials before it starts its own solver would get the other unit's values, with nothing said.
+
+**Test.** `test_a_unit_asks_the_server_of_another_unit_of_its_run` in `tests/host/test_passing_ports.py`, expected to fail.
