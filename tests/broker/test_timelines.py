@@ -180,3 +180,30 @@ def test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out():
         assert [(each.name, each.state) for each in listing] == [(each, "up") for each in monday]
         assert not cluster[name].logs.absent()
     assert_serve(cluster, [run])
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("brokers", "lost"), [(3, ["b2"]), (5, ["b4", "b5"])])
+def test_a_write_off_that_spared_a_log_lets_no_backup_outrank_a_newer_disk(brokers, lost, seed):  # bug 404
+    cluster, _, kept, disks = restored_with_later_runs(seed, brokers, ["b3"])
+    for name in lost:
+        cluster[name].kill()
+    cluster.run(5)
+    cluster.demand(rq.Override(lost, True), "b1", OPERATOR)
+    cluster.run(5)
+    halt_and_put_in(cluster, ["b3"], disks)
+    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.run(30)
+    assert not any(cluster[name].logs.losses for name in cluster.live())
+    assert {status.state for status in cluster.status(kept)} == {"finished"}
+
+
+def test_an_override_names_a_newer_disk_from_before_a_harmless_write_off():  # bug 404
+    cluster, _, _, disks = restored_with_later_runs(0, 3, ["b3"])
+    cluster.demand(rq.Override([], True), who=OPERATOR)  # vouches, wrongly
+    cluster["b2"].kill()
+    cluster.run(5)
+    cluster.demand(rq.Override(["b2"], True), "b1", OPERATOR)
+    cluster.run(5)
+    halt_and_put_in(cluster, ["b3"], disks)
+    assert "left only on b3," in cluster.refusal(rq.Override([], True), "b1", OPERATOR)

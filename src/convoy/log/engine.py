@@ -146,7 +146,10 @@ class Engine:
             self._distrust_ends()
         self._raise_settled(envelope.settled)
         if envelope.written_off != ledger.written_off:
-            self._write_off(envelope.written_off, envelope.dispensable, envelope.spared)
+            in_order = envelope.accepted == ledger.accepted and {*ledger.written_off} <= {
+                *envelope.written_off
+            }
+            self._write_off(envelope.written_off, envelope.dispensable, envelope.spared, in_order)
         if envelope.accepted > ledger.accepted:
             # An acceptance empties the claims, so any of ours were made after we had heard of this one.
             self._accept_losses(envelope.accepted, is_old=state.name in envelope.claims)
@@ -403,12 +406,20 @@ class Engine:
         self._merge.begin_life(ledger.lives[self._state.name])
 
     def _write_off(
-        self, names: Iterable[str], dispensable: Iterable[str] = (), spared: Spared | None = None
+        self,
+        names: Iterable[str],
+        dispensable: Iterable[str] = (),
+        spared: Spared | None = None,
+        in_order: bool = True,
     ) -> None:
+        """Unless it comes `in_order`, this broker cannot tell which eras it began."""
         ledger = self._state.ledger
         written_off = tuple(sorted({*ledger.written_off, *names}))
         if written_off != ledger.written_off:
             ledger.dispensable += tuple(sorted(set(dispensable) - set(ledger.written_off)))
+            new, first = set(written_off) - set(ledger.written_off), self._state.overrides + 1
+            if in_order and new <= set(ledger.dispensable):
+                ledger.harmless_eras += tuple(range(first, first + len(new)))
             ledger.written_off, ledger.spared = written_off, spared
             self._state.outbox.store_ledger(ledger)
             for name in written_off:

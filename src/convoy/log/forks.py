@@ -5,9 +5,11 @@ customer, so after an accepted loss it gives way to records that were. A copy's 
 that part begins.
 """
 
+from collections.abc import Callable
+
 from msgspec import Struct
 
-from convoy.log.model import START, Position, era
+from convoy.log.model import START, Position
 from convoy.log.replica import Replica
 from convoy.log.state import LogState
 
@@ -34,20 +36,20 @@ def history(replica: Replica) -> History:
     return History(ends, replica.position_at(min(head.saved, length)))
 
 
-def outranked(histories: dict[str, History]) -> list[str]:
+def outranked(histories: dict[str, History], gave_up: Callable[[Position, Position], bool]) -> list[str]:
     """The brokers with saved records that the best copy lacks, and that no override has given up."""
     best = max(histories.values(), key=lambda each: each.position)
     return sorted(
         name
         for name, each in histories.items()
-        if not best.has(each.saved) and era(each.saved[0]) == era(best.position[0])
+        if not best.has(each.saved) and not gave_up(each.saved, best.position)
     )
 
 
-def give_way(replica: Replica, saved: Position) -> None:
+def give_way(state: LogState, replica: Replica, saved: Position) -> None:
     """Drops what was written in doubt, if only that ranks this copy above a peer's record that it lacks."""
     outranks = history(replica).position < saved < replica.position
-    if outranks and not replica.has(saved) and era(saved[0]) == era(replica.position[0]):
+    if outranks and not replica.has(saved) and not state.gave_up(replica.log, saved, replica.position):
         replica.give_up(replica.head.in_doubt)
 
 

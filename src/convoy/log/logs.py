@@ -332,6 +332,9 @@ class Logs(Engine):
         replica = self._state.replicas.get(log)
         return forks.history(replica) if replica else forks.History([], START)
 
+    def outranked(self, log: str, histories: dict[str, forks.History]) -> list[str]:
+        return forks.outranked(histories, lambda saved, best: self._state.gave_up(log, saved, best))
+
     def note_loss(self, evidence: str) -> None:
         self._state.note_loss(evidence)
 

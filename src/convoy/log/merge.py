@@ -224,7 +224,7 @@ class Merge:
         self._state.reported |= answer.brokers
         self._state.removed |= answer.removed
         for log in self._may_give_way():
-            forks.give_way(self._state.replicas[log], answer.saved.get(log, START))
+            forks.give_way(self._state, self._state.replicas[log], answer.saved.get(log, START))
         for summary in answer.summaries:
             if not self.covers({peer, *summary.involved}):
                 self._adopt(summary)

@@ -113,6 +113,7 @@ class Ledger(Struct):
     hears_all: bool = False  # it was halted, and takes part in no log until it has merged from every broker
     dispensable: tuple[str, ...] = ()  # those of `written_off` whose going put no log at risk
     spared: Spared | None = None
+    harmless_eras: tuple[int, ...] = ()  # known to have been begun by writing off dispensable brokers
     settled: int = 0  # so many overrides are known to have reached every broker
     predates_override: bool = False  # its directory is from a backup made before the last of those
     claims: Counts = {}  # what it has heard of the others' commits

@@ -67,6 +67,15 @@ class LogState:
         """How often an operator has given up saved records, or a broker that may have held some."""
         return self.ledger.accepted + len(self.ledger.written_off)
 
+    def gave_up(self, log: str, saved: Position, later: Position) -> bool:
+        """Whether an override between two records of a log may have given up the first."""
+        ledger, spared = self.ledger, self.ledger.spared
+        eras = set(range(era(saved[0]) + 1, era(later[0]) + 1)).difference(ledger.harmless_eras)
+        if spared and (waivers := spared.waivers.get(log)) is not None:
+            last_risk = waivers + len(ledger.dispensable) if waivers else 0  # its era, at the latest
+            eras.difference_update(range(last_risk + 1, spared.accepted + len(spared.written_off) + 1))
+        return bool(eras)
+
     def note_loss(self, evidence: str) -> None:
         ledger = self.ledger
         if evidence not in ledger.losses and len(ledger.losses) < _MOST_LOSSES:
