@@ -16,9 +16,8 @@ and then waited for that port for good.
 
 **Cost.** 500 steps take 2.4 s with one unit and 5 to 6 s with two, on a loaded machine. An instance that has given up a port and then sends it a datagram is not seen ([241](241-fixed-ports.md)).
 
-**What remains.** An instance is still ended and started again if it picks a port that another keeps for over 2 s, which a connection in `TIME_WAIT` at that number can cause, or dials a port that another has only just closed.
-Each new abstract socket still costs the look into every process.
+**What remains** is [463](463-a-passing-port-stays-locked.md).
 
 **Tried.** `/proc/net` alone takes 20 ms for each port, as the kernel walks its whole table of connections. One unit then took 23 s.
 
-**Tests.** `tests/host/test_passing_ports.py`, and the last three of `tests/fmi/test_switchboard.py`. The probe's rule has none.
+**Tests.** `tests/host/test_passing_ports.py`, and the three that follow `LOCKED` in `tests/fmi/test_switchboard.py`. The probe's rule has none.

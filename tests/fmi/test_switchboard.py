@@ -168,3 +168,9 @@ def test_but_not_while_a_copy_of_that_is_yet_to_listen(port):
 def test_no_process_is_looked_into_for_a_port_that_nobody_serves(port, monkeypatch):
     monkeypatch.delattr(addresses, "listeners")
     assert status_of("asking.bind(HERE)", port) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 463: any socket at its number keeps it")
+def test_a_datagram_port_is_given_up_though_a_connection_has_its_number(port):
+    code = "    asking.bind(HERE); asking.close(); assert is_given_up(HERE[1], 1)"
+    assert status_of(LOCKED + code, port) == 0
