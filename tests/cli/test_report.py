@@ -2,8 +2,10 @@
 
 import csv
 import json
+import os
 import time
 from dataclasses import replace
+from pathlib import Path
 from xml.etree import ElementTree
 
 import numpy as np
@@ -185,7 +187,13 @@ def test_another_company_gets_no_verdict(night, tmp_path):
 
 
 def notes_of(night, batch):
-    return list((night.folder / "fleet").glob(f"**/notes/{batch}/*"))
+    """Unlike `Path.glob`, `os.walk` bears a folder that is deleted under it."""
+    return [
+        Path(folder, name)
+        for folder, subfolders, files in os.walk(night.folder / "fleet")
+        if folder.endswith(f"/notes/{batch}")
+        for name in subfolders + files
+    ]
 
 
 def test_runs_are_judged_unasked_and_their_notes_go_with_them(night):
