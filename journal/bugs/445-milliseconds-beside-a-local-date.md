@@ -11,4 +11,4 @@ rows.
 **Cost.** Such a table needs `time_unit`. The date is not read, so a local stamp shows nothing if it has no seconds or the log lasts over a
 day.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/test_margins.py`, by this bug's number. The stamp without seconds is expected to fail.

@@ -383,6 +383,12 @@ def test_milliseconds_show_beside_a_local_date(tmp_path, heading, first, last, t
     assert floats(plans(tmp_path, logged(20))[0].tables[0].times_s)[-1] == 20
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 445: a local date is not read")
+def test_milliseconds_show_beside_a_local_date_that_has_no_seconds(tmp_path):
+    csv = "timestamp,time,speed\n14.03.2024 10:00,0,0\n14.03.2024 10:20,1200000,20"
+    assert "it may be in ms" in refusal(tmp_path, driven(tmp_path, csv))
+
+
 @pytest.mark.xfail(strict=True, raises=Refused, reason="bug 448: it looks like a log in milliseconds")
 def test_a_fast_simulators_wall_clock_does_no_harm(tmp_path):
     assert plans(tmp_path, driven(tmp_path, "timestamp,time,speed\n14:00:00,0,0\n14:00:02,1800,20"))
