@@ -14,3 +14,5 @@ An era that a broker cannot place counts as giving records up, as before.
 **Cost.** A field in the ledger.
 
 **Tests.** The two with `write_off` in their names in `tests/broker/test_timelines.py`.
+
+**Suspect,** by reading only: a broker that learns of a write-off and an acceptance together cannot place the era, and a second write-off replaces what the first had spared. A newer disk could then still lose unnamed.
