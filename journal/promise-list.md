@@ -6,7 +6,7 @@ The checks were made by testers (models) who wrote none of the code. Of 99 promi
 
 | Evidence | Meaning |
 | --- | --- |
-| A to H | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, and H is from `63656bb` to `740d02f`. A row that names no later one was not checked again. |
+| A to I | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, and I is `ff12f18`. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
@@ -24,7 +24,7 @@ Neither the independent checker nor the scripts are part of the project.
 | B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A to H); chaos (C, D, E) |
 | B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A to H); scripts 1 to 9 (A, B, C). A restore is no crash: see G1 |
 | B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 12, 241, 301, 303, 347 | their tests: Python's libraries, and another run's solver. Held in records (A to H) and scripts 12 to 22 (H) |
-| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24 | test 24: a scout that first differs after the probe. Held in records (A to H) and scripts 7 and 24 (B) |
+| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24, 464 | test 24: a scout that first differs after the probe. Held in records (A to H) and scripts 7 and 24 (B) |
 | B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to H); chaos (C, D, E) |
 | B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | **broken**: 136, 147, 213, 294, 375 | their tests: input is misread with no word. Held in records (A to H), and scripts 19 and 21 (H) |
 | B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to H) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire |
@@ -41,7 +41,7 @@ Neither the independent checker nor the scripts are part of the project.
 | --- | --- | --- | --- |
 | G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | **broken**: 251 | test 251: a host of an earlier release that has lost its receipts vouches. Held in records (A to H) and script 8 (H) |
 | G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A to H); script 117 (B) |
-| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20, 241 | test 241: rows from another run's solver are saved. The manual admits wrong saved rows from a model that does not repeat itself. Held in records (A to H) |
+| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20, 241, 464 | test 241: rows from another run's solver are saved. The manual admits wrong saved rows from a model that does not repeat itself. Held in records (A to H) |
 | G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | **broken**: 251 | as G1. Held in records (A to H) |
 | G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | **broken**: 251 | as G1. Held in records (A to H) |
 | G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | held | records (A to H); chaos (C, D, E) |
@@ -157,6 +157,7 @@ Neither the independent checker nor the scripts are part of the project.
 | A to F | 282: a wide run's second computation took its master to 3.8 GB. 283: a port's lock crashed the chaos. 284: a finished run showed `repeated_step` 0. All are fixed. |
 | G | 420, 422 and 424: waits for seats. 423: a stopped worker. 428: a refusal during a probe. 429: a frozen dial. 431 and 432, from its leads. All but 424 are fixed. |
 | H | 438, which is open. |
+| I | 464, which is open. After I, only the checker changed. |
 
 In `endings-loops` at G, second computations stood for 6 to 13 s just after the machine's disk had stalled. That was not traced, and the record at H did not repeat it.
 
@@ -218,6 +219,12 @@ Nearly all were made on five to nine cores that other fleets shared, so they are
 | chaos, `production` | 99311 | H | 4 | 408,821 | None |
 | `five` | 99312 | H | 20 | 556,020 | None |
 | `storm` | 99313 | H | 15 | 446,092 | None |
+| `write-off` | 91101 | I | 7 | 468,081 | None |
+| `two-disks` | 91102 | I | 4 | 599,986 | None |
+| `seats` | 91103 | I | 33 | 575,509 | None |
+| `power` | 91104 | I | 16 | 154,748 | None |
+| `storm` | 91105 | I | 30 | 637,795 | None |
+| chaos, 5 brokers, 4 seats | 91106 | I | 13 | 216,947 | None |
 
 ## The scripts
 

@@ -10,4 +10,7 @@ no copy earned a start. Excuses did not lapse while their fault lasted, and adde
 **What stays excused,** each because it is forced: the first start, that of the second computation, and one for each lost copy. A start that begins again during a stall is not noticed.
 A second copy that is rightly lost and takes long to regain its highest step can raise a false alarm.
 
+**What remains.** A further tester (a model) showed that this is looser than before in three ways. Each `stalled` status renews the deadline, so cuts of a broker every 35 s excuse an opening for ever.
+A run that has saved again after a recovery may stand for what is left of that deadline. And the start of the second computation gets 45 s, where it got 36. The first is an expected failure.
+
 **Tests.** Three in `tests/promises/test_checker_progress.py`. The test of a lapsing excuse now lists the recovery that earns it.

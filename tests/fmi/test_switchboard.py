@@ -160,6 +160,11 @@ def test_a_port_is_given_up_with_its_socket(port):
     assert status_of(LOCKED + "    first.close(); assert is_given_up(port, 20)", port) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 464: another run's solver may then get it")
+def test_a_port_that_was_only_checked_stays_its_instances(port):
+    assert status_of(LOCKED + "    first.close(); assert not is_given_up(port, 20)", port) == 0
+
+
 def test_but_not_while_a_copy_of_that_is_yet_to_listen(port):
     code = "    copy = first.dup(); first.close(); assert not is_given_up(port, 1)"
     assert status_of(LOCKED + code, port) == 0

@@ -106,7 +106,7 @@ def keeps_the_rule(tmp_path, status_at, faults=()):
     events = [setup, Submit(asked_s=0, answered_s=0, key="k", scenarios={"run": "s.toml"}), *faults]
     for at_s in range(1, 200):
         units = {"u": UnitOnHost("ash/toy", "ash-1")}
-        run = Run("run", "run", "b", "running", steps=1000, units=units, **status_at(at_s))
+        run = Run("run", "run", "b", steps=1000, units=units, **{"state": "running", **status_at(at_s)})
         events.append(Status(asked_s=at_s, answered_s=at_s + 0.1, targets=[], runs=[run]))
     return not list(outages.others_go_on(Record(tmp_path, events), Counter()))
 
@@ -154,3 +154,11 @@ def test_a_second_computation_that_keeps_beginning_again_is_no_progress(tmp_path
         return {"saved_step": 1000, "repeated_step": at_s % period_s}
 
     assert keeps_the_rule(tmp_path, status_at) == kept
+
+
+@pytest.mark.xfail(strict=True, reason="bug 437: each stalled status renews the deadline")
+def test_a_stall_of_a_moment_earns_no_second_start(tmp_path):
+    def status_at(at_s):
+        return {"saved_step": -1 if at_s < 75 else at_s, "state": "stalled" if at_s == 35 else "running"}
+
+    assert not keeps_the_rule(tmp_path, status_at, [outage("birch-1", 34, 36)])
