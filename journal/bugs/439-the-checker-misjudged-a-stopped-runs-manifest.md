@@ -8,4 +8,8 @@ and says `partial`. The checker knew the end from later statuses, and demanded t
 **Fix.** The checker takes either for such a run's partial result, if it was asked for before any status had shown the run finished. A whole result, and any later one, is judged as before.
 Naming the stop earlier would change what `steps` means to scripts while a run is under way.
 
-**Cost.** None. The cause was found by reading the failure's message, and not by making it happen.
+A tester (a model) confirmed the cause, and found that a slow first status hid the planned steps. Those are now the most that any status shows.
+
+**Cost.** A wrong `partial` goes unseen from such a run's end until the recorder has heard of it.
+
+**Test.** `tests/promises/test_checker_manifests.py`.

@@ -61,7 +61,7 @@ def results_say_what_they_are(record: Record) -> Iterator[str]:
     sightings, scenarios = record.sightings(), record.scenarios()
     digests: dict[tuple[Path, int], str] = {}
     for fetch, file in _fetches(record):
-        run = sightings[fetch.run][0][1]
+        run = max((each for _, each in sightings[fetch.run]), key=lambda each: each.steps)  # as planned
         builds = {name: hashes[unit["model"]] for name, unit in scenarios[run.name]["units"].items()}
         early = [r.steps for _, r in sightings[fetch.run] if r.state == "finished" and r.steps < run.steps]
         partial = fetch.count <= run.steps and not (early and fetch.count > early[0])
