@@ -7,8 +7,18 @@ by a tester (a model) of sheets and recordings.
 rows.
 
 **Fix.** A clock counts wherever it stands in a cell, an epoch stamp under any heading, and a column from its first to its last filled cell.
+That first fix did not read the date, so it missed stamps without seconds, and logs of over a day.
 
-**Cost.** Such a table needs `time_unit`. The date is not read, so a local stamp shows nothing if it has no seconds or the log lasts over a
-day.
+`stamps.spans` now gives every length that a column can have: with the day, the month or the year first, with the date from the next column,
+and `10:20` as hours or as minutes. Each has the slack of its own rounding: a second, a minute or a day. The table is refused if no length fits
+its times as seconds, and one fits them in another unit. No order of a date's fields is chosen, and no stamp ever scales a value.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number. The stamp without seconds is expected to fail.
+**Cost.** Such a table needs `time_unit`, and so does one whose stamps fit by chance (448). python-dateutil, which pandas already brought,
+is now a dependency of our own. It takes 36 ms to import, so only a table with a plain `time` and such stamps does that.
+
+**What stamps cannot show.** Where a clock was set during the log, as for summer time with no offset in the stamps, it fits no unit. That is
+also how a simulator's wall clock looks, so the manual's rule holds: a plain `time` is in seconds.
+
+**Rejected.** Comparing clocks modulo a day needs no dates, but 8 hours in ms are also a whole number of days plus 8 hours in seconds.
+
+**Test.** In `tests/scenario/test_margins.py`, by this bug's number.

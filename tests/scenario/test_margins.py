@@ -383,10 +383,42 @@ def test_milliseconds_show_beside_a_local_date(tmp_path, heading, first, last, t
     assert floats(plans(tmp_path, logged(20))[0].tables[0].times_s)[-1] == 20
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 445: a local date is not read")
-def test_milliseconds_show_beside_a_local_date_that_has_no_seconds(tmp_path):
-    csv = "timestamp,time,speed\n14.03.2024 10:00,0,0\n14.03.2024 10:20,1200000,20"
-    assert "it may be in ms" in refusal(tmp_path, driven(tmp_path, csv))
+@pytest.mark.parametrize(
+    ("heading", "first", "last", "span_s"),
+    [("timestamp", "14.03.2024 10:00", "14.03.2024 10:20", 1200),
+     ("timestamp", "14.03.2024 10:00", "14.03.2024 10:20", 1245),
+     ("timestamp", "2024-03-14 10:00:00", "2024-03-14 10:20:00", 1245),
+     ("timestamp", "2024-03-14 10:00:00", "2024-03-14 10:01:00", 60.4),
+     ("timestamp", "2024-03-31T01:50+01:00", "2024-03-31T03:10+02:00", 1200),
+     ("stamp", "3/14/24 11:50 AM", "3/14/24 1:10 PM", 4800),
+     ("stamp", "01.03.2024 10:00:00", "03.03.2024 18:00:07", 201607),
+     ("stamp", "2/28/2024 10:00", "3/1/2024 10:00", 172800),
+     ("stamp", "24-12-31 10:00", "25-01-02 10:00", 172800),
+     ("stamp", "30-Apr-2024 10:00:00", "01-May-2024 11:00:00", 90000),
+     ("stamp", "Thu Mar 14 10:00:00 CET 2024", "Fri Mar 15 11:00:00 CET 2024", 90000),
+     ("Datum", "14. März 2024 10:00 Uhr", "14. März 2024 10:20 Uhr", 1200),
+     ("date,clock", "14.03.2024,10:00:00", "15.03.2024,11:00:00", 90000),
+     ("date", "14.03.2024", "16.03.2024", 255600), ("Uhrzeit", "23:50", "0:10", 1200),
+     ("elapsed", "0:00", "75:30", 4530)],
+)  # fmt: skip
+def test_any_stamp_shows_the_unit_of_a_plain_time(tmp_path, heading, first, last, span_s):  # bug 445
+    def logged(end):
+        return driven(tmp_path, f"{heading},time,speed\n{first},0,0\n{last},{end},20")
+
+    for name, unit_s in ("ms", 1e-3), ("min", 60), ("h", 3600):
+        assert "it may be in " + name * (heading != "elapsed") in refusal(tmp_path, logged(span_s / unit_s))
+    assert floats(plans(tmp_path, logged(span_s))[0].tables[0].times_s) == [0, span_s]
+
+
+@pytest.mark.parametrize(
+    ("heading", "first", "last"),
+    [("saved", "14.03.2024 10:00", "14.03.2024 10:01"), ("date", "14.03.2024", "15.03.2024"),
+     ("best lap time", "1:30", "1:32"), ("version", "1.2.3", "2.2.3"),
+     ("mix", "at 1:20", "at 1:22"), ("scale", "M 1:00", "M 31:00"), ("note", "at 99:99", "1e999 at 7:30"),
+     ("stamp", "31.02.2024 10:00", "99999999999999999999 10:00")],
+)  # fmt: skip
+def test_a_cell_that_is_only_like_a_stamp_shows_no_unit(tmp_path, heading, first, last):  # bug 445
+    assert plans(tmp_path, driven(tmp_path, f"{heading},time,speed\n{first},0,0\n{last},1800,20"))
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="bug 448: it looks like a log in milliseconds")

@@ -29,7 +29,8 @@ from convoy.scenario.interface import Value
 from convoy.scenario.numerals import Mark
 from convoy.scenario.parameters import QUANTITY
 from convoy.scenario.spreadsheet import COMMENT, Row, Sheet
-from convoy.scenario.time_columns import CLOCK, CLOCK_FIELDS, clock_s
+from convoy.scenario.stamps import CLOCK, clock_s
+from convoy.scenario.time_columns import CLOCK_FIELDS
 from convoy.scenario.wording import listed, quoted, suggestion
 from convoy.scenario.workbook import Banner, Clock, Stored
 

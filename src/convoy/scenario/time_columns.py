@@ -1,22 +1,19 @@
 """Which of a sheet's columns may hold times, so that a second table does not run on those of the first."""
 
 import itertools
-import math
 import re
 from collections.abc import Sequence
 from contextlib import suppress
-from datetime import datetime
 
 from convoy.errors import Refused
-from convoy.scenario import headings, measures, numerals, spreadsheet, unit_words
+from convoy.scenario import headings, measures, numerals, spreadsheet, stamps, unit_words
 from convoy.scenario.numerals import Mark
 from convoy.scenario.spreadsheet import Row, Sheet
+from convoy.scenario.stamps import CLOCK, STAMP_S, Span, clock_s
 from convoy.scenario.wording import quoted
 
-CLOCK = re.compile(r"(\d{1,6}):([0-5]\d):([0-5]\d(?:[.,]\d+)?)", re.ASCII)
 CLOCK_FIELDS = re.compile(r"(?i)(?<![a-z])(d+|h+|m+|min|s+)(?::[a-z]{1,3})+(?![a-z])")  # as in mm:ss
 
-_CLOCK_IN_A_STAMP = re.compile(r"(?i)(?<![\d:])(\d\d?:\d\d:\d\d(?:[.,]\d+)?)(?: ?([ap])m\b)?")
 _LIKE_TIME = re.compile(r"((?i:time(stamp)?|zeit)|t)(?![a-z])")
 _HAS_TIME = re.compile(r"(?i)time|zeit|elapsed")
 _TEMPERATURE = re.compile(
@@ -24,15 +21,7 @@ _TEMPERATURE = re.compile(
     r"(?![a-z])"
 )
 _SYMBOL = re.compile(r"t[ _.]?([^\W\d_]{3,})[\d_]*")  # with a word that says whose it is
-_STAMP_S = 1e9  # a time from here on is a date
-_DAY_S = 86_400
 _COST = re.compile(r"(?i)cpu|wall|comput|exec|solver|rechen")  # what a simulator spent on its rows
-
-
-def clock_s(text: str) -> float | None:
-    if clock := CLOCK.fullmatch(text):
-        return int(clock[1]) * 3600 + int(clock[2]) * 60 + float(clock[3].replace(",", "."))
-    return None
 
 
 def unit_of(heading: str, below: str = "") -> str | None:
@@ -75,11 +64,10 @@ class _Column:
         number = numerals.number(text, mark)
         return None if number is None else number * self._scale
 
-    def span_s(self) -> float:
-        return self._times_s[-1] - self._times_s[0] if self._times_s else 0.0
-
-    def has_whole_seconds(self) -> bool:
-        return self._scale == 1 and all(each == round(each, 0) for each in self._times_s)
+    def spans(self) -> list[Span]:
+        times_s = self._times_s
+        is_rounded = self._scale == 1 and all(each == round(each, 0) for each in times_s)
+        return [Span(times_s[-1] - times_s[0], is_rounded)] if times_s and times_s[-1] > times_s[0] else []
 
     def _keeps_pace(self, slack_s: float = 0.0) -> bool:
         """Whether it stays within half a row of the table's times, but for where it starts."""
@@ -107,7 +95,7 @@ class _Column:
             return False
         if is_apart:
             return True
-        is_stamp = other[0] >= _STAMP_S or bool(CLOCK.fullmatch(self._cells[0]))
+        is_stamp = other[0] >= STAMP_S or bool(CLOCK.fullmatch(self._cells[0]))
         if other[0] == self._own_s[0] or is_stamp:
             if self._keeps_pace(slack_s=1.0 * is_stamp):  # a stamp may show only whole seconds
                 return False
@@ -129,12 +117,11 @@ def require_seconds(sheet: Sheet, places: list[int], mark: Mark, times_s: Sequen
             sheet._replace(rows=[sheet.rows[first], sheet.rows[last]]),
             (times_s[first], times_s[last]),
         )
-        span_s, is_rounded = _stamped_span_s(ends.rows, place, mark), True
-        if not span_s and shows_unit(heading) and may_hold_times(heading, "", starts_table=True):
-            column = _Column(ends, place, "", mark, own_s)
-            span_s, is_rounded = column.span_s(), column.has_whole_seconds()
-        for unit in ("s", "ms", "us", "ns", "min", "h") if span_s else ():
-            if _spans_agree((own_s[1] - own_s[0]) * measures.COMMON[unit].factor, span_s, is_rounded):
+        spans = stamps.spans(heading, sheet.rows[first], sheet.rows[last], place, mark)
+        if not spans and shows_unit(heading) and may_hold_times(heading, "", starts_table=True):
+            spans = _Column(ends, place, "", mark, own_s).spans()
+        for unit in "s", "ms", "us", "ns", "min", "h":
+            if any(span.fits((own_s[1] - own_s[0]) * measures.COMMON[unit].factor) for span in spans):
                 if unit == "s":
                     break
                 raise Refused(
@@ -143,41 +130,14 @@ def require_seconds(sheet: Sheet, places: list[int], mark: Mark, times_s: Sequen
                 )
 
 
-def _spans_agree(own_s: float, other_s: float, is_rounded: bool) -> bool:
-    """`is_rounded`: the other clock may show only whole seconds. A single one of them proves nothing."""
-    return math.isclose(own_s, other_s, rel_tol=1e-3, abs_tol=1.0 if is_rounded and other_s > 1 else 0.0)
-
-
-def _time_of_day_s(stamp: str) -> float | None:
-    """The clock's part of a stamp. The order of a local date's fields cannot be known."""
-    if not (found := _CLOCK_IN_A_STAMP.search(stamp)) or (time_s := clock_s(found[1])) is None:
-        return clock_s(stamp)
-    return time_s % (_DAY_S / 2) + _DAY_S / 2 * (found[2] in "pP") if found[2] else time_s
-
-
-def _stamped_span_s(rows: Sequence[Row], place: int, mark: Mark) -> float:
-    """How long a column of clocks, dates or epoch stamps lasts. 0 for any other."""
-    first, last = rows[0].cells[place], rows[-1].cells[place]
-    start, end = numerals.number(first, mark), numerals.number(last, mark)
-    if start is None or end is None:
-        with suppress(ValueError, TypeError):
-            return (datetime.fromisoformat(last) - datetime.fromisoformat(first)).total_seconds()
-        if (start_s := _time_of_day_s(first)) is not None and (end_s := _time_of_day_s(last)) is not None:
-            return end_s - start_s + _DAY_S * (end_s < start_s)
-    else:
-        for per_second in 1, 1e3, 1e6, 1e9:
-            if all(_STAMP_S * per_second <= each < 5 * _STAMP_S * per_second for each in (start, end)):
-                return (end - start) / per_second
-    return 0.0
-
-
 def counts_stamped_seconds(sheet: Sheet, place: int, other: int, mark: Mark) -> bool:
     """Whether a column counts from 0 the seconds that pass in another column's time stamps."""
     filled = [row for row in sheet.rows if numerals.number(row.cells[place], mark) is not None]
-    if not filled or not (span_s := _stamped_span_s(filled, other, mark)):
+    if not filled:
         return False
     first, last = (numerals.number(filled[end].cells[place], mark) or 0 for end in (0, -1))
-    return first == 0 and abs(last) < _STAMP_S and _spans_agree(last, span_s, is_rounded=True)
+    spans = stamps.spans(sheet.header.cells[other], filled[0], filled[-1], other, mark)
+    return first == 0 and abs(last) < STAMP_S and any(Span(span.length_s, 1).fits(last) for span in spans)
 
 
 def shows_unit(heading: str) -> bool:
