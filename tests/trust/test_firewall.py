@@ -237,7 +237,11 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
     wait_for(lambda: "state" in found_in_vault(inside / "vault"), timeout_s=60)
     wait_for(has_restorable_snapshot, timeout_s=60)
     assert plant.listening() == ""
-    hosts[status()[0]["units"]["first"]["host"]].kill()
+    (other,) = hosts.keys() - {status()[0]["units"]["first"]["host"]}
+    for host in hosts.values():  # both, or a move under way would spare the run its recovery
+        host.kill()
+        host.wait()
+    serve(other)
     whole, failing = wait_for(lambda: all(run["ended_at"] for run in status()) and status())
     assert (whole["state"], failing["state"]) == ("finished", "failed")
     assert any(recovery["from_step"] > 0 for recovery in whole["recoveries"])

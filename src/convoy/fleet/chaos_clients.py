@@ -182,10 +182,13 @@ class Customers:
             if self._loading.wait(dice.uniform(0.0, 1.0)):
                 return
 
-    def _submit(self, key: str, files: dict[str, str], dice: Random) -> None:
-        """Sends the batch to two brokers at once, and then again, gives up, or is content."""
+    def _submit(self, key: str, files: dict[str, str], dice: Random, valid: bool = False) -> None:
+        """Sends the batch to two brokers at once, and then again, gives up, or is content.
+
+        Now and then it is spoilt first, unless it must be `valid`.
+        """
         scenarios = [replace(self._scenarios[file], name=name) for name, file in files.items()]
-        valid, scouts = dice.random() > 0.1, dice.random() > self._workload.scoutless
+        valid, scouts = dice.random() > 0.1 or valid, dice.random() > self._workload.scoutless
         priority = dice.choice([0, 0, 0, 0, 1, -1])
         if not valid:
             units = {
@@ -298,7 +301,7 @@ class Customers:
         batches = [batch.id for batch in client.batches()]
         return self._ours(client.statuses(batches).runs if batches else [])
 
-    def _read_all(self, client: Client) -> None:
+    def _wait_for_runs(self, client: Client) -> Status:
         ask = partial(self._everything, client)
         best: dict[str, tuple[bool, int]] = {}
         moved_s = time.monotonic()
@@ -311,8 +314,17 @@ class Customers:
             if not status.error and all(run.state in ENDED for run in status.runs):
                 break
             time.sleep(1.0)
+        return status
+
+    def _read_all(self, client: Client) -> None:
+        """The checker wants a finished run, but cancels and deletions may have left none."""
+        status = self._wait_for_runs(client)
+        if not status.error and all(run.state == "cancelled" for run in status.runs):
+            key = f"{self._tag}-spare"
+            self._submit(key, {key: next(iter(self._scenarios))}, Random(self._seed), valid=True)
+            self._wait_for_runs(client)
         self._deliver_late(None)
-        for run in self._call(Status, ask, targets=[], final=True).runs:
+        for run in self._call(Status, partial(self._everything, client), targets=[], final=True).runs:
             if run.saved_step is not None:
                 self._fetch(client, run.id, run.state == "finished", final=True)
 
