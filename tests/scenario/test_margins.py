@@ -432,3 +432,40 @@ def test_one_factor_serves_files_whose_titles_differ_about_another_quantity(tmp_
         (tmp_path / f"{name}.csv").write_text(f"{title}\ntime,v\n0,60\n9,60\n", encoding="utf-8")
     files = '[tables.c]\nfile = "a.csv"\n[sweep.grid]\nc.file = ["a.csv", "b.csv"]\n'
     assert plans(tmp_path, vehicle(wire("c.v", "inverter.speed", "factor = 0.278") + files))
+
+
+def in_a_grid(folder, text):
+    """The plans of a model whose `T`, `Ts` and input are in K, and whose `v` is in m/s."""
+    given = Variable("T", unit="K"), Variable("Ts", unit="K", shape=(2,), cells=2), Variable("v", unit="m/s")
+    model = interface("acme/m", inputs=(Variable("u", unit="K"),), outputs=(Variable("y"),), parameters=given)
+    rest = "[constants]\nx = 1\n" + wire("constants.x", "a.u", "convert = true" * ("constants" in text))
+    (folder / "car.toml").write_text(
+        f'step = 1\nstop = 1\n{rest}\n[units.a]\nmodel = "acme/m"\n{text}', encoding="utf-8"
+    )
+    return resolve_all(load(folder / "car.toml"), [model])
+
+
+@pytest.mark.parametrize(
+    "axis",
+    ['a.T = [40, "5 °C"]', 'a.T = ["5 degC", 0]', 'a.v = ["36 km/h", 50]', 'stop = [30, "60 min"]',
+     'constants.x = [40, "5 °C"]', 'a.Ts = [[40, 40], ["5 °C", "5 °C"]]', 'a.Ts = [[40, "5 °C"]]'],
+)  # fmt: skip
+def test_a_plain_number_in_a_grid_may_share_its_neighbours_unit(tmp_path, axis):  # bug 490
+    with pytest.raises(Refused, match="a plain number is listed beside"):
+        in_a_grid(tmp_path, f"[sweep.grid]\n{axis}")
+
+
+def test_so_may_one_in_an_array(tmp_path):  # bug 490
+    with pytest.raises(Refused, match="a plain number is listed beside"):
+        in_a_grid(tmp_path, 'parameters.Ts = [40, "5 °C"]')
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "right"),
+    [("T", '[300, "310 K"]', [300, 310]), ("v", '[0, "36 km/h"]', [0, 10]),
+     ("T", '["300 K", "5 °C"]', [300, 278.15]),
+     ("Ts", '[["1 K", "0 °C"], ["2 K", "3 K"]]', [[1, 273.15], [2, 3]])],
+)  # fmt: skip
+def test_a_grid_may_mix_forms_that_leave_no_doubt(tmp_path, name, values, right):  # bug 490
+    found = in_a_grid(tmp_path, f"[sweep.grid]\na.{name} = {values}")
+    assert [unit(plan, "a").parameters[name] for plan in found] == right

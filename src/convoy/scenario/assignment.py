@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario import elements, headings, parameters
+from convoy.scenario import elements, headings, mixed_units, parameters
 from convoy.scenario.catalogue import Entry
 from convoy.scenario.definition import Mention, Origin, Unit, placed
 from convoy.scenario.elements import Index, Part
@@ -71,6 +71,9 @@ def assign(
             part = entry.part(name, "parameter", spelled)
             if heeds_titles and origin and origin.mentions and origin.gave(value):
                 headings.require_plain(f"{name}.{key}", origin.mentions, part.variable)
+            if heeds_titles and isinstance(value, list):
+                said = mixed_units.beside(value, mixed_units.units_in(value))
+                headings.require_plain(f"{name}.{key}", said, part.variable)
             by_variable[part.whole.identity].append(_Given(key, part, value, origin))
     found = Assigned({}, {}, {})
     for rivals in by_variable.values():

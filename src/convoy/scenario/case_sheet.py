@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Collection, Mapping
 
 from convoy.errors import Refused
-from convoy.scenario import headings, labels, margins, spreadsheet, titles, unit_words
+from convoy.scenario import headings, labels, margins, mixed_units, spreadsheet, titles
 from convoy.scenario.definition import Mention
 from convoy.scenario.spreadsheet import Row, Sheet
 from convoy.scenario.wording import quoted
@@ -167,16 +167,11 @@ def stray_units(
     return found
 
 
-def _units_among(rows: list[Row], place: int) -> list[Mention]:
-    """Those of a column's other cells, which its plain numbers may share. A 0 is 0 in most units."""
+def _units_among(rows: list[Row], place: int) -> tuple[Mention, ...]:
+    """Those of a column's other cells, which its plain numbers may share."""
     lines = {unit: line for line, cells in reversed(rows) if (unit := _own_unit(cells[place]))}
     only_zeros = not any(row.cells[place].strip("0.,") for row in rows if not _own_unit(row.cells[place]))
-    return [
-        Mention(unit, line)
-        for unit, line in lines.items()
-        if unit_words.quantity(unit) is not None
-        and (not only_zeros or unit_words.quantity(unit) == unit_words.quantity("K"))
-    ]
+    return mixed_units.mentions(lines, only_zeros)
 
 
 def _own_unit(cell: str) -> str | None:

@@ -11,9 +11,9 @@ from contextlib import suppress
 
 from convoy.errors import Refused
 from convoy.scenario import measures, unit_words
-from convoy.scenario.definition import Mention
+from convoy.scenario.definition import Mention, at
 from convoy.scenario.interface import Variable
-from convoy.scenario.plan import IN_A_COMMENT
+from convoy.scenario.plan import IN_A_COMMENT, IN_A_LIST
 from convoy.scenario.wording import quoted
 
 SECONDS = Variable("time", unit="s")
@@ -74,6 +74,7 @@ def require_agreement(mentions: Sequence[Mention], name: str | None, target: Var
     taken = Variable("", unit=name, relative=target.relative) if name else target
     for mention in mentions:
         if (mention.by_name or not name) and is_other_unit(mention.unit, taken, mention.by_name):
+            _refuse_mixed_list(mention)
             place = "its comment" if mention.line == IN_A_COMMENT else f"line {mention.line}"
             raise Refused(
                 f"{quoted(mention.unit)} in {place} may be the column's unit"
@@ -86,10 +87,17 @@ def require_plain(heading: str, said: Sequence[Mention], target: Variable) -> No
     """Refuses a case's plain number for the target, if a title names another unit of its quantity."""
     for mention in said:
         if target.unit and is_other_unit(mention.unit, target, mention.by_name):
+            with at(heading):
+                _refuse_mixed_list(mention)
             raise Refused(
                 f"line {mention.line}: {quoted(mention.unit)} may be the unit of {quoted(heading)}; put "
                 f"{quoted(f'[{mention.unit}]')} or {quoted(f'[{target.unit}]')} after its heading"
             )
+
+
+def _refuse_mixed_list(mention: Mention) -> None:
+    if mention.line == IN_A_LIST:
+        raise Refused(f"a plain number is listed beside values in {quoted(mention.unit)}; give each its unit")
 
 
 def hints_at_unit(text: str, target: Variable) -> bool:

@@ -15,7 +15,7 @@ _INTEGER_RANGES = {
     "Enumeration": (-(1 << 63), (1 << 63) - 1),
 }
 QUANTITY = re.compile(r"([+-]?\d+(?:\.\d+)?(?:[eE][+-]?\d+)?) (\S+)", re.ASCII)
-_SPACED_QUANTITY = re.compile(QUANTITY.pattern.replace(r"\S+", ".+"), re.ASCII)  # as in "5 N m"
+SPACED_QUANTITY = re.compile(QUANTITY.pattern.replace(r"\S+", ".+"), re.ASCII)  # as in "5 N m"
 
 
 def typed(value: Value, variable: Variable) -> Value:
@@ -98,7 +98,7 @@ def _binary(value: Value) -> bytes:
 
 
 def _real(value: Value, variable: Variable) -> float:
-    quantity = _SPACED_QUANTITY.fullmatch(value) if isinstance(value, str) else None
+    quantity = SPACED_QUANTITY.fullmatch(value) if isinstance(value, str) else None
     if quantity and (
         QUANTITY.fullmatch(value) or quantity[2] in (variable.unit, *(u.name for u in variable.display_units))
     ):

@@ -162,6 +162,8 @@ class Ending(Struct, frozen=True):
 
 IN_A_COMMENT = -1
 """The line of a `Mention` in the comment of an MDF channel."""
+IN_A_LIST = -2
+"""The line of a `Mention` that is the unit of another value of a grid's axis, or of an array."""
 
 
 class Mention(Struct, frozen=True):

@@ -15,9 +15,11 @@ from convoy.errors import Refused
 from convoy.scenario import (
     case_names,
     case_sheet,
+    headings,
     labels,
     limits,
     measures,
+    mixed_units,
     numerals,
     plain,
     spreadsheet,
@@ -202,10 +204,13 @@ def _axes(grid: dict[str, Any], keys: Keys, path: Path) -> dict[Key, dict[str, S
         title = case_names.harmless(titles[key] if uses[titles[key]] == 1 else _spelled(key))
         words = [_word(key, value) for value in values]
         clashes = Counter(word.casefold() for word in words)
-        axes[key] = {}
+        axes[key], units = {}, mixed_units.units_in(values)
         for word, value in zip(words, values, strict=True):
             suffix = "" if clashes[word.casefold()] == 1 else f"-{case_names.digest(repr(value))}"
-            axes[key][f"{title}={word}{suffix}"] = _setting(key, value, path)
+            said = mixed_units.beside(value, units)
+            if key.kind in ("step", "stop"):
+                headings.require_plain(key.kind, said, headings.SECONDS)
+            axes[key][f"{title}={word}{suffix}"] = _setting(key, value, path, said=said)
     return axes
 
 

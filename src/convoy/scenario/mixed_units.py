@@ -1,0 +1,39 @@
+"""Plain numbers among values that have units, as the 40 of `[40, "5 °C"]`. They may share such a unit."""
+
+from collections.abc import Iterator, Mapping
+
+from convoy.scenario import unit_words
+from convoy.scenario.definition import Mention
+from convoy.scenario.interface import Value
+from convoy.scenario.parameters import SPACED_QUANTITY
+from convoy.scenario.plan import IN_A_LIST
+
+
+def mentions(lines: Mapping[str, int], only_zeros: bool) -> tuple[Mention, ...]:
+    """From the units of the other values, each with its line. A 0 is 0 in most units."""
+    return tuple(
+        Mention(unit, line)
+        for unit, line in lines.items()
+        if unit_words.quantity(unit) is not None
+        and (not only_zeros or unit_words.quantity(unit) == unit_words.quantity("K"))
+    )
+
+
+def units_in(values: Value) -> dict[str, int]:
+    quantities = (SPACED_QUANTITY.fullmatch(each) for each in _leaves(values) if isinstance(each, str))
+    return {each[2]: IN_A_LIST for each in quantities if each and unit_words.quantity(each[2]) is not None}
+
+
+def beside(value: Value, units: Mapping[str, int]) -> tuple[Mention, ...]:
+    """For a value or an array that is listed among those units."""
+    plain = [each for each in _leaves(value) if not isinstance(each, str | bool)] if units else []
+    return mentions(units, not any(plain)) if plain else ()
+
+
+def _leaves(value: Value) -> Iterator[Value]:
+    waiting = [value]
+    while waiting:
+        if isinstance(each := waiting.pop(), list):
+            waiting += each
+        else:
+            yield each
