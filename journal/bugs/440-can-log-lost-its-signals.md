@@ -7,7 +7,9 @@ sheets and recordings.
 
 **Fix.** If a connected channel is missing, `mdf_buses` has the frames decoded, after the file's formulas have been taken over.
 
-**Cost.** It calls a private method of asammdf. Only an embedded DBC or ARXML is used: the library looks for any other database, and for an
+The decoding has since been replaced (491, 493).
+
+**Cost.** It called a private method of asammdf. Only an embedded DBC or ARXML is used: the library looks for any other database, and for an
 LDF, by name, and takes a file of that name even if its checksum differs. Only CAN with a DBC was tried, in files written by asammdf.
 
 **Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.

@@ -216,8 +216,8 @@ BO_ 256 Wheels: 8 ESP
 """
 
 
-def can_log(folder, formula=None, is_embedded=True):
-    """Raw frames with their database. The formula is that of their times."""
+def can_log(folder, formula=None, is_embedded=True, plain=None):
+    """Raw frames with their database. The formula is that of their times. `plain` names a channel."""
     fields = {
         "BusChannel": "u1",
         "ID": "<u4",
@@ -239,6 +239,8 @@ def can_log(folder, formula=None, is_embedded=True):
             group.channels[0].conversion = from_dict({"formula": formula})
         if not is_embedded:
             mdf.attachments[0].flags = 0
+        if plain:
+            mdf.append([Signal(np.array([70.0, 80.0]), np.array([0.0, 9.0]), "m/s", plain)])
         mdf.save(folder / "c.mf4", overwrite=True)
     return vehicle('[tables.c]\nfile = "c.mf4"\n' + wire("c.v", "inverter.speed"))
 
@@ -255,6 +257,40 @@ def test_a_can_log_runs_no_formula_and_reads_no_other_file(tmp_path, monkeypatch
     assert not (tmp_path / "touched").exists()
     (tmp_path / "car.dbc").write_bytes(DBC)
     assert 'has no channel "v"' in refusal(tmp_path, can_log(tmp_path, is_embedded=False))
+
+
+def test_a_plain_channel_does_not_hide_a_bus_signal_of_its_name(tmp_path):  # bug 491
+    text = can_log(tmp_path, plain="v")
+    assert 'as in "CAN1.Wheels.v"' in refusal(tmp_path, text)
+    assert floats(plans(tmp_path, text.replace('"c.v"', '"c.Wheels.v"'))[0].tables[0].values) == [0, 5]
+
+
+def test_a_channel_may_be_decoded_from_the_frames_beside_it(tmp_path):  # bug 491
+    text = can_log(tmp_path)
+    with MDF(tmp_path / "c.mf4") as mdf:
+        assert "v" in mdf.channels_db
+        mdf.save(tmp_path / "both.mf4")
+    assert floats(plans(tmp_path, text.replace("c.mf4", "both.mf4"))[0].tables[0].values) == [0, 5]
+
+
+@pytest.mark.parametrize(("bits", "offset"), [(2, 7), (7, 3), (8, 1), (8, 4), (8, 0), (9, 4)])
+def test_a_short_big_endian_field_of_mdf_3_may_straddle_two_bytes(tmp_path, bits, offset):  # bug 494
+    codes, around = np.array([1, 2**bits - 1]), 0xFFFF ^ (2**bits - 1) << offset
+    raw = (codes << offset | around).astype("<u2")
+    field = {"bit_count": bits, "start_offset": 64 + offset, "version": "3.30"}
+    stored = raw.byteswap() if bits + offset > 8 else raw
+    assert values(tmp_path, stored, "<u2", data_type=9, **field) == codes.tolist()
+    assert values(tmp_path, stored, "<u2", data_type=10, **field) == [1, -1]
+
+
+def test_a_log_in_a_formula_of_mdf_3_has_no_sure_base(tmp_path):  # bug 492
+    def text(formula, version):
+        return recorded(tmp_path, [1, 100], "u2", {"formula": formula}, version)
+
+    assert "base 10 or e" in refusal(tmp_path, text("2*LOG (X)", "3.30"))
+    for formula, version in ("log(X)", "4.10"), ("ln(X)", "3.30"), ("log10(X)*ln(10)", "3.30"):
+        [table] = plans(tmp_path, text(formula, version))[0].tables
+        assert floats(table.values) == pytest.approx([0, 4.605170])
 
 
 def is_misnumbered(states, items):

@@ -1,27 +1,130 @@
-"""The signals in an MDF file's raw CAN or LIN frames."""
+"""The signals in an MDF file's raw CAN or LIN frames.
 
-from typing import Any
+The library's own decoding misreads some signs, mixes frames that only look alike, hides its errors, and looks
+for a database by its name. So `bus_frames` decodes, and only by a database that is embedded.
+"""
 
-from asammdf.blocks.v4_constants import FLAG_AT_EMBEDDED
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any, NamedTuple
 
-from convoy.scenario import mdf_formulas
+import numpy as np
+from asammdf import Signal
+from asammdf.blocks import v4_constants
+from asammdf.blocks.bus_logging_utils import get_conversion
+from asammdf.blocks.utils import load_can_database
+
+from convoy.scenario import bus_frames, limits
+from convoy.scenario.bus_frames import Frames
+
+_RAW_FRAMES = v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
+_NEEDS = {"CAN_DataFrame": _RAW_FRAMES, "LIN_Frame": v4_constants.FLAG_CG_BUS_EVENT}  # of its group's flags
+_LENGTHS = np.array([*range(9), 12, 16, 20, 24, 32, 48, 64])  # in bytes, by a frame's length code
+_ID_BITS = 0x1FFFFFFF  # the highest of 32 marks an extended id
 
 
-def decode(mdf: Any) -> None:
-    """Adds a channel for each signal of the databases in the file, whose formulas must be taken over by now.
+class Decoded(NamedTuple):
+    """A signal of one message on one bus."""
 
-    The library would look for any other database, and for an LDF, by its name, and take what it finds there.
-    """
-    if mdf.version < "4":
-        return
-    usable = {
-        index
-        for index, each in enumerate(mdf.attachments)
-        if each.flags & FLAG_AT_EMBEDDED and each.file_name.lower().endswith((".dbc", ".arxml"))
-    }
-    for group in mdf.groups:
+    group: int  # of the frames
+    signal: Signal
+    full_name: str
+
+
+class Buses:
+    """The file's formulas must be taken over before this is used."""
+
+    def __init__(self, mdf: Any) -> None:
+        self._mdf = mdf
+        self._logs = list(_logs(mdf))
+        self._frames: dict[int, dict[str, Frames]] = {}
+
+    def names(self) -> list[str]:
+        return [each.name for *_, database in self._logs for message in database.frames for each in message]
+
+    def decode(self, name: str) -> Iterator[Decoded]:
+        """The recorded signals of a name, which may begin with their bus and their message."""
+        for group, kind, database in self._logs:
+            for message in database.frames:
+                for signal in (each for each in message if f".{name}".endswith(f".{each.name}")):
+                    yield from self._decode(name, group, kind, database, message, signal)
+
+    def _decode(
+        self, name: str, group: int, kind: str, database: Any, message: Any, signal: Any
+    ) -> Iterator[Decoded]:
+        if group not in self._frames:
+            self._frames[group] = _frames(self._mdf, group, kind)
+        j1939 = bus_frames.is_j1939(database, message)
+        owners = message.name, f"{kind}_{message.pgn if j1939 else message.arbitration_id.id}"
+        for bus, frames in self._frames[group].items():
+            names = [f"{start}{owner}.{signal.name}" for start in (f"{bus}.", "") for owner in owners]
+            if name in (signal.name, *names):
+                own = bus_frames.of_message(frames, database, message)
+                times_s, codes = bus_frames.samples(own, message, signal, j1939) if len(own.ids) else ((), ())
+                if len(codes):
+                    yield Decoded(group, _signal(signal, times_s, codes), names[0])
+
+
+def _signal(signal: Any, times_s: Any, codes: Any) -> Signal:
+    if signal.is_signed and not signal.is_float:  # a database may name the code -1 of a byte as 255
+        half = 1 << signal.size - 1
+        signal.values = {
+            code - 2 * half * (half <= code < 2 * half): name for code, name in signal.values.items()
+        }
+    ranges = getattr(signal, "scale_ranges", None)
+    unit = (ranges[0]["unit"] if ranges else signal.unit) or ""
+    return Signal(codes, times_s, unit, signal.name, get_conversion(signal), signal.comment or "")
+
+
+def _logs(mdf: Any) -> Iterator[tuple[int, str, Any]]:
+    """Each group of frames that has a database: its index, its kind and that database."""
+    databases: dict[int, Any] = {}
+    for index, group in enumerate(mdf.groups if mdf.version >= "4" else ()):
         for channel in group.channels:
-            if channel.attachment not in usable:
-                channel.attachment = None
-    mdf._mdf._process_bus_logging()
-    mdf_formulas.take_over(mdf)
+            needed = _NEEDS.get(channel.name)
+            if needed and group.channel_group.flags & needed == needed and channel.attachment is not None:
+                if channel.attachment not in databases:
+                    databases[channel.attachment] = _database(mdf, channel.attachment)
+                if databases[channel.attachment] is not None:
+                    yield index, channel.name, databases[channel.attachment]
+
+
+def _database(mdf: Any, index: int) -> Any:
+    attached = mdf.attachments[index]
+    is_known = attached.file_name.lower().endswith((".dbc", ".arxml"))
+    if is_known and attached.flags & v4_constants.FLAG_AT_EMBEDDED:
+        with suppress(Exception):  # a damaged one has no signals, and the file's channels can still be read
+            content, path, _ = mdf.extract_attachment(index=index)
+            return load_can_database(path, contents=content) if content else None
+    return None
+
+
+def _frames(mdf: Any, group: int, kind: str) -> dict[str, Frames]:
+    """The valid frames, by the name of their bus."""
+    count = mdf.groups[group].channel_group.cycles_nr
+    limits.require(count, limits.BUS_FRAMES, "frames", bus_frames.ADVICE)
+    if not count:
+        return {}
+    present = {channel.name for channel in mdf.groups[group].channels}
+    read = {
+        field: mdf.get(f"{kind}.{field}", group=group, raw=True, ignore_invalidation_bits=True)
+        for field in ("ID", "IDE", "BusChannel", "DataLength", "DLC", "DataBytes")
+        if f"{kind}.{field}" in present or field in ("ID", "DataBytes")
+    }
+    ids, data = read["ID"].samples.astype(np.int64), read["DataBytes"].samples.reshape(count, -1)
+    are_extended = None
+    if kind == "CAN_DataFrame" and ("IDE" in read or (ids > _ID_BITS).any()):
+        are_extended = (ids > 0x7FF) | (read["IDE"].samples != 0 if "IDE" in read else False)
+    if "DataLength" in read:
+        lengths = read["DataLength"].samples
+    else:
+        lengths = _LENGTHS[read["DLC"].samples & 15] if "DLC" in read else np.full(count, data.shape[1])
+    frames = Frames(read["ID"].timestamps, ids & _ID_BITS, are_extended, lengths.astype(np.int64), data)
+    valid = np.ones(count, bool)
+    for bits in (each.invalidation_bits for each in read.values() if each.invalidation_bits is not None):
+        valid &= ~np.asarray(bits, bool)
+    buses = read["BusChannel"].samples if "BusChannel" in read else np.zeros(count, int)
+    found = np.unique(buses[valid]).tolist()
+    if kind == "LIN_Frame" and len(found) == 1:
+        return {"LIN": frames.where(valid)}
+    return {f"{kind[:3]}{bus}": frames.where(valid & (buses == bus)) for bus in found}

@@ -1,9 +1,10 @@
 """Computing the formulas of an MDF file. Their text is data, and the library would run it as Python."""
 
 import ast
+import re
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
@@ -51,6 +52,16 @@ def take_over(mdf: Any) -> None:
                 # In MDF 3 the library turns each x into X1, also in exp and 0x0F. The field keeps them.
                 stored = getattr(block, "formula_field", b"").partition(b"\0")[0].decode("latin-1")
                 block.convert = partial(computed, stored or block.formula)
+                if mdf.version < "4" and re.search(r"(?i)\blog\s*\(", stored or block.formula):
+                    block.convert = partial(_refuse_log, stored or block.formula)
+
+
+def _refuse_log(formula: str, *_: object, **__: object) -> NoReturn:
+    """MDF 3 does not say which edition of ASAM MCD-2 MC its formulas follow."""
+    raise Refused(
+        f"the log in its formula {quoted(formula)} may be to base 10 or e; "
+        "have the tool that recorded the channel save it as numbers"
+    )
 
 
 def computed(formula: str, codes: NDArray[Any], *_: object, **__: object) -> NDArray[np.float64]:

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from convoy.errors import Refused
 from convoy.scenario import (
+    bus_frames,
     connectors,
     headings,
     limits,
@@ -51,6 +52,7 @@ _SELECTOR = re.compile(  # these often have a code beyond those of the numbered 
 _CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
 _STATE_CODES = 128  # a list of states names some code below this
 _FAR_CODE = 14  # codes for no value lie at the end of a field of four bits or more
+_SIGNED_BY_MOTOROLA_TYPE = {9: False, 10: True}  # of MDF 3's big-endian integers
 _ALL_INVALID = 1  # of an MDF 4 channel's flags
 _MARKUP = re.compile(r"<!\[CDATA\[|\]\]>|<(?!!\[)[/?!]?[a-zA-Z][^<>]*>")
 _COMMENT_CHARACTERS = 1000
@@ -82,9 +84,8 @@ def read(
             # To sort a bus's frames, the library would compute formulas while it opens the file.
             with path.open("rb") as file, MDF(file, process_bus_logging=False) as mdf:
                 mdf_formulas.take_over(mdf)
-                if not all(name in mdf.channels_db for name in columns):
-                    mdf_buses.decode(mdf)
-                channels = [_channel(mdf, name, time, time_unit, named_values) for name in columns]
+                buses = mdf_buses.Buses(mdf)
+                channels = [_channel(mdf, buses, name, time, time_unit, named_values) for name in columns]
         except Refused:
             raise
         except OSError as error:
@@ -115,37 +116,84 @@ def read(
 
 
 def _channel(
-    mdf: Any, name: str, time: str | None, time_unit: str | None, named_values: Collection[str]
+    mdf: Any,
+    buses: mdf_buses.Buses,
+    name: str,
+    time: str | None,
+    time_unit: str | None,
+    named_values: Collection[str],
 ) -> _Channel:
     places = mdf.channels_db.get(name, ())
-    if not places:
-        raise Refused(f"has no channel {quoted(name)}{suggestion(name, mdf.channels_db)}")
     with at(f"channel {quoted(name)}"):
         if len(places) > 1:
             raise Refused(f"lies in {len(places)} channel groups; save a file with only one of them")
-        group, index = places[0]
-        limits.require(mdf.groups[group].channel_group.cycles_nr, limits.TABLE_CELLS, "samples")
-        seconds = _seconds(mdf, group, time, time_unit)
-        [raw] = mdf.select([(name, group, index)], raw=True, validate=True)
-        if raw.samples.ndim != 1 or raw.samples.dtype.kind not in "biuf" or not len(raw.samples):
-            raise Refused("holds no plain numbers")
-        channel = mdf.groups[group].channels[index]
-        own_unit = getattr(channel, "unit", "")
-        stated = (raw.unit, own_unit, *(each.unit for each in mdf_conversions.inner(raw.conversion)))
-        first, *others = [measures.bare(each.strip()) for each in stated if each.strip()] or [""]
-        unit = spreadsheet.one_unit(
-            name, first, *(each for each in others if first in NO_UNITS or connectors.differ(first, each))
-        )
-        values, valid, items = _physical(raw, unit, named_values)
-        if not valid.any() or (mdf.version >= "4" and channel.flags & _ALL_INVALID):
-            raise Refused("has no valid sample")
-        master = mdf.groups[group].channels[mdf.masters_db[group]]
-        times_s, values = mdf_conversions.times(master, raw.timestamps[valid]) * seconds, values[valid]
-        if not np.isfinite(values).all() or not (np.diff(times_s) >= 0).all():
-            raise Refused("has a value that is not finite, or times that go back")
-        comment = Row(IN_A_COMMENT, [_MARKUP.sub(" ", raw.comment or "")[:_COMMENT_CHARACTERS]])
-        said = () if unit else titles.mentions([comment], Row(0, [name]), [0])[0]
-        return _Channel(times_s, values, unit, said, items)
+        found, decoded = [], list(buses.decode(name))
+        for group, index in places:
+            limits.require(mdf.groups[group].channel_group.cycles_nr, limits.TABLE_CELLS, "samples")
+            seconds, channel = _seconds(mdf, group, time, time_unit), mdf.groups[group].channels[index]
+            if mdf.version >= "4" and channel.flags & _ALL_INVALID:
+                raise Refused("has no valid sample")
+            raw, own_unit = _select(mdf, name, group, index), getattr(channel, "unit", "")
+            found.append(_converted(mdf, group, name, raw, own_unit, seconds, named_values))
+        for group, raw, _ in decoded:
+            seconds = _seconds(mdf, group, time, time_unit)
+            found.append(_converted(mdf, group, name, raw, "", seconds, named_values))
+        if not all(_are_same(found[0], each) for each in found[1:]):
+            raise Refused(
+                f"fits {len(found)} channels or signals in bus frames, which differ; name one of those "
+                f"signals in full, as in {quoted(decoded[0].full_name)}, or save a file with only one"
+            )
+    if not found:
+        known = [*mdf.channels_db, *buses.names()]
+        if name in known:
+            raise Refused(f"no frame holds a value of {quoted(name)}")
+        raise Refused(f"has no channel {quoted(name)}{suggestion(name, known)}")
+    return found[0]
+
+
+def _are_same(first: _Channel, second: _Channel) -> bool:
+    """As are a signal in raw frames, and the channel that a tool has decoded from them."""
+    has_same_times = np.array_equal(first.times_s, second.times_s)
+    return has_same_times and first.unit == second.unit and np.array_equal(first.values, second.values)
+
+
+def _select(mdf: Any, name: str, group: int, index: int) -> Any:
+    """The library swaps the two bytes of an MDF 3 big-endian field that straddles them with 8 bits or fewer.
+
+    So such a field is read with the bits above it.
+    """
+    channel = mdf.groups[group].channels[index]
+    bits = channel.bit_count
+    is_big_endian = mdf.version < "4" and channel.data_type in _SIGNED_BY_MOTOROLA_TYPE
+    if straddles := is_big_endian and bits <= 8 < bits + channel.start_offset % 8:
+        channel.bit_count = 16 - channel.start_offset % 8
+    [raw] = mdf.select([(name, group, index)], raw=True, validate=True)
+    if straddles:
+        channel.bit_count, is_signed = bits, _SIGNED_BY_MOTOROLA_TYPE[channel.data_type]
+        raw.samples = bus_frames.signed(raw.samples, bits) if is_signed else raw.samples & (1 << bits) - 1
+    return raw
+
+
+def _converted(
+    mdf: Any, group: int, name: str, raw: Any, own_unit: str, seconds: float, named_values: Collection[str]
+) -> _Channel:
+    if raw.samples.ndim != 1 or raw.samples.dtype.kind not in "biuf" or not len(raw.samples):
+        raise Refused("holds no plain numbers")
+    stated = (raw.unit, own_unit, *(each.unit for each in mdf_conversions.inner(raw.conversion)))
+    first, *others = [measures.bare(each.strip()) for each in stated if each.strip()] or [""]
+    unit = spreadsheet.one_unit(
+        name, first, *(each for each in others if first in NO_UNITS or connectors.differ(first, each))
+    )
+    values, valid, items = _physical(raw, unit, named_values)
+    if not valid.any():
+        raise Refused("has no valid sample")
+    master = mdf.groups[group].channels[mdf.masters_db[group]]
+    times_s, values = mdf_conversions.times(master, raw.timestamps[valid]) * seconds, values[valid]
+    if not np.isfinite(values).all() or not (np.diff(times_s) >= 0).all():
+        raise Refused("has a value that is not finite, or times that go back")
+    comment = Row(IN_A_COMMENT, [_MARKUP.sub(" ", raw.comment or "")[:_COMMENT_CHARACTERS]])
+    said = () if unit else titles.mentions([comment], Row(0, [name]), [0])[0]
+    return _Channel(times_s, values, unit, said, items)
 
 
 def _seconds(mdf: Any, group: int, time: str | None, chosen: str | None) -> float:

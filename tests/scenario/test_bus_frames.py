@@ -1,0 +1,141 @@
+"""A signal in raw frames has the values that its database gives it, or is refused (bug 493)."""
+
+import random
+from pathlib import Path
+
+import numpy as np
+import pytest
+from asammdf import MDF, Signal
+from asammdf.blocks import v4_constants
+from asammdf.blocks.source_utils import Source
+from asammdf.blocks.utils import load_can_database
+from support.scenario import floats
+
+from convoy.errors import Refused
+from convoy.scenario import table_file
+
+EXTENDED = 1 << 31
+J1939 = """BA_DEF_ BO_ "VFrameFormat" ENUM "StandardCAN","ExtendedCAN","reserved","J1939PG";
+BA_ "VFrameFormat" BO_ {} 3;
+"""
+
+
+def message(*signals, number=256, name="Wheels"):
+    return f"BO_ {number} {name}: 8 ESP\n" + "".join(f' SG_ {each} "" ESP\n' for each in signals) + "\n"
+
+
+def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=()):
+    """Each frame is an id, its bytes and perhaps its bus. They are a second apart."""
+    columns = {
+        "BusChannel": ("u1", [(*each, 1)[2] for each in frames]),
+        "ID": ("<u4", [each[0] if "IDE" in lacks else each[0] & ~EXTENDED for each in frames]),
+        "IDE": ("u1", [each[0] >= EXTENDED for each in frames]),
+        "DLC": ("u1", [len(each[1]) for each in frames]),
+        "DataLength": ("u1", [len(each[1]) for each in frames]),
+        "DataBytes": ("8u1", [list(bytes(each[1]).ljust(8, b"\0")) for each in frames]),
+    }
+    columns = {f"{kind}.{name}": each for name, each in columns.items() if name not in lacks}
+    rows = list(zip(*(cells for _, cells in columns.values()), strict=True))
+    rows = np.array(rows, [(name, form) for name, (form, _) in columns.items()])
+    bus = Source("bus", "bus", "", v4_constants.SOURCE_BUS, v4_constants.BUS_TYPE_OTHER)
+    attached = (f'VERSION ""\nBU_: ESP\n{database}'.encode(), Path("car.dbc"), None)
+    with MDF(version="4.10") as mdf:
+        mdf.append([Signal(rows, np.arange(float(len(rows))), name=kind, source=bus, attachment=attached)])
+        mdf.groups[0].channel_group.acq_source = mdf.groups[0].channels[1].source
+        mdf.groups[0].channel_group.flags = (
+            v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
+        )
+        mdf.save(folder / "c.mf4", overwrite=True)
+    return table_file.read(table_file.TableEntry(folder / "c.mf4"), names or ("v",))
+
+
+def by_time(*arguments, **options):
+    table = read(*arguments, **options)
+    return dict(zip(floats(table.times_s), floats(table.values), strict=True))
+
+
+def test_any_layout_is_read_as_canmatrix_reads_it(tmp_path):
+    chance, signals = random.Random(493), {}
+    for number in range(150):
+        bits = chance.choice([8, 16, 32, 64, chance.randint(1, 64)])
+        start, order = chance.randint(0, 64 - bits), chance.randint(0, 1)
+        signals[f"s{number}"] = f"{start if order else start ^ 7}|{bits}@{order}{chance.choice('+-')}"
+    database = message(*(f"{name} : {layout} (1,0) [0|0]" for name, layout in signals.items()))
+    frames = [(256, chance.randbytes(8)) for _ in range(6)]
+    [described] = load_can_database("car.dbc", contents=database.encode()).frames
+    right = [float(described.decode(data)[name].raw_value) for _, data in frames for name in signals]
+    assert floats(read(tmp_path, database, frames, *signals).values) == right
+
+
+@pytest.mark.parametrize(("layout", "form"), [("8|32@1-", "<f4"), ("15|32@0-", ">f4")])
+def test_a_float(tmp_path, layout, form):
+    database = message(f"v : {layout} (2,1) [0|0]") + "SIG_VALTYPE_ 256 v : 1;\n"
+    assert by_time(tmp_path, database, [(256, b"\7" + np.array(-1.25, form).tobytes())]) == {0: -1.5}
+
+
+@pytest.mark.parametrize("lacks", [(), ("IDE",), ("DataLength", "BusChannel")])
+@pytest.mark.parametrize("odd", [(256 | EXTENDED, [9, 9]), (256, [9]), (257, [9, 9])])
+def test_a_frame_that_does_not_hold_the_signal_gives_no_sample(tmp_path, odd, lacks):
+    frames = [(256, [0, 20]), odd, (256, [0, 30])]
+    assert by_time(tmp_path, message("v : 8|8@1+ (1,0) [0|0]"), frames, lacks=lacks) == {0: 20, 2: 30}
+
+
+def test_multiplexers_may_be_nested_and_have_several_ranges(tmp_path):
+    fields = "a M : 0|8", "b m1M : 8|8", "v m2 : 16|8", "w m0 : 16|8"
+    database = message(*(f"{each}@1+ (1,0) [0|0]" for each in fields))
+    database += "SG_MUL_VAL_ 256 b a 1-1;\nSG_MUL_VAL_ 256 v b 2-3, 7-7;\nSG_MUL_VAL_ 256 w a 0-0;\n"
+    frames = [(256, each) for each in ([1, 2, 10], [0, 2, 11], [1, 4, 12], [1, 7, 13], [1, 3, 14])]
+    assert by_time(tmp_path, database, frames) == {0: 10, 3: 13, 4: 14}
+    assert by_time(tmp_path, database, frames, "w") == {1: 11}
+
+
+def test_a_plain_multiplexer(tmp_path):
+    database = message(*(f"{each}@1+ (1,0) [0|0]" for each in ("a M : 0|8", "v m0 : 8|8", "w m1 : 8|8")))
+    assert by_time(tmp_path, database, [(256, [0, 5]), (256, [1, 6])]) == {0: 5}
+    with pytest.raises(Refused, match='no frame holds a value of "w"'):
+        read(tmp_path, database, [(256, [0, 5])], "w")
+
+
+@pytest.mark.parametrize("code", [-128, 128])
+def test_a_signed_code_may_be_named_by_its_bits(tmp_path, code):
+    database = message("v : 0|8@1- (0.5,0) [0|0]") + f'VAL_ 256 v {code} "SNA" ;\n'
+    assert by_time(tmp_path, database, [(256, [254]), (256, [128])]) == {0: -1}
+
+
+def test_a_signal_on_two_buses_needs_its_bus(tmp_path):
+    log = message("v : 0|8@1+ (1,0) [0|0]"), [(256, [5], 1), (256, [6], 2)]
+    with pytest.raises(Refused, match=r'as in "CAN1\.Wheels\.v"'):
+        read(tmp_path, *log)
+    for name in "CAN2.Wheels.v", "CAN2.CAN_DataFrame_256.v":
+        assert by_time(tmp_path, *log, name) == {1: 6}
+
+
+def test_lin_frames(tmp_path):
+    log = message("v : 0|8@1+ (1,0) [0|0]", number=9), [(9, [5]), (10, [6])]
+    for name in "v", "LIN.Wheels.v", "LIN_Frame_9.v":
+        assert by_time(tmp_path, *log, name, kind="LIN_Frame", lacks=("IDE", "DLC")) == {0: 5}
+
+
+def speeds(folder, *sent, own=(0xFE,), limits="[0|250]", name="v"):
+    """`sent` are senders' addresses with their codes, and `own` the addresses in the database."""
+    group = EXTENDED | 0x18FEF100
+    signal = f"v : 0|8@1+ (1,0) {limits}"
+    database = "".join(message(signal, number=group | each, name=f"From{each}") for each in own)
+    frames = [(group ^ 0x4000000 | sender, [code]) for sender, code in sent]  # at another priority
+    return by_time(folder, database + J1939.format(group | own[0]), frames, name)
+
+
+def test_j1939_codes_for_no_value_are_left_out(tmp_path):
+    assert speeds(tmp_path, (0, 250), (0, 255), (0, 254), (23, 255), (0, 7)) == {0: 250, 4: 7}
+    for limits in "[0|0]", "[0|255]":
+        assert speeds(tmp_path, (0, 250), limits=limits) == {0: 250}
+        with pytest.raises(Refused, match="code 255 means in J1939"):
+            speeds(tmp_path, (0, 20), (0, 255), limits=limits)
+
+
+def test_j1939_senders_are_not_mixed(tmp_path):
+    sent = (0, 20), (49, 0), (0, 21)
+    with pytest.raises(Refused, match="several addresses"):
+        speeds(tmp_path, *sent)
+    assert speeds(tmp_path, *sent, own=[0]) == {0: 20, 2: 21}
+    assert speeds(tmp_path, *sent, own=[0, 49], name="From49.v") == {1: 0}
