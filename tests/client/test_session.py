@@ -1,8 +1,10 @@
 """The client against scripted brokers, over real links."""
 
 import asyncio
+import multiprocessing
 import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -196,3 +198,33 @@ def test_it_works_inside_a_running_event_loop_until_closed(cluster):
             client.status()
 
     asyncio.run(notebook_cell())
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarning")
+def test_a_forked_process_makes_links_of_its_own(cluster):  # bug 495
+    cluster.broker(statuses(status_of()))
+    client = cluster.client()
+
+    def ask_and_close():
+        with client:
+            assert client.status() == [status_of()]
+
+    assert client.status() == [status_of()]
+    child = multiprocessing.get_context("fork").Process(target=ask_and_close)
+    child.start()
+    cluster.callback(child.kill)
+    child.join(30)
+    assert child.exitcode == 0
+    assert client.status() == [status_of()]
+
+
+def test_closing_ends_another_threads_call(cluster):  # bug 495
+    asked = threading.Event()
+    cluster.broker(lambda *_: asked.set())
+    client = cluster.client()
+    with ThreadPoolExecutor() as pool:
+        call = pool.submit(client.submit, [SCENARIO])
+        assert asked.wait(30)
+        client.close()
+        with pytest.raises(Unavailable, match="closed\nThe request may have taken effect"):
+            call.result()

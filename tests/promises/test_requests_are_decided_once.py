@@ -22,7 +22,8 @@ def test_a_deletion_that_a_second_broker_refused_is_not_done_by_the_first(night)
     client = night.client
     batch = client.submit(night.scenarios, scouts=False).batch
     request = structs.replace(rq.Delete(batch), ticket=client.request(rq.GetTicket()).ticket)
-    first = client.session._brokers._brokers[0].name
+    [thread] = client.session._threads.values()
+    first = thread.brokers._brokers[0].name
     night.fleet.pause(first)
     try:
         with pytest.raises(Refused, match="nothing was deleted"):

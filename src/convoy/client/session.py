@@ -9,10 +9,12 @@ import asyncio
 import contextlib
 import itertools
 import math
+import os
 import random
 import threading
 import weakref
 from collections.abc import Callable
+from concurrent.futures import CancelledError
 from typing import Any, TypeVar
 
 import msgspec
@@ -50,6 +52,8 @@ _SECOND_OPINION_S = 0.75
 _LONGEST_REQUEST_S = 150.0  # even for a broker that is plainly alive
 _LOOK_S = 0.05
 _NAMED_PROBLEMS = 5
+_CLOSED = "this client is closed"
+_IN_DOUBT = "The request may have taken effect, or may yet."
 
 
 class _Broker:
@@ -147,7 +151,7 @@ class _Brokers:
             try:
                 reply = await self._ask_any(sent, timeout_s)
             except (Unavailable, Denied) as error:  # either way, a copy may be on its way
-                raise Unavailable(f"{error}\nThe request may have taken effect, or may yet.") from None
+                raise Unavailable(f"{error}\n{_IN_DOUBT}") from None
             if not isinstance(reply, Void):
                 return reply
 
@@ -232,40 +236,65 @@ class _Brokers:
         return Unavailable("\n  ".join([f"the cluster did not answer in {waited_s:.0f} s", *lines]))
 
 
-class Session:
-    """Sends requests and waits for replies.
+class _Thread:
+    """Keeps the links, so that callers may be running an event loop of their own."""
 
-    It has links to the brokers, kept on a thread of their own, so that callers may be running an event loop.
-    """
+    def __init__(self, profile: Profile) -> None:
+        self.brokers = _Brokers(profile)
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(
+            target=_run, args=(self._loop, self.brokers), name="convoy-client", daemon=True
+        )
+        self._thread.start()
+        self._stop = weakref.finalize(self, self._loop.call_soon_threadsafe, self.brokers.closing.set)
+        self._handing_over = threading.Lock()  # so that no request reaches a loop that has ended
+
+    def ask(self, request: Request, timeout_s: float, doubtful: Callable[[Any], bool] | None) -> Reply:
+        with self._handing_over:
+            if not self._stop.alive:
+                raise Refused(_CLOSED)
+            asking = self.brokers.ask(request, timeout_s, doubtful)
+            future = asyncio.run_coroutine_threadsafe(asking, self._loop)
+        try:
+            return future.result()
+        except CancelledError:
+            raise Unavailable(_CLOSED + f"\n{_IN_DOUBT}" * isinstance(request, Change)) from None
+        finally:
+            future.cancel()
+
+    def close(self) -> None:
+        with self._handing_over:
+            self._stop()
+        self._thread.join(_QUIET_S)  # longer only while a name is being looked up
+
+
+class Session:
+    """Sends requests and waits for replies."""
 
     def __init__(self, profile: Profile, timeout_s: float) -> None:
         self.timeout_s = timeout_s
-        self._brokers = _Brokers(profile)
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(
-            target=_run, args=(self._loop, self._brokers), name="convoy-client", daemon=True
-        )
-        self._thread.start()
-        self._stop = weakref.finalize(self, self._loop.call_soon_threadsafe, self._brokers.closing.set)
+        self._profile = profile
+        self._is_closed = False
+        # By process, as a fork copies no thread. A child keeps its parent's, whose sockets it must not touch.
+        self._threads = {os.getpid(): _Thread(profile)}
 
     def ask(self, request: Request, expected: type[R], doubtful: Callable[[R], bool] | None = None) -> R:
         """The reply. If it is `doubtful`, as from a broker cut off from its peers, another is asked too."""
-        if not self._stop.alive:
-            raise ConvoyError("this client is closed")
+        if self._is_closed:
+            raise Refused(_CLOSED)
         _check_sendable(request)
-        asking = self._brokers.ask(request, self.timeout_s, doubtful)
-        future = asyncio.run_coroutine_threadsafe(asking, self._loop)
-        try:
-            reply = future.result()
-        finally:
-            future.cancel()
+        thread = self._threads.get(pid := os.getpid()) or self._threads.setdefault(
+            pid, _Thread(self._profile)
+        )
+        reply = thread.ask(request, self.timeout_s, doubtful)
         if not isinstance(reply, expected):
             raise ConvoyError(f"a broker answered {type(request).__name__} with {type(reply).__name__}")
         return reply
 
     def close(self) -> None:
-        self._stop()
-        self._thread.join(_QUIET_S)  # longer only while a name is being looked up
+        self._is_closed = True
+        if thread := self._threads.get(os.getpid()):
+            thread.close()
 
 
 def _run(loop: asyncio.AbstractEventLoop, brokers: _Brokers) -> None:
