@@ -7,6 +7,7 @@ is never made again.
 import asyncio
 import json
 import os
+import re
 import shutil
 import ssl
 import tarfile
@@ -139,6 +140,13 @@ def test_units_go_on_by_replay_as_nothing_proves_who_wrote_the_stored_snapshots(
 def test_a_rerun_gives_the_same_bits(night, stored, facts):
     (run,) = night.client.wait(night.client.rerun(facts["runs"][0]["id"]))
     assert night.client.result(run).manifest().digest == manifest(stored, "finished")["digest"]
+
+
+def test_a_key_from_before_the_upgrade_names_its_batch(night, stored):  # bug 496
+    logs = b"".join(path.read_bytes() for path in stored.glob("fleet/nodes/b*/data/**/*") if path.is_file())
+    key = re.search(rb"\xa3key\xd9 ([0-9a-f]{32})", logs)[1].decode()
+    with pytest.raises(Refused, match=r"before the upgrade.* see convoy status \w+\. A new key would"):
+        night.client.submit(stored / "finished.toml", key=key)
 
 
 def test_invitations_are_still_open_used_or_revoked(night, facts, tmp_path):

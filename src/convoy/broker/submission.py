@@ -123,6 +123,11 @@ class Submissions:
             if batch is None:
                 return Proposal(await self._store_batch(who, request, work, first.digest, gone))
         whose = f"batch {batch.id}" + (f" of {batch.submitted_by}" if batch.submitted_by else "")
+        if batch.digest != first.digest and not batch.secret:  # those releases hashed scenarios otherwise
+            raise Refused(
+                f"this key was used before the upgrade to 0.5.0, for {whose}, whose scenarios cannot be "
+                f"compared with these; see convoy status {batch.id}. A new key would submit another batch"
+            )
         if batch.digest != first.digest:
             raise Refused(f"this key was used for other scenarios, in {whose}; choose a new key")
         if (batch.priority, batch.scouts) != (request.priority, request.scouts):
