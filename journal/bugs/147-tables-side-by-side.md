@@ -20,3 +20,5 @@ rule: a row is one case across the whole sheet.
 
 **Test.** `test_two_tables_of_cases_side_by_side_are_not_merged` in `tests/scenario/test_nothing_dropped.py`, and those
 after it. The last shows what remains, and is expected to fail.
+`test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/test_everyday_files.py` has the ordinary reading of such a file, which any
+fix would have to break.

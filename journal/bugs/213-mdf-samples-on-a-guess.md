@@ -15,14 +15,18 @@ A code below 14 then still passed under any unknown name, as 7 for `Out of range
 is refused if it is the only state, or lies beyond the unnamed samples. Exempt are a list in which most lower codes have
 names too, and a gear selector's positions. That list of words only allows, so a word that it lacks gives a refusal.
 
+Among measured values, a 0 whose name says that there is nothing to measure, such as `No target`, `No limit` or `Not set`, is now
+refused too, until `named_values` lists it. A distance of 0 m is no safe reading of that.
+
 **Cost.** `Error` in an unscaled channel with an unknown unit is refused, and so is `Initial position` among measured
 values, or `Crawler` = 9 beside unnamed gears, until `named_values` lists it (381).
 
-**Open.** A code 0 or 1 with an unknown name, such as `No target`, is fed as that number. So is a code in a recording
-that has no unnamed sample, if its table names other states. The file cannot show that this is wrong: a model that was
-written against the bus signal expects exactly that 0 for "no target", and a model that wants a distance does not. In
-structure it equals `Standstill` or `Pedal released` at 0, which are ordinary, and right today in any language.
+**Open, with no fix.** A code 0 or 1 under any other name, or in a channel with no unit and no scale, is fed as that number. So is a
+code in a recording that has no unnamed sample, if its table names other states. Take the samples 4, 0, 5 with no unit, where 0 is
+`No target`. As a count of targets, or a target's id, the 0 is the value, and that ordinary file is read rightly today. As a distance it
+is a gap. The bytes are the same. With a unit, an unknown name at 0 has the structure of `Standstill` or `Pedal released`, which are
+right today in any language.
 
 **Test.** `test_no_sample_is_fed_or_dropped_on_a_guess` and `test_a_code_for_no_value_is_left_out_and_a_state_is_kept`
 in `tests/scenario/test_workbooks.py`, and in `tests/scenario/test_everyday_files.py` by this bug's number, where one is
-expected to fail.
+expected to fail. Its bytes are also in a test that passes, as the ordinary file.

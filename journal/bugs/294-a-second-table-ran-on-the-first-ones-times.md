@@ -20,3 +20,5 @@ are one log with a distance `x`, which is read rightly today. Likewise second ti
 such as `GPS time [s]`, with no empty column before it. The manual states the rule.
 
 **Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number. One shows what remains, and is expected to fail.
+`test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/test_everyday_files.py` has the ordinary reading of such a file, which any
+fix would have to break.

@@ -7,6 +7,8 @@ recordings.
 **Cause.** The fixes of 384 and 385. The first table looks just like a log in ms. In the second, a factor may turn any quantity into the
 input's, so no title's unit can be ruled out.
 
-**Open.** No change was tried, as narrowing either guard lets wrong inputs through. A unit in the column's heading ends both refusals.
+**Open.** Neither guard can be narrowed without letting a wrong input through. The first table is, byte for byte, also a log of 1.8 s in ms
+beside its stamps, and a heading such as `wall_time` is as usual in that. In the second, passing over the units of other quantities than the
+input's would pass over `rpm` and `rad/s` before a wheel's radius, or `%` before a torque. A unit in the column's heading ends both refusals.
 
 **Test.** In `tests/scenario/test_margins.py`, by this bug's number.

@@ -186,6 +186,19 @@ def test_states_need_not_all_have_names(tmp_path, raw, names):  # bug 213
     assert channel(tmp_path, raw, names) == raw
 
 
+@pytest.mark.parametrize("name", ["No target", "NoObjectDetected", "Kein Ziel", "No speed limit", "Not set"])
+def test_a_measured_zero_may_say_that_there_is_nothing_to_measure(tmp_path, name):  # bug 213
+    with pytest.raises(Refused, match="named_values"):
+        channel(tmp_path, [40, 0, 50], {0: name}, "m")
+
+
+@pytest.mark.parametrize(
+    ("name", "unit"), [("No torque", "Nm"), ("Not pressed", "%"), ("Standstill", "km/h"), ("No target", "")]
+)
+def test_or_that_it_is_zero(tmp_path, name, unit):  # bug 213
+    assert channel(tmp_path, [4, 0, 5], {0: name}, unit) == [4, 0, 5]
+
+
 @pytest.mark.xfail(strict=True, reason="bug 213: a code 0 is a value unless its name is known to deny that")
 def test_a_zero_with_an_unknown_name_is_not_taken_for_a_value(tmp_path):
     with suppress(Refused):
@@ -216,6 +229,19 @@ def test_a_duration_among_a_loggers_signals_starts_no_table(tmp_path, heading, c
 def test_a_second_table_whose_first_heading_shows_no_time_is_refused(tmp_path):
     with pytest.raises(Refused):
         sheet(tmp_path, "time [s],speed,x,grade\n0,0,0,0\n10,5,100,10\n", "grade")
+
+
+def test_the_same_bytes_are_also_ordinary_files(tmp_path):  # of bugs 136, 147 and 294
+    assert floats(
+        fed(tmp_path, "constants.T_c_derate", "[constants]\nT_c_derate = 60", "K").tables[0].values
+    ) == [60]
+    with_a_distance = sheet(tmp_path, "time [s],speed,x,grade\n0,0,0,0\n10,5,100,10\n", "grade")
+    assert floats(with_a_distance.times_s) == [0, 10]
+    (tmp_path / "cases.csv").write_text("name,a.p,,stop\ncold,250,,2\n")
+    plan = planned(
+        tmp_path, 'step = 1\nstop = 1\nunits.a.model = "acme/m"\nsweep.cases = "cases.csv"', model("m")
+    )
+    assert (unit(plan, "a").parameters, plan.steps) == ({"p": 250}, 2)
 
 
 def joined(folder, connectors, models, way=">", offline=False):
@@ -317,10 +343,40 @@ def test_but_they_pass_where_they_agree_or_are_about_something_else(tmp_path, ti
     ]
 
 
+@pytest.mark.parametrize(
+    ("title", "unit"),
+    [("Angaben in Stundenkilometern", "m/s"), ("Geschwindigkeit in Meilen pro Stunde", "m/s"),
+     ("Vitesse en kilomètres par heure", "m/s"), ("Velocidad (millas por hora)", "m/s"),
+     ("Einheit: Knoten", "m/s"), ("in km/Std.", "m/s"), ("Régime en tr/min", "rad/s"),
+     ("Drehzahl in Umdrehungen pro Minute", "rad/s"), ("Temps en millisecondes", "m/s"),
+     ("All values in imperial units", "K"), ("Units: US", "m/s"), ("Leistung in Pferdestärken", "W")],
+)  # fmt: skip
+def test_a_title_may_write_a_unit_out_or_name_its_system(tmp_path, title, unit):  # bug 375
+    with pytest.raises(Refused, match="in line 1 may be"):
+        sheet(tmp_path, f"{title}\ntime,speed\n0,30\n1,30\n", unit=unit)
+    assert sheet(tmp_path, f"{title}\ntime [s],speed [{unit}]\n0,30\n1,30\n", unit=unit)
+
+
+@pytest.mark.parametrize(
+    "title",
+    ["Gemessen in Stuttgart", "Measured in Tours", "Trafic en heures de pointe", "in Metern pro Sekunde",
+     "en mètres par seconde", "Stau in Zollernalb", "Run in std conditions", "Temps en secondes",
+     "Units: SI", "Phase 2 (min load)", "Essai (heures creuses)", "US cycle"],
+)  # fmt: skip
+def test_a_title_may_name_no_other_unit(tmp_path, title):  # bug 375
+    assert floats(sheet(tmp_path, f"{title}\ntime,speed\n0,30\n1,30\n", unit="m/s").values) == [30, 30]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 375: it may as well say no more than where the cycle is from")
+def test_a_title_that_only_implies_a_unit_is_not_passed_over(tmp_path):
+    with pytest.raises(Refused):
+        sheet(tmp_path, "US cycle\ntime,speed\n0,30\n1,30\n", unit="m/s")
+
+
 @pytest.mark.xfail(strict=True, reason="bug 375: the word is not known to be a unit")
 def test_a_title_that_names_a_unit_in_unknown_words_is_not_passed_over(tmp_path):
     with pytest.raises(Refused):
-        sheet(tmp_path, "Angaben in Stundenkilometern\ntime,speed\n0,30\n1,30\n", unit="m/s")
+        sheet(tmp_path, "Speed in klicks\ntime,speed\n0,30\n1,30\n", unit="m/s")
 
 
 def test_a_missing_temperature_is_not_the_time(tmp_path):  # bug 376

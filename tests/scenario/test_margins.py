@@ -469,3 +469,11 @@ def test_so_may_one_in_an_array(tmp_path):  # bug 490
 def test_a_grid_may_mix_forms_that_leave_no_doubt(tmp_path, name, values, right):  # bug 490
     found = in_a_grid(tmp_path, f"[sweep.grid]\na.{name} = {values}")
     assert [unit(plan, "a").parameters[name] for plan in found] == right
+
+
+@pytest.mark.parametrize("label", ["Total", "Summe:", "Grand Total"])
+def test_a_row_of_sums_is_no_sample(tmp_path, label):  # bug 497
+    csv = f"phase,time,speed\ntown,0,0\ntown,10,5\nroad,20,30\n{label},30,35"
+    assert "line 5" in refusal(tmp_path, driven(tmp_path, csv))
+    assert plans(tmp_path, driven(tmp_path, csv.replace("road", label)))
+    assert plans(tmp_path, driven(tmp_path, csv.replace(",30,35", ",,")))

@@ -39,6 +39,12 @@ _FAULTY = re.compile(r"(?i)(?<![a-z])(error|fault|fail|init|unknown|undefined|re
 _NO_FAULT = re.compile(
     r"(?i)(no|kein|ohne)[ _-]?(error|fault|failure|fehler)s?|(error|fault|fehler).?fre[ei]"
 )
+_ABSENT = re.compile(  # unlike "No torque", it says that there is nothing to measure
+    r"(?i)(?<![a-z])((no|kein(e[nr]?)?)[ _-]?(\w+[ _-])?(target|object|vehicle|obstacle|detection|echo|fix"
+    r"|measurement|reading|limit|ziel|objekt|fahrzeug|hindernis|messung|messwert|begrenzung)"
+    r"|(not|nicht)[ _-]?(detected|measured|calculated|calibrated|learned|installed|equipped|supported|set"
+    r"|erkannt|gemessen|verbaut)|un(limited|begrenzt)|out[ _-]of[ _-]range)"
+)
 _GAP_WORDS = re.compile(  # of which the name of a gap among measured values is made
     r"(?i)errors?|faulty?|fail(ed|ure)?|init(iali[sz][a-z]+)?|unknown|undefined|reserved|fehler(haft)?"
     r"|sensor|signal|value|wert|indicator|\bor\b|[\W\d_]"
@@ -252,7 +258,7 @@ def _physical(
         if measured:
             # Where no sample is a plain number, the channel may be one of states in spite of its unit.
             is_gap = bool(_MISSING.fullmatch(text)) or (_is_gap(text) and bool(unnamed))
-            is_value = code == 0 and zero_is_zero and not _may_be_gap(text)
+            is_value = code == 0 and zero_is_zero and not (_may_be_gap(text) or _is_absent(text))
         else:
             is_flag = code in (0, 1)  # as in a channel that says whether another is valid
             is_gap = not is_flag and bool(_MISSING.fullmatch(text))
@@ -300,6 +306,10 @@ def _text(name: bytes) -> str:
 def _may_be_gap(text: str) -> bool:
     words = _CAMEL.sub(" ", text)
     return bool(_MISSING.search(words) or _FAULTY.search(words)) and not _NO_FAULT.fullmatch(words)
+
+
+def _is_absent(text: str) -> bool:
+    return bool(_ABSENT.search(_CAMEL.sub(" ", text)))
 
 
 def _is_gap(text: str) -> bool:

@@ -36,6 +36,7 @@ from convoy.scenario.workbook import Banner, Clock, Stored
 
 # What makes a unit seem to stand alone in "30-mph cruise", "converted from mph" and "(min. load)".
 _NO_CHANGE = re.compile(r"(?<=\d)-(?=[a-z])|(?<=ed )from [a-z/]+|\(min\. (?=\w)")
+_TOTAL = re.compile(r"(?i)((grand )?totals?|sum|summe|gesamt(summe|ergebnis)?):?")
 _TIME_NAMES = ("time", "time_s", "zeit", "t")
 _MDF_SUFFIXES = (".mf4", ".mdf")
 _TRUTH = {"true": 1.0, "false": 0.0}
@@ -110,6 +111,7 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         units, prose = _stated_units(sheet, unit_row, remarks, places, ("", *columns))
         if not rows:
             raise Refused("has no values in the connected columns")
+        _refuse_total(rows)
         found = {
             p: _strip_unit(rows, p, sheet.header.cells[p], unit)
             for p, unit in dict(zip(places, units, strict=True)).items()
@@ -188,6 +190,14 @@ def _refuse_earlier_header(sheet: Sheet, is_heading: Callable[[str], bool]) -> N
             raise Refused(
                 f"has headers in both line {row.line} and line {sheet.header.line}; put all rows under one"
             )
+
+
+def _refuse_total(rows: list[Row]) -> None:
+    """A sum of the times is later than all of them, so its row would pass as one more sample."""
+    line, cells = rows[-1]
+    for place, cell in enumerate(cells):
+        if _TOTAL.fullmatch(cell) and not any(cell in row.cells[place : place + 1] for row in rows[:-1]):
+            raise Refused(f"line {line}: {quoted(cell)} looks like a summary of the rows; remove the row")
 
 
 def _stated_units(

@@ -10,7 +10,7 @@ import unicodedata
 from collections.abc import Collection, Iterable, Iterator
 
 from convoy.errors import Refused
-from convoy.scenario import headings, measures, unit_words
+from convoy.scenario import foreign_units, headings, measures, unit_words
 from convoy.scenario.definition import Mention
 from convoy.scenario.interface import Variable
 from convoy.scenario.spreadsheet import Row, one_unit, split_unit
@@ -41,8 +41,7 @@ _SPAN = re.compile(  # a key whose value is a length of time
 )
 _REWORDINGS = [
     (re.compile(r"\b([A-Z]{2,})-\d+ (?=[a-z])"), r"\1 "),  # the 75 of "FTP-75 mph" is no figure
-    (re.compile(r"(?<![\w.])0 ?(?:[-\u2013]|\.\.+) ?100 ?%|\bin Prozent\b"), "in %"),
-    (re.compile(r"\bin Grad\b"), "in deg"),
+    (re.compile(r"(?<![\w.])0 ?(?:[-\u2013]|\.\.+) ?100 ?%"), "in %"),
 ]
 _DEGREES = {"C": "°C", "F": "°F", "oC": "°C", "oF": "°F"}
 _PER_COLUMN = 20  # different units; a real title has a few
@@ -67,7 +66,7 @@ def rows_of_units(
 
 def _units_beside(row: Row, header: Row, places: Collection[int]) -> dict[int, str]:
     texts = [_LABEL.sub("", cell) for cell in row.cells]
-    if len(list(filter(None, row.cells))) == 1 and not measures.usual(texts[0] or "s"):
+    if len(list(filter(None, row.cells))) == 1 and (texts[0] == "US" or not measures.usual(texts[0] or "s")):
         return {}
     cells = {p: texts[p] for p in places if p < len(texts)}
     if any(_FIGURE.fullmatch(cell) and cell != "1" for cell in cells.values()):
@@ -279,7 +278,7 @@ def _units_in(text: str) -> Iterator[tuple[str, str, bool, bool]]:
 def _tokens(text: str) -> Iterator[str]:
     """Words, numbers and signs. A unit is one token however it is spelt, and apart from a name before it."""
     text = unit_words.PER_MINUTE.sub("1/min", unicodedata.normalize("NFKC", text))
-    text = _SPACED_RATIO.sub(_joined, text).replace("deg. ", "deg ")
+    text = _SPACED_RATIO.sub(_joined, foreign_units.with_symbols(text)).replace("deg. ", "deg ")
     for pattern, plainly in _REWORDINGS:
         text = pattern.sub(plainly, text)
     for token in _TOKEN.findall(text):
