@@ -16,7 +16,7 @@ Found by the directed tests of 0.4.0.
 | So would any model under a preloaded allocator | It is left out of `LD_PRELOAD` for processes that run models. |
 | The flag is not inherited by what a model loads later | Its `dlopen` is rebound to one that adds it. |
 | A constructor calls `dlopen` before that can be rebound | libc's own entries for `dlopen` are edited in memory, so the loader binds it to a function that adds the flag for a model's code or files. |
-| Python loads extension modules and `ctypes` libraries without the flag | An audit hook loads them first, with it, but only those that use a name which both they, or a library that they need, and the process define (`fmi/python_models.py`). |
+| Python loads extension modules and `ctypes` libraries without the flag, and they rely on that | They are bound as Python binds them, and put right before their constructors run: see below. |
 
 gcc also folds `y1(3)` into the Bessel function's value, so sources are built with `-fno-builtin-` for such names.
 
@@ -27,17 +27,33 @@ gcc also folds `y1(3)` into the Bessel function's value, so sources are built wi
 | For constructors: a shim that defines `dlopen` and needs the model | It misses the constructors of libraries that are loaded later. |
 | For `ctypes`: rebinding the `dlopen` of `_ctypes` | Built, and taken out again: it crashed models that had worked ([303](303-deep-binding-broke-ctypes.md)). |
 | For `ctypes`: marking the clashing definitions protected | It misses imports from a sibling library, and splits a variable that two of them share. |
-| For `ctypes`: rebinding after the load | A constructor has by then used the wrong function, or written to the wrong variable. |
+| For `ctypes`: rebinding after `dlopen` returns | A constructor has by then used the wrong function, or written to the wrong variable. |
+| For Python: an audit hook that reads each file first, and gives the flag only to one that clashes | Built, and replaced. It had to guess what the loader would find, never saw `cffi`, and refused a library that both clashes and is overridden. |
+| For Python: a shim that needs the global libraries and then the new one, loaded with the flag | Not built. It needs the same guess, and changes whose search path counts. |
 | `dlmopen` for every unit | glibc has about ten namespaces, and PythonFMU needs the worker's interpreter. |
 
-**Cost.** A preloaded library no longer replaces what a model calls. FMPy still gives such a model the process's symbols, so the two can
-differ. A Python model's libraries are read as it loads them: 0.3 to 0.6 s for all those in copies of NumPy, pandas and PyArrow, none of whose 107 libraries clashes.
-A library that both clashes and is overridden through `RTLD_GLOBAL` is refused, as neither way of binding gives what its author meant.
-The 96 public FMUs that load gave the same rows before and after, in up to 500 steps. They were not run again after the change for constructors.
+**Python models.** A third tester (a model) found that the audit hook missed a name that comes from a library loaded earlier: by `RTLD_GLOBAL`, or under a `SONAME` that is not its file's name.
+One rule has replaced it (`fmi/native/own_names.c`): the loader's own order holds, but what was global before the model came goes last.
 
-**What remains,** found by a third tester (a model): a library that takes such a name from a sibling that it does not need by its file's name. Matching `SONAME`s would mend
-one half, and refusing an import that both libc and an earlier global library define the other. Neither was tried. The second half is an expected failure in `test_ctypes.py`.
+Each library's start-up code calls `__gmon_start__`, a profiler's hook, if the process has one. Ours looks at all that is new. For a name that both the process and the model define, it hides
+the process's entries, asks `dlsym` again, and stores the answer. So the loader does the searching, and it does not matter who called `dlopen`. These were checked in glibc's source:
+
+| What it relies on | Where |
+| --- | --- |
+| `_init` calls `__gmon_start__` | `crti.S` of x86-64 and AArch64, as of 2025 |
+| A library is relocated by then, and `DT_INIT` precedes its constructors | `elf/dl-init.c` |
+| An entry whose value is 0 is passed over; a reference with a version matches that version, or a definition with none | `check_match` in `elf/dl-lookup.c` |
+| `dlsym` holds the loader's lock while it calls a resolver | `dlfcn/dlsym.c`, `elf/dl-sym.c` |
+
+Three cases end the model with a message. A thread-local name has no address to store. A library without that start-up code may have run already; it is looked for after each FMI call.
+And if a library was linked to libm's `y1` while a global one of the model has its own, nothing tells which its author meant.
+
+**Cost.** A preloaded library no longer replaces what a model calls. FMPy still gives such a model the process's symbols, so the two can differ.
+The third refusal also meets a sound model that brings a maths library, loads it with `RTLD_GLOBAL`, and then loads a library of its own that was linked to libm.
+The [public FMUs](../figures/public-fmus.md) keep their bits.
+
+**As in a plain interpreter,** libc's name is still what `dlsym(RTLD_DEFAULT)` gives, and what a library gets whose own definition is loaded only after it. The AArch64 code was not run.
 
 **Test.** `tests/fmi/test_own_symbols.py` and `test_ctypes.py`. A first version asked only `dlsym` what the process defines, and missed libc's obsolete `step`.
 A second listed the files of `resources` at the start, and took any definition for a clash. A tester (a model) found that an unused function then changed a model's rows, that a program
-lost its allocator, that constructors ran in another folder, and that a library copied elsewhere was missed. Each file is now judged as it is loaded.
+lost its allocator, that constructors ran in another folder, and that a library copied elsewhere was missed. Each library is now judged as it is loaded.

@@ -19,7 +19,25 @@ those of a wild guess. A probe's verdict was only a hint, and a disagreement was
 **What remains.** A model can still tell a copy from the original: by memory that a fork wipes, by addresses or uninitialised memory, by asking for
 its signal handlers, by a shared mapping that changes, or by a write that the real disk refuses. If that first shows after the probe, the loop's other
 real units step on that scout's rows until its own real unit has caught up. They are then rebuilt, nothing of it is saved, and it happens once for a build,
-in the runs under way at that moment. Only lockstep closes it: real units that waited for each other's real rows would need a round trip for each step.
+in the runs under way at that moment.
+
+**Why only lockstep closes it.** Take a loop of A and B, at two suppliers, whose connections take one step.
+
+1. Take two models that are alike in all that a probe or an earlier step shows. At step n, one gives another output if it is a copy. Only A's real row n tells them apart.
+2. So if B's real unit must never take a wrong input, it must have A's real row n before it takes step n + 1.
+3. The same holds for A, with B's row n + 1, and for every n. Each step then waits for a message from the other supplier, which is lockstep. Scouts would gain nothing.
+
+None of these escapes that argument, so none was built:
+
+| Option | Why it does not close it |
+| --- | --- |
+| A longer probe, or two scouts that must agree | The model differs one step later, or in both copies alike. |
+| Ending a scout at each way of telling | Reading memory makes no system call, so the seal cannot see it. |
+| A fresh instance in place of each copy | Guesses are wrong inputs, so it must be sealed, and a sealed instance can differ too. Each rewind would be a replay. |
+| An unsealed instance that goes ahead and checks the rows for the real one | It takes the wrong inputs itself, with all of a real unit's effects. |
+| Short windows in a build's first run | Fewer wrong steps, but not none, and the difference may first show in a later run. |
+
+A supplier whose model must never see such an input leaves `scouts` off, which keeps its loops in lockstep.
 
 **Tests.** `tests/fmi/test_scouts.py`, `tests/host/test_copies_fleet.py`, `tests/host/test_scouts_withdrawn.py`.
 The last test of that file shows what remains, and is expected to fail.

@@ -30,5 +30,10 @@ No probe can be right for all. For any steps and parameters that it tries, there
 | --- | --- |
 | Judging by the model's imports | Most exporters' libraries import file calls, and keep their scouts. |
 | Letting scouts look at files | A scout's writes are not made, so it could get another answer than its unit: bug 24. |
+| Probing in `check`, with the scenario's parameters and length | What a model does also depends on its inputs, which only the whole loop gives. That probe would be the run. |
+| Saying "no" until a run has kept its scouts | Wrong for every model like the first row's, and a later run can still lose them. |
+
+`models` is asked before there is a scenario, and a build can keep its scouts in one scenario and lose them in another. So no yes or no for a build is right for all its runs,
+unless no run has scouts. The wrong answer costs time only: such a run goes on in lockstep, with the same rows, and its status gives the reason.
 
 **Test.** `tests/host/test_lost_scouts_fleet.py`.

@@ -13,13 +13,12 @@ that had given 6.0 no longer did. Found by a tester (a model) of that fix, befor
 **Cause.** `environ` and `Py...` are rebound only once the FMI call has returned, and allocators are dropped only from files in `binaries/`.
 The last row is what the flag means, so no repair would cure it.
 
-**Fix.** The change was undone. Bug 12's later fix gives the flag only to a library whose names clash with the process's, and has each row's answer:
-`environ` is bound rightly from the start, `Py...` is rebound as the library is loaded, allocators are dropped, and the last row is refused.
+**Fix.** The change was undone, and `environ` is bound rightly from the start.
 That also mended a C model that calls `dlopen`, then `setenv`, and then a plugin that reads `environ`, all in one FMI call.
 
-**Cost.** See bug 12.
+A tester (a model) then found the last row again through `cffi`, where 0.4.0 gave 6. It is imported after libc's `dlopen` is diverted, so all that it loaded from the model got the flag,
+as did what the model's C code loaded. Now nothing that a Python model loads gets the flag, and bug 12's rule for Python models deals with clashes.
 
-**What remains.** `cffi` is imported after libc's `dlopen` is diverted, and raises no audit event. So all that it loads from the model gets the flag, and the last row above holds for it, where 0.4.0
-gave 6. Found by a tester (a model). Binding it plainly would bring bug 12 back for it; having the diverted `dlopen` ask `python_models` was not tried. It is an expected failure.
+**Cost.** See bug 12.
 
 **Tests.** `tests/fmi/test_ctypes.py`, each with and without a clash, and the last of `tests/fmi/test_own_symbols.py`.

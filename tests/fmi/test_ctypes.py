@@ -139,10 +139,9 @@ def test_a_library_that_was_loaded_with_another_may_then_be_opened_itself(lab):
 
 
 @pytest.mark.parametrize("how", OVERRIDDEN)
-def test_a_library_that_needs_both_ways_of_binding_is_refused(lab, how):
+def test_a_library_can_have_one_name_that_clashes_and_one_that_is_overridden(lab, how):
     overridden(lab, how, CLASH)
-    done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv")
-    assert done.returncode and "RTLD_GLOBAL" in done.stderr
+    assert lab.reference()["a.y"][-1] == 6
 
 
 def test_a_library_may_be_loaded_globally_before_the_one_that_needs_it(lab):
@@ -186,22 +185,101 @@ def test_a_library_outside_the_units_own_folder_is_never_edited(lab):
     options = "--models", "models", "--shared-path", shared.parent, "-o", "out.csv"
     done = lab.convoy("reference", "run.toml", *options)
     assert shared.read_bytes() == content
-    assert done.returncode and "put it into the FMU" in done.stderr
+    assert not done.returncode and lab.read("out.csv")["a.y"][-1] == 6
 
 
-@pytest.mark.xfail(strict=True, reason="bug 12: only libraries that are needed by their file names are known")
+CALLS_STEP = "double step(double); int six(void) { return step(3); }"
+STEP = CLASHES["a function of libc"]
+# Each defines load(name, mode), which gives a library's `six`, if it has one.
+LOADERS = {
+    "ctypes": 'def load(name, mode): return getattr(ctypes.CDLL(f"{here}/{name}", mode), "six", None)',
+    "cffi": """import cffi
+ffi, kept = cffi.FFI(), []; ffi.cdef("int six(void);")
+def load(name, mode):
+    kept.append(ffi.dlopen(f"{here}/{name}", mode))
+    return getattr(kept[-1], "six", None)""",
+    "C": """c = ctypes.CDLL(here + "/c.so"); c.load.restype = ctypes.CFUNCTYPE(ctypes.c_int)
+def load(name, mode): return c.load(name.encode(), mode)""",
+}
+LOADER = [
+    '#include <dlfcn.h>\nvoid *load(char *name, int mode) { return dlsym(dlopen(name, mode | 1), "six"); }',
+    "-Wl,-rpath,$ORIGIN",
+]
+
+
+@pytest.mark.parametrize("loader", LOADERS)
+def test_global_libraries_come_first_and_the_process_last_whoever_loads_them(lab, loader):
+    """`hook` is overridden, `step` is imported, `gamma` is shared, `y1` is its own, and `j0` is libm's."""
+    a = """__attribute__((weak)) int hook(void) { return 0; }
+        double step(double), j0(double), gamma; double y1(double x) { return x; }
+        int six(void) { return hook() * step(.5) * gamma * y1(3) * j0(0); }"""
+    b, local = STEP + "double gamma = 2; int hook(void) { return 1; }", "int y1(void) { return 0; } int j0;"
+    top = 'load("local.so", 0); load("b.so", ctypes.RTLD_GLOBAL); six = load("a.so", 0)()'
+    build(lab, f"{LOADERS[loader]}\n{top}", a=a, b=b, c=LOADER, local=local)
+    assert lab.reference()["a.y"][-1] == 6
+
+
 def test_a_library_gets_a_name_from_one_that_was_loaded_globally_before_it(lab):
-    caller = "double step(double); int six(void) { return step(3); }"
-    build(lab, B_FIRST, b=CLASHES["a function of libc"], a=caller)
+    build(lab, B_FIRST, b=STEP, a=CALLS_STEP)
+    assert lab.run({"a": "m"})["a.y"][-1] == 6
+
+
+def test_or_from_one_that_was_loaded_under_a_soname(lab):
+    top = f'ctypes.CDLL(here + "/b.so"); {SIX}'
+    build(lab, top, b=[STEP, "-Wl,-soname,libsolver.so.1"], a=[CALLS_STEP, "-L.", "-l:b.so"])
     assert lab.reference()["a.y"][-1] == 6
 
 
-@pytest.mark.xfail(
-    strict=True, reason="bug 303: what cffi loads is always bound as a C model's libraries are"
-)
-def test_a_library_that_cffi_loaded_globally_overrides_a_weak_default(lab):
-    top = """import cffi
-ffi = cffi.FFI(); ffi.cdef("int six(void);")
-b = ffi.dlopen(here + "/b.so", ffi.RTLD_GLOBAL | ffi.RTLD_NOW); six = ffi.dlopen(here + "/a.so").six()"""
-    build(lab, top, a=WEAK_HOOK, b="int hook(void) { return 6; }")
+def test_or_from_one_that_it_needs_only_after_libc(lab):
+    a = [CALLS_STEP, "-Wl,--no-as-needed", "-lc", *NEEDS_B]
+    build(lab, SIX, b=STEP, a=a)
     assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("option", ["-Wl,--hash-style=sysv", "-Wl,-z,now", "-Wl,--default-symver"])
+def test_a_library_that_is_closed_and_loaded_again_is_bound_again(lab, option):
+    top = f'import _ctypes; _ctypes.dlclose(ctypes.CDLL(here + "/a.so")._handle); {SIX}'
+    build(lab, top, a=[CLASHES["a constructor's"] + "int six(void) { return use(3); }", option])
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_library_that_asks_for_deep_binding_gets_it(lab):
+    top = B_FIRST.replace('a.so"', 'a.so", os.RTLD_DEEPBIND')
+    build(lab, top, b="int gamma;", a="int gamma = 6; int six(void) { return gamma; }")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_global_variable_does_not_replace_a_function_of_libm(lab):
+    build(lab, B_FIRST, b="double j0;", a="double j0(double); int six(void) { return 6 * j0(0); }")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_library_without_start_up_code_runs_if_nothing_clashes(lab):
+    build(lab, SIX, a=["int x = 6; int six(void) { return x; }", "-nostartfiles"])
+    assert lab.reference()["a.y"][-1] == 6
+
+
+OWN_GAMMA = "int gamma = 6; int six(void) { return gamma; } void begin(void) {}"
+UNBINDABLE = {
+    "no start-up code": ("-nostartfiles", SIX, {"a": [OWN_GAMMA, "-nostartfiles"]}),
+    "none in a needed one": ("-nostartfiles", SIX, {"b": [OWN_GAMMA, "-nostartfiles"], "a": ["", *NEEDS_B]}),
+    "other start-up code": (
+        "-init",
+        f'{SIX}; ctypes.CDLL(here + "/b.so")',
+        {"a": [OWN_GAMMA, "-Wl,-init,begin"], "b": ""},
+    ),
+    "thread-local": ("thread-local", SIX, {"a": "__thread " + OWN_GAMMA}),
+    "linked to libm's": (
+        "RTLD_GLOBAL",
+        B_FIRST,
+        {"b": CLASHES["a function of libm"], "a": CALLS_STEP.replace("step", "y1")},
+    ),
+}
+
+
+@pytest.mark.parametrize("how", UNBINDABLE)
+def test_a_library_that_cannot_be_bound_rightly_is_refused(lab, how):
+    reason, top, libraries = UNBINDABLE[how]
+    build(lab, top, **libraries)
+    done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv")
+    assert done.returncode and reason in done.stderr

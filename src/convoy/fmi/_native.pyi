@@ -111,8 +111,8 @@ class Line:
     def close(self) -> None: ...
 
 def follow_units() -> None: ...
-def load_library(path: bytes, /) -> None:
-    """As a model's is loaded, and for good. A failure is left for whoever loads it next to report."""
+def put_own_names_first(never_own: bytes, /) -> None:
+    """In all that this process loads from now on, except for the names that match that POSIX pattern."""
 
 def count_loads() -> int:
     """How many libraries this process has ever loaded."""

@@ -58,16 +58,6 @@ def needed(elf: bytes) -> Iterator[str]:
         raise ValueError(error) from error
 
 
-def relocated(elf: bytes) -> set[bytes]:
-    """The names that the loader looks up for it. Raises ValueError if it is damaged."""
-    names = [each.name for each in symbols(elf)]
-    try:
-        entries = _entries(elf, _RELOCATIONS, _RELOCATION.size)
-        return {names[index] for index in {_RELOCATION.unpack_from(elf, offset)[1] for offset, _ in entries}}
-    except (struct.error, IndexError) as error:
-        raise ValueError(error) from error
-
-
 def has_static_tls(elf: bytes) -> bool:
     """Whether its thread-local data must fit in the small block that a process reserves at its start."""
     wanted = _THREAD_OFFSET[machine(elf) or 0]

@@ -8,14 +8,17 @@
  * For the first two, libc's symbol table is edited, so that the loader itself binds them before any constructor runs.
  * Python's are put right after loading, and so is the `dlopen` of a model's code, whose tail calls hide the caller.
  * The same edit gives a model the socket calls of steady.h.
+ *
+ * What a Python model loads is bound in another way: see own_names.c.
  */
 #define _GNU_SOURCE
 #include "loader.h"
+#include "object.h"
+#include "own_names.h"
 #include "steady.h"
 
 #include <dlfcn.h>
 #include <fcntl.h>
-#include <fnmatch.h>
 #include <gnu/lib-names.h>
 #include <libgen.h>
 #include <limits.h>
@@ -26,38 +29,26 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#if defined(__x86_64__)
-#define HOLDS_ADDRESS(type) (type == R_X86_64_GLOB_DAT || type == R_X86_64_JUMP_SLOT || type == R_X86_64_64)
-#else
-#define HOLDS_ADDRESS(type) (type == R_AARCH64_GLOB_DAT || type == R_AARCH64_JUMP_SLOT || type == R_AARCH64_ABS64)
-#endif
-
 static bool has_loaded_more;
 static void *(*plain_dlopen)(const char *, int);
-
-static bool lies_in_a_model(const char *path) { return path && !fnmatch("*/unit-*/fmu/*", path, 0); }
-
-/* By a model, and not the system's. The loader's name for the program itself is empty. */
-static bool is_brought(const struct link_map *map) {
-    return *map->l_name && (*map->l_name != '/' || lies_in_a_model(map->l_name));
-}
 
 /* It must end in a tail call: dlopen searches the folders of the library that its return address lies in. */
 static void *deep_dlopen(const char *file, int mode) {
     has_loaded_more = true;
-    return plain_dlopen(file, file && strstr(file, "libpython") ? mode : mode | RTLD_DEEPBIND);
+    bool is_plain = own_names_come_first || (file && strstr(file, "libpython"));
+    return plain_dlopen(file, is_plain ? mode : mode | RTLD_DEEPBIND);
 }
 
 /* Inlined, its variables would forbid its caller's tail call. */
 __attribute__((noinline)) static bool is_models_code(const void *address) {
     Dl_info info;
     struct link_map *map;
-    return dladdr1(address, &info, (void **)&map, RTLD_DL_LINKMAP) && is_brought(map);
+    return dladdr1(address, &info, (void **)&map, RTLD_DL_LINKMAP) && path_is_brought(map->l_name);
 }
 
 /* For any library, the system's too. It must also end in tail calls. */
 static void *discerning_dlopen(const char *file, int mode) {
-    if (lies_in_a_model(file) || is_models_code(__builtin_return_address(0))) return deep_dlopen(file, mode);
+    if (path_is_a_models(file) || is_models_code(__builtin_return_address(0))) return deep_dlopen(file, mode);
     return plain_dlopen(file, mode);
 }
 
@@ -84,54 +75,26 @@ static void divert_libc(void) {
     divert(plain_sendto = dlsym(libc, "sendto"), steady_sendto);
 }
 
-/* One loaded library. */
-typedef struct {
-    uintptr_t base, frozen_start, frozen_end; /* the loader has made those pages read-only */
-    const Elf64_Sym *symbols;
-    const char *names;
-    bool is_brought;
-} Object;
-
 static void *wanted(const Object *object, const char *name) {
     if (!strncmp(name + (*name == '_'), "Py", 2)) return dlsym(RTLD_DEFAULT, name);
-    return object->is_brought && !strcmp(name, "dlopen") ? deep_dlopen : NULL;
+    return !strcmp(name, "dlopen") && path_is_brought(object->path) ? deep_dlopen : NULL;
 }
 
-static void rebind(const Object *object, const Elf64_Rela *relocations, size_t size) {
-    size_t page_bytes = (size_t)getpagesize();
-    for (const Elf64_Rela *each = relocations; each < relocations + size / sizeof *each; each++) {
+static void rebind(const Object *object) {
+    EACH_RELOCATION(each, object) {
         const Elf64_Sym *symbol = object->symbols + ELF64_R_SYM(each->r_info);
         if (!HOLDS_ADDRESS(ELF64_R_TYPE(each->r_info)) || symbol->st_shndx != SHN_UNDEF) continue;
         char *address = wanted(object, object->names + symbol->st_name), **slot = (char **)(object->base + each->r_offset);
-        if (!address || *slot == address + each->r_addend) continue;
-        uintptr_t page = (uintptr_t)slot & -page_bytes;
-        bool frozen = (uintptr_t)slot >= object->frozen_start && page + page_bytes <= object->frozen_end;
-        if (frozen && mprotect((void *)page, page_bytes, PROT_READ | PROT_WRITE)) abort();
-        *slot = address + each->r_addend;
-        if (frozen) mprotect((void *)page, page_bytes, PROT_READ);
+        if (address && *slot != address + each->r_addend) object_write(object, slot, (uintptr_t)(address + each->r_addend));
     }
-}
-
-static void rebind_object(const struct link_map *map, const struct dl_phdr_info *info) {
-    Object object = {map->l_addr, .is_brought = is_brought(map)};
-    for (const Elf64_Phdr *part = info->dlpi_phdr; part < info->dlpi_phdr + info->dlpi_phnum; part++)
-        if (part->p_type == PT_GNU_RELRO)
-            object.frozen_end = (object.frozen_start = object.base + part->p_vaddr) + part->p_memsz;
-    uintptr_t entries[DT_JMPREL + 1] = {0};
-    for (const Elf64_Dyn *entry = map->l_ld; entry->d_tag != DT_NULL; entry++)
-        if (entry->d_tag <= DT_JMPREL) entries[entry->d_tag] = entry->d_un.d_val;
-    /* The loader adds the base to these, unless it cannot write to them. */
-#define ADDRESS(tag) (void *)(entries[tag] + (entries[tag] < object.base ? object.base : 0))
-    object.symbols = ADDRESS(DT_SYMTAB), object.names = ADDRESS(DT_STRTAB);
-    rebind(&object, ADDRESS(DT_RELA), entries[DT_RELASZ]);
-    rebind(&object, ADDRESS(DT_JMPREL), entries[DT_PLTRELSZ]);
 }
 
 /* Objects come in the order of their link maps. */
 static int rebind_if_next(struct dl_phdr_info *info, size_t size, void *argument) {
     struct link_map **next = argument;
     if (info->dlpi_name != (*next)->l_name) return 0;
-    rebind_object(*next, info);
+    Object object = object_of(info);
+    rebind(&object);
     return !(*next = (*next)->l_next);
 }
 
@@ -141,26 +104,22 @@ static void rebind_from(void *library) {
     if (!dlinfo(library, RTLD_DI_LINKMAP, &next)) dl_iterate_phdr(rebind_if_next, &next);
 }
 
-void *loader_load_from_here(const char *library) {
-    if (!plain_dlopen) divert_libc();
-    void *loaded = plain_dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
-    if (loaded) rebind_from(loaded);
-    return loaded;
-}
-
 /* From its own folder, as FMPy loads it: some libraries name those that they bring by a relative path. */
 void *loader_load(const char *library) {
     char folder[PATH_MAX];
     snprintf(folder, sizeof folder, "%s", library);
     int before = open(".", O_PATH | O_DIRECTORY | O_CLOEXEC);
     bool moved = before >= 0 && !chdir(dirname(folder));
-    void *loaded = loader_load_from_here(library);
+    if (!plain_dlopen) divert_libc();
+    void *loaded = plain_dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
+    if (loaded) rebind_from(loaded);
     if (moved && fchdir(before)) abort();
     if (before >= 0) close(before);
     return loaded;
 }
 
 void loader_follow_up(void *library) {
+    own_names_follow_up();
     if (!has_loaded_more || !library) return;
     has_loaded_more = false;
     rebind_from(library);

@@ -5,7 +5,6 @@
 #include <stdbool.h>
 
 void *loader_load(const char *library); /* dlerror says why it failed */
-void *loader_load_from_here(const char *library); /* its constructors see the present working folder */
 void loader_follow_up(void *library); /* after each call of a model, which may have loaded more */
 
 #endif

@@ -1,6 +1,6 @@
 /* The Python type Loop; see _native.pyi. */
 #include "line.h"
-#include "loader.h"
+#include "own_names.h"
 
 static PyObject *FailureError;
 
@@ -252,15 +252,15 @@ static PyObject *follow_units(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
-static PyObject *load_library(PyObject *module, PyObject *path) {
-    const char *file = PyBytes_AsString(path);
-    if (!file) return NULL;
-    loader_load_from_here(file);
+static PyObject *put_own_names_first(PyObject *module, PyObject *never_own) {
+    const char *pattern = PyBytes_AsString(never_own);
+    if (!pattern) return NULL;
+    own_names_begin(pattern);
     Py_RETURN_NONE;
 }
 
 static PyMethodDef FUNCTIONS[] = {
-    METHOD("load_library", load_library, METH_O),
+    METHOD("put_own_names_first", put_own_names_first, METH_O),
     METHOD("count_loads", count_loads, METH_NOARGS),
     METHOD("maths_features", maths_features, METH_NOARGS), METHOD("follow_units", follow_units, METH_NOARGS), {NULL}};
 

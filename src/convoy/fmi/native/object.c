@@ -1,0 +1,119 @@
+#define _GNU_SOURCE
+#include "object.h"
+
+#include <dlfcn.h>
+#include <fnmatch.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+Object object_of(const struct dl_phdr_info *info) {
+    static const Elf64_Dyn none = {DT_NULL};
+    Object object = {info->dlpi_name, info->dlpi_addr, info->dlpi_phdr, info->dlpi_phdr + info->dlpi_phnum, &none};
+    for (const Elf64_Phdr *part = object.parts; part < object.parts_end; part++)
+        if (part->p_type == PT_DYNAMIC) object.entries = (void *)(object.base + part->p_vaddr);
+    size_t bytes[2] = {0};
+    const Elf64_Dyn *entry = object.entries;
+    for (; entry->d_tag != DT_NULL; entry++) {
+        uintptr_t value = entry->d_un.d_val;
+        /* The loader adds the base to addresses, unless it cannot write to them. */
+        const void *address = (void *)(value + (value < object.base ? object.base : 0));
+        switch (entry->d_tag) {
+        case DT_SYMTAB: object.symbols = address; break;
+        case DT_STRTAB: object.names = address; break;
+        case DT_VERSYM: object.versions = address; break;
+        case DT_GNU_HASH: object.gnu_hash = address; break;
+        case DT_HASH: object.hash = address; break;
+        case DT_RELA: object.relocations[0].start = address; break;
+        case DT_JMPREL: object.relocations[1].start = address; break;
+        case DT_RELASZ: bytes[0] = value; break;
+        case DT_PLTRELSZ: bytes[1] = value; break;
+        }
+    }
+    object.last_entry = entry;
+    for (int i = 0; i < 2; i++) object.relocations[i].end = object.relocations[i].start + bytes[i] / sizeof(Elf64_Rela);
+    return object;
+}
+
+bool path_is_a_models(const char *path) { return path && !fnmatch("*/unit-*/fmu/*", path, 0); }
+
+/* The loader's name for the program itself is empty. */
+bool path_is_brought(const char *path) { return *path && (*path != '/' || path_is_a_models(path)); }
+
+/* Both kinds of hash table begin with their number of buckets. A bucket has the index of its first symbol, or 0. */
+static uint32_t count_buckets(const Object *object) {
+    return object->gnu_hash ? object->gnu_hash[0] : object->hash ? object->hash[0] : 0;
+}
+
+static const uint32_t *buckets(const Object *object) {
+    return object->gnu_hash ? object->gnu_hash + 4 + 2 * object->gnu_hash[2] : object->hash + 2;
+}
+
+static uint32_t next_in_bucket(const Object *object, uint32_t index) {
+    const uint32_t *chains = buckets(object) + count_buckets(object);
+    if (!object->gnu_hash) return chains[index];
+    return chains[index - object->gnu_hash[1]] & 1 ? 0 : index + 1;
+}
+
+static uint32_t first_in_bucket(const Object *object, const char *name) {
+    uint32_t gnu = 5381, old = 0;
+    for (const unsigned char *each = (const void *)name; *each; each++) {
+        gnu = gnu * 33 + *each;
+        old = (old << 4) + *each;
+        old = (old ^ (old >> 24 & 0xf0)) & 0x0fffffff;
+    }
+    return count_buckets(object) ? buckets(object)[(object->gnu_hash ? gnu : old) % count_buckets(object)] : 0;
+}
+
+const Elf64_Sym *object_find(const Object *object, const char *name, const Elf64_Sym *after) {
+    uint32_t index = after ? next_in_bucket(object, after - object->symbols) : first_in_bucket(object, name);
+    for (; index; index = next_in_bucket(object, index)) {
+        const Elf64_Sym *symbol = object->symbols + index;
+        bool has_value = symbol->st_value || (ELF64_ST_TYPE(symbol->st_info) == STT_TLS && symbol->st_shndx != SHN_UNDEF);
+        if (has_value && !strcmp(object->names + symbol->st_name, name)) return symbol;
+    }
+    return NULL;
+}
+
+bool object_is_global(const Object *object) {
+    void *program = dlopen(NULL, RTLD_NOW);
+    for (uint32_t bucket = 0; bucket < count_buckets(object); bucket++)
+        for (uint32_t index = buckets(object)[bucket]; index; index = next_in_bucket(object, index)) {
+            const Elf64_Sym *symbol = object->symbols + index;
+            void *address = (void *)(object->base + symbol->st_value);
+            if (symbol->st_value && dlsym(program, object->names + symbol->st_name) == address) return true;
+        }
+    return false;
+}
+
+bool object_has_version(const Object *object, const Elf64_Sym *symbol) {
+    return object->versions && (object->versions[symbol - object->symbols] & 0x7fff) > VER_NDX_GLOBAL;
+}
+
+bool object_needs(const Object *object, const Object *other) {
+    for (const Elf64_Dyn *entry = object->entries; entry < object->last_entry; entry++)
+        if (entry->d_tag == DT_NEEDED || entry->d_tag == DT_AUXILIARY || entry->d_tag == DT_FILTER)
+            if (!strcmp(basename(object->names + entry->d_un.d_val), basename(other->path))) return true;
+    return false;
+}
+
+static int protection(const Object *object, uintptr_t address, uintptr_t page_mask) {
+    int allowed = PROT_READ;
+    for (const Elf64_Phdr *part = object->parts; part < object->parts_end; part++) {
+        uintptr_t start = object->base + part->p_vaddr, end = start + part->p_memsz;
+        if (part->p_type == PT_GNU_RELRO && address >= (start & page_mask) && address < (end & page_mask)) return PROT_READ;
+        if (part->p_type == PT_LOAD && address >= start && address < end)
+            allowed |= (part->p_flags & PF_W ? PROT_WRITE : 0) | (part->p_flags & PF_X ? PROT_EXEC : 0);
+    }
+    return allowed;
+}
+
+void object_write(const Object *object, const void *word, uintptr_t value) {
+    uintptr_t page_mask = -(uintptr_t)getpagesize(), page = (uintptr_t)word & page_mask;
+    size_t bytes = (uintptr_t)word + sizeof value - page;
+    int allowed = protection(object, (uintptr_t)word, page_mask);
+    if (!(allowed & PROT_WRITE) && mprotect((void *)page, bytes, allowed | PROT_WRITE)) abort();
+    memcpy((void *)word, &value, sizeof value);
+    if (!(allowed & PROT_WRITE)) mprotect((void *)page, bytes, allowed);
+}

@@ -1,0 +1,43 @@
+/* Reads and edits a library that is loaded. */
+#ifndef CONVOY_OBJECT_H
+#define CONVOY_OBJECT_H
+
+#include <link.h>
+#include <stdbool.h>
+
+#if defined(__x86_64__)
+#define IS_CALL(type) (type == R_X86_64_JUMP_SLOT)
+#define HOLDS_ADDRESS(type) (IS_CALL(type) || type == R_X86_64_GLOB_DAT || type == R_X86_64_64)
+#else
+#define IS_CALL(type) (type == R_AARCH64_JUMP_SLOT)
+#define HOLDS_ADDRESS(type) (IS_CALL(type) || type == R_AARCH64_GLOB_DAT || type == R_AARCH64_ABS64)
+#endif
+
+typedef struct {
+    const char *path;
+    uintptr_t base;
+    const Elf64_Phdr *parts, *parts_end;
+    const Elf64_Dyn *entries, *last_entry; /* the last is DT_NULL */
+    const Elf64_Sym *symbols;
+    const char *names;
+    const Elf64_Half *versions; /* one for each symbol, or NULL */
+    const uint32_t *gnu_hash, *hash;
+    struct { const Elf64_Rela *start, *end; } relocations[2];
+} Object;
+
+#define EACH_RELOCATION(each, object)        \
+    for (int table = 0; table < 2; table++) \
+        for (const Elf64_Rela *each = (object)->relocations[table].start; each < (object)->relocations[table].end; each++)
+
+Object object_of(const struct dl_phdr_info *info);
+bool path_is_a_models(const char *path);
+bool path_is_brought(const char *path); /* by a model, and not the system's */
+
+/* The next entry that the loader could bind this name to. A name has one for each version. `after` is NULL at first. */
+const Elf64_Sym *object_find(const Object *object, const char *name, const Elf64_Sym *after);
+bool object_is_global(const Object *object);
+bool object_has_version(const Object *object, const Elf64_Sym *symbol);
+bool object_needs(const Object *object, const Object *other);
+void object_write(const Object *object, const void *word, uintptr_t value); /* also to a read-only page */
+
+#endif
