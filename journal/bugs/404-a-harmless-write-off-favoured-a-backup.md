@@ -15,4 +15,4 @@ An era that a broker cannot place counts as giving records up, as before.
 
 **Tests.** The two with `write_off` in their names in `tests/broker/test_timelines.py`.
 
-**Suspect,** by reading only: a broker that learns of a write-off and an acceptance together cannot place the era, and a second write-off replaces what the first had spared. A newer disk could then still lose unnamed.
+**What remained** is [bug 540](540-a-write-off-still-cost-a-newer-disk.md).

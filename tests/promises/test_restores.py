@@ -12,21 +12,21 @@ BROKERS = ["broker-1", "broker-2", "broker-3"]
 pytestmark = pytest.mark.heavy
 
 
-def back_up(cluster, *folders):
+def back_up(cluster, *folders, to="kept"):
     """All at one moment, or the claims on a later backup would show that an earlier one is old."""
     cluster.fleet.kill(*BROKERS)
     for name in BROKERS:
         for folder in folders:
-            shutil.copytree(cluster.data(name).with_name(folder), cluster.lab.folder / "kept" / name / folder)
+            shutil.copytree(cluster.data(name).with_name(folder), cluster.lab.folder / to / name / folder)
     cluster.start(*BROKERS)
 
 
-def restore(cluster):
-    cluster.fleet.kill(*BROKERS, lose_memory=True)
-    for kept in cluster.lab.folder.glob("kept/*/*"):
+def restore(cluster, names=BROKERS, source="kept"):
+    cluster.fleet.kill(*names, lose_memory=True)
+    for kept in (each for name in names for each in (cluster.lab.folder / source / name).iterdir()):
         shutil.rmtree(target := cluster.data(kept.parent.name).with_name(kept.name))
         shutil.copytree(kept, target)
-    cluster.fleet.start(*BROKERS)
+    cluster.fleet.start(*names)
 
 
 def halts(cluster):
@@ -172,3 +172,27 @@ def test_an_override_after_a_restore_needs_access_to_a_brokers_machine(lab):
         assert refused.returncode == 2 and "--code" in refused.stderr
     assert "Done" in cluster.operator("override", "--accept-loss", "--code", code).stdout
     assert not any(code.strip() in cluster.log(name) for name in BROKERS)
+
+
+def test_a_harmless_write_off_lets_no_backup_overwrite_a_newer_disk(lab):  # bug 540
+    cluster = Cluster(lab)
+    cluster.finish()
+    back_up(cluster, "data", "credentials")
+    _, (run,) = cluster.finish()
+    back_up(cluster, "data", "credentials", to="newer")
+    cluster.fleet.kill("s")
+    forget_receipts(cluster)
+    for names in BROKERS, ["broker-1"]:  # after the second, broker-3's will be the only disk in question
+        restore(cluster, names)
+        cluster.fleet.wait_ready(*BROKERS)
+        assert until(lambda: set(cluster.broker_states().values()) == {"up"}, 60)
+    cluster.fleet.kill("broker-2")
+    assert until(lambda: "No log is at risk" in cluster.operator("override", "broker-2").stdout, 60)
+    assert not cluster.operator("override", "broker-2", "--accept-loss").returncode
+    assert until(lambda: cluster.broker_states()["broker-1"] == "up", 60)
+    restore(cluster, ["broker-3"], "newer")
+    assert until(lambda: cluster.broker_states()["broker-3"] in ("up", "data lost"), 60)
+    cluster.fleet.start("s")
+    assert until(lambda: cluster.broker_states()["broker-1"] == "data lost", 60)
+    assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
+    assert until(lambda: cluster.states(run) == {run: "finished"}, 30), cluster.states(run)

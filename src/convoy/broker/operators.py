@@ -246,7 +246,7 @@ class OperatorRequests:
             if (history := await answer) is None:
                 raise Unavailable(f"{peer} did not say what its directory holds")
             histories[peer] = history
-        return cluster.logs.outranked(DIRECTORY, histories)
+        return forks.outranked(histories)
 
     async def _accept_losses(self, accept: bool) -> Callable[[], str]:
         logs = self._cluster.logs

@@ -146,10 +146,8 @@ class Engine:
             self._distrust_ends()
         self._raise_settled(envelope.settled)
         if envelope.written_off != ledger.written_off:
-            in_order = envelope.accepted == ledger.accepted and {*ledger.written_off} <= {
-                *envelope.written_off
-            }
-            self._write_off(envelope.written_off, envelope.dispensable, envelope.spared, in_order)
+            self._learn_eras(envelope)
+            self._write_off(envelope.written_off, envelope.dispensable, envelope.spared)
         if envelope.accepted > ledger.accepted:
             # An acceptance empties the claims, so any of ours were made after we had heard of this one.
             self._accept_losses(envelope.accepted, is_old=state.name in envelope.claims)
@@ -405,21 +403,20 @@ class Engine:
             self._state.note_loss(evidence)
         self._merge.begin_life(ledger.lives[self._state.name])
 
+    def _learn_eras(self, envelope: m.Envelope) -> None:
+        """A sender that has missed one of the overrides known here numbers its eras in another way."""
+        ledger, known = self._state.ledger, self._state.overrides
+        if envelope.accepted >= ledger.accepted and {*ledger.written_off} <= {*envelope.written_off}:
+            ledger.harmless_eras += tuple(each for each in envelope.harmless_eras if each > known)
+            ledger.sparing_eras += tuple(each for each in envelope.sparing_eras if each > known)
+
     def _write_off(
-        self,
-        names: Iterable[str],
-        dispensable: Iterable[str] = (),
-        spared: Spared | None = None,
-        in_order: bool = True,
+        self, names: Iterable[str], dispensable: Iterable[str] = (), spared: Spared | None = None
     ) -> None:
-        """Unless it comes `in_order`, this broker cannot tell which eras it began."""
         ledger = self._state.ledger
         written_off = tuple(sorted({*ledger.written_off, *names}))
         if written_off != ledger.written_off:
             ledger.dispensable += tuple(sorted(set(dispensable) - set(ledger.written_off)))
-            new, first = set(written_off) - set(ledger.written_off), self._state.overrides + 1
-            if in_order and new <= set(ledger.dispensable):
-                ledger.harmless_eras += tuple(range(first, first + len(new)))
             ledger.written_off, ledger.spared = written_off, spared
             self._state.outbox.store_ledger(ledger)
             for name in written_off:

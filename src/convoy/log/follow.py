@@ -2,7 +2,7 @@
 
 from convoy.log.election import Elections
 from convoy.log.messages import Ack, Append, Retire, Summary
-from convoy.log.model import Position, era
+from convoy.log.model import Position
 from convoy.log.replica import Replica
 from convoy.log.state import LogState
 
@@ -29,7 +29,7 @@ def _take(state: LogState, replica: Replica, append: Append) -> bool:
             continue
         if record.index <= head.saved:
             last_saved = replica.position_at(head.saved)
-            if era(append.epoch) <= era(last_saved[0]):
+            if last_saved >= state.given_up_before(replica.log, append.epoch):
                 state.note_missing(replica.log, last_saved)
                 return False
             replica.give_up(record.index)

@@ -5,8 +5,6 @@ customer, so after an accepted loss it gives way to records that were. A copy's 
 that part begins.
 """
 
-from collections.abc import Callable
-
 from msgspec import Struct
 
 from convoy.log.model import START, Position
@@ -15,41 +13,37 @@ from convoy.log.state import LogState
 
 
 class History(Struct, frozen=True, array_like=True):
-    """A copy of a log, without what was written in doubt."""
+    """A copy of a log, as it counts once a loss is accepted."""
 
-    ends: list[Position]  # the last record of each epoch
-    saved: Position
-
-    @property
-    def position(self) -> Position:
-        return max(self.ends, default=START)
+    ends: list[Position] = []  # the last record of each epoch
+    saved: Position = START  # in no doubt
+    rank: Position = START  # it gives way to no saved record up to here
 
     def has(self, position: Position) -> bool:
         return position == START or any(end[0] == position[0] and end >= position for end in self.ends)
 
 
-def history(replica: Replica) -> History:
+def history(state: LogState, replica: Replica) -> History:
+    """A broker that catches up in doubt may fetch an override's choice, which no older record may undo."""
     head = replica.head
-    length = head.in_doubt - 1 if head.in_doubt else head.length
-    lasts = [*(first - 1 for _, first in head.epochs if first <= length), length]
-    ends = [replica.position_at(last) for last in lasts if last]
-    return History(ends, replica.position_at(min(head.saved, length)))
-
-
-def outranked(histories: dict[str, History], gave_up: Callable[[Position, Position], bool]) -> list[str]:
-    """The brokers with saved records that the best copy lacks, and that no override has given up."""
-    best = max(histories.values(), key=lambda each: each.position)
-    return sorted(
-        name
-        for name, each in histories.items()
-        if not best.has(each.saved) and not gave_up(each.saved, best.position)
+    lasts = [*(first - 1 for _, first in head.epochs), head.length]
+    sure = head.in_doubt - 1 if head.in_doubt else head.length
+    return History(
+        [replica.position_at(last) for last in lasts if last],
+        replica.position_at(min(head.saved, sure)),
+        max(replica.position_at(sure), state.given_up_before(replica.log, replica.position[0])),
     )
+
+
+def outranked(histories: dict[str, History]) -> list[str]:
+    """The brokers with saved records that the best copy lacks."""
+    best = max(histories.values(), key=lambda each: (each.rank, each.ends[-1:]))
+    return sorted(name for name, each in histories.items() if not best.has(each.saved))
 
 
 def give_way(state: LogState, replica: Replica, saved: Position) -> None:
     """Drops what was written in doubt, if only that ranks this copy above a peer's record that it lacks."""
-    outranks = history(replica).position < saved < replica.position
-    if outranks and not replica.has(saved) and not state.gave_up(replica.log, saved, replica.position):
+    if history(state, replica).rank < saved < replica.position and not replica.has(saved):
         replica.give_up(replica.head.in_doubt)
 
 

@@ -11,7 +11,6 @@ from convoy.log.model import (
     DIRECTORY,
     FIRST_USER_KIND,
     MAX_RECORD_BYTES,
-    START,
     Head,
     Members,
     Position,
@@ -280,6 +279,9 @@ class Logs(Engine):
         kept = sorted(spared, key=lambda log: (log != DIRECTORY, log))[:_MOST_SPARED]
         waivers = {log: self.waivers_of(log) for log in kept}
         after = Spared(tuple(sorted(lost.union(ledger.written_off))), ledger.accepted, waivers)
+        eras = tuple(range(self.overrides + 1, ledger.accepted + len(after.written_off) + 1))
+        ledger.harmless_eras += eras if risks_nothing else ()
+        ledger.sparing_eras += eras if DIRECTORY in waivers else ()
         self._write_off(lost, lost if risks_nothing else (), after)
 
     def _removed(self) -> frozenset[str]:
@@ -330,10 +332,7 @@ class Logs(Engine):
 
     def history(self, log: str) -> forks.History:
         replica = self._state.replicas.get(log)
-        return forks.history(replica) if replica else forks.History([], START)
-
-    def outranked(self, log: str, histories: dict[str, forks.History]) -> list[str]:
-        return forks.outranked(histories, lambda saved, best: self._state.gave_up(log, saved, best))
+        return forks.history(self._state, replica) if replica else forks.History()
 
     def note_loss(self, evidence: str) -> None:
         self._state.note_loss(evidence)

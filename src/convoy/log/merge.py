@@ -207,7 +207,9 @@ class Merge:
         ledger = self._ledger
         remembered = ledger.circles + ledger.quorums if ledger.forgetful else None
         replicas = self._state.replicas
-        saved = {log: forks.history(replicas[log]).saved for log in ask.in_doubt if log in replicas}
+        saved = {
+            log: forks.history(self._state, replicas[log]).saved for log in ask.in_doubt if log in replicas
+        }
         answer = Answer(
             ledger.lives, recovered_for, summaries, ledger.veterans, remembered,
             self._state.peers.listed, self._state.removed, saved,

@@ -202,7 +202,9 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     slow: bool = False  # the sender's disk has lately been slow
     claims: Counts = {}  # what the sender has heard of all brokers' commits
     spared: Spared | None = None  # as in the sender's ledger, until the receiver has heard of that override
-    settled: int = 0  # as in the sender's ledger
+    settled: int = 0  # these three are as in the sender's ledger
+    harmless_eras: tuple[int, ...] = ()
+    sparing_eras: tuple[int, ...] = ()
 
 
 def payload_bytes(message: Message) -> int:

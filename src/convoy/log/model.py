@@ -114,6 +114,7 @@ class Ledger(Struct):
     dispensable: tuple[str, ...] = ()  # those of `written_off` whose going put no log at risk
     spared: Spared | None = None
     harmless_eras: tuple[int, ...] = ()  # known to have been begun by writing off dispensable brokers
+    sparing_eras: tuple[int, ...] = ()  # or by a write-off that put the directory at no risk
     settled: int = 0  # so many overrides are known to have reached every broker
     predates_override: bool = False  # its directory is from a backup made before the last of those
     claims: Counts = {}  # what it has heard of the others' commits

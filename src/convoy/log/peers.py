@@ -202,6 +202,7 @@ class Peers:
                     told, commits if life == ledger.lives.get(name) else 0, ledger.dispensable,
                     self.slow,
                     claims=ledger.claims, settled=ledger.settled,
+                    harmless_eras=ledger.harmless_eras, sparing_eras=ledger.sparing_eras,
                     spared=None if peer.written_off == ledger.written_off else ledger.spared,
                 )  # fmt: skip
                 self._send(name, envelope)

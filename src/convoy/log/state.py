@@ -8,7 +8,7 @@ from random import Random
 from typing import Protocol
 
 from convoy.log.messages import Fetch, Message, Seek
-from convoy.log.model import DIRECTORY, Head, Ledger, Members, Position, Reader, era, family
+from convoy.log.model import DIRECTORY, ERA_EPOCHS, Head, Ledger, Members, Position, Reader, era, family
 from convoy.log.outbox import Outbox
 from convoy.log.peers import Peers
 from convoy.log.replica import Replica, require
@@ -67,14 +67,19 @@ class LogState:
         """How often an operator has given up saved records, or a broker that may have held some."""
         return self.ledger.accepted + len(self.ledger.written_off)
 
-    def gave_up(self, log: str, saved: Position, later: Position) -> bool:
-        """Whether an override between two records of a log may have given up the first."""
+    def given_up_before(self, log: str, epoch: int) -> Position:
+        """A master of this epoch may rightly lack a saved record only if it lies before this position.
+
+        That is the start of the last era that may have put the log at risk.
+        """
         ledger, spared = self.ledger, self.ledger.spared
-        eras = set(range(era(saved[0]) + 1, era(later[0]) + 1)).difference(ledger.harmless_eras)
+        eras = set(range(era(epoch) + 1)).difference(ledger.harmless_eras)
+        if log == DIRECTORY:
+            eras.difference_update(ledger.sparing_eras)
         if spared and (waivers := spared.waivers.get(log)) is not None:
             last_risk = waivers + len(ledger.dispensable) if waivers else 0  # its era, at the latest
             eras.difference_update(range(last_risk + 1, spared.accepted + len(spared.written_off) + 1))
-        return bool(eras)
+        return ERA_EPOCHS * max(eras), 0
 
     def note_loss(self, evidence: str) -> None:
         ledger = self.ledger
