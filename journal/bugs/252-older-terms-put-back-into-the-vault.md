@@ -8,11 +8,11 @@ A host that then fetched the build for a run offered it to that customer again. 
 **Fix.** A build from the vault serves only customers whose runs pin it, whatever its terms say. The terms can only narrow that, so putting back old ones
 gains no more than deleting them.
 
-Since bug 421, hosts also state the terms on which they last held a build, and those hold beside the vault's.
+Since bug 421, hosts also state the terms on which they last held a build, and those hold beside the vault's. Since [541](541-a-closed-build-opened-with-its-hosts-end.md) they outlast the host's disk, and for a build that it had replaced, its revocation.
 
-**What remains.** If every host that held the owner's file has lost its disk or been revoked, then for those customers, whoever writes to the vault can widen the build's parameters and outputs, up to the owner's present policy for the model.
-To close that, the brokers would have to keep a host's statement against its own later word. Refusing such builds instead would stall the accepted runs that the vault is there to save.
+**What remains.** If every host that held the owner's file is revoked before its terms for the model differ from the build's, only the vault knows them. For customers who pin the build, whoever writes to the vault can then widen its parameters and outputs,
+up to the owner's present policy for the model. A revocation is how an owner lifts a dead host's policy, and the brokers cannot tell whether that is meant. Keeping those terms, or refusing such builds, would stall the accepted runs that the vault is there to save.
 
 **Cost.** Once no host that had the owner's file is left to offer a replaced build, a customer with no run on it cannot begin one.
 
-**Tests.** `test_older_terms_in_the_vault_open_a_build_to_no_other_customer` in `tests/host/test_closed_builds.py`. The test after it shows what remains, and is expected to fail.
+**Tests.** `test_older_terms_in_the_vault_open_a_build_to_no_other_customer` in `tests/host/test_closed_builds.py`. The test after it has an emptied host, and a revoked one, for which it is expected to fail.

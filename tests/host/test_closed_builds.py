@@ -5,21 +5,26 @@ import hashlib
 import re
 import shutil
 from collections import Counter
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 from msgspec import structs
-from support.lab import U, Y, var
+from support.lab import GAIN, U, Y, var
 from support.library import hurry, offered, opened, pin, put, refresh_until, settle
 from support.supplier import host_config
 from support.trust import wait_for
 
+from convoy.broker import quota
+from convoy.fleet.fleet import Fleet
 from convoy.host import former, shelf
 from convoy.host.config import Policy
 from convoy.host.model_folder import scan
+from convoy.host.rulebook import Rulebook
 from convoy.host.version import Version
 from convoy.scenario.plan import GroupSpec, UnitSpec
-from convoy.wire.terms import Terms
+from convoy.wire.hosting import Elsewhere
+from convoy.wire.terms import Statement, Terms
 
 OPEN = Policy(customers=("korvath", "rival"))
 NARROW = Policy(customers=("korvath",), parameters=())
@@ -241,7 +246,7 @@ def test_no_broker_stores_what_a_misspelt_table_or_a_file_with_an_error_would_hi
     assert b"battery_cell" in stored and b"silicon_share" not in stored
 
 
-def older_terms_put_back(tmp_path, check):
+def older_terms_put_back(tmp_path, check, recalls=False):
     """The owner narrows a build and replaces it. Its earlier terms return to the vault, and a run pins it."""
     config = host_config(tmp_path, defaults=OPEN)
     old = put(config, "old")
@@ -253,6 +258,8 @@ def older_terms_put_back(tmp_path, check):
         older = path.read_bytes()
         await change(library, config, NARROW)
         await refresh_until(library, lambda: b"rival" not in path.read_bytes())
+        agent = Mock(config=config, library=library, statement=None)
+        Rulebook(agent).offer()
         library.close()
         await library._depot._tasks.idle()
         shutil.rmtree(config.data)
@@ -260,6 +267,9 @@ def older_terms_put_back(tmp_path, check):
         put(config, "new")
         config.defaults = OPEN
         library = await opened(config)
+        if recalls:
+            emptied = Rulebook(Mock(config=config, library=library, statement=None))
+            emptied.hear("b1", Elsewhere([], agent.statement), ["b1"])
         pin(library, old)
         await refresh_until(library, lambda: interface(library, old))
         assert allows(library, old, "korvath")
@@ -273,24 +283,39 @@ def test_older_terms_in_the_vault_open_a_build_to_no_other_customer(tmp_path, mo
     assert not older_terms_put_back(tmp_path, lambda library, old: allows(library, old, "rival"))
 
 
-@pytest.mark.xfail(strict=True, reason="bug 252: only the vault knows what a replaced build had published")
-def test_older_terms_in_the_vault_publish_no_more_of_a_build(tmp_path, monkeypatch):
+ONLY_THE_VAULT = pytest.mark.xfail(strict=True, reason="bug 252: a revocation lifts the host's policy")
+
+
+@pytest.mark.parametrize("host", ["emptied", pytest.param("revoked", marks=ONLY_THE_VAULT)])
+def test_older_terms_in_the_vault_publish_no_more_of_a_build(tmp_path, monkeypatch, host):
     hurry(monkeypatch)
-    assert not older_terms_put_back(tmp_path, lambda library, old: allows(library, old, "korvath", x0=1.0))
+    assert not older_terms_put_back(
+        tmp_path, lambda library, old: allows(library, old, "korvath", x0=1.0), recalls=host == "emptied"
+    )
 
 
-@pytest.mark.parametrize("other_host", ["has a run on it", "is down"])
-def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, other_host):
-    def build(gain):
-        lab.fmu("lag", [U, Y], step=f"R[2] += {gain} * h; usleep(1000);")
-        return hashlib.sha256((lab.folder / "models/s/lag.fmu").read_bytes()).hexdigest()
+def build(lab, gain):
+    lab.fmu("lag", [U, Y, GAIN], step=f"R[2] += {gain} * h; usleep(1000);")
+    return hashlib.sha256((lab.folder / "models/s/lag.fmu").read_bytes()).hexdigest()
 
-    def current():
-        """With the number of hosts that offer it."""
-        listed = msgspec.json.decode(lab.convoy("models", "--json").stdout)
-        return [(each["sha256"], listed["hosts"]["s/lag"]) for each in listed["models"]]
 
-    old = build(7)
+def current(lab):
+    """With the number of hosts that offer it."""
+    listed = msgspec.json.decode(lab.convoy("models", "--json").stdout)
+    return [(each["sha256"], listed["hosts"]["s/lag"]) for each in listed["models"]]
+
+
+@pytest.mark.parametrize(
+    ("other_host", "closer"),
+    [
+        ("has a run on it", "stays"),
+        ("is down", "stays"),
+        ("is down", "is revoked"),
+        ("is down", "is emptied"),
+    ],
+)
+def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, other_host, closer):
+    old = build(lab, 7)
     lab.up(hosts=2)
     pinning = lab.scenario("old", {"a": ("lag", f'version = "{old}"')})
     if other_host == "is down":
@@ -299,12 +324,22 @@ def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, 
         lab.wait(lab.submit(lab.scenario("long", {"a": "lag"}, stop=100_000)), lambda run: run["saved_step"])
     file = lab.dir / "nodes/s-1/host.toml"
     file.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", opening := file.read_text()))
-    wait_for(lambda: not current())
-    new = build(1)
+    wait_for(lambda: not current(lab))
+    new = build(lab, 1)
     file.write_text(opening)
+    if closer != "stays":  # bug 541
+        lab.fleet("start", "s-2")
+        wait_for(lambda: current(lab) == [(new, 2)])
+        lab.fleet("kill", "s")
+    if closer == "is revoked":
+        lab.convoy("revoke", "s", "s-1", "--profile", Fleet(lab.dir).operator_profile).check_returncode()
+    if closer == "is emptied":
+        shutil.rmtree(file.with_name("data"))
+        lab.fleet("start", "s-1")
+        wait_for(lambda: current(lab) == [(new, 1)])
     if other_host == "is down":
         lab.fleet("start", "s-2")
-    wait_for(lambda: current() == [(new, 2)])
+    wait_for(lambda: current(lab) == [(new, 1 if closer == "is revoked" else 2)])
     assert lab.convoy("submit", pinning).returncode == 2
     assert lab.run({"a": "lag"})["a.y"][1] == 0.1
 
@@ -335,3 +370,11 @@ def test_a_host_remembers_the_terms_of_a_models_last_deleted_builds():
     assert list(terms) == [f"lag/{number}" for number in range(11, 20)]
     assert former.to_state(terms, {"lag": Terms(("19",), seats=1)}).keys() == terms.keys() - {"lag/19"}
     assert not former.to_state(terms, {"pump": Terms()})
+
+
+def test_the_brokers_keep_the_newest_terms_of_revoked_hosts_builds_and_none_of_their_models():
+    kept = []
+    for number in range(8):
+        terms = {"lag": Terms(), "lag/same": Terms(), f"lag/{number}": Terms(("x" * 1_000_000,))}
+        kept = quota.bequeathed(kept, f"s-{number}", Statement(1, terms))
+    assert [each.model for each in kept] == ["lag/7", "lag/same", "lag/6", "lag/5", "lag/4"]

@@ -44,7 +44,7 @@ from convoy.broker.register import Register
 from convoy.wire.identity import Identity
 from convoy.wire.requests import Act
 from convoy.wire.revocation import Revocation
-from convoy.wire.terms import Statement
+from convoy.wire.terms import Shared, Statement
 
 _REVOKED_REVISIONS = 1 << 20  # more than a host's statements can be ahead of the directory
 _SIGN_OUTS = 1000  # far more than a user makes in the day that a cookie lasts
@@ -78,6 +78,8 @@ class Directory:
         self._remembered = quota.Remembered()
         self.models = self._remembered.models
         self.statements: dict[str, dict[str, Statement]] = {}  # by supplier and host
+        # By supplier, newest first: the terms on which revoked hosts had last held replaced builds.
+        self.bequests: dict[str, list[Shared]] = {}
         self.statements_version = 0
         self.stated_at: dict[str, tuple[int, int]] = {}  # by supplier: the last entry that changed those
         self.early_hosts: set[str] = set()  # whose terms were last saved before 0.5.0
@@ -304,6 +306,7 @@ class Directory:
         for host in gone:
             statement = hosts.pop(host)
             theirs.update(statement.terms)
+            self.bequests[supplier] = quota.bequeathed(self.bequests.get(supplier, []), host, statement)
             self._lifted[supplier, host] = statement.revision
         if supplier in self.statements:  # its hosts may know terms of this one that a restore has taken away
             self.statements_version, self.stated_at[supplier] = self.version, (self.epoch, self.version)

@@ -66,6 +66,8 @@ class Statements:
             for host, statement in self._of(supplier):
                 for key in statement.terms.items():
                     holders.setdefault(key, []).append(host)
+            for each in self._directory.bequests.get(supplier, ()):
+                holders.setdefault((each.model, each.terms), []).extend(each.hosts)
         return self._holders[supplier]
 
     def terms(self, supplier: str) -> dict[str, list[Terms]]:

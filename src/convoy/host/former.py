@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from convoy.host.version import Version, unlimited
-from convoy.wire.terms import Terms
+from convoy.wire.terms import Names, Statement, Terms
 
 Former = dict[str, Terms]
 """By `Version.label`, oldest first. It is stored."""
@@ -33,6 +33,18 @@ def to_state(former: Former, present: Mapping[str, Terms]) -> Former:
         for label, terms in former.items()
         if _model(label) in present and terms != unlimited(present[_model(label)])
     }
+
+
+def recalled(former: Former, stated: Statement) -> Former:
+    """With what this host had stated before it lost its disk."""
+    alike = (label for label in stated.builds if _model(label) in stated.terms)
+    earlier = stated.of_builds | {label: unlimited(stated.terms[_model(label)]) for label in alike}
+    return {label: terms for label, terms in earlier.items() if label not in former} | former
+
+
+def unstated(former: Former, stated: Mapping[str, Terms]) -> Names:
+    """The builds for which their model's terms stand in."""
+    return tuple(sorted(label for label in former if _model(label) in stated and label not in stated))
 
 
 def _model(label: str) -> str:

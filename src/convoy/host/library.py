@@ -33,7 +33,7 @@ from convoy.scenario.wording import printable, quoted, suggestion
 from convoy.vault.access import in_thread
 from convoy.wire.background import Background
 from convoy.wire.hosting import Offered
-from convoy.wire.terms import EVERYONE, Terms
+from convoy.wire.terms import EVERYONE, Statement, Terms
 
 logger = logging.getLogger(__name__)
 
@@ -120,6 +120,12 @@ class Library:
     def _stated(self, version: Version) -> frozenset[Terms]:
         own = self.former.get(version.label) if version.borrowers is not None else None
         return self._config.elsewhere.get(version.label, frozenset()) | ({own} if own else set())
+
+    def recall(self, stated: Statement) -> None:
+        """Takes what the brokers have of this host's earlier word."""
+        known = former.updated(former.recalled(self.former, stated), self._versions.values())
+        self._offers_stale |= known != self.former
+        self.former = known
 
     def held(self) -> set[str] | None:
         """The models in the folder or still on offer. None until the folder has been read."""

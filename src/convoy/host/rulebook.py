@@ -68,6 +68,7 @@ class Rulebook:
         self._heard: dict[str, Elsewhere] = {}  # by broker
         self._newest = Elsewhere([], None)  # from the best directory heard of, whose broker may have gone
         self._revision = 0
+        self._earlier: Statement | None = None  # this host's, until the library has taken it in
         self._differences: set[str] = set()
 
     @property
@@ -93,6 +94,9 @@ class Rulebook:
         held, before = self._agent.library.held(), self._agent.statement
         if held is None:
             return False
+        if self._earlier:
+            self._agent.library.recall(self._earlier)
+            self._earlier = None
         own = {model: self._config.terms_of(model) for model in sorted(held | self._config.policy.keys())}
         absent = tuple(sorted(own.keys() - held))
         terms = offers.stated(former.to_state(self._agent.library.former, own) | own, absent)
@@ -100,9 +104,10 @@ class Rulebook:
         for model in sorted(unstated.keys() - self.unstated.keys()):
             logger.error("%s: %s", printable(model), _TOO_LONG)
         self.unstated = unstated
-        if before is None or (before.terms, before.absent) != (terms, absent):
+        builds = offers.named(former.unstated(self._agent.library.former, terms), terms, absent)
+        if before is None or (before.terms, before.absent, before.builds) != (terms, absent, builds):
             self._revision += 1
-            self._agent.statement = Statement(self._revision, terms, absent)
+            self._agent.statement = Statement(self._revision, terms, absent, builds)
         shared = self.shared
         differences = {f"{m}: {text}" for m in held for text in disagreements(self._config, m, shared)}
         for text in sorted(differences - self._differences):
@@ -118,7 +123,13 @@ class Rulebook:
         known, own = message.own, self._agent.statement
         if known:  # it may be from an earlier life of this host, which the next statement must go past
             self._revision = max(self._revision, known.revision)
-            if own and known.revision >= own.revision and (known.terms, known.held) != (own.terms, own.held):
+            if self._earlier is None or known.revision > self._earlier.revision:
+                self._earlier = known
+            if (
+                own
+                and known.revision >= own.revision
+                and structs.replace(known, revision=own.revision) != own
+            ):
                 self._agent.statement = None
         elsewhere = by_model(self.shared)
         if elsewhere != self._config.elsewhere:

@@ -85,6 +85,12 @@ def stated(terms: Mapping[str, Terms], absent: tuple[str, ...] = ()) -> dict[str
     return fitting
 
 
+def named(builds: tuple[str, ...], terms: dict[str, Terms], absent: tuple[str, ...]) -> tuple[str, ...]:
+    """The builds, if a statement has room for them. They close no model."""
+    fits = len(msgspec.msgpack.encode(Statement(1 << 52, terms, absent, builds))) <= MAX_STATEMENT_BYTES
+    return builds if fits else ()
+
+
 def in_parts(offer: Offer) -> Iterator[OfferPart | Offer]:
     """Messages that are each quick to decode and to judge."""
     models: list[Offered] = []

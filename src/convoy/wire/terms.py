@@ -50,6 +50,11 @@ class Statement(Struct, frozen=True):
     revision: Number
     terms: dict[str, Terms]
     absent: Names = ()  # the models that it only names
+    builds: Names = ()  # each `MODEL/SHA256` that it last held on its model's present terms
+
+    @property
+    def of_builds(self) -> dict[str, Terms]:
+        return {label: terms for label, terms in self.terms.items() if "/" in label}
 
     @property
     def held(self) -> set[str]:
