@@ -156,9 +156,45 @@ def test_a_second_computation_that_keeps_beginning_again_is_no_progress(tmp_path
     assert keeps_the_rule(tmp_path, status_at) == kept
 
 
-@pytest.mark.xfail(strict=True, reason="bug 437: each stalled status renews the deadline")
 def test_a_stall_of_a_moment_earns_no_second_start(tmp_path):
     def status_at(at_s):
         return {"saved_step": -1 if at_s < 75 else at_s, "state": "stalled" if at_s == 35 else "running"}
 
     assert not keeps_the_rule(tmp_path, status_at, [outage("birch-1", 34, 36)])
+
+
+@pytest.mark.parametrize(("until_s", "kept"), [(95, True), (105, False)])
+def test_a_stall_puts_off_a_start_that_has_not_begun(tmp_path, until_s, kept):
+    def status_at(at_s):
+        return {"saved_step": -1 if at_s < until_s else at_s, "state": "stalled" if at_s < 50 else "running"}
+
+    faults = [outage(host, 0, 50) for host in ("ash-1", "ash-2")]
+    assert keeps_the_rule(tmp_path, status_at, faults) == kept
+
+
+@pytest.mark.parametrize(("recovered_s", "kept"), [(70, True), (35, False)])
+def test_a_recovery_leaves_no_time_over(tmp_path, recovered_s, kept):
+    def status_at(at_s):
+        return {"saved_step": standing(40, 30)(at_s), "recoveries": [REPLAYED] * (at_s >= recovered_s)}
+
+    assert keeps_the_rule(tmp_path, status_at, [outage("ash-1", 30, 31)]) == kept
+
+
+@pytest.mark.parametrize(("from_s", "seconds", "kept"), [(100, 36, True), (100, 37, False), (105, 7, False)])
+def test_the_second_computation_gets_its_models_time_to_start_and_no_more(tmp_path, from_s, seconds, kept):
+    """Any run may stand for 6 of these statuses."""
+
+    def status_at(at_s):
+        repeated_step = max(standing(from_s, seconds)(at_s) - 100, 0)
+        return {"saved_step": at_s if at_s < 100 else 1000, "repeated_step": repeated_step}
+
+    assert keeps_the_rule(tmp_path, status_at) == kept
+
+
+@pytest.mark.parametrize(("until_s", "kept"), [(95, True), (105, False)])
+def test_the_audit_of_a_restore_is_a_start_of_its_own(tmp_path, until_s, kept):
+    def status_at(at_s):
+        rebuilds = {"recoveries": [RESTORED] * (at_s >= 62), "moves": [REPLAYED] * (at_s >= until_s)}
+        return {"saved_step": standing(30, until_s - 30)(at_s), **rebuilds}
+
+    assert keeps_the_rule(tmp_path, status_at, [outage("ash-1", 30, 31)]) == kept

@@ -3,12 +3,13 @@
 import itertools
 from bisect import bisect
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from functools import cache
 from typing import NamedTuple
 
 from convoy.checker.events import ENDED, Call, End, Exit, Fault, Run, Status, told
 from convoy.checker.record import Record
-from convoy.checker.slow_starts import Allowances
+from convoy.checker.slow_starts import Starts
 
 SETTLE_S = 10.0  # twice the target for noticing a fault and for going on after it
 _PROGRESS_S = 5.0
@@ -25,6 +26,11 @@ class Spell(NamedTuple):
     @property
     def out(self) -> set[str]:
         return {node for fault in self.faults if fault.effect == "outage" for node in fault.nodes}
+
+    @property
+    def unusable(self) -> set[str]:
+        """Draining hosts too."""
+        return {node for fault in self.faults if fault.effect != "worker" for node in fault.nodes}
 
     def holds(self, call: Call, after_s: float = 0.0) -> bool:
         return self.from_s + after_s < call.asked_s and call.answered_s < self.to_s
@@ -109,34 +115,48 @@ def lost_suppliers_stall(record: Record, tally: Counter[str]) -> Iterator[str]:
 
 def others_go_on(record: Record, tally: Counter[str]) -> Iterator[str]:
     """With a majority and a host of each of its suppliers, a run is not stalled, and saves steps."""
-    suppliers = _suppliers(record)
-    lacking = {spell.from_s for spell in spells(record) if _may_lack_majority(record, spell)}
-    absent = {spell.from_s: spell.out | record.leavers(spell.to_s) for spell in spells(record)}
-    sightings, victims, allowances = record.sightings(), dict[float, str](), Allowances(record)
+    suppliers, every = _suppliers(record), list(spells(record))
+    lacking = {spell.from_s for spell in every if _may_lack_majority(record, spell)}
+    absent = {spell.from_s: spell.out | record.leavers(spell.to_s) for spell in every}
+    sightings, victims = record.sightings(), dict[float, str]()
+
+    def may_wait(spell: Spell, name: str) -> bool:
+        partial = any(fault.effect == "partial" for fault in spell.faults)
+        lost = _unreachable(record, spell.unusable) & suppliers[name]
+        return partial or bool(lost) or spell.from_s in lacking
+
+    @cache
+    def starts(id: str) -> Starts:
+        waits = [(spell.from_s, spell.to_s) for spell in every if may_wait(spell, sightings[id][0][1].name)]
+        return Starts(record, sightings[id], waits, SETTLE_S)
+
     for spell, seen in _open_runs(record, SETTLE_S):
         id = seen[0][1].id
-        if any(fault.effect == "partial" for fault in spell.faults):
-            continue
-        unusable = {n for f in spell.faults if f.effect != "worker" for n in f.nodes}  # draining hosts too
-        if _unreachable(record, unusable) & suppliers[seen[0][1].name] or spell.from_s in lacking:
+        if may_wait(spell, seen[0][1].name):
             continue
         seen = [(call, run) for call, run in seen if call.broker not in absent[spell.from_s]]
         tally["statuses that had to go on"] += len(seen)
-        if halt := _halt(seen, allowances):
+        if halt := _halt(seen, starts(id)):
             # A paused worker looks like a slow step, and is given a minute. But it serves only one run.
             near = (f for f in spell.faults if f.effect == "worker" and _may_have_hit(f, sightings[id]))
             if not any(f.shared or victims.setdefault(f.began_s, id) == id for f in near):
-                yield f"{id}: {halt}, with only {sorted(unusable)} out since {spell.from_s:.2f}"
+                yield f"{id}: {halt}, with only {sorted(spell.unusable)} out since {spell.from_s:.2f}"
 
 
-def _halt(seen: list[tuple[Call, Run]], allowances: Allowances) -> str | None:
+def _halt(seen: list[tuple[Call, Run]], starts: Starts) -> str | None:
     if stalled := [(call, run) for call, run in seen if run.state == "stalled"]:
         call, run = stalled[0]
         return f"stalled for {run.waiting_for}, from {told(call)}"
-    for run, first, last in _standstills([(call, run) for call, run in seen if run.state == "running"]):
-        stands = last.asked_s - first.answered_s > _PROGRESS_S
-        if stands and last.asked_s > allowances.started_by_s(run, last) + SETTLE_S + _PROGRESS_S:
-            return f"no step saved from {told(first)} to {told(last)}"
+    for same in _standstills([(call, run) for call, run in seen if run.state == "running"]):
+        if _too_long(same) and (halt := _too_long([pair for pair in same if not starts.excuse(*pair)])):
+            return halt
+    return None
+
+
+def _too_long(same: list[tuple[Call, Run]]) -> str | None:
+    first = min((call for call, _ in same), key=lambda call: call.answered_s, default=None)
+    if first and (last := same[-1][0]).asked_s - first.answered_s > _PROGRESS_S:
+        return f"no step saved from {told(first)} to {told(last)}"
     return None
 
 
@@ -147,8 +167,8 @@ def _may_have_hit(fault: Fault, seen: list[tuple[Call, Run]]) -> bool:
     return not hosts.isdisjoint(fault.nodes) or any(run.restored_units for run in during)
 
 
-def _standstills(seen: list[tuple[Call, Run]]) -> Iterator[tuple[Run, Call, Call]]:
-    """For each saved step: its last status, and the first and the last answer that showed it.
+def _standstills(seen: list[tuple[Call, Run]]) -> Iterable[list[tuple[Call, Run]]]:
+    """For each saved step, the statuses that showed it.
 
     While a restore is audited, a new highest computed step counts. Once the last row is saved, a new highest
     repeated step does.
@@ -158,8 +178,7 @@ def _standstills(seen: list[tuple[Call, Run]]) -> Iterator[tuple[Run, Call, Call
         computed = max(computed, run.computed_step or 0) if run.restored_units else computed
         repeated = max(repeated, run.repeated_step or 0) if run.saved_step == run.steps else repeated
         calls[run.saved_step, computed, repeated].append((call, run))
-    for same in calls.values():
-        yield same[-1][1], min((call for call, _ in same), key=lambda call: call.answered_s), same[-1][0]
+    return calls.values()
 
 
 def sound_brokers_answer(record: Record) -> Iterator[str]:

@@ -1,69 +1,95 @@
-"""Until when a run may stand because one of its own models takes long to start.
+"""When a run may stand because one of its own models takes long to start.
 
-That time is excused once before row 0, once for the second computation, and once for each copy that a fault
-has cost the model. Each excuse has a deadline, which no other fault moves unless the run was shown stalled.
+A start is due before row 0, for the second computation, for a copy that a fault has cost, and for the audit
+of a restore. Each is excused once, in one piece, and only until status shows that it is over.
 """
 
 from collections.abc import Iterator
+from itertools import pairwise
 
 from convoy.checker.events import Call, Fault, Run
 from convoy.checker.record import Record
 
 _COSTLY = ("outage", "partial", "worker", "drain")
-_NOTICED_S = 5.0
+_NOTICED_S = 5.0  # what is seen so soon after a start was due may have kept it from beginning
 
+Span = tuple[float, float]
 _Seen = list[tuple[Call, Run]]
 
 
-class Allowances:
-    """The deadlines of one record's runs."""
+class Starts:
+    """Those of one run."""
 
-    def __init__(self, record: Record) -> None:
-        self._start_s = record.setup.start_s
-        self._hosts = record.setup.hosts
-        self._faults = [fault for fault in record.all(Fault) if fault.effect in _COSTLY]
-        self._sightings = record.sightings()
+    def __init__(self, record: Record, seen: _Seen, waits: list[Span], settle_s: float) -> None:
+        """In `waits`, the faults let the run wait. It has `settle_s` after its submission and each change."""
+        self._setup = record.setup
+        self._faults = [fault for fault in record.all(Fault) if fault.effect != "harmless"]
+        self._seen = [(call, run) for call, run in seen if run.saved_step is not None]
+        pairs = pairwise(self._seen)
+        self._waits = waits + [(a.asked_s, b.asked_s) for (a, run), (b, _) in pairs if run.state != "running"]
+        self._changes = [
+            span for f in self._faults for span in [(f.began_s, f.held_s), (f.lifted_s, f.ended_s)]
+        ]
+        self._changes.append((seen[0][0].asked_s, seen[0][0].answered_s))
+        self._settle_s = settle_s
 
-    def started_by_s(self, run: Run, last: Call) -> float:
-        """When the last start must be over that accounts for the standstill which `last` shows as `run`."""
-        slow = {name: self._start_s[u.model] for name, u in run.units.items() if u.model in self._start_s}
-        seen = [(call, each) for call, each in self._sightings[run.id] if call.asked_s <= last.asked_s]
-        further = (call.asked_s for call, each in seen if each.saved_step not in (None, run.saved_step))
-        since_s = max(further, default=seen[0][0].asked_s)
-        # Nothing need start while the run waits for something else.
-        free_s = max([since_s, *(call.answered_s for call, each in seen if each.state != "running")])
-        deadlines = [float("-inf")]
-        for unit, start_s in slow.items():
-            if run.saved_step in (-1, run.steps):
-                deadlines.append(free_s + start_s)
-            starts = 2 if unit in run.restored_units else 1  # an audit starts once the restored copy has
-            for lost_s in self._losses(run, unit, seen):
-                began_s = max(lost_s, free_s) if lost_s + _NOTICED_S >= since_s else lost_s
-                deadlines.append(began_s + starts * start_s)
-        return max(deadlines)
+    def excuse(self, call: Call, run: Run) -> bool:
+        """Whether this status may show the run waiting for one of them."""
+        return any(
+            call.answered_s < self._begun_by_s(due_s, unit.model) + start_s
+            for name, unit in run.units.items()
+            if (start_s := self._setup.start_s.get(unit.model))
+            for due_s in self._due(run, name)
+            if due_s <= call.answered_s
+        )
 
-    def _losses(self, run: Run, unit: str, seen: _Seen) -> Iterator[float]:
-        """When faults may have cost the unit a copy."""
-        supplier, now_s = run.units[unit].model.split("/")[0], seen[-1][0].answered_s
-        placed = [(call, each) for call, each in seen if unit in each.units and each.units[unit].host]
-        for fault in (fault for fault in self._faults if fault.began_s < now_s):
-            hit = {node for node in fault.nodes if self._hosts.get(node) == supplier}
-            before = [pair for pair in placed if pair[0].answered_s < fault.began_s][-1:]
-            during = [p for p in placed if fault.began_s <= p[0].answered_s and p[0].asked_s <= fault.ended_s]
-            there = [call.answered_s for call, each in before + during if each.units[unit].host in hit]
-            # Status does not show where a second copy or an audit is.
-            near = (each for _, each in before + during[:1])
-            if hit and any(each.saved_step == each.steps or unit in each.restored_units for each in near):
-                yield fault.held_s
-            elif there and not self._is_unharmed(run, unit, fault):
-                yield fault.held_s if run.units[unit].host in hit else max(fault.held_s, there[-1])
+    def _begun_by_s(self, due_s: float, model: str) -> float:
+        """A wait or a fault puts off a start that may not have begun yet, and no other."""
+        workers = (f for f in self._faults if f.effect == "worker" and self._hit(f, model))
+        for from_s, to_s in sorted([*self._waits, *((f.began_s, f.ended_s) for f in workers)]):
+            if from_s <= due_s + _NOTICED_S:
+                due_s = max(due_s, to_s)
+        settled = (to_s + self._settle_s for from_s, to_s in self._changes if from_s <= due_s + _NOTICED_S)
+        return max([due_s, *settled])
 
-    def _is_unharmed(self, run: Run, unit: str, fault: Fault) -> bool:
-        """Whether it was seen to save again, with no more rebuilds listed than before the fault."""
-        seen = [(call, each) for call, each in self._sightings[run.id] if each.saved_step is not None]
-        later = [each for _, each in seen if (each.saved_step or 0) > (run.saved_step or 0)]
-        before = [each for call, each in seen if call.answered_s < fault.began_s and each.saved_step != -1]
-        return bool(before and later) and _rebuilds(later[-1], unit) == _rebuilds(before[-1], unit)
+    def _due(self, run: Run, unit: str) -> Iterator[float]:
+        """When the starts became due that the status `run` does not show to be over."""
+        opens = run.saved_step == -1
+        repeats = run.saved_step == run.steps and not run.repeated_step
+        audits = unit in run.restored_units
+        if opens or repeats:
+            yield next(call.answered_s for call, each in self._seen if each.saved_step == run.saved_step)
+        if audits:
+            yield next(
+                c.answered_s for c, each in self._seen if _rebuilds(each, unit) >= _rebuilds(run, unit)
+            )
+        for fault in self._faults:
+            if fault.effect in _COSTLY and (hit := self._hit(fault, run.units[unit].model)):
+                if (repeats or audits) and fault.effect != "drain":  # status hides where those copies are
+                    yield fault.held_s
+                if opens or self._awaits_rebuild(run, unit):
+                    yield from self._loss(unit, fault, hit)
+
+    def _hit(self, fault: Fault, model: str) -> set[str]:
+        return {node for node in fault.nodes if self._setup.hosts.get(node) == model.split("/")[0]}
+
+    def _loss(self, unit: str, fault: Fault, hit: set[str]) -> Iterator[float]:
+        """When the fault cost the unit its copy, if it was shown on one of the hosts that were `hit`."""
+        placed = [(c, each.units[unit].host) for c, each in self._seen if unit in each.units]
+        placed = [(call, host) for call, host in placed if host]
+        before = [pair for pair in placed if pair[0].answered_s < fault.began_s][-1:]
+        during = [p for p in placed if fault.began_s <= p[0].answered_s and p[0].asked_s <= fault.ended_s]
+        if there := [call.answered_s for call, host in before + during if host in hit]:
+            yield max(fault.held_s, there[0])
+
+    def _awaits_rebuild(self, run: Run, unit: str) -> bool:
+        """Whether a further one is listed by the time that the run gets on, if it is ever seen to."""
+        later = (each for _, each in self._seen if each.state != "cancelled" and _reach(each) > _reach(run))
+        return not (then := next(later, None)) or bool(_rebuilds(then, unit) - _rebuilds(run, unit))
+
+
+def _reach(run: Run) -> tuple[int, int]:
+    return run.saved_step or 0, (run.repeated_step or 0) if run.saved_step == run.steps else 0
 
 
 def _rebuilds(run: Run, unit: str) -> set[int]:
