@@ -12,7 +12,8 @@ def licensed(lab, name, when, **snippets):
     take = f"""if ({when} && flock(open("{lab.folder}/licence", O_CREAT | O_RDWR, 0600), LOCK_EX | LOCK_NB))
         close(creat("{lab.folder}/over", 0600));
         close(creat("{lab.folder}/{name}-started", 0600));"""
-    lab.fmu(name, [Y, GAIN], top="#include <fcntl.h>\n#include <sys/file.h>", leave=take, **snippets)
+    top = "#include <fcntl.h>\n#include <sys/file.h>\n#include <sys/mman.h>"
+    lab.fmu(name, [Y, GAIN], top=top, leave=take, **snippets)
 
 
 def test_a_model_that_is_slow_to_end_has_one_instance_for_one_seat(lab):
@@ -21,6 +22,21 @@ def test_a_model_that_is_slow_to_end_has_one_instance_for_one_seat(lab):
     scenario = lab.scenario("run", {"x": ("slow", "parameters = { gain = 2 }")})
     runs = [lab.submit(scenario) for _ in range(2)]
     assert [lab.wait(run)["state"] for run in runs] == ["finished"] * 2
+    assert (lab.folder / "licence").exists() and not (lab.folder / "over").exists()
+
+
+def test_a_seat_is_taken_until_the_program_that_its_model_started_has_ended(lab):
+    """That keeps the licence while the kernel takes down its many mappings of one file."""
+    program = """int ready[2]; pipe(ready);
+        if (!fork()) {
+            int file = open("ballast", O_CREAT | O_RDWR, 0600); ftruncate(file, 16 << 20);
+            for (int i = 0; i < 4000; i++) mmap(0, 16 << 20, PROT_READ, MAP_SHARED | MAP_POPULATE, file, 0);
+            close(ready[1]); pause();
+        }
+        close(ready[1]); read(ready[0], ready, 1);"""
+    licensed(lab, "m", "R[3] == 2", step=f"if (R[3] == 2 && !t) {{ {program} }}")
+    lab.up(more="defaults.seats = 1")
+    lab.run({"x": ("m", "parameters = { gain = 2 }")})
     assert (lab.folder / "licence").exists() and not (lab.folder / "over").exists()
 
 

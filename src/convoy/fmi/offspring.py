@@ -64,6 +64,11 @@ def _wait_for(pid: int) -> bool:
         return False
 
 
+def are_gone(family: int, pids: Collection[int]) -> bool:
+    """A killed process keeps its files and locks for as long as it takes to give back its memory."""
+    return all(family_by_pid(pid) != family for pid in pids)
+
+
 def has_others(family: int) -> bool:
     """Than this process."""
     return bool(_marked(family, None) - {os.getpid()})

@@ -64,6 +64,7 @@ def _serve(family: int) -> None:
     signal.signal(signal.SIGCHLD, lambda *_: None)
     signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
     numbers: dict[int, int] = {}  # by pid
+    endings: dict[tuple[int, int], set[int]] = {}  # by number and exit code: the processes killed with it
     me = os.getpid()
     namespaces.refusal()  # once for all workers
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -81,10 +82,13 @@ def _serve(family: int) -> None:
                 while (found := os.waitpid(-1, os.WNOHANG))[0]:
                     if found[0] in numbers:  # and no orphan
                         ended[found[0]] = os.waitstatus_to_exitcode(found[1])
-        if ended:  # before the agent hears of it, and starts another that needs the same licence
-            offspring.end(family, ended)
-        for pid, exit_code in ended.items():
-            agent.send(msgspec.msgpack.encode((numbers.pop(pid), exit_code)))
+        if ended:
+            killed = offspring.end(family, ended)
+            endings |= {(numbers.pop(pid), exit_code): killed for pid, exit_code in ended.items()}
+        # Only then may the agent hear of it, and start another that needs the same licence.
+        for ending in [each for each, killed in endings.items() if offspring.are_gone(family, killed)]:
+            agent.send(msgspec.msgpack.encode(ending))
+            del endings[ending]
         if agent.fileno() not in ready:
             continue
         data, fds, _, _ = socket.recv_fds(agent, 8192, 2)
