@@ -102,6 +102,19 @@ def test_the_search_skips_the_certificate_and_the_terms_that_hosts_put_in_the_va
     assert inspect(machine, expect=int(leaks)) == [f"data/file holds bytes of {name}"] * leaks
 
 
+@pytest.mark.parametrize("leaks", [False, True])
+def test_terms_are_no_secret_once_a_fault_has_damaged_their_object(machine, leaks):
+    names = (base64.b64encode(Random(7).randbytes(200)).decode(),)
+    terms, certificate = msgspec.msgpack.encode([Terms(names)]), b"\x30\x82\x01\x92\x30\x82" + bytes(400)
+    signed = terms + certificate + bytes(70) + struct.pack("<HH", len(certificate), 70)
+    secrets = machines.Secrets(machine / "models")
+    for data in signed, terms + STATE[::-1]:
+        (machine / "vault/build").write_bytes(data)
+        secrets.add_snapshots(machine / "vault")
+    (machine / "data/file").write_bytes(terms + STATE[::-1][100:] * leaks)
+    assert len(secrets.search([machine / "data"]).findings) == leaks
+
+
 def test_a_listening_socket_is_found():
     before = machines.listening(lambda: [os.getpid()]).findings
     with socket.create_server(("127.0.0.1", 0)) as server:

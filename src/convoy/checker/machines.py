@@ -56,8 +56,9 @@ class Secrets:
             for path in (Path(folder, name) for name in names):
                 with contextlib.suppress(OSError):
                     data = path.read_bytes()
-                    self._public.add(_certificate(data))
-                    for form in () if _holds_only_terms(data) else (data, *_decompressed(data)):
+                    terms = _terms(data)  # a fault may damage the object, so that it is not known again
+                    self._public |= {_certificate(data), terms}
+                    for form in () if terms else (data, *_decompressed(data)):
                         self._add(form, str(path))
                         if found := _SNAPSHOT.match(form):
                             self._public.add(form[: found.end() + int.from_bytes(found[1], "little")])
@@ -108,15 +109,16 @@ def _certificate(data: bytes) -> bytes:
     return certificate if len(certificate) == certificate_bytes and _CERTIFICATE.match(certificate) else b""
 
 
-def _holds_only_terms(data: bytes) -> bool:
-    """Whether it is a build's signed terms, which hosts tell the brokers too, and nothing else."""
+def _terms(data: bytes) -> bytes:
+    """Empty unless it is a build's signed terms, which hosts tell the brokers too, and nothing else."""
     if not (certificate := _certificate(data)):
-        return False
+        return b""
+    terms = data[: data.rindex(certificate)]
     try:
-        msgspec.msgpack.decode(data[: data.rindex(certificate)], type=_Terms)
+        msgspec.msgpack.decode(terms, type=_Terms)
     except (msgspec.DecodeError, UnicodeDecodeError):
-        return False
-    return True
+        return b""
+    return terms
 
 
 def _hashes(data: bytes, shift: int) -> np.typing.NDArray[np.uint64]:
