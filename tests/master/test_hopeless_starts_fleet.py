@@ -1,6 +1,7 @@
 """A scenario that can never start fails, and one that only looks like it stalls."""
 
 import fcntl
+from contextlib import ExitStack
 
 import pytest
 from support.lab import GAIN, U, Y, var
@@ -50,22 +51,33 @@ def test_one_licence_for_two_units_only_stalls_their_run(lab):
     assert lab.wait(run)["state"] == "finished"
 
 
-OPEN = pytest.mark.xfail(strict=True, reason="bug 201: a refused name looks like one that is in use")
+OPEN = pytest.mark.xfail(strict=True, reason="bug 201: one refused word looks like a name that is in use")
+CALL = 'access("/", F_OK);'
 
 
-@pytest.mark.parametrize("call", ["", pytest.param('access("/", F_OK);', marks=OPEN)])
-def test_a_name_that_the_model_refuses_fails_the_run(lab, call):
-    lab.fmu("m", [Y], enter=call + "if (strlen(m->name) > 8) return 3;")
+@pytest.mark.parametrize(
+    ("call", "refused"),
+    [
+        ("", '!strcmp(m->name, "front_left_wheel")'),
+        (CALL, "strlen(m->name) > 8"),
+        (CALL, "strchr(m->name, '_')"),
+        pytest.param(CALL, '!strcmp(m->name, "front_left_wheel")', marks=OPEN),
+    ],
+)
+def test_a_name_that_the_model_refuses_fails_the_run(lab, call, refused):
+    lab.fmu("m", [Y], enter=f"{call} if ({refused}) return 3;")
     lab.up()
     assert outcome(lab, lab.scenario("run", {"front_left_wheel": "m"})) == "failed"
 
 
-def test_a_name_that_another_instance_has_taken_only_stalls_the_run(lab):
+@pytest.mark.parametrize(("unit", "names"), [("a", "adh"), ("wheel", ["wheel"])])
+def test_a_name_that_another_instance_has_taken_only_stalls_the_run(lab, unit, names):
     lab.fmu("m", [Y], top=CLAIMS, leave=claim(lab, "name-%s", "m->name"))
     lab.up(more="defaults.seats = 1")
-    with (lab.folder / "name-a").open("w") as taken:
-        fcntl.flock(taken, fcntl.LOCK_EX)
-        run = lab.submit(lab.scenario("run", {"a": "m"}))
+    with ExitStack() as stack:
+        for name in names:
+            fcntl.flock(stack.enter_context((lab.folder / f"name-{name}").open("w")), fcntl.LOCK_EX)
+        run = lab.submit(lab.scenario("run", {unit: "m"}))
         assert lab.wait(run, lambda status: status["notes"])["state"] == "stalled"
     assert lab.wait(run)["state"] == "finished"
 
@@ -78,7 +90,6 @@ def test_a_model_that_will_not_overwrite_its_report_finishes(lab):
     assert outcome(lab, lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")})) == "finished"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 276: a unit that is tried alone gets no inputs")
 def test_a_bad_input_fails_a_loop_of_two_units_that_each_need_a_channel_of_their_own(lab):
     leave = "if (R[1] < -1) return 3;" + claim(lab, "channel-%g", "R[4]")
     channel = var("channel", 4, "parameter", 1)
@@ -102,3 +113,21 @@ def test_a_model_whose_thread_aborts_fails_its_run_though_that_came_late_once(la
     units = {"a": ("threaded", "parameters = { gain = 2 }"), "b": "t/far"}
     run = lab.submit(lab.scenario("loop", units, [("a.y", "b.u"), ("b.y", "a.u")], stop=100))
     assert lab.wait(run, lambda status: "no progress" in str(status["notes"]))["state"] == "failed"
+
+
+def test_a_thread_that_aborts_while_its_licence_is_away_only_stalls_the_run(lab):
+    """Until the licence is back, its copies end just as those of the last test do."""
+    licence = lab.write("licence", "")
+    top = f"""#include <pthread.h>
+        static void *verify(void *_) {{ do usleep(8000); while (!access("{licence}", F_OK)); abort(); }}"""
+    enter = "pthread_t t; if (R[3] == 2) pthread_create(&t, 0, verify, 0);"
+    lab.fmu("threaded", [U, Y, GAIN], link=["-pthread"], top=top, enter=enter)
+    lab.fmu("far", [U, Y], supplier="t")
+    lab.up(round_trip_ms=60)
+    units = {"a": ("threaded", "parameters = { gain = 2 }"), "b": "t/far"}
+    run = lab.submit(lab.scenario("loop", units, LOOP, stop=4))
+    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    licence.unlink()
+    assert lab.wait(run, lambda status: status["state"] == "stalled")["state"] == "stalled"
+    lab.write("licence", "")
+    assert lab.wait(run)["state"] == "finished"
