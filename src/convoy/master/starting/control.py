@@ -42,7 +42,7 @@ class Control:
     """Passes if the group's models start with their default values.
 
     They may fail at that for taking the same thing, for want of a second licence, or for a unit's name. Then
-    it still passes if other starts pin the failure on a unit's parameters, its inputs or the form of its name.
+    it still passes if other starts pin the failure on a unit's parameters, its inputs or its name's form.
     """
 
     def __init__(
