@@ -1,5 +1,6 @@
 """Real models that start with difficulty, on a fleet."""
 
+import pytest
 from support.lab import U, Y, var
 
 AT = var("at", 3, "parameter", 0)
@@ -78,6 +79,19 @@ def test_a_model_that_misses_its_stop_time_in_step_1_is_told_it_and_no_other_fai
     assert (status["saved_step"], status["notes"]) == (0, []) and "an error at step 1" in status["error"]
     status = lab.wait(lab.submit(lab.scenario("bad", {"a": ("m", "parameters = { at = 2 }")})))
     assert status["saved_step"] == 0 and "when rebuilt, at step 1" in status["error"]
+
+
+@pytest.mark.parametrize("fails", ["return 3;", "abort();"])
+def test_a_unit_that_only_misses_its_stop_time_is_not_blamed_for_anothers_failure_in_step_1(lab, fails):
+    lab.fmu("needy", [Y], setup="N[0] = has_stop;", step="if (!N[0]) return 3;")
+    lab.fmu("bad", [Y, AT], step=f"if (R[3]) {fails}")
+    lab.up()
+    status = lab.wait(
+        lab.submit(lab.scenario("run", {"a": "needy", "b": ("bad", "parameters = { at = 1 }")}))
+    )
+    assert status["saved_step"] == 0 and status["error"].startswith('Unit "b"')
+    done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "right.csv")
+    assert done.stderr.startswith("run: b ")
 
 
 def test_a_busy_licence_stalls_the_run_of_a_model_that_does_not_start_on_its_defaults(lab):

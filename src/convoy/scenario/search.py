@@ -61,13 +61,21 @@ class Search(Struct):
         if self.treatments.note_failure(plan, symptom.unit, symptom.kind, symptom.moment):
             return "again"
         if symptom.moment == "stepping":
-            self.skip_step()
-            return "again"
+            return self._give_up_step(symptom, random)
         if symptom.kind == "hung":  # each trial would take a whole timeout
             self._begin_trials([*range(len(self.tried) - 1)], random)
         else:
             self._begin_trials([_CONTROL, *range(len(self.tried))] * _TRIALS_TO_FAIL, random)
         self.trials.insert(0, _CONTROL)  # the quickest way to tell a trouble
+        return "again"
+
+    def _give_up_step(self, symptom: Symptom, random: Random) -> Verdict:
+        """Units that have needed a treatment to get through step 1 keep it, or they would get the blame."""
+        failed = [each.unit if each and each.moment == "stepping" else None for _, each in self.tried]
+        del self.tried[failed.index(symptom.unit) + 1 :]
+        if any(failed[: len(self.tried) - 1]):
+            return self._begin_trials([*range(len(self.tried))] * _TRIALS, random)
+        self.skip_step()
         return "again"
 
     def skip_step(self) -> None:
@@ -88,10 +96,13 @@ class Search(Struct):
         trial = self.trials.pop(0)
         expected = None if trial == _CONTROL else self.tried[trial][1]
         # Where no start has passed, the manner of each failure cannot change a bit.
-        fails_anyhow = symptom and expected and self.tried[-1][1]
+        last = self.tried[-1][1]
+        fails_anyhow = symptom and expected and last and last.moment != "stepping"
         if symptom != expected and not fails_anyhow:
             self.treatments, self.tried, self.trials = Treatments(), [], []
             return "trouble" if symptom else "again"
+        if not self.trials and last and last.moment == "stepping":  # the run meets that failure after row 0
+            self.tried, self.trials, self.takes_step = [(self.tried[-1][0], None)], [0], False
         if self.trials:
             return self._prepare()
         return "fail" if symptom else "go"

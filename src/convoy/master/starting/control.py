@@ -20,7 +20,7 @@ _RARE_NAME_CHARACTERS = 3  # the lookalikes of a shorter name may be other units
 
 
 class _Proof:
-    """Starts in a random order. It holds if the `sound` ones pass, and the others fail with the `symptoms`."""
+    """Starts in a random order. It holds if the `sound` ones pass, and the others show the `symptoms`."""
 
     def __init__(
         self, sound: list[Dialogue], unsound: list[Dialogue], symptoms: Collection[Symptom], random: Random

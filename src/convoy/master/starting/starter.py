@@ -7,7 +7,7 @@ from convoy.master.copies.blame import Deadlocked
 from convoy.master.copies.copy import Copy, History, Slot
 from convoy.master.copies.mishaps import Mishap
 from convoy.master.copies.roster import Roster
-from convoy.master.copies.table import BEFORE_ROW_0, Action, Role
+from convoy.master.copies.table import BEFORE_ROW_0, Action, Event, Role
 from convoy.master.exact.run import ExactRun, Failure
 from convoy.master.placement.host import DEAD_S, Host
 from convoy.master.runlog import ExchangeRecord
@@ -163,9 +163,14 @@ class Starter:
         mishap = mishaps.before_row_0(message, repeating=not dialogue or dialogue.is_repeating)
         slot.history.last_reference = mishap.reference
         if dialogue and dialogue.is_stepping and _dies_in_step_1(slot, message, mishap):
-            self._search.skip_step()  # no stop time helps that, and the crew will judge it
-            self._try_again()
-            return
+            if mishap.unit < 0 or mishap.kind in (
+                "hung",
+                "saving",
+            ):  # trials cannot show it, or take too long
+                self._search.skip_step()  # the crew will judge it
+                self._try_again()
+                return
+            mishap = mishap._replace(event=Event.FAILED)
         match BEFORE_ROW_0[mishap.event]:
             case Action.QUEUE if copy in self._granted or losses.is_deadlocked(slot, now_s):
                 losses.note(copy, now_s)
