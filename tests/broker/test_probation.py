@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 from support import toys
 from support.front import OPERATOR, Cluster, batch_of, ring
-from support.restores import ANYTHING, back_up, cut, reboot, with_known_hosts
+from support.restores import ANYTHING, back_up, cut, reboot, restore_past_later_runs, with_known_hosts
 
 from convoy.broker.entries import Stated
 from convoy.host.receipts import KeptReceipts, ReceiptFile
@@ -651,16 +651,9 @@ def test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither
 @pytest.mark.parametrize(("brokers", "newer"), [(3, ["b3"]), (5, ["b4", "b5"])])
 def test_a_newer_disk_that_turns_up_outranks_the_masters_that_restored_brokers_elected(brokers, newer, seed):
     cluster, _ = with_known_hosts(seed, brokers=brokers)
-    backups = back_up(cluster)
-    later = cluster.submit([ring(2)] * 6)
-    cluster.finish(later)
-    cluster.run(2)
-    kept = [run for run in later if any(run in cluster[name].runs() for name in newer)]
-    disks = back_up(cluster)
-    cut(cluster, cluster.hosts)
-    for images in backups, None:
-        reboot(cluster, list(backups), images)
-        cluster.run(10)
+    kept, disks = restore_past_later_runs(cluster, newer)
+    reboot(cluster, list(disks))
+    cluster.run(10)
     cut(cluster, cluster.hosts, False)
     cluster.run(10)
     reboot(cluster, newer, disks)

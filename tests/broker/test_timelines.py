@@ -2,7 +2,7 @@
 
 import pytest
 from support.front import OPERATOR, ring
-from support.restores import back_up, cut, reboot, with_known_hosts
+from support.restores import back_up, cut, reboot, restore_past_later_runs, with_known_hosts
 
 from convoy.broker.entries import Stated
 from convoy.host.receipts import KeptReceipts
@@ -41,15 +41,7 @@ def restored_with_later_runs(seed, brokers, newer):
     stale = next(iter(cluster.hosts))
     cut(cluster, [stale])
     cluster.run(2)
-    backups = back_up(cluster)
-    later = cluster.submit([ring(2)] * 6)
-    cluster.finish(later)
-    cluster.run(2)
-    kept = [run for run in later if any(run in cluster[name].runs() for name in newer)]
-    disks = back_up(cluster)
-    cut(cluster, cluster.hosts)
-    reboot(cluster, list(backups), backups)
-    cluster.run(10)
+    kept, disks = restore_past_later_runs(cluster, newer)
     return cluster, cluster.hosts[stale], kept, disks
 
 

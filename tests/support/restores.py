@@ -28,6 +28,20 @@ def back_up(cluster):
     return {name: machine.disk.platter.copy() for name, machine in cluster.machines.items()}
 
 
+def restore_past_later_runs(cluster, newer):
+    """Cuts its hosts off. Gives the runs that the `newer` disks hold and the backups lack, and the disks."""
+    backups = back_up(cluster)
+    later = cluster.submit([ring(2)] * 6)
+    cluster.finish(later)
+    cluster.run(2)
+    kept = [run for run in later if any(run in cluster[name].runs() for name in newer)]
+    disks = back_up(cluster)
+    cut(cluster, cluster.hosts)
+    reboot(cluster, list(backups), backups)
+    cluster.run(10)
+    return kept, disks
+
+
 def reboot(cluster, names, backups=None):
     for name in names:
         cluster[name].kill()
