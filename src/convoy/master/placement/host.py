@@ -83,6 +83,12 @@ class Host:
         offered = self.models.get((unit.model, unit.sha256))
         return offered if offered and platforms.agree(unit.platform, offered.interface.platform) else None
 
+    def prepares(self, *groups: Group) -> bool:
+        """Whether it is still preparing any of their models, and so may come to offer more."""
+        return not {unit.model for group in groups for unit in group.spec.units}.isdisjoint(
+            self.offer.unready
+        )
+
     def rations(self, group: Group) -> bool:
         """Whether its owner limits the instances of any of the group's models."""
         return any(

@@ -106,8 +106,8 @@ class Hosts:
 
     def has_heard_all_of(self, group: Group) -> bool:
         """Whether every host of its supplier is here, and has prepared what it has of the group's models."""
-        hosts, models = self.by_supplier[group.supplier], {unit.model for unit in group.spec.units}
-        here = {host.name for host in hosts if host.steady and models.isdisjoint(host.offer.unready)}
+        hosts = self.by_supplier[group.supplier]
+        here = {host.name for host in hosts if host.steady and not host.prepares(group)}
         return here.issuperset(self.enrolled.get(group.supplier, (host.name for host in hosts)))
 
     def long_gone(self) -> list[Host]:
@@ -129,8 +129,12 @@ class Hosts:
         """The hosts that would take the group now."""
         return [host for host in self._willing(group) if host.name not in avoid]
 
-    def would_take(self, group: Group) -> bool:
-        return any(self._willing(group))
+    def would_take(self, group: Group, avoid: Container[str] = ()) -> bool:
+        return any(host.name not in avoid for host in self._willing(group))
+
+    def may_take_later(self, group: Group, avoid: Container[str]) -> bool:
+        """Hosts that are away or draining count too."""
+        return any(host.name not in avoid and host.runs(group) for host in self.by_supplier[group.supplier])
 
     def _willing(self, group: Group) -> Iterator[Host]:
         hosts = self.by_supplier[group.supplier]
@@ -197,10 +201,7 @@ class Hosts:
             hosts = list(self.by_supplier[supplier])
             reason = yield from packing.over_quota(supplier, groups, hosts)
             # A host that is away may come back with more, and so may one that is preparing a model.
-            models = {unit.model for group in groups for unit in group.spec.units}
-            settled = (
-                models.isdisjoint(h.offer.unready) if h.connected else h.quiet_s > _RETIRED_S for h in hosts
-            )
+            settled = (not h.prepares(*groups) if h.connected else h.quiet_s > _RETIRED_S for h in hosts)
             if any(h.connected for h in hosts) and all(settled):
                 reason = reason or (yield from packing.obstacle(supplier, groups, hosts))
             if reason:

@@ -12,6 +12,7 @@ from convoy.master.placement.host import Host
 from convoy.master.surroundings import Surroundings
 from convoy.scenario.plan import Group
 from convoy.scenario.wording import printable
+from convoy.wire.hosting import Offer
 from convoy.wire.records import Job
 from convoy.wire.stepping import Declined, FromCopy, Lost, Reserved
 
@@ -35,14 +36,17 @@ class Reserving:
         self.pending = set(roster.slots)
         self.refusal: Failure | None = None  # once all of a supplier's hosts have refused a new run
         self._retry_s = 0.0
-        self._seatless: dict[
-            Slot, Copy
-        ] = {}  # the last of its copies to wait for one of its host's own seats
+        self._seatless: dict[Slot, Copy] = {}  # its last copy to wait for one of its host's own seats
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
-        self._refusals: dict[Slot, dict[str, str]] = {slot: {} for slot in roster.slots}  # host: reason
+        self._declined: dict[Slot, dict[Host, tuple[Offer, str]]] = {slot: {} for slot in roster.slots}
 
     def homeless(self) -> list[Slot]:
-        return [slot for slot in self._slots if not self._around.hosts.would_take(slot.marks.group)]
+        hosts = self._around.hosts
+        return [slot for slot in self._slots if not hosts.would_take(slot.marks.group, self._refusals(slot))]
+
+    def _refusals(self, slot: Slot) -> dict[str, str]:
+        """Each host's reason. It lapses with the offer under which it was given."""
+        return {host.name: why for host, (offer, why) in self._declined[slot].items() if offer is host.offer}
 
     def waits(self, stalled: bool) -> Iterator[str]:
         for slot in self._slots:
@@ -106,7 +110,7 @@ class Reserving:
             self._place(slot)
 
     def _place(self, slot: Slot) -> None:
-        hosts, refusals = self._around.hosts, self._refusals[slot]
+        hosts, refusals = self._around.hosts, self._refusals(slot)
         if self.phase != "reserving":
             return
         if candidates := hosts.candidates(slot.marks.group, refusals):
@@ -121,12 +125,13 @@ class Reserving:
             if slot.working:
                 self._roster.release(slot.working)
             self._roster.reserve(slot, host, Role.WORKING, urgent=False)
-        elif refusals and hosts.candidates(slot.marks.group) and not self._under_way:
+        elif refusals and not self._under_way and not hosts.may_take_later(slot.marks.group, refusals):
             reason = printable(next(iter(refusals.values()))[:500]).rstrip(".")
             sentence = f"{slot.marks.group.supplier} refused the run: {reason}."
             self.refusal = Failure(0, slot.marks.index, sentence)
         else:
-            refusals.clear()
+            if self._under_way:  # its hosts are asked until they relent
+                self._declined[slot].clear()
             self.start_over()
 
     def _choose(self, slot: Slot, candidates: list[Host]) -> Host | None:
@@ -162,7 +167,7 @@ class Reserving:
                 self.pending.add(slot)
                 self._seatless.pop(slot, None)
             case Declined():
-                self._refusals[slot][copy.host.name] = message.reason
+                self._declined[slot][copy.host] = copy.host.offer, message.reason
                 self._place(slot)
             case Lost():
                 slot.history.lost_on[copy.host] += 1
