@@ -19,8 +19,10 @@ from convoy.wire.stepping import Attach, Detach, Release, Reserve, Resume, Start
 _TURNS = 1 << 63  # hosts hold a turn in 64 bits, and only ask whether it is the present one
 _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
 _NO_SESSION = -1
-_BEFORE_QUEUED_RUNS = -(1 << 60)  # but after second copies, and after probes, for which a start may wait
-_BEFORE_EVERY_RUN = -(1 << 62)  # a second copy gets the place that its own run gives up
+_AHEAD = {  # of every run's priority. Probes, for which a start may wait, come between these.
+    Role.SECOND: -(1 << 62),  # it gets the place that its own run gives up
+    Role.RETIRED: -(1 << 60),  # see `keep_seats`
+}
 
 
 def run_of(copy: str) -> str:
@@ -93,22 +95,16 @@ class Roster:
         job, number, marks = self._job, next(self._numbers), slot.marks
         copy = self.adopt(f"{job.id}.{number:x}", slot, host, role)
         copy.stream.session, copy.stream.turn = host.session, number % _TURNS
-        cores, memory_bytes = host.demand(marks.group)
+        cores, memory_bytes = (0.0, 0) if role is Role.RETIRED else host.demand(marks.group)
         host.promised_cores += cores
         place = job.id, marks.index, self._epoch, job.customer, spec or marks.group.spec
-        second = role is Role.SECOND
-        rank = (_BEFORE_EVERY_RUN, *self.rank[1:]) if second else self.rank
-        self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, urgent, second))
+        rank = _AHEAD.get(role, self.rank[0]), *self.rank[1:]
+        self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, urgent, role in _AHEAD))
         return copy
 
     def keep_seats(self, slot: Slot, host: Host) -> Copy:
         """A reservation that is never started. Being early in line, it keeps queued runs from those seats."""
-        job, marks = self._job, slot.marks
-        copy = self.adopt(f"{job.id}.{next(self._numbers):x}", slot, host, Role.RETIRED)
-        place = job.id, marks.index, self._epoch, job.customer, marks.group.spec
-        rank = _BEFORE_QUEUED_RUNS, *self.rank[1:]
-        self.send(copy, Reserve(copy.name, *place, rank, 0.0, 0, urgent=False, second=True))
-        return copy
+        return self.reserve(slot, host, Role.RETIRED, urgent=False)
 
     def attach(self, copy: Copy) -> None:
         self._end_turn(copy)
