@@ -106,11 +106,11 @@ def test_a_run_keeps_its_seats_between_two_attempts_to_start(lab, limit):
         assert starts and starts == sorted(starts, key=runs.index)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 424: its second computation waits for a seat")
-def test_a_run_beyond_a_lowered_limit_finishes(lab):
+@pytest.mark.parametrize("key", ["seats", "host_seats"])
+def test_a_run_beyond_a_lowered_limit_finishes(lab, key):
     lab.fmu("m", [U, Y], step="R[2] += h;")
     lab.fmu("far", [U, Y], step="R[2] += h;", supplier="t")
-    lab.up(round_trip_ms=20, more="cores = 4\npolicy.m.seats = 2")
+    lab.up(round_trip_ms=20, more=f"cores = 4\npolicy.m.{key} = 2")
     units, wires = {"a": "m", "b": "t/far"}, [("a.y", "b.u"), ("b.y", "a.u")]
     short, long = (lab.submit(lab.scenario(f"c{stop}", units, wires, stop=stop)) for stop in (30, 10_000))
     for run in short, long:

@@ -299,3 +299,92 @@ def test_a_run_gives_up_its_seat_to_the_probe_that_its_second_computation_waits_
     host.agent.offer()
     world.finish()
     assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+
+
+def refuse_everything(host, does=True):
+    host.refusal = (lambda *_, **__: "not today") if does else partial(Host.refusal, host)
+    host.agent.policy_changed(host.config)
+    host.agent.offer()
+
+
+@pytest.mark.parametrize("relents", [True, False])
+def test_one_hosts_refusal_fails_no_run_while_the_other_is_away(relents):
+    world = world_of(hosts=2, seats=1)
+    world.submit(toys.ring(["ash", "birch"], 1000), scouts=False)
+    world.run(2)
+    (busy,) = (host for host in world.hosts.values() if host.name.startswith("ash") and host.agent.tenants)
+    (idle,) = (host for host in world.hosts.values() if host.name.startswith("ash") and host is not busy)
+    waiting = world.submit(scenario_of("p"))
+    world.run(2)
+    assert idle.agent.places.queued_cores
+    refuse_everything(idle)
+    world.run(2)
+    refuse_everything(idle, not relents)
+    busy.kill()
+    world.run(30)
+    assert states([waiting]) == ["queued" if relents else "stalled"]
+    busy.start()
+    world.finish()
+    assert states([waiting]) == ["finished"]
+
+
+def test_a_run_that_every_host_refuses_fails():
+    world = world_of(hosts=2)
+    for name in "ash-0", "ash-1":
+        refuse_everything(world.hosts[name])
+    log = world.submit(scenario_of("p"))
+    world.finish()
+    assert log.status().error == "ash refused the run: not today."
+
+
+@pytest.mark.parametrize("limit", [{"defaults": Policy(seats=1)}, {"seats": 1}])
+@pytest.mark.parametrize("fault", ["takeover", "handover", "link"])
+def test_a_run_keeps_its_seat_through_a_fault_just_before_its_second_computation(limit, fault):
+    world = World()
+    world.supplier("ash", hosts=1, **limit)
+    world.supplier("birch")
+    host = world.hosts["ash-1"]
+    host.goodbye_s = 1.0
+    world.run(4)
+    first, later = (world.submit(toys.ring(["ash", "birch"], steps), scouts=False) for steps in (30, 1000))
+    world.until(lambda: first.status().saved_step == 30 and not host.agent.tenants)
+    if fault == "link":
+        host.hang_up()
+    else:
+        world.masters.depose(first.job.id, world.now_s)
+        if fault == "takeover":
+            world.logs.remove(first)
+            world.fail_over()
+            world.logs.append(first)
+        world.run(5)
+        first.epoch += 1
+        world.masters.lead(first.job, first.epoch, first, world.now_s)
+    world.until(lambda: first.status().state == "finished", limit_s=10)
+    assert later.status().saved_step < 30
+    world.finish()
+
+
+def test_a_seat_is_not_kept_for_ever_for_a_run_that_has_no_master():
+    world = world_of(hosts=1, seats=1)
+    world.hosts["ash-0"].goodbye_s = 1.0
+    first, later = (world.submit(toys.ring(["ash", "birch"], 30), scouts=False) for _ in range(2))
+    world.until(lambda: first.status().saved_step == 30 and not world.hosts["ash-0"].agent.tenants)
+    world.masters.depose(first.job.id, world.now_s)
+    world.until(lambda: later.status().state == "finished", limit_s=40)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("key", ["seats", "instances"])
+def test_runs_beyond_a_lowered_limit_finish_on_the_seats_that_they_have(key, seed):
+    world = world_of(seed, hosts=3, **{key: 3})
+    *short, long = (world.submit(toys.ring(["ash", "birch"], n), scouts=False) for n in (100, 100, 3000))
+    world.run(4)
+    later = world.submit(scenario_of("p"))
+    for name in "ash-0", "ash-1", "ash-2":
+        agent = world.hosts[name].agent
+        before, agent.config.defaults = replace(agent.config), Policy(**{key: 1})
+        agent.policy_changed(before)
+        agent.offer()
+    world.until(lambda: states(short) == ["finished"] * 2, limit_s=60)
+    world.run(5)
+    assert (states([long, later]), world.most) == (["running", "queued"], 3)

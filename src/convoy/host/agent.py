@@ -46,6 +46,7 @@ TICK_S = 0.5
 _STRAY_TICKS = 4
 _SEAT_PATIENCE_S = 3.0  # a rebuilt copy's seat may still count as its lost host's
 _LEAVING_S = 6.0  # by then an evicted worker has been killed
+_MASTERLESS_S = 15.0  # for so long, a second copy keeps its place in line until the run's next master asks
 
 
 class Agent:
@@ -73,6 +74,8 @@ class Agent:
         self._reservations: dict[str, tuple[Reserve, str]] = {}  # with the broker that made each
         self._start_parts: dict[str, StartParts] = {}  # of those
         self._unseated: dict[str, tuple[Start, float]] = {}  # until when each may wait for a seat to free
+        self._masterless: dict[str, float] = {}  # of those, and until when each is kept
+        self._bequests: dict[str, Reserve] = {}  # to those: the ended copy whose seats each will take over
         self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
         self._heir_cores = config.cores  # with no other host, it is its own heir
         self._review_due = False
@@ -86,6 +89,8 @@ class Agent:
         return self.places.started.instances.total() + sum(len(place.spec.units) for place in awaited)
 
     def _refusal(self, place: Reserve, running: Counter[str], of_customer: Counter[str]) -> str | None:
+        if place.copy in self._bequests:
+            running = of_customer = Counter()
         return self.library.refusal(place.customer, place.spec, running, of_customer)
 
     def heard_from(self, brokers: Iterable[str]) -> bool:
@@ -163,7 +168,18 @@ class Agent:
                 tenant.master = None
         for place, maker in list(self._reservations.values()):
             if maker == broker:
-                self._cancel(place)
+                self._lose_master(place)
+
+    def _lose_master(self, place: Reserve) -> None:
+        """A second copy stays in line, or a queued run would get the seats that its run has given up."""
+        if not place.second:
+            self._cancel(place)
+        elif place.copy not in self._masterless:
+            self._masterless[place.copy] = self.shell.now_s() + _MASTERLESS_S
+            self._unseated.pop(place.copy, None)
+            self.places.dequeue(place)
+            self.seats.free(place)
+            self._enqueue(place)
 
     def receive(self, broker: str, message: ToHost) -> None:
         # Nearly all messages are of these types, and a `case` would take longer to tell.
@@ -248,9 +264,12 @@ class Agent:
         else:
             self._reservations[place.copy] = place, broker
             if not place.urgent:
-                self.places.enqueue(place)
-                self.seats.wait(place)
-                self._review_due = True
+                self._enqueue(place)
+
+    def _enqueue(self, place: Reserve) -> None:
+        self.places.enqueue(place)
+        self.seats.wait(place)
+        self._review_due = True
 
     def _cancel(self, place: Reserve) -> None:
         self._end_reservation(place)
@@ -260,6 +279,9 @@ class Agent:
         del self._reservations[place.copy]
         self._unseated.pop(place.copy, None)
         self._start_parts.pop(place.copy, None)
+        self._masterless.pop(place.copy, None)
+        if ended := self._bequests.pop(place.copy, None):
+            self.free_seats(ended)
         self.places.dequeue(place)
         self._review_due = True
 
@@ -278,7 +300,7 @@ class Agent:
             return
         if parts := self._start_parts.pop(start.copy, None):
             parts.complete(start)
-        if self.seats.take(place) or self._is_kept_out(place):
+        if (self.seats.take(place) or self._is_kept_out(place)) and place.copy not in self._bequests:
             self.places.dequeue(place)
             patient = place.urgent or bool(start.beginning)
             self._unseated[start.copy] = start, self.shell.now_s() + _SEAT_PATIENCE_S * patient
@@ -302,11 +324,11 @@ class Agent:
 
     def _house(self, start: Start, excess: str | None = None) -> None:
         place, broker = self._reservations[start.copy]
-        self._end_reservation(place)
         # CPU may be overcommitted, by a recovery or a grant that was being taken back. Seats may not.
         reason = self.places.forbids(place) or (
             excess if self.places.has_memory(place) else "no memory is free"
         )
+        self._end_reservation(place)
         if reason or not self._admits(place.run, place.epoch):
             self.seats.free(place)
             self.shell.send(broker, Declined(place.copy, reason or "the run has a newer master"))
@@ -327,17 +349,19 @@ class Agent:
 
     def _let_go(self, broker: str, message: Detach | Release) -> None:
         place, maker = self._reservations.get(message.copy, (None, None))
-        if place and maker == broker:
+        if place and isinstance(message, Detach) and maker == broker:
+            self._lose_master(place)
+        elif place and isinstance(message, Release) and (maker == broker or place.copy in self._masterless):
             self._cancel(place)
         tenant = self.tenants.get(message.copy)
         if tenant and isinstance(message, Release) and message.epoch >= tenant.epoch:
-            self.evict(tenant)
+            self.evict(tenant, bequeaths=message.rows_saved)
             if (message.run_over or message.rows_saved) and tenant.has_snapshots:
                 self.shell.forget(tenant.place.run, tenant.place.group)
         elif tenant and isinstance(message, Detach) and tenant.master == broker:
             tenant.master = None
 
-    def evict(self, tenant: Tenant) -> None:
+    def evict(self, tenant: Tenant, bequeaths: bool = False) -> None:
         place = tenant.place
         del self.tenants[place.copy]
         self._by_run[place.run].remove(tenant)
@@ -346,8 +370,18 @@ class Agent:
         self.places.started.add(place, -1)
         self.places.leaving.add(place)
         self._review_due = True
-        tenant.close(partial(self.free_seats, place))
+        tenant.close(partial(self._bequeath if bequeaths else self.free_seats, place))
         tenant.record("ended")
+
+    def _bequeath(self, ended: Reserve) -> None:
+        """Its seats go to its group's second copy if that waits here, even beyond a limit lowered since."""
+        for place, _ in self._reservations.values():
+            waits = place.second and place.copy not in self._unseated and place.copy not in self._bequests
+            if waits and (place.run, place.group) == (ended.run, ended.group):
+                self._bequests[place.copy], self._review_due = ended, True
+                self.on_room()
+                return
+        self.free_seats(ended)
 
     def free_seats(self, place: Reserve) -> None:
         self.places.leaving.add(place, -1)
@@ -361,10 +395,13 @@ class Agent:
         if self._review_due:
             self._review_due = False
             for state in self.places.review(self._has_seats):
-                self.shell.send(self._reservations[state.copy][1], state)
+                if state.copy not in self._masterless:
+                    self.shell.send(self._reservations[state.copy][1], state)
 
     def _has_seats(self, place: Reserve) -> bool:
-        return self.seats.is_due(place, self._reservations[place.copy][1])
+        if place.copy in self._masterless:
+            return self.seats.is_due_everywhere(place)
+        return place.copy in self._bequests or self.seats.is_due(place, self._reservations[place.copy][1])
 
     def tick(self) -> None:
         now_s = self.shell.now_s()
@@ -384,10 +421,13 @@ class Agent:
                 if not place.second:
                     self._cancel(place)
                     self.shell.send(broker, Lost(place.copy))
+        for copy in [copy for copy, until_s in self._masterless.items() if until_s <= now_s]:
+            self._cancel(self._reservations[copy][0])
         self.review()
         strays = {}
         if self._ticks % _STRAY_TICKS == 0:
             strays = {name: tenant.place.run for name, tenant in self.tenants.items() if not tenant.master}
+            strays |= {copy: self._reservations[copy][0].run for copy in self._masterless}
         for broker in self._pulses:
             self._report(broker)
             if strays:

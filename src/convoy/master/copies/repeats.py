@@ -216,9 +216,13 @@ class Repeats:
     def _tend_queued(self, copy: Copy) -> None:
         slot, waited_s = copy.slot, self._clock.now_s - copy.placed_s
         unseated = self._seating.lacks_seats(copy.host.supplier, copy.name)
+        if slot.working and self._seating.is_overdrawn(copy.host.supplier, copy.name):
+            unseated = False  # only the working copy's own host can pass its seats on
         in_line = unseated or copy.host.name == slot.last_host  # for the very place that its run gives up
         if not copy.is_connected or (copy.host.answered_s - copy.placed_s >= _ELSEWHERE_S and not in_line):
             self._replace(copy)
+            if self.is_owed(slot) and not copy.is_connected:  # at once, or a queued run would get its seat
+                self._reserve(slot, self._candidates(slot))
         elif in_line:
             self._make_room(slot)
         elif waited_s >= _MAKE_ROOM_S and self._exact.is_complete and (working := slot.working):

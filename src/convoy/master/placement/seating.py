@@ -61,6 +61,10 @@ class Seating:
         """Likewise, and not merely for those that its run lacks elsewhere."""
         return (supplier, copy) in self._queue.short
 
+    def is_overdrawn(self, supplier: str, copy: str) -> bool:
+        """Likewise, and more are in use than its owner now allows, so one that is given up frees none."""
+        return (supplier, copy) in self._queue.overdrawn
+
     def review(self, now_s: float) -> Iterator[tuple[Host, Tally]]:
         """The tallies that have changed."""
         self._now_s = now_s
