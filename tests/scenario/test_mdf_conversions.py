@@ -11,6 +11,7 @@ from asammdf.blocks.source_utils import Source
 from asammdf.blocks.v2_v3_blocks import ChannelConversion
 from support.scenario import MODELS, floats, plans, refusal, vehicle, wire
 
+from convoy.errors import Refused
 from convoy.scenario.enumerations import misnumbered
 from convoy.scenario.interface import Variable
 from convoy.scenario.render import pinned
@@ -331,3 +332,54 @@ def test_only_the_scale_next_to_a_named_zero_must_start_there(tmp_path):  # bug 
     fine, coarse = from_dict({"a": 1, "b": 0}), from_dict({"a": 2, "b": -100})
     conversion = ranges((0, 0, b"Standstill"), (1, 100, fine), (101, 250, coarse))
     assert values(tmp_path, [0, 10, 200], "u1", conversion) == [0, 10, 300]
+
+
+def arriving(folder, names, pairs, raw=(10, 20)):
+    """What a map makes of the recorded codes, for an input with eco = 10 and sport = 20."""
+    table = {
+        f"{key}_{n}": each
+        for n, item in enumerate(names.items())
+        for key, each in zip(("val", "text"), item, strict=True)
+    }
+    [plan] = plans(folder, recorded(folder, raw, "u1", table, to="mode", rest=f"map = {pairs}"))
+    assert resolve(pinned(plan), MODELS) == plan
+    return [dict(plan.connections[0].map).get(code, code) for code in raw]
+
+
+def test_a_map_names_the_recordings_states(tmp_path):  # bug 498
+    swapped, same, by_name = (
+        {10: "Sport", 20: "Eco"},
+        {10: "eco", 20: "sport"},
+        [["eco", "eco"], ["sport", "sport"]],
+    )
+    assert arriving(tmp_path, swapped, by_name) == [20, 10]
+    assert arriving(tmp_path, swapped, by_name, raw=[10, 10]) == [20, 20]
+    assert arriving(tmp_path, same, by_name) == [10, 20]
+    assert arriving(tmp_path, same, [["sport", "eco"]]) == [10, 10]
+    assert arriving(tmp_path, same, [["sport", "eco"]], raw=[10, 10]) == [10, 10]
+    assert arriving(tmp_path, {10: "S", 20: "E"}, [["S", "sport"], ["E", "eco"]], raw=[10, 10]) == [20, 20]
+    with pytest.raises(Refused, match='has no recorded state "eco"'):
+        arriving(tmp_path, {10: "S", 20: "E"}, by_name)
+
+
+def test_a_map_of_numbers_for_another_logger_is_refused(tmp_path):  # bug 498
+    with pytest.raises(Refused, match="after its map"):
+        arriving(tmp_path, {10: "eco", 20: "sport"}, [[10, "sport"], [20, "eco"]])
+
+
+def test_a_map_may_replace_a_code_that_the_input_lacks(tmp_path):  # bug 498
+    names = {0: "E", 1: "S"}
+    for pairs in [[0, 10], [1, 20]], [["E", "eco"], ["S", "sport"]]:
+        assert arriving(tmp_path, names, pairs, raw=[0, 1]) == [10, 20]
+    with pytest.raises(Refused, match="has no item 1"):
+        arriving(tmp_path, names, [[0, 10]], raw=[0, 1])
+
+
+@pytest.mark.parametrize("signals", [("pack.mode", "c.v"), ("c.v", "pack.mode")])
+def test_a_check_does_not_compare_recorded_states_by_number(tmp_path, signals):  # bug 498
+    def text(*names):
+        check = '[checks.same]\nsignal = "{}"\nminus = "{}"\nmin = 0\nmax = 0'.format(*signals)
+        return recorded(tmp_path, [10, 20], "u1", modes(*names)) + check
+
+    assert "number their items differently" in refusal(tmp_path, text("Sport", "Eco"))
+    assert plans(tmp_path, text("E", "S"))

@@ -16,7 +16,7 @@ from convoy.scenario.definition import at, placed
 from convoy.scenario.interface import FLOATS, Variable, VariableType
 from convoy.scenario.plan import STEP_TOLERANCE, Column, Plan
 from convoy.scenario.rules import Check, Figure, Level, Rule, Rules, Take, Time
-from convoy.scenario.table_columns import compared, require_alike, table_columns
+from convoy.scenario.table_columns import compared, heading_of, require_alike, table_columns
 from convoy.scenario.wording import quoted, suggestion
 
 Number = int | float
@@ -231,7 +231,12 @@ def _probe(rule: Rule, plan: Plan, columns: dict[str, Column]) -> tuple[Probe, V
             variable = compared(plan, rule.signal, variable, other)
             if not (variable.unit and other.unit):
                 require_alike(plan, (rule.signal, rule.minus))
-        if why := enumerations.disagreement(other, variable):
+        states, other_states = (heading_of(plan, each).items for each in (rule.signal, rule.minus))
+        if why := (
+            enumerations.disagreement(other, variable)
+            or enumerations.misnumbered(other_states, replace(variable, items=variable.items or states), ())
+            or enumerations.misnumbered(states, other, ())
+        ):
             raise Refused(f"{rule.minus} and {rule.signal} number their items differently: {why}")
         conversion = measures.conversion(other, variable)
     narrow = (other_in_table and variable.type == "Float32") or (in_table and other.type == "Float32")

@@ -2,10 +2,11 @@
 
 import re
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
+from convoy.errors import Refused
 from convoy.scenario.interface import Value, Variable
-from convoy.scenario.wording import quoted
+from convoy.scenario.wording import quoted, suggestion
 
 _WORD = re.compile(r"[A-Z]+(?![a-zß-ÿ])|[A-Z]?[^\W\d_A-Z]+|\d+")
 _NOT = ("not", "non", "nicht")
@@ -25,7 +26,7 @@ def disagreement(source: Variable, target: Variable, mapped: Collection[int] = (
     return None
 
 
-def misnumbered(recorded: Iterable[tuple[str, int]], target: Variable, mapped: Collection[int]) -> str | None:
+def misnumbered(recorded: Iterable[tuple[str, int]], target: Variable, exempt: Collection[str]) -> str | None:
     """A recorded state that the target numbers otherwise, in words.
 
     Loggers have names of their own, so one counts only if it is, starts or ends like one of the target's.
@@ -43,12 +44,45 @@ def misnumbered(recorded: Iterable[tuple[str, int]], target: Variable, mapped: C
             number: max(_likeness(_folded(name), _folded(item)), *(_likeness(c, theirs[item]) for c in cores))
             for number, item in names.items()
         }
-        if value not in names or value in mapped:
+        if value not in names or name in exempt:
             continue
         is_opposite = _negates(_words(name)[-1], _folded(names[value]))
         if is_opposite or likeness[value] < max(likeness.values()):
             return f"{value} is {quoted(name)} in one and {quoted(names[value])} in the other"
     return None
+
+
+def by_recorded_codes(
+    pairs: Sequence[tuple[Value, Value]], recorded: Sequence[tuple[str, int]], target: Variable
+) -> list[tuple[Value, Value]]:
+    """The `map` of a table's column, with a number for each name that it replaces.
+
+    A name is a recorded state's. Failing that it is an item of the target, if no state has that number.
+    One that does not occur is passed over where the map names each state that it could mean.
+    """
+    names, items = {code: name for name, code in recorded}, dict(target.items)
+    replaced = named_states(pairs, recorded)
+    names_all = bool(names) and replaced == set(names.values())
+    found = []
+    for old, new in pairs:
+        if not isinstance(old, str):
+            found.append((old, new))
+        elif codes := [code for name, code in recorded if _folded(name) == _folded(old)]:
+            found += [(code, new) for code in codes]
+        elif old in items and items[old] not in names:
+            found.append((items[old], new))
+        elif (old not in items or names[items[old]] not in replaced) and not names_all:
+            known = list(names.values()) or items
+            raise Refused(
+                f"has no {'recorded state' if names else 'item'} {quoted(old)}{suggestion(old, known)}"
+            )
+    return found
+
+
+def named_states(pairs: Iterable[tuple[Value, Value]], recorded: Iterable[tuple[str, int]]) -> set[str]:
+    """The recorded states that a `map` replaces by name, and so on purpose."""
+    written = {_folded(old) for old, _ in pairs if isinstance(old, str)}
+    return {name for name, _ in recorded if _folded(name) in written}
 
 
 def _cores(names: Collection[str]) -> dict[str, str]:

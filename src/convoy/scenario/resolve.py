@@ -231,7 +231,10 @@ def _tables(scenario: Scenario, couplings: dict[str, wiring.Coupling], steps: in
     inputs: dict[str, dict[str, list[Variable]]] = {name: {} for name in scenario.tables}
     for coupling in couplings.values():
         if coupling.producer in inputs:
-            inputs[coupling.producer].setdefault(coupling.output.name, []).append(coupling.input)
+            items = coupling.input.items  # a code that the map replaces need be none of them
+            items += tuple((str(code), code) for code, _ in coupling.map if items)
+            fed = replace(coupling.input, items=items)
+            inputs[coupling.producer].setdefault(coupling.output.name, []).append(fed)
     tables = []
     for name, series in scenario.tables.items():
         with at(f"tables.{name}"):

@@ -159,20 +159,23 @@ def _couple(
     source = read.variable
     if read.at or fed.at:  # one spelling of the brackets
         wire = replace(wire, source=f"{producer}.{source.name}", target=f"{consumer}.{target.name}")
-    pairs = _pairs(wire, source, target)
+    recorded = tables[producer][output_name].items if producer in tables else None
+    pairs = _pairs(wire, source, target, recorded)
     _check_types(wire, source, target, pairs)
     if wire.resolution is not None and target.type not in FLOATS:
         raise Refused(
             f"{wire.target} is {target.type}, and only a floating-point input can have a resolution"
         )
-    if producer in tables:
-        why = enumerations.misnumbered(tables[producer][output_name].items, target, pairs)
+    if recorded is not None:
+        arriving = [(name, pairs.get(code, code)) for name, code in recorded]
+        why = enumerations.misnumbered(arriving, target, enumerations.named_states(wire.map, recorded))
+        why = why and why + ", after its map" * bool(pairs)
     else:
         why = enumerations.disagreement(source, target, pairs)
     if why and not (as_stated or is_repeated):
         raise Refused(
             f"{wire.source} and {wire.target} number their items differently: {why}; "
-            "pair them with map, or add factor = 1 if their numbers mean the same"
+            "pair them by name with map, or add factor = 1 if their numbers mean the same"
         )
     conversion = _stated_conversion(wire, target) if as_stated else _conversion(wire, source, target)
     if conversion and wire.has_factor and any(wire.connectors):
@@ -180,18 +183,23 @@ def _couple(
     return Coupling(wire, producer, read, consumer, fed, conversion, (*pairs.items(),))
 
 
-def _pairs(wire: Wire, source: Variable, target: Variable) -> dict[int, int]:
-    """A connection's `map`, with items and Booleans as numbers."""
+def _pairs(
+    wire: Wire, source: Variable, target: Variable, recorded: tuple[tuple[str, int], ...] | None
+) -> dict[int, int]:
+    """A connection's `map`, with items and Booleans as numbers. `recorded` is None for an output."""
     if not wire.map:
         return {}
     with at("map"):
         if {source.type, target.type} & {*FLOATS, "String", "Binary"}:
             raise Refused("only Booleans, integers and enumerations can be mapped")
         limits.require(len(wire.map), limits.MAP_PAIRS, "pairs")
+        given = list(wire.map)
+        if recorded is not None:  # a column may hold any code
+            given, source = enumerations.by_recorded_codes(given, recorded, target), replace(source, items=())
         pairs = {
-            int(parameters.scalar(old, source)): int(parameters.scalar(new, target)) for old, new in wire.map
+            int(parameters.scalar(old, source)): int(parameters.scalar(new, target)) for old, new in given
         }
-        if len(pairs) < len(wire.map):
+        if len(pairs) < len(given):
             raise Refused("maps a value twice")
     return pairs
 
