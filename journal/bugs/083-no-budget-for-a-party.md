@@ -16,7 +16,8 @@ scenarios, and is decoded only if that fits. Limits on the lengths of lists woul
 **Cost.** A request of more than 8 MiB besides its scenarios is refused: that is about 500,000 ids. Each is scanned once more. A company
 has a budget for each of its members. Pausing the socket in place of turning requests away would hide the peer's keepalives too.
 
-**Open.** Hosts' messages still count as sent. Their bulk is packed rows, which do not grow, so counting them 32 times would leave 8 MiB for all hosts' steps. That was not tried.
-`test_hosts_messages_of_tiny_values_keep_to_the_budget` is expected to fail.
+**Hosts' messages.** Those that have lists are encoded again while they wait, so they take what they are counted for. The others are flat, and their bulk is packed rows.
+Counting the first kind 32 times was rejected on paper: a few sound offers would then fill the budget, and a busy broker would take its whole backlog in one pass of its loop.
+Offers, seat ledgers and readings cost one more encoding and decoding, and steps none. One parcel at a time is still whole in memory while it is decoded.
 
 **Test.** `tests/broker/test_party_budget.py`.

@@ -3,9 +3,11 @@
 import asyncio
 import sys
 import tracemalloc
+import typing
 from contextlib import asynccontextmanager
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from msgspec import msgpack
 from support.net import Keys, Recorder, broker, on_uvloop, until
@@ -158,7 +160,6 @@ def test_a_parcel_of_more_messages_than_any_sender_makes_is_not_decoded():
         decode(b"\xdd" + (40_000).to_bytes(4) + bytes(40_000))
 
 
-@pytest.mark.xfail(strict=True, reason="bug 83: hosts' messages count as sent, and not as decoded")
 def test_hosts_messages_of_tiny_values_keep_to_the_budget(monkeypatch):
     monkeypatch.setattr(links, "INBOX_BYTES", 1024 * KIB)
     data = msgpack.encode(Strays({f"{number:x}": "ab" for number in range(5000)}))
@@ -176,3 +177,11 @@ def test_hosts_messages_of_tiny_values_keep_to_the_budget(monkeypatch):
             tracemalloc.stop()
 
     assert asyncio.run(held_bytes()) < 2 * links.INBOX_BYTES
+
+
+def test_every_message_of_a_host_that_has_a_list_waits_encoded():
+    def has_list(kind):
+        fields = msgspec.inspect.type_info(kind).fields
+        return any(word in repr(fields) for word in ("ListType", "DictType", "VarTupleType", "SetType"))
+
+    assert set(filter(has_list, typing.get_args(links.FromHost))) - {links.Load} == links._GROWING

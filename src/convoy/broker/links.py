@@ -16,11 +16,11 @@ from convoy.errors import Refused
 from convoy.log.messages import Envelope
 from convoy.master.copies.roster import run_of
 from convoy.wire.channel import PIECE_BYTES
-from convoy.wire.hosting import Load, Message
+from convoy.wire.hosting import Load, Message, Offer, OfferPart
 from convoy.wire.identity import Identity
 from convoy.wire.link import Link
 from convoy.wire.peers import Beat, PeerMessage, State
-from convoy.wire.receipts import Receipt
+from convoy.wire.receipts import Receipt, Receipts
 from convoy.wire.requests import (
     MAX_OPEN_REQUESTS,
     AnyRequest,
@@ -31,7 +31,8 @@ from convoy.wire.requests import (
     SharedTable,
     Shown,
 )
-from convoy.wire.stepping import ForCopy, FromHost
+from convoy.wire.seating import Ledger
+from convoy.wire.stepping import ForCopy, FromHost, Reading, Strays
 
 log = logging.getLogger(__name__)
 
@@ -48,6 +49,9 @@ _OVER_BUDGET = f"the open requests of these credentials would take over {PARTY_R
 
 INBOX_BYTES = 256 << 20  # of all hosts' messages
 _DECODED_BYTES = 256  # what a message takes beyond its bytes
+# Their lists can take many times their bytes once decoded, so they wait encoded.
+_GROWING = frozenset({Offer, OfferPart, Receipts, Ledger, Strays, Reading})
+_decode_from_host = msgpack.Decoder(FromHost).decode
 
 
 class PeerLinks:
@@ -158,12 +162,13 @@ class HostLinks:
         if type(message) is Load:
             self._take((link, message, 0), time.monotonic())
             return
-        size_bytes = _DECODED_BYTES + link.parcel_bytes // link.parcel_messages
+        encoded = msgpack.encode(message) if type(message) in _GROWING else b""
+        size_bytes = _DECODED_BYTES + max(link.parcel_bytes // link.parcel_messages, len(encoded))
         self._waiting_bytes += size_bytes
         if self.right_of_way.holding and self._can_wait(message):
-            self.right_of_way.hold((link, message, size_bytes))
+            self.right_of_way.hold((link, encoded or message, size_bytes))
         else:
-            self.inbox.put((link, message, size_bytes))
+            self.inbox.put((link, encoded or message, size_bytes))
         # Nothing is read meanwhile, so hosts that send faster than this broker works wait for their sockets.
         while self._waiting_bytes > INBOX_BYTES:
             if not self.inbox.take_oldest():
@@ -174,12 +179,14 @@ class HostLinks:
             return False
         return run_of(message.copy) not in self.broker.held.inherited_steps
 
-    def _take(self, arrival: tuple[Link, FromHost, int], now_s: float) -> None:
+    def _take(self, arrival: tuple[Link, FromHost | bytes, int], now_s: float) -> None:
         link, message, size_bytes = arrival
         self._waiting_bytes -= size_bytes
         if link.closed:
             return  # as if the connection had dropped a moment sooner
         try:
+            if isinstance(message, bytes):
+                message = _decode_from_host(message)
             self.broker.from_host(link.peer, message, now_s)
         except Refused as error:
             link.close(str(error))
