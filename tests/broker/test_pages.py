@@ -5,7 +5,7 @@ import pytest
 from support.front import Cluster, ring
 from support.lab import U, Y
 
-from convoy.broker import customers, held, status
+from convoy.broker import customers, reporter, status
 from convoy.client.api import Client, load_scenarios
 from convoy.wire import requests as rq
 from convoy.wire.peers import Answer
@@ -16,7 +16,7 @@ RUNS = 30
 @pytest.fixture
 def cluster(monkeypatch):
     monkeypatch.setattr(status, "PAGE_BYTES", 3000)
-    monkeypatch.setattr(held, "_FINDINGS_BYTES", 1000)
+    monkeypatch.setattr(reporter, "_FINDINGS_BYTES", 1000)
     return Cluster()
 
 

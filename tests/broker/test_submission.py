@@ -8,7 +8,7 @@ from msgspec import msgpack, structs
 from support import toys
 from support.front import RIVAL, SUPPLIERS, Cluster, ring
 
-from convoy.broker.held import ORPHAN_S
+from convoy.broker.sweeper import ORPHAN_S
 from convoy.scenario.definition import Unit
 from convoy.wire import requests as rq
 from convoy.wire.packing import pack_scenarios

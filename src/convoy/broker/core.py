@@ -23,9 +23,12 @@ from convoy.broker.peers import Peers
 from convoy.broker.placement import fill
 from convoy.broker.probation import REVIEW_S, Probation
 from convoy.broker.receipts import Notary, ReceiptBook
+from convoy.broker.reporter import Reporter
 from convoy.broker.resolving import Order
 from convoy.broker.retention import EXPIRE_S, Retention
+from convoy.broker.stock import Stock
 from convoy.broker.submission import Resolution
+from convoy.broker.sweeper import Sweeper
 from convoy.broker.tasks import Future, Tasks
 from convoy.broker.verdicts import FOLLOW_S, Verdicts
 from convoy.errors import Refused
@@ -112,7 +115,9 @@ class Broker:
         )  # fmt: skip
         self._probation = probation = Probation(cluster, unix_s)
         self.receipts = ReceiptBook(cluster, shell, self._hosts, random.getrandbits(60), probation.withholds)
-        self.held = held = Held(cluster, self.receipts, self._beat)
+        self.stock = Stock(cluster, self._beat)
+        self.held = held = Held(cluster, self.receipts, self.stock)
+        self._sweeper, self._reporter = Sweeper(cluster, held), Reporter(cluster, held)
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
@@ -123,7 +128,7 @@ class Broker:
         self._retention = Retention(cluster, desk.customers.surveyor)
         self.ask, self.redeem, self.operators = desk.ask, desk.redeem, desk.operators
         self.membership = desk.operators.membership
-        masters.is_over, masters.epoch_if_placeless = held.is_over, held.epoch_if_placeless
+        masters.is_over, masters.epoch_if_placeless = self._sweeper.is_over, held.epoch_if_placeless
         masters.on_bug = shell.crashed
         masters.on_pulse = self.receipts.send  # so that the two share a frame
 
@@ -143,7 +148,7 @@ class Broker:
         self._tasks.repeat(1.0, self.held.repin)
         self._tasks.repeat(reruns.PERIOD_S, reruns.Reruns(self.cluster).review)
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
-        self._tasks.repeat(30.0, self._when_sure(self.held.sweep))
+        self._tasks.repeat(30.0, self._when_sure(self._sweeper.sweep))
         self._tasks.repeat(EXPIRE_S, self._when_sure(self._retention.expire))
         self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
@@ -211,7 +216,7 @@ class Broker:
         heard = frozenset(host.supplier for host in hosts if host.connected and host.quiet_s < _JUST_NOW_S)
         beat = Beat(
             self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
-            self.held.promised_bytes, self.held.counted_batches, self._balancer.rehoming.settled_version,
+            self.stock.promised_bytes, self.stock.counted_batches, self._balancer.rehoming.settled_version,
             self._masters.lag_s, hosts.heard, heard, self._clock.own_unix_s(),
             moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
             brokers=self.addresses.own(), lacks_room=lacks_room,
@@ -222,7 +227,7 @@ class Broker:
             self._peers.tell(peer, beat)
 
     async def _take_stock(self) -> None:
-        self._log_count = await self.held.take_stock()
+        self._log_count = await self.stock.update()
 
     # The logs' events
 
@@ -318,7 +323,7 @@ class Broker:
     async def _answer(self, question: Question) -> object:
         match question:
             case peer_wire.Survey():
-                return await self.held.survey(question)
+                return await self._reporter.survey(question)
             case peer_wire.ReadRows():
                 return await self.held.reader.read_rows(question)
             case peer_wire.ReadJob():

@@ -1,63 +1,53 @@
-"""The runs whose logs this broker holds: storing their jobs, leading them, and reporting on them."""
+"""The runs whose logs this broker holds: storing their jobs, and leading them."""
 
 import itertools
 import logging
-from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import cache
 
 import msgspec
 
 from convoy.broker.batches import split
 from convoy.broker.cluster import Cluster
-from convoy.broker.directory_log import confirmed
-from convoy.broker.entries import Abandoned
 from convoy.broker.reading import Reader
 from convoy.broker.receipts import ReceiptBook
 from convoy.broker.room import Claim, Rest, Room
 from convoy.broker.run_log import OneLog
 from convoy.broker.status import outline
+from convoy.broker.stock import Stock
 from convoy.broker.table_store import Missing, TableStore
 from convoy.broker.tasks import Signal
 from convoy.errors import Refused, Unavailable
-from convoy.log.model import DIRECTORY
-from convoy.wire.peers import Findings, Store, Survey
+from convoy.wire.peers import Store
 from convoy.wire.records import Job, Kind
 from convoy.wire.shared_tables import without_shared
-from convoy.wire.status import RunStatus, State
+from convoy.wire.status import State
 
 log = logging.getLogger(__name__)
 
 STORE_S = 3.0
-ORPHAN_S = 120.0  # well beyond the time that a submission may take from its first log to its commit
-_MOST_FORGOTTEN = 100
 _RETRY_S = 0.5
 _REST_S = 15.0  # a stalled run that lost its room would otherwise take it straight back
 _STRANDED_S = 5.0  # a host that only starts again is back by then, and a batch keeps one platform
 _LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
 _LEAD_BYTES_A_SLICE = 48 << 20  # the time to build a run grows with its memory
-_REPORTS_A_SLICE = 200
-_LOOKUPS_A_SLICE = 2000
-_FINDINGS_BYTES = 4 << 20
+_CANCELS_A_SLICE = 50
 _decode_job = msgspec.msgpack.Decoder(Job).decode
 
 
 class Held:
     """Keeps nothing in memory for a run that has ended."""
 
-    def __init__(self, cluster: Cluster, receipts: ReceiptBook, counted: Callable[[], None]) -> None:
-        """`counted` is called once `promised_bytes` includes every batch that the directory has."""
+    def __init__(self, cluster: Cluster, receipts: ReceiptBook, stock: Stock) -> None:
         self.led: dict[str, float] = {}  # runs that `masters` has, and since when
         self.suppliers: dict[str, frozenset[str]] = {}  # of each of those
         self.released = 0  # how many have left `led`
         self.epochs: dict[str, int] = {}  # unended logs that this broker leads
         self.inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
-        self.promised_bytes = 0  # what the runs held here have yet to write
-        self.counted_batches = 0
         self.room = Room()
         self.tables = TableStore(cluster)
         self.reader = Reader(cluster.logs, cluster.tasks, self.epochs)
-        self._counted = counted
+        self._stock = stock
         self._receipts = receipts
         self._cluster = cluster
         self._name = cluster.name
@@ -73,14 +63,10 @@ class Held:
         self._appended: set[str] = set()  # logs given a first record in this epoch
         self._ending: set[str] = set()  # logs without a run to lead, given their end in this epoch
         self._awaiting: dict[tuple[str, int], list[str]] = {}  # by run and epoch: who has its shared tables
-        self._new_batches: deque[str] = deque()
         self._stranded_since_s: dict[str, float] = {}  # of the runs that need new platforms
         self._job_marks: dict[str, int] = {}  # of those that have got them in this epoch
         self._queued_leads = self._slice_bytes = 0
         self._due: dict[str, None] = {}
-        self._unwritten_bytes: dict[str, int] = {}  # of the unended runs held here
-        self._undecided_since_s: dict[str, float] = {}  # by batch
-        self._forgotten: set[str] = set()  # batches that hosts run, and the directory does not know
         self._progress = Signal(cluster.tasks)
 
     # Events
@@ -159,42 +145,21 @@ class Held:
         elif run in self.epochs or run in self._arriving:
             self._look_at([run])
         if self._logs.ended(run):
-            self._promise(run, 0)
+            self._stock.promise(run, 0)
             if run in self.epochs:
                 log.info("run ended", extra={"run": run})
                 self.deposed(run)
 
     def committed(self, batch: str) -> None:
         self._look_at([run for run in self.epochs if run.startswith(batch)])
-        self._new_batches.append(batch)
-        if len(self._new_batches) == 1:
-            self._tasks.spawn(self._take_in())
+        self._stock.committed(batch)
 
     def cancel_soon(self, batch: str) -> None:
         """End those of the batch's runs that are led here, and that the directory has as cancelled."""
         if runs := [run for run in self.led if run.startswith(batch) and self._directory.cancellation(run)]:
-            self._tasks.spawn(self._cancel(runs))
+            self._tasks.spawn(self.cancel(runs))
         waiting = (run for run in self.room.waiting if run.startswith(batch))
         self._look_at([run for run in waiting if self._directory.cancellation(run)])
-
-    async def _take_in(self) -> None:
-        """A few runs at a time, as a broker that starts goes through every batch that there is."""
-
-        def take(run: str) -> None:
-            if not self._logs.ended(run) and self._directory.fate(run) == "committed":
-                _, slot = self._directory.slot(run)
-                if self._name in slot.members:
-                    self._logs.create(run, slot.members)  # it may have been down when the others did
-                if self._logs.holds(run):
-                    self._promise(run, slot.size_bytes)
-
-        while self._new_batches:
-            if batch := self._directory.batches.get(self._new_batches[0]):
-                await self._tasks.sliced(self._directory.logs_of(batch), _LOOKUPS_A_SLICE // 4, take)
-            await self._tasks.pause()
-            self._new_batches.popleft()
-        self.counted_batches = len(self._directory.batches)
-        self._counted()
 
     def discard(self, runs: Iterable[str]) -> None:
         if self._logs.directory_may_be_undone:
@@ -203,37 +168,6 @@ class Held:
             if self._logs.holds(run):
                 self.deposed(run)
                 self._logs.delete(run)
-
-    def is_over(self, run: str) -> bool:
-        """Of a run that a host has a copy of. If the directory has lost its batch, `sweep` ends that."""
-        fate, batch = self._directory.fate(run), split(run)[0]
-        if batch and fate == "undecided" and self._logs.overrides and len(self._forgotten) < _MOST_FORGOTTEN:
-            self._forgotten.add(batch)
-        return self._logs.ended(run) or fate == "gone"
-
-    async def take_stock(self) -> int:
-        """Bring `promised_bytes` up to date, and count the runs held here."""
-
-        def measure(run: str) -> None:
-            unwritten_bytes = 0
-            if (
-                self._logs.holds(run)
-                and not self._logs.ended(run)
-                and self._directory.fate(run) == "committed"
-            ):
-                _, slot = self._directory.slot(run)
-                unsaved_rows = slot.steps - self._logs.last_mark(run, Kind.ROWS)
-                unwritten_bytes = slot.size_bytes * unsaved_rows // (slot.steps + 1)
-            self._promise(run, unwritten_bytes)
-
-        await self._tasks.sliced(list(self._unwritten_bytes), _REPORTS_A_SLICE, measure)
-        return len(self._logs.names()) - self._logs.holds(DIRECTORY)
-
-    def _promise(self, run: str, size_bytes: int) -> None:
-        self.promised_bytes += size_bytes - self._unwritten_bytes.get(run, 0)
-        self._unwritten_bytes[run] = size_bytes
-        if not size_bytes:
-            del self._unwritten_bytes[run]
 
     # From an empty log to a run with a master
 
@@ -403,102 +337,17 @@ class Held:
                 del self._arriving[run_id]
         return [run_id for run_id in wanted if run_id not in lacking]
 
-    async def sweep(self) -> None:
-        """Free the logs of deleted runs, and of submissions whose broker died before the commit."""
-        self._logs.fold_deletions(cache(lambda batch: self._directory.fate(batch) == "gone"))
-        undecided: dict[str, float] = {}
-        begun: dict[str, str] = {}  # a run of each such batch that has saved more than its job
-
-        def judge(run: str) -> None:
-            fate = self._directory.fate(run)
-            if fate == "gone":
-                self.discard([run])
-            elif fate == "undecided" and run != DIRECTORY:
-                batch = split(run)[0]
-                undecided[batch] = self._undecided_since_s.get(batch, self._tasks.now_s)
-                if self._logs.ended(run) or self._logs.last_mark(run, Kind.ROWS) >= 0:
-                    begun[batch] = run
-
-        await self._tasks.sliced(self._logs.names(), _LOOKUPS_A_SLICE, judge)
-        if begun and not self._logs.overrides:
-            # A run begins only once the directory has saved its batch.
-            await self._directory_log.catch_up()
-            for run in begun.values():
-                if self._directory.fate(run) == "undecided":
-                    self._logs.note_loss(f"run {run} was accepted, and the directory has lost it")
-        self._undecided_since_s = undecided
-        for batch, since_s in undecided.items():
-            if self._tasks.now_s - since_s > ORPHAN_S:
-                await self._directory_log.propose(Abandoned(batch))
-        forgotten, self._forgotten = self._forgotten, set()
-        for batch in sorted(forgotten - self._directory.batches.keys()):
-            await self._directory_log.propose(Abandoned(batch))
-
-    # Questions
-
-    async def survey(self, question: Survey) -> Findings:
-        await self._directory_log.reach(question.version, 0.5)
-        runs = [run for run in question.runs if self._logs.holds(run)]
+    async def looked_at(self, runs: list[str]) -> None:
+        """Waits a moment for those that are about to be led."""
         await self._progress.until(lambda: not any(run in self._due for run in runs), 1.0)
-        if question.cancel:
-            await self._cancel([run for run in runs if run in self.led])
-        ours = [run for run in runs if run in self.led or run in self.room.waiting]
-        proven = await confirmed(self._logs, ours)
-        findings = Findings({}, {})
-        if question.cancel:
-            proven.clear()  # only an END will do
 
-        room_bytes = _FINDINGS_BYTES
+    def awaited_for_tables(self, run: str) -> list[str]:
+        return self._awaiting.get((run, self.epochs.get(run, 0)), [])
 
-        def report(run: str) -> None:
-            nonlocal room_bytes
-            if room_bytes < 0:
-                findings.more = True
-            elif self._logs.ended(run) and (end := self._logs.read(run, Kind.END, -1, 1)):
-                findings.statuses[run] = end[0].data
-            elif run in proven and (status := self._status(run, question.brief)):
-                if status.waiting_for:
-                    self._own_up(status)
-                findings.statuses[run] = msgspec.msgpack.encode(status)
-            elif self._logs.holds(run):
-                lacking = self._awaiting.get((run, self.epochs.get(run, 0))) or self._logs.waiting_for(run)
-                findings.unsure[run] = (self._logs.members(run), lacking)
-            room_bytes -= len(findings.statuses.get(run, b""))
-
-        await self._tasks.sliced(runs, _REPORTS_A_SLICE, report)
-        return findings
-
-    def _status(self, run: str, brief: bool) -> RunStatus | None:
-        if not (claim := self.room.waiting.get(run)):
-            return self._masters.status(run, brief)
-        status = outline(self._directory, run)
-        status.state, status.master = "queued" if claim.is_new else "stalled", self._name
-        status.saved_step = status.computed_step = self._logs.last_mark(run, Kind.ROWS)
-        if (served_step := self.reader.last_served_step(run)) is None:
-            return None  # its log is being repaired
-        status.confirmed_step = served_step if served_step < status.saved_step else None
-        if rest := self.room.rests.get(run):
-            status.state, status.waiting_for = "stalled", sorted(rest.suppliers)
-            status.notes += [*rest.notes, f"Meanwhile it leaves its memory on {self._name} to other runs."]
-        else:
-            status.notes.append(f"It waits for {claim.size_bytes / 1e6:,.0f} MB of memory on {self._name}.")
-        if brief:
-            status.units = {}
-        return status
-
-    def _own_up(self, status: RunStatus) -> None:
-        """A supplier that other brokers hear is not what the run waits for. Its master's link is."""
-        if unheard := sorted(self._cluster.unheard_suppliers().intersection(status.waiting_for)):
-            status.waiting_for = sorted({*status.waiting_for, self._name}.difference(unheard))
-            status.notes.append(
-                f"{self._name} is cut off from {', '.join(unheard)}, which other brokers hear. "
-                "It hands the run to one that hears all its suppliers."
-            )
-
-    async def _cancel(self, runs: list[str]) -> None:
+    async def cancel(self, runs: list[str]) -> None:
         def cancel(run: str) -> None:
             if run in self.led:
                 self._masters.cancel(run, self._tasks.now_s)
 
-        await self._tasks.sliced(runs, _REPORTS_A_SLICE // 4, cancel)
+        await self._tasks.sliced(runs, _CANCELS_A_SLICE, cancel)
         await self._progress.until(lambda: not any(run in self.led for run in runs), 1.0)

@@ -23,9 +23,10 @@ from convoy.broker import batches
 from convoy.broker.batches import Batch, Details, DiskUse, Slot
 from convoy.broker.cluster import Cluster
 from convoy.broker.entries import Abandoned
-from convoy.broker.held import ORPHAN_S, STORE_S
+from convoy.broker.held import STORE_S
 from convoy.broker.placement import Placer
 from convoy.broker.resolving import Digest, Finished, Order, Piece, Resolved, Runs, Stopped, Tables, parts
+from convoy.broker.sweeper import ORPHAN_S
 from convoy.broker.tasks import Future, Signal
 from convoy.broker.tickets import Overtaken, Proposal
 from convoy.errors import Refused, Unavailable

@@ -216,7 +216,7 @@ def leftovers(machines, hosts, deleted_runs):
         tables[machine.name] = {
             "runs": masters._runs, "tenures": masters._tenures, "copies": masters._copies,
             "led runs": held.led, "arriving jobs": held._arriving, "awaited tables": held._awaiting,
-            "promised bytes": held.promised_bytes, "memory": held.room.held_bytes,
+            "promised bytes": machine.broker.stock.promised_bytes, "memory": held.room.held_bytes,
             "waiting for memory": held.room.waiting,
             "deleted runs": machine.runs() & deleted_runs,
         }  # fmt: skip
