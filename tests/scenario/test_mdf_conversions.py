@@ -1,5 +1,6 @@
 """An MDF channel gives the values that its conversion states, or is refused."""
 
+import struct
 from pathlib import Path
 
 import numpy as np
@@ -383,3 +384,27 @@ def test_a_check_does_not_compare_recorded_states_by_number(tmp_path, signals): 
 
     assert "number their items differently" in refusal(tmp_path, text("Sport", "Eco"))
     assert plans(tmp_path, text("E", "S"))
+
+
+@pytest.mark.parametrize("missing_bytes", [16, 160, 7])
+def test_a_cut_file_is_refused(tmp_path, missing_bytes):  # bug 499
+    text, path = recorded(tmp_path, [20] * 20, "f8", version="3.30"), tmp_path / "c.mdf"
+    with MDF(path) as mdf:
+        group = mdf.groups[0].data_group
+    content = bytearray(path.read_bytes())
+    struct.pack_into("<I", content, group.address + 16, len(content))  # loggers write the records last
+    content += content[group.data_block_addr :][: 20 * 16]
+    path.write_bytes(content)
+    assert floats(plans(tmp_path, text)[0].tables[0].values) == [20] * 20
+    path.write_bytes(content[:-missing_bytes])
+    assert "cut or damaged" in refusal(tmp_path, text)
+
+
+def test_so_is_one_that_states_more_records_than_it_has(tmp_path):  # bug 499
+    text, path = recorded(tmp_path, [20] * 20, "f8"), tmp_path / "c.mf4"
+    with MDF(path) as mdf:
+        group = mdf.groups[0].channel_group
+    content = bytearray(path.read_bytes())
+    struct.pack_into("<Q", content, group.address + 80, 21)
+    path.write_bytes(content)
+    assert "holds 20 of its records, but states 21" in refusal(tmp_path, text)

@@ -14,7 +14,7 @@ from asammdf.blocks import v4_constants
 from asammdf.blocks.bus_logging_utils import get_conversion
 from asammdf.blocks.utils import load_can_database
 
-from convoy.scenario import bus_frames, limits
+from convoy.scenario import bus_frames, limits, mdf_records
 from convoy.scenario.bus_frames import Frames
 
 _RAW_FRAMES = v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
@@ -105,9 +105,9 @@ def _frames(mdf: Any, group: int, kind: str) -> dict[str, Frames]:
     limits.require(count, limits.BUS_FRAMES, "frames", bus_frames.ADVICE)
     if not count:
         return {}
-    present = {channel.name for channel in mdf.groups[group].channels}
+    present = {channel.name: index for index, channel in enumerate(mdf.groups[group].channels)}
     read = {
-        field: mdf.get(f"{kind}.{field}", group=group, raw=True, ignore_invalidation_bits=True)
+        field: mdf_records.read(mdf, group, present[f"{kind}.{field}"])
         for field in ("ID", "IDE", "BusChannel", "DataLength", "DLC", "DataBytes")
         if f"{kind}.{field}" in present or field in ("ID", "DataBytes")
     }

@@ -11,13 +11,13 @@ from numpy.typing import NDArray
 
 from convoy.errors import Refused
 from convoy.scenario import (
-    bus_frames,
     connectors,
     headings,
     limits,
     mdf_buses,
     mdf_conversions,
     mdf_formulas,
+    mdf_records,
     measures,
     spreadsheet,
     titles,
@@ -58,7 +58,6 @@ _SELECTOR = re.compile(  # these often have a code beyond those of the numbered 
 _CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
 _STATE_CODES = 128  # a list of states names some code below this
 _FAR_CODE = 14  # codes for no value lie at the end of a field of four bits or more
-_SIGNED_BY_MOTOROLA_TYPE = {9: False, 10: True}  # of MDF 3's big-endian integers
 _ALL_INVALID = 1  # of an MDF 4 channel's flags
 _MARKUP = re.compile(r"<!\[CDATA\[|\]\]>|<(?!!\[)[/?!]?[a-zA-Z][^<>]*>")
 _COMMENT_CHARACTERS = 1000
@@ -139,7 +138,7 @@ def _channel(
             seconds, channel = _seconds(mdf, group, time, time_unit), mdf.groups[group].channels[index]
             if mdf.version >= "4" and channel.flags & _ALL_INVALID:
                 raise Refused("has no valid sample")
-            raw, own_unit = _select(mdf, name, group, index), getattr(channel, "unit", "")
+            raw, own_unit = mdf_records.read(mdf, group, index).validate(), getattr(channel, "unit", "")
             found.append(_converted(mdf, group, name, raw, own_unit, seconds, named_values))
         for group, raw, _ in decoded:
             seconds = _seconds(mdf, group, time, time_unit)
@@ -161,23 +160,6 @@ def _are_same(first: _Channel, second: _Channel) -> bool:
     """As are a signal in raw frames, and the channel that a tool has decoded from them."""
     has_same_times = np.array_equal(first.times_s, second.times_s)
     return has_same_times and first.unit == second.unit and np.array_equal(first.values, second.values)
-
-
-def _select(mdf: Any, name: str, group: int, index: int) -> Any:
-    """The library swaps the two bytes of an MDF 3 big-endian field that straddles them with 8 bits or fewer.
-
-    So such a field is read with the bits above it.
-    """
-    channel = mdf.groups[group].channels[index]
-    bits = channel.bit_count
-    is_big_endian = mdf.version < "4" and channel.data_type in _SIGNED_BY_MOTOROLA_TYPE
-    if straddles := is_big_endian and bits <= 8 < bits + channel.start_offset % 8:
-        channel.bit_count = 16 - channel.start_offset % 8
-    [raw] = mdf.select([(name, group, index)], raw=True, validate=True)
-    if straddles:
-        channel.bit_count, is_signed = bits, _SIGNED_BY_MOTOROLA_TYPE[channel.data_type]
-        raw.samples = bus_frames.signed(raw.samples, bits) if is_signed else raw.samples & (1 << bits) - 1
-    return raw
 
 
 def _converted(

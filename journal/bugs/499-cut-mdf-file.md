@@ -1,0 +1,12 @@
+# 499: A cut MDF file fed uninitialised memory
+
+**How it showed.** An MDF 3 recording of a constant 20 m/s lacked its last records, and its input drifted to 20.0027. Longer ones were refused
+only because the rubbish made times go back. Found by a tester (a model) of the clients.
+
+**Cause.** asammdf's `select` sizes its arrays by the stated number of records, and fills only what the file has.
+
+**Fix.** `mdf_records` reads channels and bus frames with `get`, which gives only what is there, and refuses any other number than the stated one.
+
+**Cost.** What a cut file still holds cannot be used until a tool has repaired it.
+
+**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
