@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import struct
+import tempfile
 import time
 from contextlib import nullcontext
 
@@ -225,6 +226,7 @@ def test_a_library_that_changes_just_before_its_model_opens_it_gives_no_row(lab,
     library = lab.write("system/libprops.so", old)
     step = f'density = dlsym(dlopen("{library}", RTLD_NOW), "density"); {STEP}'
     model = unpack(lab.fmu("m", [Y], top=POINTER, step=step), lab.folder / "unpacked")
+    model = replace(model, shared_paths=(str(library.parent),))  # or an instance would not see it in /tmp
     stamps = footing.find(model, "machine", "", footing.Conduct({}, {str(library): 1})).libraries
     unit = UnitSpec("a", "m", model.sha256, "", {}, (), ("y",))
     (work := lab.folder / "work").mkdir()
@@ -236,15 +238,21 @@ def test_a_library_that_changes_just_before_its_model_opens_it_gives_no_row(lab,
         assert group.advance(b"", 1, 1) == (1, struct.pack("<d", 1))
 
 
-def test_a_model_that_unpacks_a_library_into_its_own_tmp_runs(lab):
+@pytest.mark.parametrize("has_leftover", [False, True])
+def test_a_model_that_unpacks_a_library_into_its_own_tmp_runs(lab, has_leftover):
+    """What the host has at that path, as from another importer's run, is nothing to it."""
     if namespaces.refusal():
         pytest.skip("instances have no /tmp of their own here")
-    old, _ = libraries(lab)
-    top = f"{POINTER}\nstatic const unsigned char library[] = {{{','.join(map(str, old))}}};"
-    new = 'FILE *f = fopen("/tmp/libprops.so", "w"); fwrite(library, 1, sizeof library, f); fclose(f);'
-    lab.fmu("m", [Y], top=top, new=new + OPEN.replace("libprops", "/tmp/libprops"), step=STEP)
-    lab.up()
-    assert lab.wait(lab.submit(lab.scenario("run", {"a": "m"})), seconds=40)["state"] == "finished"
+    own, other = libraries(lab)
+    top = f"{POINTER}\nstatic const unsigned char library[] = {{{','.join(map(str, own))}}};"
+    with tempfile.NamedTemporaryFile(dir="/tmp", buffering=0) as leftover:
+        leftover.write(other)
+        path = leftover.name if has_leftover else "/tmp/libprops.so"
+        new = f'FILE *f = fopen("{path}", "w"); fwrite(library, 1, sizeof library, f); fclose(f);'
+        lab.fmu("m", [Y], top=top, new=new + OPEN.replace("libprops.so", path), step=STEP)
+        lab.up()
+        run = lab.submit(lab.scenario("run", {"a": "m"}))
+        assert lab.wait(run, seconds=40)["state"] == "finished" and lab.columns(run)["a.y"][-1] == 1
 
 
 @pytest.mark.heavy

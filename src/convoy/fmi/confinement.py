@@ -24,16 +24,21 @@ def confine(folder: Path, models: Collection[Model], also_writable: Iterable[Pat
     # A damaged original is mended in its folder. No model is told of that, and every copy is verified.
     writable = _spellings([folder, *also_writable, *shared, *(model.folder for model in models)])
     if not namespaces.refusal():
-        covered = _spellings([*_TEMPORARY, namespaces.MEMORY_FOLDER])
-        needed = _spellings([*_installed(), *(model.stock.archive for model in models)]) - covered
         private = {
             path: tempfile.mkdtemp(prefix="tmp-", dir=folder)
             for path in sorted(set(map(os.path.realpath, _spellings(_TEMPORARY))))
             if not namespaces.is_within(path, writable)
         }
-        namespaces.enter(private, writable, [path for path in needed if namespaces.is_within(path, covered)])
+        namespaces.enter(private, writable, _left_in_sight(models))
     elif landlock.version():
         landlock.restrict(writable)
+
+
+def is_private(path: str, model: Model) -> bool:
+    """Whether each instance has a file of its own at this real path, whatever the host has there."""
+    if not namespaces.is_within(path, _covered()) or namespaces.refusal():
+        return False
+    return not namespaces.is_within(path, [*_spellings(model.shared_paths), *_left_in_sight([model])])
 
 
 def shortfall() -> str | None:
@@ -48,6 +53,17 @@ def shortfall() -> str | None:
             "mode or times, nor System V shared memory"
         )
     return f"{why} and there is no Landlock, so instances that write to a fixed path share it"
+
+
+def _covered() -> set[str]:
+    return _spellings([*_TEMPORARY, namespaces.MEMORY_FOLDER])
+
+
+def _left_in_sight(models: Collection[Model]) -> list[str]:
+    """What lies in the covered folders, but must still be read."""
+    covered = _covered()
+    needed = _spellings([*_installed(), *(model.stock.archive for model in models)]) - covered
+    return [path for path in needed if namespaces.is_within(path, covered)]
 
 
 def _installed() -> Iterator[str]:

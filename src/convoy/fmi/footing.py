@@ -14,7 +14,7 @@ from pathlib import Path
 from msgspec import Struct
 
 import convoy
-from convoy.fmi import _native, elf, layout, pristine
+from convoy.fmi import _native, confinement, elf, layout, pristine
 from convoy.fmi.model import Model, Stamp
 from convoy.scenario import platforms
 from convoy.scenario.interface import CELL_BYTES
@@ -123,8 +123,8 @@ def find(model: Model, machine: str, setting: str, conduct: Conduct | None) -> F
     linked, searched, lacks_one = _trace(model)
     conduct = conduct or Conduct({}, {})
     later = {path: each for path, each in conduct.libraries.items() if path not in linked}
-    # What an instance unpacks into a /tmp of its own is not there for anyone else.
-    watched = _watched({*linked.values(), *filter(os.path.exists, later)}, searched)
+    the_hosts = (path for path in later if os.path.exists(path) and not confinement.is_private(path, model))
+    watched = _watched({*linked.values(), *the_hosts}, searched)
     stamps = {path: _stamp(path) for path in sorted(watched)}
     secret = pristine.checksum(model.stock.archive)
     # From the stamps, lest a library that has changed since the probe pass for the one before.
