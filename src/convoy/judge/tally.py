@@ -115,7 +115,8 @@ class Tally(Struct, array_like=True):
 
 
 def _limits(watch: Watch) -> tuple[Number, Number]:
-    return -math.inf if watch.low is None else watch.low, math.inf if watch.high is None else watch.high
+    low, high = watch.bounds
+    return -math.inf if low is None else low, math.inf if high is None else high
 
 
 def within(values: Values, watch: Watch) -> NDArray[np.bool_]:

@@ -58,6 +58,15 @@ class Watch(Struct, frozen=True, array_like=True):
     allowed_steps: int = 0  # outside the limits, one after another
     unit: str | None = None
     conversion: tuple[float, float] | None = None  # of a figure, to that unit
+    slack: tuple[float, float] = (0, 0)  # by which a value may pass `low` and `high`, and count as equal
+
+    @property
+    def bounds(self) -> tuple[Number | None, Number | None]:
+        """The lowest and the highest value that is inside."""
+        return (
+            self.low - self.slack[0] if self.low is not None and self.slack[0] else self.low,
+            self.high + self.slack[1] if self.high is not None and self.slack[1] else self.high,
+        )
 
 
 def resolve(plan: Plan, rules: Rules) -> tuple[dict[str, Watch], dict[str, Watch]]:
@@ -157,7 +166,8 @@ def _check(check: Check, plan: Plan, columns: dict[str, Column], rounds: bool = 
         raise Refused(
             f"longer_than: its rows last {(last - first) * plan.step_s:g} s, so it could never fail"
         )
-    return Watch(None, probe, first, last, low, high, allowed_steps, variable.unit)
+    slack = _slack(probe, variable, low, high) if rounds else (0, 0)
+    return Watch(None, probe, first, last, low, high, allowed_steps, variable.unit, None, slack)
 
 
 def _figure(figure: Figure, plan: Plan, columns: dict[str, Column]) -> Watch:
@@ -167,6 +177,7 @@ def _figure(figure: Figure, plan: Plan, columns: dict[str, Column]) -> Watch:
             f"{figure.signal} is an array; name an element, as in {_first(figure.signal, variable)}"
         )
     low, high = _level("below", figure.below, variable), _level("above", figure.above, variable)
+    slack = _slack(probe, variable, low, high)
     if figure.take != "crossing" and (low, high) != (None, None):
         raise Refused('above and below belong to take = "crossing"')
     if figure.take == "crossing":
@@ -186,7 +197,18 @@ def _figure(figure: Figure, plan: Plan, columns: dict[str, Column]) -> Watch:
             if conversion and conversion[1] and figure.take == "rms":
                 raise Refused(f"an rms has no meaning in {figure.unit}, whose zero lies elsewhere")
     unit = figure.unit or variable.unit
-    return Watch(figure.take, probe, *_span(figure, plan), low, high, 0, unit, conversion)
+    return Watch(figure.take, probe, *_span(figure, plan), low, high, 0, unit, conversion, slack)
+
+
+def _slack(probe: Probe, variable: Variable, low: Number | None, high: Number | None) -> tuple[float, float]:
+    """A signal with a unit, or its limit, may have been converted from another."""
+    if probe.minus or variable.type != "Float64" or not variable.unit:
+        return 0, 0
+    below, above = (
+        measures.rounding(each, variable) if each or (each == 0 and measures.is_temperature(variable)) else 0
+        for each in (low, high)
+    )
+    return below, above
 
 
 def _integrated(variable: Variable) -> Variable:

@@ -44,7 +44,7 @@ def _ending(plan: Plan, name: str, stop: Check) -> Ending:
         reason += f" for over {watch.allowed_steps * plan.step_s:g} s"
     return Ending(
         reason, cells.first, cells.count, cells.type, watch.first_step, watch.last_step,
-        watch.low, watch.high, watch.allowed_steps,
+        *watch.bounds, watch.allowed_steps,
     )  # fmt: skip
 
 

@@ -113,6 +113,11 @@ def is_temperature(variable: Variable) -> bool:
     return base is not None and base.exponents == COMMON["K"].exponents
 
 
+def rounding(value: float, variable: Variable) -> float:
+    """How far a conversion to its unit may miss the value: -20 degC gives 253.14999999999998 K."""
+    return 4 * math.ulp(max(abs(value), COMMON["degC"].offset * is_temperature(variable)))
+
+
 def conversion(source: Variable, target: Variable) -> tuple[float, float] | None:
     """The factor and offset from the source's unit to the target's; None if the value passes unchanged.
 

@@ -79,6 +79,10 @@ def scalar(value: Value, variable: Variable) -> Value:
     if variable.type == "Binary":
         return _binary(value)
     number = _real(value, variable) if variable.type in _FLOAT_LIMITS else _integer(value, variable)
+    if isinstance(value, str) and variable.type in _FLOAT_LIMITS:  # converted, and so perhaps just beyond
+        inside = max(number, -math.inf if variable.minimum is None else variable.minimum)
+        inside = min(inside, math.inf if variable.maximum is None else variable.maximum)
+        number = float(inside) if abs(inside - number) <= measures.rounding(number, variable) else number
     if variable.minimum is not None and number < variable.minimum:
         raise Refused(
             f"{quoted(value)} is below the minimum, {variable.minimum} {variable.unit or ''}".strip()

@@ -1,0 +1,69 @@
+"""A value that equals its limit is inside it, in whichever unit either was written (bug 500)."""
+
+import struct
+
+import pytest
+from msgspec.structs import replace
+from support.scenario import interface
+
+from convoy.errors import Refused
+from convoy.judge.hearing import judge
+from convoy.judge.notes import Notes
+from convoy.scenario.definition import Scenario, Unit
+from convoy.scenario.interface import Variable
+from convoy.scenario.lookout import Lookout
+from convoy.scenario.parameters import scalar
+from convoy.scenario.render import pinned
+from convoy.scenario.resolve import resolve
+from convoy.scenario.rules import Check, Figure, Rules
+from convoy.wire.verdicts import Case
+
+
+def planned(unit, limit):
+    model, within = (
+        interface("s/m", outputs=(Variable("y", unit=unit),)),
+        Check(signal="a.y", min=limit, max=limit),
+    )
+    figures = {side: Figure(signal="a.y", take="crossing", **{side: limit}) for side in ("above", "below")}
+    scenario = Scenario(
+        "n", "n", 1.0, 1.0, {"a": Unit("s/m")}, rules=Rules({"c": within}, figures), stops={"s": within}
+    )
+    return resolve(scenario, [model]), model
+
+
+def is_outside(unit, value, limit):
+    """By a check, by crossings and by a stop."""
+    (plan, _), rows = planned(unit, limit), struct.pack("<d", value) * 2
+    found = judge(Case("b-1", 1), plan, lambda step, cells: [(0, 2, rows)], Notes())
+    (lookout := Lookout(plan)).take(rows)
+    crossed = any(each.value is not None for each in found.figures)
+    return {not found.checks[0].passed, crossed, lookout.stop is not None}
+
+
+@pytest.mark.parametrize(
+    ("unit", "value", "limit"),
+    [("K", 253.15, "-20 degC"), ("K", -20 + 273.15, 253.15), ("degC", -20, "253.15 K"),
+     ("degC", 0, "32 degF"), ("m/s", 35, "126 km/h"), ("1", 0.07, "7 %")],
+)  # fmt: skip
+def test_only_rounding_is_excused(unit, value, limit):
+    assert is_outside(unit, value, limit) == {False}
+    for apart in -1e-12, 1e-12:
+        assert is_outside(unit, value + apart, limit) == {True}
+
+
+@pytest.mark.parametrize(("unit", "value", "limit"), [(None, 1 + 2**-52, 1), ("V", 5e-324, 0)])
+def test_what_no_conversion_can_have_rounded_stays_exact(unit, value, limit):
+    assert is_outside(unit, value, limit) == {True}
+
+
+def test_a_rerun_of_an_earlier_releases_run_stops_where_that_did():
+    plan, model = planned("K", 253.15)
+    earlier = replace(plan, edition=0, endings=(replace(plan.endings[0], low=253.15, high=253.15),))
+    assert resolve(pinned(earlier), [model]).endings == earlier.endings != plan.endings
+
+
+def test_a_parameter_may_be_at_its_minimum():
+    air = Variable("T", unit="K", minimum=233.15)
+    assert (scalar("-40 degC", air), scalar("-20 degC", air)) == (233.15, -20 + 273.15)
+    with pytest.raises(Refused, match="below the minimum"):
+        scalar("-40.000000001 degC", air)
