@@ -6,6 +6,7 @@ only because the rubbish made times go back. Found by a tester (a model) of the 
 **Cause.** asammdf's `select` sizes its arrays by the stated number of records, and fills only what the file has.
 
 **Fix.** `mdf_records` reads channels and bus frames with `get`, which gives only what is there, and refuses any other number than the stated one.
+An MDF 4 file whose logger left its end open was already refused, and is now told why.
 
 **Cost.** What a cut file still holds cannot be used until a tool has repaired it.
 

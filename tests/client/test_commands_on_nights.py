@@ -111,6 +111,13 @@ def test_no_run_is_compared_with_itself(nights):
         assert done.returncode == 2 and f"{batch}-1 with itself" in done.stderr
 
 
+def test_an_empty_id_is_not_the_last_batch(nights):  # bug 501
+    first, _ = (night(nights, "twice") for _ in range(2))
+    for before in "previous", first:
+        assert nights.convoy("compare", before, "--exit-code").returncode == 0
+        assert nights.convoy("compare", before, "", "--exit-code").returncode == 2
+
+
 @pytest.mark.heavy
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])
 def test_a_table_is_written_past_a_run_that_is_lost_on_the_way(nights, tmp_path, monkeypatch, suffix):

@@ -408,3 +408,18 @@ def test_so_is_one_that_states_more_records_than_it_has(tmp_path):  # bug 499
     struct.pack_into("<Q", content, group.address + 80, 21)
     path.write_bytes(content)
     assert "holds 20 of its records, but states 21" in refusal(tmp_path, text)
+
+
+def test_no_negates_a_state_and_a_letter_may_lead_its_name():  # bug 502
+    for off, on in ("No request", "Request"), ("NoRequest", "Request"), ("Kein Request", "Request"):
+        assert not is_misnumbered({off: 1, on: 2}, "idle request")
+        assert is_misnumbered({off: 1}, "request idle")
+    assert not is_misnumbered({"No": 1, "Normal": 2, "Notice": 3}, "no normal notice")
+    assert is_misnumbered({"D_selected": 3, "Shifting": 5}, "park drive reverse neutral shifting")
+    assert not is_misnumbered({"D_selected": 2, "Shifting": 5}, "park drive reverse neutral shifting")
+
+
+def test_a_file_with_an_open_end_is_named_as_such(tmp_path):  # bug 499
+    text, content = recorded(tmp_path, [1, 2], "f8"), (tmp_path / "c.mf4").read_bytes()
+    (tmp_path / "c.mf4").write_bytes(b"UnFinMF " + content[8:60] + b"\5" + content[61:])
+    assert "has not finalised it" in refusal(tmp_path, text)

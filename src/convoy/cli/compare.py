@@ -52,10 +52,10 @@ def compare(
     from convoy.client.comparison import ALIKE
 
     with Client(profile) as client:
+        after = "last" if after is None else after
         if before in (None, "previous"):
-            after = client.status(after or "last")[0].batch
+            after = client.status(after)[0].batch
             before = client.batch_before(after)
-        after = after or "last"
         comparisons = client.compare(
             before,
             after,

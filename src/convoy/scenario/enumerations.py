@@ -9,7 +9,7 @@ from convoy.scenario.interface import Value, Variable
 from convoy.scenario.wording import quoted, suggestion
 
 _WORD = re.compile(r"[A-Z]+(?![a-zß-ÿ])|[A-Z]?[^\W\d_A-Z]+|\d+")
-_NOT = ("not", "non", "nicht")
+_NOT = ("not", "non", "nicht", "no", "kein", "keine")
 
 
 def disagreement(source: Variable, target: Variable, mapped: Collection[int] = ()) -> str | None:
@@ -39,7 +39,8 @@ def misnumbered(recorded: Iterable[tuple[str, int]], target: Variable, exempt: C
         cores = _words(name)
         if len(states) > 1:
             # Too few of the recorded names may have the prefix for it to show.
-            cores = [own[name], cores[-1]] if own[name] == "".join(cores) else [own[name]]
+            ends = [cores[-1], *(word for word in cores[:1] if len(word) == 1)]  # Gear_D, or D_selected
+            cores = [own[name], *ends] if own[name] == "".join(cores) else [own[name]]
         likeness = {
             number: max(_likeness(_folded(name), _folded(item)), *(_likeness(c, theirs[item]) for c in cores))
             for number, item in names.items()

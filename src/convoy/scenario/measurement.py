@@ -58,6 +58,7 @@ _SELECTOR = re.compile(  # these often have a code beyond those of the numbered 
 _CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
 _STATE_CODES = 128  # a list of states names some code below this
 _FAR_CODE = 14  # codes for no value lie at the end of a field of four bits or more
+_OPEN_ENDED = 0x14  # of an MDF 4 file's flags: its last block's length, or its last list, is not written
 _ALL_INVALID = 1  # of an MDF 4 channel's flags
 _MARKUP = re.compile(r"<!\[CDATA\[|\]\]>|<(?!!\[)[/?!]?[a-zA-Z][^<>]*>")
 _COMMENT_CHARACTERS = 1000
@@ -86,6 +87,7 @@ def read(
     """Each channel keeps its own times, so that none depends on which others are read."""
     with at(str(path)):
         try:
+            _require_finalised(path)
             # To sort a bus's frames, the library would compute formulas while it opens the file.
             with path.open("rb") as file, MDF(file, process_bus_logging=False) as mdf:
                 mdf_formulas.take_over(mdf)
@@ -118,6 +120,14 @@ def read(
         lengths,
         tuple(each.items for each in channels),
     )
+
+
+def _require_finalised(path: Path) -> None:
+    """To find where the records of such a file end, the library would write to it."""
+    with path.open("rb") as file:
+        head = file.read(64)
+    if head.startswith(b"UnFinMF") and int.from_bytes(head[60:62], "little") & _OPEN_ENDED:
+        raise Refused("its logger has not finalised it; have the logger's tool do that")
 
 
 def _channel(
