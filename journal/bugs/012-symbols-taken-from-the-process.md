@@ -45,6 +45,9 @@ the process's entries, asks `dlsym` again, and stores the answer. So the loader 
 | An entry whose value is 0 is passed over; a reference with a version matches that version, or a definition with none | `check_match` in `elf/dl-lookup.c` |
 | `dlsym` holds the loader's lock while it calls a resolver | `dlfcn/dlsym.c`, `elf/dl-sym.c` |
 
+A first version left every reference with one of the process's versions alone. That would have split a wheel's copy of zlib under Debian's Python, as only some of its names have versions.
+It was found by listing the clashes of 1,371 installed libraries. A version that the model defines too now counts as its own.
+
 Three cases end the model with a message. A thread-local name has no address to store. A library without that start-up code may have run already; it is looked for after each FMI call.
 And if a library was linked to libm's `y1` while a global one of the model has its own, nothing tells which its author meant.
 

@@ -283,3 +283,14 @@ def test_a_library_that_cannot_be_bound_rightly_is_refused(lab, how):
     build(lab, top, **libraries)
     done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv")
     assert done.returncode and reason in done.stderr
+
+
+def test_a_copy_of_one_of_the_processs_libraries_is_used_as_a_whole(lab):
+    """As a wheel's zlib under Debian's Python, it has names with no version, and with the process's."""
+    version = {"x86_64": "GLIBC_2.2.5", "aarch64": "GLIBC_2.17"}[os.uname().machine]
+    script = lab.write("versions", version + " { y1; };")
+    b = ["int y0(void) { return 2; } int y1(void) { return 3; }", f"-Wl,--version-script={script}"]
+    a = ["int y0(void), y1(void); int six(void) { return y0() * y1(); }", *NEEDS_B]
+    lab.compile(b[0], "libm.so", "-fno-builtin", b[1], "-Wl,-soname,b.so")  # what -lm then finds
+    build(lab, SIX, b=b, a=a)
+    assert lab.reference()["a.y"][-1] == 6

@@ -23,6 +23,8 @@ Object object_of(const struct dl_phdr_info *info) {
         case DT_SYMTAB: object.symbols = address; break;
         case DT_STRTAB: object.names = address; break;
         case DT_VERSYM: object.versions = address; break;
+        case DT_VERDEF: object.defined_versions = address; break;
+        case DT_VERNEED: object.needed_versions = address; break;
         case DT_GNU_HASH: object.gnu_hash = address; break;
         case DT_HASH: object.hash = address; break;
         case DT_RELA: object.relocations[0].start = address; break;
@@ -87,8 +89,18 @@ bool object_is_global(const Object *object) {
     return false;
 }
 
-bool object_has_version(const Object *object, const Elf64_Sym *symbol) {
-    return object->versions && (object->versions[symbol - object->symbols] & 0x7fff) > VER_NDX_GLOBAL;
+/* The lists of versions are linked by offsets, and end with 0. */
+static const void *linked(const void *from, uint32_t offset) { return offset ? (const char *)from + offset : NULL; }
+
+const char *object_version(const Object *object, const Elf64_Sym *symbol) {
+    unsigned index = object->versions ? object->versions[symbol - object->symbols] & 0x7fff : 0;
+    if (index <= VER_NDX_GLOBAL) return NULL;
+    for (const Elf64_Verdef *each = object->defined_versions; each; each = linked(each, each->vd_next))
+        if (each->vd_ndx == index) return object->names + ((const Elf64_Verdaux *)linked(each, each->vd_aux))->vda_name;
+    for (const Elf64_Verneed *file = object->needed_versions; file; file = linked(file, file->vn_next))
+        for (const Elf64_Vernaux *each = linked(file, file->vn_aux); each; each = linked(each, each->vna_next))
+            if ((each->vna_other & 0x7fff) == index) return object->names + each->vna_name;
+    return NULL;
 }
 
 bool object_needs(const Object *object, const Object *other) {

@@ -21,6 +21,8 @@ typedef struct {
     const Elf64_Sym *symbols;
     const char *names;
     const Elf64_Half *versions; /* one for each symbol, or NULL */
+    const Elf64_Verdef *defined_versions;
+    const Elf64_Verneed *needed_versions;
     const uint32_t *gnu_hash, *hash;
     struct { const Elf64_Rela *start, *end; } relocations[2];
 } Object;
@@ -36,7 +38,7 @@ bool path_is_brought(const char *path); /* by a model, and not the system's */
 /* The next entry that the loader could bind this name to. A name has one for each version. `after` is NULL at first. */
 const Elf64_Sym *object_find(const Object *object, const char *name, const Elf64_Sym *after);
 bool object_is_global(const Object *object);
-bool object_has_version(const Object *object, const Elf64_Sym *symbol);
+const char *object_version(const Object *object, const Elf64_Sym *symbol); /* or NULL */
 bool object_needs(const Object *object, const Object *other);
 void object_write(const Object *object, const void *word, uintptr_t value); /* also to a read-only page */
 

@@ -68,30 +68,23 @@ static struct link_map *holder(const void *address) {
 }
 
 /* dlsym with the process's definitions hidden. The loader passes over an entry whose value is 0. */
-static char *find_own(void *handle, const char *name, size_t hidden_in) {
-    if (hidden_in == process.count) return dlsym(handle, name);
+static char *find_own(void *handle, const char *name, const char *version, size_t hidden_in) {
+    if (hidden_in == process.count) return version ? dlvsym(handle, name, version) : dlsym(handle, name);
     const Object *object = process.items + hidden_in;
     const Elf64_Sym *entry = object_find(object, name, NULL);
-    if (!entry || !entry->st_value) return find_own(handle, name, hidden_in + 1);
+    if (!entry || !entry->st_value) return find_own(handle, name, version, hidden_in + 1);
     uintptr_t value = entry->st_value;
     object_write(object, &entry->st_value, 0);
-    char *found = find_own(handle, name, hidden_in);
+    char *found = find_own(handle, name, version, hidden_in);
     object_write(object, &entry->st_value, value);
     return found;
 }
 
-static bool any_defines(const Objects *list, const char *name) {
-    EACH(each, list) if (object_find(each, name, NULL)) return true;
-    return false;
-}
-
-/* A reference with a version, such as y1@GLIBC_2.2.5, gets from the process only what it was linked to, unless a
- * definition there has no version. */
-static bool may_go_astray(const Object *object, const Elf64_Sym *symbol) {
-    if (!object_has_version(object, symbol)) return true;
-    EACH(each, &process) {
-        const Elf64_Sym *entry = object_find(each, object->names + symbol->st_name, NULL);
-        if (entry && !object_has_version(each, entry)) return true;
+/* With that version, if one is given. */
+static bool any_defines(const Objects *list, const char *name, const char *version) {
+    EACH(each, list) for (const Elf64_Sym *entry = NULL; (entry = object_find(each, name, entry));) {
+        const char *its = version ? object_version(each, entry) : NULL;
+        if (!version || (its && !strcmp(its, version))) return true;
     }
     return false;
 }
@@ -103,7 +96,7 @@ static _Noreturn void refuse(const Object *object, const char *name, const char 
 
 /* The linker saw only the process's definition, so nothing tells whether the author meant that one. */
 static void refuse_if_in_doubt(const Objects *others, const Object *object, const char *name, bool is_call) {
-    const char *global = path_is_brought(object->path) ? find_own(program, name, 0) : NULL;
+    const char *global = path_is_brought(object->path) ? find_own(program, name, NULL, 0) : NULL;
     const struct link_map *map = global ? holder(global) : NULL;
     EACH(each, others) {
         const Elf64_Sym *entry = map && map->l_ld == each->entries ? object_find(each, name, NULL) : NULL;
@@ -125,12 +118,14 @@ static void rebind(const Objects *others, const Object *object, const Object *le
         const char *name = object->names + symbol->st_name;
         unsigned type = ELF64_R_TYPE(each->r_info);
         if (!*name || ELF64_ST_VISIBILITY(symbol->st_other) != STV_DEFAULT) continue;
-        if (!any_defines(&process, name) || !any_defines(others, name) || !regexec(&never_own, name, 0, NULL, 0)) continue;
-        if (!may_go_astray(object, symbol)) {
-            if (symbol->st_shndx == SHN_UNDEF) refuse_if_in_doubt(others, object, name, IS_CALL(type));
+        if (!any_defines(&process, name, NULL) || !any_defines(others, name, NULL)) continue;
+        if (!regexec(&never_own, name, 0, NULL, 0)) continue;
+        const char *version = object_version(object, symbol);
+        if (!any_defines(others, name, version)) { /* as y1@GLIBC_2.2.5 */
+            refuse_if_in_doubt(others, object, name, IS_CALL(type));
             continue;
         }
-        char *global = find_own(program, name, 0), *local = find_own(holder(leader->entries), name, 0);
+        char *global = find_own(program, name, version, 0), *local = find_own(holder(leader->entries), name, version, 0);
         char **slot = (char **)(object->base + each->r_offset);
         if (!(global || local) || (local && *slot == local + each->r_addend)) continue; /* as after RTLD_DEEPBIND */
         if (!HOLDS_ADDRESS(type)) refuse(object, name, "it is thread-local; rename or hide it", "");
