@@ -12,6 +12,6 @@ has taken it for 5 s, and a steady host has its builds on others (`master/placem
 the run again once that is saved. A client that knows of saved rows takes the job only from a replica that has rows, so no manifest names the first platform.
 Units whose scenario names a platform keep it. A finished run's rerun may move, as [its rows are compared](../checking-reruns.md).
 
-**Cost.** A batch can have runs on two platforms. Each status and manifest says which. A run that has begun still stalls: [bug 352](352-a-begun-run-outlived-its-platform.md).
+**Cost.** A batch can have runs on two platforms. Each status and manifest says which. For a run that has begun, see [bug 352](352-a-begun-run-outlived-its-platform.md).
 
 **Test.** `tests/host/test_platform_changes_fleet.py`.

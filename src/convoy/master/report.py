@@ -127,7 +127,12 @@ class Report:
         for index in record.unfaithful_groups:
             units = _names(self._slots[index])
             result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")
-        if moved := self._job.first_platforms:
+        if (moved := self._job.first_platforms) and (step := self._job.repinned_step) >= 0:
+            result.notes.append(
+                f"{listed(moved)} got a new platform, as no host would take the first. "
+                f"It gave the same rows up to step {step:,}, and the run went on from there."
+            )
+        elif moved:
             result.notes.append(
                 f"Before it began, {listed(moved)} got a new platform, as no host would take the first."
             )
@@ -158,6 +163,13 @@ class Report:
                         f"No host of {supplier} will take {_names(slot)}: each is draining,"
                         " has no seat free, or lacks the model version or platform that this run pinned."
                     )
+                )
+            if (copy := slot.second) and copy.moved:
+                yield f"{_names(slot)}: the platform of {copy.host.name} is tried on the saved rows."
+            elif slot.repeating.unlike:
+                yield (
+                    f"{_names(slot)}: the platform that {supplier} now offers gives other rows than those"
+                    " saved. Submit the run again, or have the old one put back."
                 )
             for host in self._around.hosts.by_supplier[supplier]:
                 if host.reachable and host.load.disk_failed:

@@ -27,6 +27,7 @@ from convoy.master.scouts.scouting import Scouting
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
 from convoy.master.tenure import Tenure
+from convoy.scenario.plan import Group
 from convoy.wire.records import Kind
 from convoy.wire.status import RunStatus, State
 from convoy.wire.stepping import (
@@ -96,6 +97,10 @@ class Run:
         is_still = self._around.clock.now_s - self._saver.saved_s >= _IDLE_S
         return is_still and bool((self.opening or self._crew).lacking())
 
+    def proven_moves(self) -> dict[int, Group]:
+        """Of a run that has begun: see `Repeats.proven_moves`."""
+        return self._repeats.proven_moves()
+
     def _begin(self, exchange: ExchangeRecord) -> None:
         """Go on from the saved step, with every group initialised."""
         exact, slots, around = self.exact, self.roster.slots, self._around
@@ -117,11 +122,16 @@ class Run:
                 )
         self.opening, self.has_begun = None, True
         roster, feeder, differences = self.roster, self._feeder, self._differences
-        self._repeats = repeats = Repeats(exact, self._log, roster, feeder, around, exchange, differences)
+        self._repeats = repeats = Repeats(
+            exact, self._log, roster, feeder, around, exchange, differences, self.job
+        )
         self._crew = Crew(exact, roster, feeder, around, exchange, self._record, differences, repeats)
         self._blame = Blame(
             exact, roster, self._crew, differences, repeats, partial(self.end, "failed"), self.job
         )
+        # A snapshot fits only the platforms on which it was taken.
+        for slot in slots if 0 <= exact.saved_step == self.job.repinned_step else ():
+            slot.history.replays = not self.job.first_platforms.keys().isdisjoint(slot.marks.units)
         started_at = self._record.started_at or around.clock.unix_s
         self._forecast = Forecast(exact, slots, self._dataflow.loops, around.clock, started_at)
         self._report.note_begun(self._crew, repeats, self._forecast)
@@ -211,6 +221,9 @@ class Run:
             self._blame.note_mishap(copy, mishaps.of_difference(copy, unit, error.step, error.row))
             return
         except RowsWanted:
+            if copy.moved:
+                self._repeats.note_unlike(copy)
+                return
             self._differences.note(copy, outputs.first_step, outputs.first_step + outputs.count - 1)
             self.roster.attach(copy)  # it then sends the rows themselves
             return

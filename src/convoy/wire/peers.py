@@ -87,7 +87,7 @@ class ReadJob(Part):
     """Answer: the encoded Job, or None."""
 
     run: str
-    has_rows: bool = False  # as in `requests.GetJob`
+    saved_step: int = -1  # as in `requests.GetJob`
 
 
 class ReadTable(Part):

@@ -193,7 +193,7 @@ class Following:
         return in_parallel(self._job_of, runs, at_once=JOBS_AT_ONCE)
 
     def _job_of(self, run: RunStatus) -> Job:
-        return fetch_job(self.session, run.id, run.saved_step is not None and run.saved_step >= 0)
+        return fetch_job(self.session, run.id, -1 if run.saved_step is None else run.saved_step)
 
 
 def _word(target: Target) -> str:

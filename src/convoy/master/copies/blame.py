@@ -94,6 +94,8 @@ class Blame:
             case Action.REPLAY:
                 slot.history.suspicion = Suspicion(mishap.step, excused=slot.second is not None)
                 crew.drop(copy)
+            case Action.RECHECK | Action.REWIND if copy.moved:
+                self._repeats.note_unlike(copy)
             case Action.RECHECK:
                 self._recheck(copy, mishap)
             case Action.REWIND:

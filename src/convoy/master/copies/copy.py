@@ -10,6 +10,7 @@ from convoy.master.exact.marks import Marks
 from convoy.master.exact.sheet import Past
 from convoy.master.placement.host import Host
 from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.plan import Group
 from convoy.wire.stepping import Outlook
 
 
@@ -44,6 +45,7 @@ class Copy:
     restored_step: int | None = None  # None until it has been created
     repeats: bool = False  # what it gives counts as a second computation: other copies gave those rows first
     is_queued: bool = False  # of a second copy: its host has not granted its place yet
+    moved: Group | None = None  # of a second copy on other platforms than its run's: its group on those
 
     @property
     def from_snapshot(self) -> bool:
@@ -107,6 +109,7 @@ class Repeating:
     lost_on: Counter[Host] = field(default_factory=Counter)
     lost_at_step: int = 0  # the furthest that one of those came
     trouble: str | None = None  # why they keep being lost, until one gets further
+    unlike: list[Group] = field(default_factory=list)  # the group on platforms that gave other rows
 
 
 @dataclass(slots=True, eq=False)

@@ -97,7 +97,7 @@ class Crew:
     def take_record(self) -> PlacesRecord | None:
         """The places, if they must be saved before any more rows are."""
         record, unconfirmed, slots = self._record, self._exact.unconfirmed(), self._roster.slots
-        started = (slot.second for slot in slots if slot.second and not slot.second.is_queued)
+        started = (s.second for s in slots if s.second and not (s.second.is_queued or s.second.moved))
         seconds = {copy.slot.marks.index: Place(copy.name, copy.host.name, None) for copy in started}
         whole = slots if self._exact.is_complete else []
         repeated = [slot.marks.index for slot in whole if not self._repeats.is_owed(slot)]

@@ -4,6 +4,9 @@ No probe can show that a model repeats itself, and no master can know that nothi
 copy, which has no scouts and takes no snapshots, must give each row again. It starts once the last row is
 saved. A group that would take long then gets its second copy early, where there is room. That one trails the
 saved step, and stands in if the working copy is lost. See journal/computing-twice.md.
+
+If no host has a group's platforms any more, its second copy gets other ones. It gives no new row, and other
+rows count only against those platforms. Once it has given all that are saved, its run may go on there.
 """
 
 from collections import Counter
@@ -18,10 +21,13 @@ from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Event, Role
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Past, Sheet
+from convoy.master.placement import repinning
 from convoy.master.placement.host import DEAD_S, UNREACHABLE_S, Host
 from convoy.master.runlog import ExchangeRecord, RunLog
 from convoy.master.surroundings import Surroundings
 from convoy.scenario.interface import CELL_BYTES
+from convoy.scenario.plan import Group
+from convoy.wire.records import Job
 from convoy.wire.stepping import Start
 
 _EARLY_FROM_S = 10.0  # a group whose replay takes less waits for the last row
@@ -66,8 +72,9 @@ class Repeats:
 
     def __init__(
         self, exact: ExactRun, log: RunLog, roster: Roster, feeder: Feeder, around: Surroundings,
-        exchange: ExchangeRecord, differences: Differences,
+        exchange: ExchangeRecord, differences: Differences, job: Job,
     ) -> None:  # fmt: skip
+        self._job = job
         self._exact = exact
         self._log = log
         self._roster = roster
@@ -116,7 +123,7 @@ class Repeats:
     def stand_in(self, slot: Slot) -> Copy | None:
         """The second copy, if it could do the working copy's job."""
         copy = slot.second
-        fit = copy and copy.stream.attached and copy.is_connected and copy.host.reachable
+        fit = copy and not copy.moved and copy.stream.attached and copy.is_connected and copy.host.reachable
         return copy if copy and fit and not copy.from_snapshot and not copy.host.load.draining else None
 
     def would_keep(self, slot: Slot) -> bool:
@@ -153,6 +160,10 @@ class Repeats:
                 self._reserve(slot, self._candidates(slot))
                 if not slot.second and slot.working and not slot.working.host.runs(slot.marks.group):
                     self._make_room(slot)  # for the probe that puts its model on offer again
+                if not slot.second:
+                    self._try_other_platforms(slot)
+            elif self._is_stranded(slot):
+                self._try_other_platforms(slot)
             elif not self._exact.is_complete and self.would_keep(slot) and _is_level(slot):
                 self._reserve(slot, list(self._roomy(slot)))
         if self._cohort and self._cohort.members:
@@ -165,6 +176,33 @@ class Repeats:
                 self.feed(slot.second)
         if self._step != (step := self.step):
             self._step, self.moved_s = step, self._clock.now_s
+
+    def _is_stranded(self, slot: Slot) -> bool:
+        """Whether it has rows to give, and neither a copy nor a host for one."""
+        marks = slot.marks
+        needed = not slot.working and min(marks.real, marks.confirmed) < self._exact.end_step
+        return needed and self._exact.saved_step >= 0 and not self._hosts.would_take(marks.group)
+
+    def _try_other_platforms(self, slot: Slot) -> None:
+        found = repinning.alternatives(self._job, slot.marks.group, self._hosts)
+        groups = {host: group for host, group in found if group not in slot.repeating.unlike}
+        if groups:
+            self._reserve(slot, list(groups), moved=groups)
+
+    def proven_moves(self) -> dict[int, Group]:
+        """By index: the stranded groups, on the platforms that have given all their saved rows again."""
+        return {
+            slot.marks.index: copy.moved
+            for slot in self._roster.slots
+            if (copy := slot.second) and copy.moved and self._is_stranded(slot)
+            if copy.stream.attached and copy.stream.done >= self._exact.saved_step
+        }
+
+    def note_unlike(self, copy: Copy) -> None:
+        """A copy on other platforms has given other rows."""
+        assert copy.moved
+        copy.slot.repeating.unlike.append(copy.moved)
+        self._roster.release(copy)
 
     def _candidates(self, slot: Slot) -> list[Host]:
         """A draining host finishes what it has begun, if no other can."""
@@ -182,12 +220,16 @@ class Repeats:
             if host.steady and wanted_bytes <= _EARLY_MEMORY_SHARE * host.offer.memory_bytes:
                 yield host
 
-    def _reserve(self, slot: Slot, candidates: list[Host], urgent: bool = False) -> None:
+    def _reserve(
+        self, slot: Slot, candidates: list[Host], urgent: bool = False, moved: dict[Host, Group] | None = None
+    ) -> None:
         if candidates:
             # The working copy's host comes after the others, since it may be what is wrong.
             shunned = slot.repeating.lost_on + Counter(h for h in candidates if h.name == slot.last_host)
             host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, orphan=True)
-            copy = self._roster.reserve(slot, host, Role.SECOND, urgent)
+            group = moved[host] if moved else None
+            copy = self._roster.reserve(slot, host, Role.SECOND, urgent, group.spec if group else None)
+            copy.moved = group
             copy.is_queued, slot.repeating.queued_s = True, slot.repeating.queued_s or self._clock.now_s
             if urgent:
                 self.note_granted(copy, snapshots=False)
@@ -204,7 +246,9 @@ class Repeats:
     def _tend(self, copy: Copy) -> None:
         slot, host, exact = copy.slot, copy.host, self._exact
         leaves = host.load.draining and not exact.is_complete and self._hosts.would_take(slot.marks.group)
-        if exact.is_complete and not self.is_owed(slot):
+        if copy.moved and (host.quiet_s >= DEAD_S or not (self.is_owed(slot) or self._is_stranded(slot))):
+            self._roster.release(copy)
+        elif exact.is_complete and not self.is_owed(slot):
             self._roster.retire(copy)
         elif leaves or (host.quiet_s >= DEAD_S and any(each.steady for each in self._candidates(slot))):
             self._roster.release(copy)
@@ -283,7 +327,9 @@ class Repeats:
     def feed(self, copy: Copy) -> None:
         exact, stream = self._exact, copy.stream
         if not self._awaits_cohort(copy):
-            saved = exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS
+            saved = (
+                exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS * (not copy.moved)
+            )
             done = stream.past.done_step if isinstance(stream.past, _Cohort) else stream.done
             # Whole halves of the window, or each answer would be followed by a few steps for every member.
             half = (min(_WINDOW_BYTES, self._clock.credit_bytes) // self._row_bytes + 1) // 2 + 1

@@ -1,4 +1,9 @@
-"""New platforms for a run that has not begun, once no host would take it on those that it has."""
+"""New platforms for a run, once no host would take it on those that it has.
+
+A run that has begun gets them only after they have given its saved rows again: see `copies/repeats.py`.
+"""
+
+from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -8,24 +13,35 @@ from convoy.scenario.plan import Group
 from convoy.wire.records import Job
 
 
-def repinned(job: Job, hosts: Hosts) -> Job | None:
-    """None if there is no need, or no host that would do. Its builds stay."""
+def alternatives(job: Job, group: Group, hosts: Hosts) -> Iterator[tuple[Host, Group]]:
+    """If no host has its platforms: those that have its builds, each with the group on its own platforms."""
     if job.bound_units is None or hosts.awaited:
-        return None
+        return
+    if hosts.would_take(group) or not hosts.has_heard_all_of(group):  # one that is away may have them
+        return
+    # In one order, so that the runs of a batch get the same platform, whichever broker leads them.
+    for host in sorted(hosts.by_supplier[group.supplier], key=lambda host: host.name):
+        if host.steady and not host.load.draining and (moved := _moved(group, host, job.bound_units)):
+            yield host, moved
+
+
+def firsts(job: Job, hosts: Hosts) -> dict[int, Group]:
+    """By each group's index: the first of its `alternatives`."""
+    found = (next(alternatives(job, group, hosts), None) for group in job.plan.groups)
+    return {at: each[1] for at, each in enumerate(found) if each}
+
+
+def repinned(job: Job, moved: Mapping[int, Group], saved_step: int) -> Job | None:
+    """With these groups in place of its own. None if that changes nothing."""
     groups, left = list(job.plan.groups), dict[str, str]()
-    for at, group in enumerate(job.plan.groups):
-        if hosts.would_take(group) or not hosts.has_heard_all_of(group):  # one that is away may have them
-            continue
-        # In one order, so that the runs of a batch get the same platform, whichever broker leads them.
-        steady = sorted((h for h in hosts.by_supplier[group.supplier] if h.steady), key=lambda h: h.name)
-        moved = (_moved(group, host, job.bound_units) for host in steady if not host.load.draining)
-        if found := next(filter(None, moved), None):
-            groups[at] = found
-            pairs = zip(group.spec.units, found.spec.units, strict=True)
-            left |= {old.name: old.platform for old, new in pairs if old.platform != new.platform}
+    for at, found in moved.items():
+        pairs = zip(groups[at].spec.units, found.spec.units, strict=True)
+        left |= {old.name: old.platform for old, new in pairs if old.platform != new.platform}
+        groups[at] = found
     if not left:
         return None
-    return replace(job, plan=replace(job.plan, groups=(*groups,)), first_platforms=left | job.first_platforms)
+    plan = replace(job.plan, groups=(*groups,))
+    return replace(job, plan=plan, first_platforms=left | job.first_platforms, repinned_step=saved_step)
 
 
 def _moved(group: Group, host: Host, bound_units: tuple[str, ...]) -> Group | None:
