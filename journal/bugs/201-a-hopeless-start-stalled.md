@@ -9,11 +9,14 @@ So was one with a bad parameter in a group of over 65,536 outputs. Found by a te
 
 A model that only computes is given the probe's instance name too, so a name that it refuses fails the run.
 
-**What remains.** For a model that calls on the system the control keeps the unit's name, and a name that it refuses stalls the run, with the supplier's reference to the error.
-Take a model that refuses the name `a`, and one that locks a file of that name, which another run's instance holds for now. Both fail as `a` and start under any other name.
-The first run must fail, and the second must wait. A stall can be cancelled and a failure cannot be undone, so both stall.
+For a model that calls on the system the control keeps the unit's name, which another run's instance may have taken. If that fails, the model is started under two lookalikes of the unit's name and two
+of the probe's, in a random order. They have other letters and digits in the same places, so nobody has taken them. If only the probe's start, the model refuses the name's form, such as its length, and the run fails.
+Random lookalikes were dropped: a model that leaves a file for each name would fill its folder while its run stalls.
 
-**Cost.** A host publishes that time.
+**What remains.** Take a model that refuses just the word `a`, and one that locks a file of that name, which another run's instance holds for now. Both fail as `a` and start under any other name.
+The first run must fail, and the second must wait. A stall can be cancelled and a failure cannot be undone, so both stall. So does a refused name of under three characters, whose lookalikes may be other units'.
+
+**Cost.** A host publishes that time. A control that fails takes up to four more starts.
 
 **Test.** `test_a_stop_time_past_a_models_data_fails_the_run_and_is_not_taken_for_its_hosts_trouble` in `tests/master/test_opening_fleet.py`. `test_hopeless_starts_fleet.py` has
-both models of the names, the first as expected to fail.
+the models of the names, that of the one word as expected to fail.

@@ -14,9 +14,9 @@ defaults, and with its own parameters with and without the stop time. The run fa
 **Not built.** A control with one unit of each model, and no more. A host with one licence for two units would pass it, and its trouble would fail the run. With the fix, that unit
 starts alone with its own parameters too, so the run stalls.
 
-**Cost.** Up to three more starts for each control that fails.
+A lone unit gets no inputs, so a mistake that showed only in what one unit feeds the other still stalled. The control therefore also starts the whole group with its own parameters and no connections,
+twice, and with its defaults twice more, in a random order. If only the former pass, the inputs are to blame. With one licence for two, none passes.
 
-**What remains.** The lone unit gets no inputs. So the second scenario still stalls if its mistake shows only in what one unit feeds the other. The group then fails, its control fails, and each
-unit starts alone, all just as with one licence for two. Telling them apart needs the values of the group's inner connections, which its worker does not give out as it fails.
+**Cost.** Up to seven more starts for each control that fails.
 
-**Tests.** `tests/master/test_hopeless_starts_fleet.py`, which has both sides, and what remains as expected to fail.
+**Tests.** `tests/master/test_hopeless_starts_fleet.py`, which has both sides.

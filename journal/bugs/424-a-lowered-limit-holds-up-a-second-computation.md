@@ -3,9 +3,17 @@
 **How it shows.** Two runs hold two seats, and the owner lowers them to one. The shorter run saves its last row, and is then `stalled` until the other ends.
 The manual said that its units may finish. Found by a tester (a model) of the core.
 
-**Cause.** The second computation is a new instance, and is judged by the new limit.
+**Cause.** The second computation was a new instance, and was judged by the new limit.
 
-**Why it stays.** Three rules meet here, and one must give way: no instance starts beyond its owner's limit; no run finishes unless it was computed twice;
-and a run that has its seats keeps them. A second copy that inherited the seat would break the first, which is the owner's licence. The manual now says what happens.
+**Fix.** A host passes the seats of a working copy, once its process has ended, to its group's second copy if that waits there (`Agent._bequeath`). No limit is consulted, as the number of
+instances does not rise. While more seats are in use than the limit allows, the master puts the second copy on the working copy's host.
 
-**Test.** `test_a_run_beyond_a_lowered_limit_finishes` in `tests/host/test_seats_fleet.py` is expected to fail.
+| Which rule gives way | Verdict |
+| --- | --- |
+| No run finishes unless it was computed twice | No: that is [bug 20](020-unrepeated-rows-finished.md). |
+| A run keeps its seats until it ends | No: it waited for as long as the longest other run. |
+| No instance starts beyond the limit | Yes, in place of one that was beyond it. If the licence has really shrunk, the model refuses to start, and the run waits. |
+
+**Cost.** A lowered limit is exceeded for one replay longer. A group that by itself needs more than the new limit is one that the policy forbids, so its run stalls until that is undone.
+
+**Tests.** `test_a_run_beyond_a_lowered_limit_finishes` in `tests/host/test_seats_fleet.py`, and one in `tests/master/test_seats.py` with three hosts.

@@ -5,12 +5,25 @@ no copy earned a start. Excuses did not lapse while their fault lasted, and adde
 
 **Cause.** An excuse was an amount of time, and was charged only for the seconds that the rule watched.
 
-**Fix.** It is a deadline, counted from its cause. A fault counts only if a rebuild of that unit is then listed, or the run is never seen to save again. Those records now allow 47 s for the opening, and 6 s elsewhere.
+**First fix.** It became a deadline, counted from its cause. A fault counts only if a rebuild of that unit is then listed, or the run is never seen to save again. Those records then allowed 47 s for the opening, and 6 s elsewhere.
 
-**What stays excused,** each because it is forced: the first start, that of the second computation, and one for each lost copy. A start that begins again during a stall is not noticed.
+**That was looser than before** in three ways, as a further tester (a model) showed. Each `stalled` status renewed the deadline, so cuts of a broker every 35 s excused an opening for ever.
+A run that had saved again after a recovery could stand for what was left of the deadline. And the start of the second computation got 45 s, where it had had 36.
+
+**Second fix.** The rule is now the plain one, with the statuses left out that fall within a start (`checker/slow_starts.py`). A start lasts its model's time, in one piece, from when it is due.
+Only a stall or a fault in its first 5 s puts it off. It is over as soon as status shows that: a saved row, a repeated step, or a listed rebuild.
+
+| The longest standstill that passes, with a model of 30 s | Any other run | First fix | Now |
+| --- | --- | --- | --- |
+| Before row 0 | 18 s | 48 s | 48 s |
+| The same, stalled for a moment every 35 s | | no limit | 48 s |
+| At the start of the second computation | 6 s | 45 s | 36 s |
+| Once it has saved again after a recovery, or repeated a step | 6 s | up to 45 s | 6 s |
+
+**What stays excused,** each because it is forced: the first start, that of the second computation, one for each lost copy, and one for the audit of a restore. Status lists no rebuild before row 0,
+so there any fault of the unit's host counts as a loss. It does not show where a second copy or an audit is, so while one starts, any fault of its supplier's hosts does.
 A second copy that is rightly lost and takes long to regain its highest step can raise a false alarm.
 
-**What remains.** A further tester (a model) showed that this is looser than before in three ways. Each `stalled` status renews the deadline, so cuts of a broker every 35 s excuse an opening for ever.
-A run that has saved again after a recovery may stand for what is left of that deadline. And the start of the second computation gets 45 s, where it got 36. The first is an expected failure.
+**Records.** RECORDS
 
-**Tests.** Three in `tests/promises/test_checker_progress.py`. The test of a lapsing excuse now lists the recovery that earns it.
+**Tests.** `tests/promises/test_checker_progress.py`. The test of a lapsing excuse now lists the recovery that earns it.
