@@ -94,6 +94,16 @@ def test_a_unit_that_only_misses_its_stop_time_is_not_blamed_for_anothers_failur
     assert done.stderr.startswith("run: b ")
 
 
+@pytest.mark.parametrize(("needy", "other"), [("", "abort();"), ("return 3;", "")])
+def test_one_passing_trouble_in_step_1_costs_no_unit_its_stop_time(lab, needy, other):
+    once = f'if (R[3] && !unlink("{lab.write("once", "")}"))'
+    step = "if (!N[0]) return 3;" + (once + needy) * bool(needy)
+    lab.fmu("needy", [Y, AT], setup="N[0] = has_stop;", step=step)
+    lab.fmu("other", [Y, AT], step=(once + other) * bool(other))
+    lab.run({name: (model, "parameters = { at = 1 }") for name, model in (("a", "needy"), ("b", "other"))})
+    assert not (lab.folder / "once").exists()
+
+
 def test_a_busy_licence_stalls_the_run_of_a_model_that_does_not_start_on_its_defaults(lab):
     busy = lab.folder / "busy"
     lab.fmu("m", [U, Y, AT], enter=f'if (!R[3] || !access("{busy}", F_OK)) return 3;', step="R[2] += 1;")

@@ -17,6 +17,7 @@ from convoy.scenario.plan import Plan
 
 _TRIALS = 8  # of each kind. Random refusals, at the worst rate, get through them once in 65,536 times.
 _TRIALS_TO_FAIL = 4  # fewer, as a run that fails gives no wrong number
+_FAILURES_IN_STEP_1 = 3  # one without the stop time, one that may be a passing trouble, and one more
 _CONTROL = -1
 
 Verdict = Literal["go", "again", "trouble", "fail"]
@@ -72,6 +73,9 @@ class Search(Struct):
     def _give_up_step(self, symptom: Symptom, random: Random) -> Verdict:
         """Units that have needed a treatment to get through step 1 keep it, or they would get the blame."""
         failed = [each.unit if each and each.moment == "stepping" else None for _, each in self.tried]
+        if failed.count(symptom.unit) < _FAILURES_IN_STEP_1:
+            self.treatments = deepcopy(self.tried[-1][0])
+            return "again"
         del self.tried[failed.index(symptom.unit) + 1 :]
         if any(failed[: len(self.tried) - 1]):
             return self._begin_trials([*range(len(self.tried))] * _TRIALS, random)

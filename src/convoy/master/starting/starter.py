@@ -322,9 +322,8 @@ class Starter:
 
 
 def _dies_in_step_1(slot: Slot, message: Failed | Lost | Declined, mishap: Mishap) -> bool:
-    """Anyone can kill a process, so that counts only if it keeps happening."""
+    """It counts only if it keeps happening."""
     if not isinstance(message, Lost):
         return False
-    if message.cause == "killed":
-        return message.step > 0 and losses.strike(slot, mishap, 1)
-    return message.cause == "saving" or (message.cause in ("crashed", "hung") and message.step > 0)
+    died = message.cause in ("killed", "crashed", "hung") and message.step > 0
+    return message.cause == "saving" or (died and losses.strike(slot, mishap, 1))
