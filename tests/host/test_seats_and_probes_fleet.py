@@ -3,7 +3,10 @@
 import json
 import re
 
+import pytest
 from support.lab import GAIN, U, Y
+from support.solvers import PARTS, until
+from support.solvers import port as port
 from support.trust import wait_for
 
 SLOW = ("m", "parameters = { gain = 2 }")
@@ -85,3 +88,21 @@ def test_a_run_that_cannot_start_leaves_its_seat_to_sound_runs_between_its_tries
     sound, before = lab.submit(lab.scenario("sound", {"a": SLOW})), len(starts())
     assert lab.wait(sound)["state"] == "finished"
     assert starts().index(sound) <= before + 4, "the bad run gives up all its places after ten starts"
+
+
+@pytest.mark.heavy
+def test_a_batch_does_not_keep_a_fixed_port_from_the_probe_of_a_new_build(lab, port):
+    def build(value):
+        step = f"R[2] = {value}; if (R[3] == 2) usleep(50000);"
+        lab.fmu("m", [Y, GAIN], top=PARTS, leave=f"if (listener({port}) < 0) return 3;", step=step)
+
+    build(1)
+    lab.up()
+    before = lab.convoy("models", "--json").stdout
+    units = {"a": ("m", "parameters = { gain = 2 }")}
+    assert not lab.convoy("submit", *(lab.scenario(f"c{n}", units, stop=20) for n in range(30))).returncode
+    until(lambda: '"running"' in lab.convoy("status", "--json").stdout)
+    build(2)
+    until(lambda: lab.convoy("models", "--json").stdout != before)
+    log = (lab.dir / "nodes/s-1/log.txt").read_text()
+    assert "its probe waits for a seat" in log and "which another instance is using" not in log

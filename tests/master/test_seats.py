@@ -11,10 +11,11 @@ from support import toys
 from support.stepping import Host, Worker, World
 
 from convoy.host.config import Policy
+from convoy.host.seats import _foremost
 from convoy.master.placement.seat_queue import SeatQueue, Wish
 from convoy.scenario.definition import Scenario, Unit, Wire
 from convoy.scenario.resolve import resolve
-from convoy.wire.seating import Claim, Quota
+from convoy.wire.seating import MOST_WAITING, Claim, Quota
 
 
 def world_of(seed=0, hosts=5, **quota):
@@ -388,3 +389,74 @@ def test_runs_beyond_a_lowered_limit_finish_on_the_seats_that_they_have(key, see
     world.until(lambda: states(short) == ["finished"] * 2, limit_s=60)
     world.run(5)
     assert (states([long, later]), world.most) == (["running", "queued"], 3)
+
+
+def test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it():
+    for phase_s in 0.0, 0.05, 0.1, 0.15:
+        world = World()
+        world.supplier("ash", hosts=1, seats=1)
+        world.supplier("birch")
+        world.run(4)
+        first, *later = (world.submit(toys.ring(["ash", "birch"], 1000), scouts=False) for _ in range(9))
+        world.run(2)
+        world.hosts["ash-1"].kill()
+        world.run(2 + phase_s)
+        world.hosts["ash-1"].start()
+        world.run(10)
+        assert states([first, *later]) == ["running"] + ["queued"] * 8
+
+
+@pytest.mark.parametrize("phase_s", [0.0, 0.05, 0.1, 0.15])
+def test_a_seat_is_kept_for_its_run_for_as_long_as_its_whole_supplier_is_away(phase_s):
+    world = world_of(hosts=2, seats=1)
+    first = world.submit(toys.ring(["ash", "birch"], 1000), scouts=False)
+    world.run(2)
+    later = [world.submit(scenario_of("p", steps=10**6)) for _ in range(8)]
+    (other,) = {"ash-0", "ash-1"} - {first.status().units["u0"].host}
+    for name in "ash-0", "ash-1":
+        world.hosts[name].kill()
+    world.run(20 + phase_s)
+    world.hosts[other].round_trip_s = 0.002
+    world.hosts[other].start()
+    world.run(10)
+    assert states([first, *later]) == ["running"] + ["queued"] * 8
+
+
+def test_a_run_gets_the_free_seat_of_a_smaller_host():
+    world = World()
+    for name, cores in ("large", 32.0), ("small", 1.0):
+        world.hosts[name] = Host(world, name, toys.interface("ash"), 0.02, seats=1, cores=cores)
+    world.supplier("birch")
+    world.run(4)
+    logs = [world.submit(toys.ring(["ash", "birch"], 1000), scouts=False) for _ in range(2)]
+    world.run(8)
+    assert states(logs) == ["running"] * 2
+
+
+@pytest.mark.parametrize("cores", [0.004, 0.0001])
+def test_a_stalled_run_leaves_its_cores_to_the_others(cores):
+    world = three_suppliers(cores=cores)
+    stalled = world.submit(toys.ring(["ash", "birch"], 300), scouts=False)
+    world.run(2)
+    other = world.submit(toys.ring(["birch", "cedar"], 10))
+    world.run(12)
+    assert states([stalled, other]) == ["running", "queued"]
+    world.hosts["ash-1"].kill()
+    world.until(lambda: states([stalled, other]) == ["stalled", "finished"], limit_s=20)
+
+
+def test_a_long_queue_for_one_model_hides_no_claim_for_another():
+    night = [Claim(f"{run}.{n}", (0, run, ""), "c", {"motor": 1}) for run in range(400) for n in range(3)]
+    late = Claim("late", (0, 400, ""), "c", {"pump": 1})
+    stated = _foremost([late, *night])
+    assert late in stated and [claim for claim in stated if claim != late] == night[: MOST_WAITING - 1]
+
+
+def test_a_host_that_a_new_broker_has_yet_to_meet_may_have_the_seats_that_a_run_needs():
+    world = World()
+    world.supplier("ash", hosts=1, seats=1)
+    world.masters.hosts.enrolled = {"ash": ["ash-1", "ash-2"]}
+    world.run(1)
+    assert obstacle(world, scenario_of("pq")) is None
+    world.run(601)
+    assert "may have only 1" in obstacle(world, scenario_of("pq"))

@@ -45,6 +45,7 @@ from convoy.wire.terms import Statement
 TICK_S = 0.5
 _STRAY_TICKS = 4
 _SEAT_PATIENCE_S = 3.0  # a rebuilt copy's seat may still count as its lost host's
+_RECOVERIES_FIRST_S = 3.0  # a model's seats are at first for the runs that lost them with this host
 _LEAVING_S = 6.0  # by then an evicted worker has been killed
 _MASTERLESS_S = 15.0  # for so long, a second copy keeps its place in line until the run's next master asks
 
@@ -76,6 +77,8 @@ class Agent:
         self._unseated: dict[str, tuple[Start, float]] = {}  # until when each may wait for a seat to free
         self._masterless: dict[str, float] = {}  # of those, and until when each is kept
         self._bequests: dict[str, Reserve] = {}  # to those: the ended copy whose seats each will take over
+        self._rationed: set[str] = set()  # the models that it has ever offered with seats
+        self._fresh: dict[str, float] = {}  # of those: until when no queued run gets them
         self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
         self._heir_cores = config.cores  # with no other host, it is its own heir
         self._review_due = False
@@ -102,6 +105,9 @@ class Agent:
 
     def _offer_to(self, broker: str) -> None:
         config, models = self.config, self.library.offers()
+        fresh = {model.interface.name for model in models if model.seats is not None} - self._rationed
+        self._fresh |= dict.fromkeys(fresh, self.shell.now_s() + _RECOVERIES_FIRST_S)
+        self._rationed |= fresh
         for index, model in enumerate(models):
             interface = model.interface
             if interface.sha256 in self.unfaithful:
@@ -368,6 +374,7 @@ class Agent:
         if not self._by_run[place.run]:
             del self._by_run[place.run]
         self.places.started.add(place, -1)
+        self.places.idle.pop(place.copy, None)
         self.places.leaving.add(place)
         self._review_due = True
         tenant.close(partial(self._bequeath if bequeaths else self.free_seats, place))
@@ -399,6 +406,8 @@ class Agent:
                     self.shell.send(self._reservations[state.copy][1], state)
 
     def _has_seats(self, place: Reserve) -> bool:
+        if self._fresh and not place.second and any(unit.model in self._fresh for unit in place.spec.units):
+            return False
         if place.copy in self._masterless:
             return self.seats.is_due_everywhere(place)
         return place.copy in self._bequests or self.seats.is_due(place, self._reservations[place.copy][1])
@@ -423,6 +432,12 @@ class Agent:
                     self.shell.send(broker, Lost(place.copy))
         for copy in [copy for copy, until_s in self._masterless.items() if until_s <= now_s]:
             self._cancel(self._reservations[copy][0])
+        for model in [model for model, until_s in self._fresh.items() if until_s <= now_s]:
+            del self._fresh[model]
+            self._review_due = True
+        self._review_due |= self.places.note_idle(
+            [t.place for t in self.tenants.values() if t.is_idle(now_s)]
+        )
         self.review()
         strays = {}
         if self._ticks % _STRAY_TICKS == 0:
@@ -452,5 +467,6 @@ class Agent:
         load.wanted_cores, load.steady_cores = meter.wanted_cores, self._shedding.steady_cores
         load.steps_per_s, load.stuck = self._shedding.steps_per_s, self._stuck
         load.units, load.draining, load.disk_failed = self.units, self.draining, self.disk_failed
+        load.seated = {name: count for name in self._rationed if (count := started.instances[name])}
         load.step_cpu_s, load.scout_cpu_s = meter.step_cpu_s, meter.scout_cpu_s
         self.shell.send(broker, load)

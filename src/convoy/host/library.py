@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 from msgspec import structs
@@ -101,6 +102,12 @@ class Library:
 
     def prepared(self, name: str, sha256: str) -> Prepared:
         return self._prepared[name, sha256]
+
+    def host_seats(self, name: str) -> int | None:
+        """The owner's limit, or 1 if any build of the model has a fixed port."""
+        builds = chain(self._prepared.items(), self._last_prepared.items())
+        has_port = any(key[0] == name and each.model.addresses for key, each in builds)
+        return least(self._config.rules_of(name).host_seats, 1 if has_port else None)
 
     def hang_timeout_s(self, name: str) -> float:
         return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S

@@ -42,6 +42,7 @@ class Places:
         self._refusal = refusal
         self.started = Usage()
         self.leaving = Usage()  # evicted, but their instances have yet to end
+        self.idle: dict[str, float] = {}  # the started copies that leave their cores to others, with those
         self._queue: list[Reserve] = []
         self._told: dict[str, Reserved] = {}  # by copy, unless it just waits its turn
         self.queued_cores = 0.0
@@ -60,6 +61,11 @@ class Places:
     def has_memory(self, place: Reserve) -> bool:
         return not self.started.groups or self.started.memory_bytes + place.memory_bytes <= self._memory_bytes
 
+    def note_idle(self, places: list[Reserve]) -> bool:
+        """True if they have changed."""
+        before, self.idle = self.idle, {place.copy: place.cores for place in places}
+        return before != self.idle
+
     def enqueue(self, place: Reserve) -> None:
         insort(self._queue, place, key=lambda queued: queued.rank)
         self.queued_cores += place.cores
@@ -76,7 +82,8 @@ class Places:
         """The places whose state has changed. One that waits for seats keeps others only from those."""
         usage, granted = self.started, []
         queue = filter(has_seats, self._queue)
-        first_run = None if usage.groups else next((p.run for p in self._queue if has_seats(p)), None)
+        is_empty, cores = not usage.groups, self._cores + sum(self.idle.values())
+        first = None if usage.groups > len(self.idle) else next(filter(has_seats, self._queue), None)
         at_quota: set[str] = set()  # such a customer waits for its own runs, and holds up nobody else
         seatless: list[Reserve] = []  # they count in `awaited`, so that no later place gets their seats
         awaited: Counter[str] = Counter()
@@ -91,9 +98,9 @@ class Places:
                 seatless.append(place)
                 awaited.update(unit.model for unit in place.spec.units)
                 continue
-            roomy = (place.second or usage.cores + place.cores <= self._cores) and self.has_memory(place)
-            # An empty host takes the first run even if that asks for more CPU than there is.
-            if not (roomy or place.run == first_run):
+            roomy = (place.second or usage.cores + place.cores <= cores) and self.has_memory(place)
+            # An idle host takes the first run even if that asks for more CPU than there is.
+            if not (roomy or (first and place.run == first.run and (is_empty or self.has_memory(place)))):
                 break
             usage.add(place)
             granted.append(place)

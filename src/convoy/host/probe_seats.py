@@ -29,7 +29,9 @@ class ProbeSeats:
     @asynccontextmanager
     async def hold(self, model: str) -> AsyncIterator[None]:
         agent, rules = self._agent, self._agent.config.rules_of(model)
-        if not (rules.seats or rules.host_seats):  # with a limit of 0, it would never be on offer
+        if not (
+            rules.seats or agent.library.host_seats(model)
+        ):  # with a limit of 0, it would never be on offer
             yield
             return
         name, spec = secrets.token_hex(8), GroupSpec(1.0, (UnitSpec(model, model, "", "", {}, (), ()),), 0, 0)
@@ -63,7 +65,7 @@ class ProbeSeats:
         return not seats.excess(place)
 
     def _fits_here(self, model: str) -> bool:
-        places, most = self._agent.places, self._agent.config.rules_of(model).host_seats
+        places, most = self._agent.places, self._agent.library.host_seats(model)
         return not most or places.started.instances[model] + places.leaving.instances[model] <= most
 
     async def _until(self, model: str, holds: Callable[[], bool]) -> None:

@@ -7,6 +7,7 @@ least one about the other. The queue's order decides only who reaches.
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from itertools import islice, zip_longest
 
 from convoy.host.config import HostConfig, Policy
 from convoy.host.shell import Shell
@@ -135,12 +136,25 @@ class Seats:
         if not self._changed:
             return
         self._changed = False
-        waiting = sorted(self._waiting.values(), key=lambda claim: claim.rank)[:MOST_WAITING]
+        waiting = _foremost(self._waiting.values())
         quotas = {model: self._quota(model) for model in sorted({m for c in waiting for m in c.instances})}
         held = _holdings(claim for claim, _ in self._held.values())
         self._ledger = Ledger(self._ledger.number + 1, held, waiting, quotas)
         for broker in self._pulse_s:
             self._shell.send(broker, self._ledger)
+
+
+def _foremost(claims: Iterable[Claim]) -> list[Claim]:
+    """As many as a ledger holds. A long queue for some models hides no run that waits for others."""
+    runs: dict[tuple[int, float, str], list[Claim]] = {}
+    for claim in sorted(claims, key=lambda claim: claim.rank):
+        runs.setdefault(claim.rank, []).append(claim)
+    queues: dict[object, list[list[Claim]]] = {}
+    for run in runs.values():
+        kind = run[0].customer, frozenset(model for claim in run for model in claim.instances)
+        queues.setdefault(kind, []).append(run)
+    in_turn = (claim for row in zip_longest(*queues.values()) for run in row for claim in run or ())
+    return list(islice(in_turn, MOST_WAITING))
 
 
 def _holdings(claims: Iterable[Claim]) -> list[Holding]:

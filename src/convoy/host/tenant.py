@@ -46,6 +46,7 @@ _LEAST_WINDOW_STEPS = 4
 _OUTLOOK_S = 5.0
 _HELD_UP_PATIENCE = 10  # times as long for a worker that the kernel keeps waiting
 _SILENT_S = 60.0  # a worker that owes an answer and calls no model for so long is stopped or blocked
+_IDLE_S = 10.0
 _FROM_OUTSIDE = (-signal.SIGKILL, -signal.SIGTERM)
 
 
@@ -89,6 +90,7 @@ class Tenant:
         self._waits_for_link = False
         self._second_chance: SecondChance | None = None
         self._calls, self._stuck_s, self._stuck_cpu_s = 0, 0.0, 0.0
+        self._answered_s = shell.now_s()
         self._guessed_s = 0.0  # when the latest guess came
         self._initialising_s = self._step_cpu_s = self._scout_cpu_s = 0.0
         self._outlook_s = shell.now_s()  # when its master last heard its cost
@@ -107,6 +109,10 @@ class Tenant:
 
     def follow_policy(self) -> None:
         self._may_scout = all(self._agent.config.may_scout(unit.model) for unit in self.place.spec.units)
+
+    def is_idle(self, now_s: float) -> bool:
+        """Whether it has long had nothing to do, as when its run is stalled."""
+        return not self._dues.owed and self._held is None and now_s - self._answered_s >= _IDLE_S
 
     def wait_for_link(self, waiting: bool) -> None:
         """Its master's link is full, or has room again. The wait is neither a hang nor a lack of CPU."""
@@ -200,6 +206,7 @@ class Tenant:
 
     def answered(self, messages: list[FromWorker]) -> None:
         meter, cpu_s, now_s = self._agent.meter, 0.0, self._shell.now_s()
+        self._answered_s = now_s
         for message in messages:
             if type(message) is Outputs:
                 meter.step_cpu_s += message.cpu_s

@@ -87,6 +87,7 @@ class Load(Message):
     steps_per_s: Amount = 0.0  # the median of its groups that step
     stuck: Annotated[dict[str, Stuck], Meta(max_length=MOST_STUCK)] = {}  # by copy
     overtakes: bool = False  # earlier messages were waiting for the link
+    seated: Annotated[dict[str, Count], Meta(max_length=20_000)] = {}  # the instances of models with seats
 
 
 class Taker(Struct, array_like=True, frozen=True):

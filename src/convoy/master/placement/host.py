@@ -1,6 +1,6 @@
 """What one broker knows of one host."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -94,6 +94,15 @@ class Host:
         return any(
             (offered := self.offered(u)) is None or offered.seats is not None for u in group.spec.units
         )
+
+    def lacks_seats(self, group: Group) -> bool:
+        """Whether the instances that run here leave the group too few."""
+        counts = Counter(self.load.seated)
+        for unit in group.spec.units if counts else ():
+            counts[unit.model] += 1
+            if (each := self.offered(unit)) and each.seats is not None and counts[unit.model] > each.seats:
+                return True
+        return False
 
     def claims_seats(self, group: Group) -> bool:
         """Whether any of those limits is for all its supplier's hosts together."""

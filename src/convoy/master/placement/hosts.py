@@ -159,7 +159,9 @@ class Hosts:
 
         def cost(host: Host) -> tuple[bool, int, bool, bool, float]:
             cores, memory_bytes = host.demand(group)
-            full = host.load.reserved_bytes + memory_bytes > host.offer.memory_bytes
+            full = host.load.reserved_bytes + memory_bytes > host.offer.memory_bytes or host.lacks_seats(
+                group
+            )
             share = (taken_cores[host] + cores) / host.offer.cores * self.random.uniform(1.0, 1.05)
             return full, losses[host], host.slow_until_s > now_s, host.name != dealt, share
 
@@ -202,7 +204,10 @@ class Hosts:
             reason = yield from packing.over_quota(supplier, groups, hosts)
             # A host that is away may come back with more, and so may one that is preparing a model.
             settled = (not h.prepares(*groups) if h.connected else h.quiet_s > _RETIRED_S for h in hosts)
-            if any(h.connected for h in hosts) and all(settled):
+            all_met = self._age_s > _RETIRED_S or all(
+                n in self._by_name for n in self.enrolled.get(supplier, ())
+            )
+            if any(h.connected for h in hosts) and all_met and all(settled):
                 reason = reason or (yield from packing.obstacle(supplier, groups, hosts))
             if reason:
                 return reason

@@ -13,6 +13,7 @@ from convoy.wire.seating import Holding, Ledger, Tally
 
 _KEPT_S = 15.0  # a silent host's seats go to the recovery of its groups, and only then to waiting runs
 _RESTART_KEPT_S = 3.0  # likewise, those of a host that has come back without them
+_BACK_S = 5.5  # by then a host that has come back has been asked to take the groups of the others
 
 
 @dataclass(slots=True)
@@ -34,6 +35,7 @@ class Seating:
         self._basis: object = None  # what the last tallies followed from
         self._queue = SeatQueue()
         self._now_s = 0.0
+        self._back: set[str] = set()  # the suppliers that have a host to which groups could go of late
 
     def note(self, host: Host, ledger: Ledger) -> None:
         before, account = self._accounts.get(host), _Account(ledger, host.session)
@@ -68,13 +70,18 @@ class Seating:
     def review(self, now_s: float) -> Iterator[tuple[Host, Tally]]:
         """The tallies that have changed."""
         self._now_s = now_s
+        self._back = {host.supplier for host in self._accounts if host.steady_s >= _BACK_S}
         basis = [
-            (host.steady, host.quiet_s < UNREACHABLE_S, host.quiet_s < _KEPT_S, now_s < each.former_until_s)
+            (host.steady, host.quiet_s < UNREACHABLE_S, self._keeps(host), now_s < each.former_until_s)
             for host, each in self._accounts.items()
         ]
         if self._basis != basis:
             self._basis = basis
             yield from self._tell()
+
+    def _keeps(self, host: Host) -> bool:
+        """No group can recover while its whole supplier is away."""
+        return host.quiet_s < _KEPT_S or host.supplier not in self._back
 
     def _kept(self, account: _Account) -> Counter[tuple[str, str]]:
         held = _total([account.ledger])
@@ -85,7 +92,7 @@ class Seating:
         alive: dict[str, dict[Host, Ledger]] = {}  # by supplier
         wishes: list[Wish] = []
         for host, account in self._accounts.items():
-            if host.quiet_s < _KEPT_S:
+            if self._keeps(host):
                 kept.update({(who, (host.supplier, m)): n for (who, m), n in self._kept(account).items()})
             if host.quiet_s < UNREACHABLE_S:
                 ledger = alive.setdefault(host.supplier, {})[host] = account.ledger
