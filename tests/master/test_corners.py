@@ -63,7 +63,7 @@ def test_a_run_is_packed_on_hosts_that_have_just_enough_seats():
     world, interface = World(), toys.interface("ash")
     for name, seats, cores in [("few", 1, 100.0), ("many", 3, 1.0)]:
         world.hosts[name] = Host(world, name, interface, 0.06, seats=seats, cores=cores)
-    world.run(1)
+    world.run(4)  # a new host keeps its seats for recoveries at first
     world.submit(scenario_of({name: Unit("ash/toy") for name in "pqrs"}, ["pq", "qp"], 10))
     assert world.finish() < 3
 
