@@ -28,8 +28,21 @@ for all of `hang_timeout_s` records that as the model's problem, so the model is
 **Second fix.** That saw nothing of an address that is bound only with other parameters or after the probe's steps, and `convoy reference` kept no instances apart.
 Bugs 301, 302 and 304 to 306 were found in it. Now [every instance is watched](../fixed-ports.md), and locks what it binds.
 
-**What remains.** Where seccomp's notifications are refused, only the ports at which a probe listens are locked. Calls through io_uring and by undumpable programs are not seen,
-nor is a run's datagram to a port that it has yet to bind. A tester (a model) showed wrong rows from an undumpable model on an ordinary user's host.
-Listing its probe's sockets was not built, as their owner is hidden too. A call that is let through can reach a solver that binds in the same moment, if no probe or earlier clash has shown that port. Only the second computation guards against that.
+**Third fix.** A run's datagram to a port that it had yet to bind was not seen. Now the `sendto` and `sendmsg` of a model's own process, Python's too, name each address to the watch
+every 17 ms (`fmi/native/steady.h`). 50,000 steps with a datagram in each take 1.8 s from submission, computed twice.
+
+A tester (a model) showed wrong rows from an undumpable model on an ordinary user's host. Its `bind` is seen, but not the address, so all such binds now share one lock, which one run has at a time.
+That also holds up runs whose hidden binds are harmless.
+
+**What remains,** and why.
+
+| Not seen | Why not |
+| --- | --- |
+| A started program's datagram to a port that the instance has yet to bind | A filter cannot read an address, so it would stop every datagram. That made a run 20 times as slow, and let timers break it ([343](343-a-timer-interrupted-a-watched-call.md)). |
+| One hidden port in two units of a run | It looks like the netlink `bind` of any `getaddrinfo`. Refusing that would stop sound, protected models. |
+| Where seccomp's notifications are refused, a port at which no probe listened | Nothing stops a call there, and a look afterwards comes too late. The only safe rule is one instance a machine of every model that could open a socket. |
+| io_uring | Its requests are no system calls. Refusing it would break models that use it for files. |
+
+A call that is let through can also reach a solver that binds in the same moment, if no probe or earlier clash has shown that port. Only the second computation guards against that.
 
 **Tests.** `tests/host/test_fixed_ports.py`, `test_real_ports.py` and `test_sockets_as_usual.py`, and `tests/fmi/test_switchboard.py`. What is not seen is expected to fail there, but for io_uring.

@@ -13,8 +13,9 @@ finished with the probe's 1.0 in every row. Found by a tester (a model) of the f
 **Second fix.** Another agent could still reach that solver, and nothing ends what a killed `convoy qualify` or `convoy host check` leaves.
 A port at which a program with a model's mark listens counts as taken, and the message names that process.
 
-**What remains.** Such a program lives until someone ends it. Only a probe or `convoy reference` looks for it at each `connect`. So a run can still reach
-one if it dials before it binds, and was not seen to need that port.
+**Third fix.** Only a probe or `convoy reference` looked for such a program at a `connect`, so a run that dialled before it bound could still reach it. Now every instance does.
+The look is shared, and made at most once a second. It reads only the descriptors of marked processes, and none if all of those are the host's own.
+A solver that is started and left within one second is noticed at the first dial after that second. The program lives until someone ends it, and the run waits and says so in its host's log.
 
-**Tests.** `test_no_run_talks_to_the_solver_of_a_killed_probe` in `tests/host/test_fixed_ports.py`, and `test_no_instance_asks_a_solver_that_a_killed_command_has_left` in `tests/host/test_real_ports.py`.
-What remains is expected to fail in `tests/fmi/test_switchboard.py`.
+**Tests.** `test_no_run_talks_to_the_solver_of_a_killed_probe` in `tests/host/test_fixed_ports.py`, `test_no_instance_asks_a_solver_that_a_killed_command_has_left` in `tests/host/test_real_ports.py`,
+and `test_none_reaches_a_solver_that_was_left_on_a_real_port` in `tests/fmi/test_switchboard.py`.

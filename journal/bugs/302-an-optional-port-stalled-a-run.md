@@ -13,6 +13,7 @@ has no other process at the end of that. The last keeps the limit for a solver t
 **Second fix.** A run of two models that do need one port, on one machine, was still accepted and waited for ever.
 Now a lock tells whether another unit of the same run has it. A run that meets this as it starts, on each host that has the model, fails and says why.
 
-**What remains.** A run still stalls if two of its units first bind one port in a step, and no probe saw that. Failing it then could turn a machine's death into a failed run.
+**Third fix.** A run still stalled if two of its units first bound one port in a step. Now a rebuilt copy's clash counts too. So that a machine's death does not fail a run,
+the group must have clashed on every host that has its model, away or not, with no step in between, and while the run has none but working copies.
 
-**Tests.** `tests/host/test_real_ports.py`, where the late case is expected to fail.
+**Tests.** `tests/host/test_real_ports.py`.

@@ -8,7 +8,11 @@ Found by a tester (a model) of [stand-ins for ports](../fixed-ports.md), before 
 **Fix.** A run's datagrams are not watched. A model's libraries get a `bind`, `connect` and `sendto` that repeat such a call (`fmi/native/steady.h`).
 A wait for a TCP peer is still interrupted. The rare wait for room in a local socket's queue no longer is.
 
-**What remains.** A program that the model starts has libc's own calls, as may Python's `socket`, and so has a probe's `sendmsg`. Preloading a library would reach only some programs.
+Python's `socket` was bound to libc's own calls before any model was loaded. The loader now rebinds it, and any other such library.
+
+**What remains.** A program that the model starts has libc's own calls. The watch cannot help it, as it never hears of a call that is interrupted before it is received. Not watching programs
+would bring back [241](241-fixed-ports.md), as solvers are programs. Preloading a library would miss static and 32-bit ones, and those that clear their environment.
 A patch for Linux adds `SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV`, which would settle it. The test machine's 7.3 refuses a further flag.
 
 **Tests.** `test_a_timer_interrupts_no_datagram` and the three after it, of which one is expected to fail, in `tests/host/test_sockets_as_usual.py`.
+`test_a_timer_interrupts_no_call_of_a_python_model` in `tests/fmi/test_switchboard.py`.

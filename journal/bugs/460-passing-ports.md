@@ -16,8 +16,8 @@ and then waited for that port for good.
 
 **Cost.** 500 steps take 2.4 s with one unit and 5 to 6 s with two, on a loaded machine. An instance that has given up a port and then sends it a datagram is not seen ([241](241-fixed-ports.md)).
 
-**What remains** is [463](463-a-passing-port-stays-locked.md).
+[463](463-a-passing-port-stays-locked.md) and [464](464-a-port-that-was-checked-and-given-up.md) have since changed when a port is given up.
 
 **Tried.** `/proc/net` alone takes 20 ms for each port, as the kernel walks its whole table of connections. One unit then took 23 s.
 
-**Tests.** `tests/host/test_passing_ports.py`, and the three that follow `LOCKED` in `tests/fmi/test_switchboard.py`. The probe's rule has none.
+**Tests.** `tests/host/test_passing_ports.py`, and the three that follow `LOCKED` in `tests/fmi/test_switchboard.py`.

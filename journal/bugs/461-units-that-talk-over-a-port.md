@@ -10,4 +10,8 @@ Found by a tester (a model) of hosts.
 **Considered, and not built.** Letting an instance dial a holder of its own run. A lock names the run and the unit, but not the computation, so the first computation's solver could serve
 the second, or a replay. And a model that dials before it starts its own solver would get the other unit's values, with nothing said.
 
+**Why it stays a failure.** What passes over that port is in no log. Every group is [computed twice](../computing-twice.md), and rebuilt after a fault, from its logged inputs alone.
+The other unit's server is then gone, or at another step, or on another machine, and units that no connection joins are not even in step the first time. So such rows cannot be known to be right.
+0.4.0 finished only where both units happened to share a machine, and checked nothing.
+
 **Test.** `test_a_unit_asks_the_server_of_another_unit_of_its_run` in `tests/host/test_passing_ports.py`, expected to fail.

@@ -1,5 +1,6 @@
 """No way to name an address reaches another instance's solver, and other servers stay within reach."""
 
+import errno
 import os
 import signal
 import socket
@@ -10,6 +11,7 @@ from textwrap import dedent
 
 import psutil
 import pytest
+from support.lab import Lab, Y
 from support.solvers import port as port
 
 from convoy.fmi import addresses, offspring
@@ -21,7 +23,8 @@ from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM
 from convoy.fmi import switchboard
 from convoy.fmi.model import Ports
 switchboard.plug_in(int(sys.argv[1]), sees_datagrams=sys.argv[3] == "True")
-switchboard.join([types.SimpleNamespace(own_process="yes", addresses=(), ports=Ports(), sha256="")], "a")
+model = types.SimpleNamespace(own_process="y", addresses=(), optional_addresses=(), ports=Ports(), sha256="")
+switchboard.join([model], "a")
 HERE = "127.0.0.1", int(sys.argv[2])
 asking = socket.socket(type=SOCK_DGRAM)
 """
@@ -80,7 +83,42 @@ def test_a_trials_datagram(port, send):
     assert status_beside_another(send, port, sees_datagrams=True) == KILLED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 241: only a trial's datagrams are seen")
+@pytest.fixture
+def loaded(tmp_path):
+    """Code that loads a model, which puts the calls of steady.h in place."""
+    return dedent(f"""
+        from pathlib import Path
+        from tempfile import mkdtemp
+        from convoy.fmi import describe, group
+        from convoy.scenario.plan import GroupSpec, UnitSpec
+        folder = Path(mkdtemp(dir={str(tmp_path)!r}))
+        m = describe.unpack(Path({str(Lab(tmp_path).fmu("m", [Y]))!r}), folder / "unpacked")
+        unit = UnitSpec("a", "m", m.sha256, "", {{}}, (), ())
+        kept = group.Group(GroupSpec(1.0, (unit,), 0, 0), [m], folder)
+    """)
+
+
+@pytest.mark.parametrize("send", ["sendto(b'', HERE)", "sendmsg([b''], [], 0, HERE)"])
+def test_a_datagram_of_a_python_model(loaded, port, send):
+    assert status_of(f"{loaded}asking.{send}", port) == 0
+    assert status_beside_another(f"{loaded}asking.{send}", port) == KILLED
+
+
+def test_a_timer_interrupts_no_call_of_a_python_model(loaded, port):
+    code = """
+        import signal
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 1e-4, 1e-4)
+        for _ in range(1000):
+            with socket.socket() as one:
+                one.bind(("127.0.0.1", 0))
+                assert one.connect_ex(HERE) == errno.ECONNREFUSED
+        signal.setitimer(signal.ITIMER_REAL, 0)
+    """
+    assert status_of(loaded + dedent(code), port) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 241: a program has libc's own `sendto`")
 def test_a_runs_datagram(port):
     assert status_beside_another("asking.sendto(b'', HERE)", port) == KILLED
 
@@ -132,7 +170,6 @@ def test_another_server_at_the_same_number_does_not_hide_a_solver(port, tmp_path
         assert status_of("asking.bind(HERE)", port) == KILLED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 301: it passes for a licence server")
 def test_none_reaches_a_solver_that_was_left_on_a_real_port(port, tmp_path):
     with left_by_a_model(port, tmp_path):
         assert status_of("socket.socket().connect(HERE)", port) == KILLED
@@ -160,9 +197,11 @@ def test_a_port_is_given_up_with_its_socket(port):
     assert status_of(LOCKED + "    first.close(); assert is_given_up(port, 20)", port) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 464: another run's solver may then get it")
-def test_a_port_that_was_only_checked_stays_its_instances(port):
-    assert status_of(LOCKED + "    first.close(); assert not is_given_up(port, 20)", port) == 0
+def test_a_datagram_port_that_was_only_checked_stays_its_instances(port):
+    code = """
+    asking.bind(("127.0.0.1", port)); asking.close(); first.close()
+    assert not is_given_up(port, 2)"""
+    assert status_of(LOCKED + code, port) == 0
 
 
 def test_but_not_while_a_copy_of_that_is_yet_to_listen(port):
@@ -175,7 +214,50 @@ def test_no_process_is_looked_into_for_a_port_that_nobody_serves(port, monkeypat
     assert status_of("asking.bind(HERE)", port) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 463: any socket at its number keeps it")
+BY_CHANCE = """
+    from convoy.fmi.binds import FEW_PORTS
+    picked = set()
+    while len(picked) <= FEW_PORTS:
+        with socket.socket(type=SOCK_DGRAM) as free:
+            free.bind(("127.0.0.1", 0))
+            at = free.getsockname()
+        if at != HERE and at[1] != port and not addresses.is_locked(f"port {at[1]}"):
+            with socket.socket(type=SOCK_DGRAM) as used:
+                used.bind(at)
+            picked.add(at[1])
+    assert is_given_up(min(picked), 20)
+"""
+
+
 def test_a_datagram_port_is_given_up_though_a_connection_has_its_number(port):
-    code = "    asking.bind(HERE); asking.close(); assert is_given_up(HERE[1], 1)"
+    code = "    asking.bind(HERE); asking.close(); assert is_given_up(HERE[1], 20)"
+    assert status_of(LOCKED + BY_CHANCE + code, port) == 0
+
+
+def test_as_is_one_whose_closed_connection_lingers(port):
+    code = """
+    first.listen(); dialler = socket.create_connection(("127.0.0.1", port))
+    first.accept()[0].close(); dialler.close(); first.close()
+    assert is_given_up(port, 20)"""
     assert status_of(LOCKED + code, port) == 0
+
+
+def test_an_instance_that_picks_by_chance_is_told_that_a_port_is_in_use(port):
+    code = """
+    try:
+        asking.bind(HERE)
+    except OSError as error:
+        sys.exit(error.errno)"""
+    assert status_beside_another(LOCKED + code, port) == KILLED
+    assert status_beside_another(LOCKED + BY_CHANCE + code, port) == errno.EADDRINUSE
+
+
+def test_an_instance_reaches_its_own_server_at_a_number_that_another_has_locked(port):
+    """The kernel picks ports without regard to locks."""
+    code = """
+        from convoy.fmi import addresses
+        server = socket.create_server(("127.0.0.1", 0))
+        held = addresses.lock(f"port {server.getsockname()[1]}")
+        socket.create_connection(server.getsockname())
+    """
+    assert status_of(code, port) == 0

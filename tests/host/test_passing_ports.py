@@ -1,9 +1,14 @@
 """Models that have a port only for a moment, or share one on purpose."""
 
 import pytest
+from msgspec.structs import replace
 from support.lab import GAIN, U, Y
 from support.solvers import PARTS
 from support.solvers import port as port
+
+from convoy.fmi.describe import unpack
+from convoy.fmi.model import Ports
+from convoy.fmi.qualify import probe
 
 FREE_PORT = """int l = listener(0), n = sizeof at;
     getsockname(l, &at, &n), close(l);
@@ -39,11 +44,28 @@ def test_a_unit_asks_the_server_of_another_unit_of_its_run(lab, port):
     assert set(lab.columns(run)["b.y"][1:]) == {5}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 462: it is limited to one instance")
-def test_two_units_that_each_have_one_port_for_a_moment_finish(lab, port):
+DATAGRAMS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 462: it may be a check, as in 464"
+)
+
+
+@pytest.mark.parametrize("kind", ["SOCK_STREAM", pytest.param("SOCK_DGRAM", marks=DATAGRAMS)])
+def test_two_units_that_each_have_one_port_for_a_moment_finish(lab, port, kind):
     start = (
         f"int l; while ((l = listener({port})) < 0) if (++R[9] > 99) return 3; else usleep(9999); close(l);"
     )
-    lab.fmu("m", [Y, GAIN], top=PARTS, leave=start)
+    top = PARTS.replace("SOCK_STREAM", kind).replace("!listen(l, 9)", "(listen(l, 9), 1)")
+    lab.fmu("m", [Y, GAIN], top=top, leave=start)
     lab.up(more="cores = 4")
     assert not lab.convoy("submit", lab.scenario("run", {"a": "m", "b": "m"}), "--wait").returncode
+
+
+@pytest.mark.parametrize("trials", [2, 99])
+def test_a_port_that_only_the_first_trials_asked_for_was_picked_by_chance(lab, port, trials):
+    count = lab.write("count", "")
+    start = f"""FILE *f = fopen("{count}", "a"); fputc('.', f);
+        if (listener(ftell(f) <= {trials} ? {port} : 0) < 0) return 3;
+        fclose(f);"""
+    model = unpack(lab.fmu("m", [Y], top=PARTS, leave=start), lab.folder / "unpacked")
+    found = probe(replace(model, shared_paths=(str(lab.folder),)))
+    assert (found.ports, found.problem) == (Ports(needed=(f"port {port}",) * (trials > 2)), None)

@@ -170,13 +170,30 @@ def test_a_model_is_not_told_that_a_port_is_taken_unless_its_probe_did_without(l
     assert two_runs(lab, start) == [{2}, {7}]
 
 
-@pytest.mark.heavy
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 302: only a start counts the clashes")
-def test_a_run_whose_units_first_bind_one_port_late_fails_too(lab, port):
+@pytest.mark.parametrize(("hosts", "in_a_loop"), [(1, True), (2, False)])
+def test_a_run_whose_units_first_bind_one_port_late_fails_too(lab, port, hosts, in_a_loop):
     for name in "mn":
         step = f"if (R[3] > 1 && m->s.k == 5) on_port({port}, R[3]);"
         lab.fmu(name, [U, Y, GAIN], top=SOLVER, step=step)
-    lab.up(more="cores = 4")
+    lab.up(hosts=hosts, more="cores = 4")
     units = {"a": ("m", "parameters.gain = 2"), "b": ("n", "parameters.gain = 7")}
-    run = lab.submit(lab.scenario("run", units, [("a.y", "b.u"), ("b.y", "a.u")]))
-    assert lab.wait(run, seconds=30)["state"] == "failed"
+    wires = [("a.y", "b.u"), ("b.y", "a.u")][: 1 + in_a_loop]
+    status = lab.wait(lab.submit(lab.scenario("run", units, wires)))
+    assert status["state"] == "failed" and "needs a fixed port that another of" in status["error"]
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_runs_of_models_with_optional_ports_take_turns_and_all_finish(lab, port, hosts):
+    lab.fmu("m", [U, Y, GAIN], top=PARTS, leave=f"listener({port});", step="R[2] = R[3];")
+    lab.up(hosts=hosts, more="cores = 4")
+    units = [{"a": ("m", f"parameters.gain = {gain}"), "b": "m"} for gain in range(2, 6)]
+    runs = [lab.submit(lab.scenario(f"run{n}", each, [("a.y", "b.u")])) for n, each in enumerate(units)]
+    assert [set(lab.columns(run)["a.y"][1:]) for run in runs] == [{2}, {3}, {4}, {5}]
+
+
+@pytest.mark.parametrize("units", [{"a": "m"}, {"a": "m", "b": "m"}])
+def test_so_do_the_scenarios_of_the_reference(lab, port, units):
+    lab.fmu("m", [Y, GAIN], top=PARTS, leave=f"listener({port});", step="usleep(R[3] > 1 ? 300000 : 0);")
+    files = [lab.scenario(name, units | {"a": ("m", "parameters.gain = 2")}) for name in ("one", "two")]
+    done = lab.convoy("reference", *files, "--models", "models", "--jobs", 2, "-o", "out")
+    assert not done.returncode, done.stderr

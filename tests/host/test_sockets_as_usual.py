@@ -6,10 +6,9 @@ import socket
 import struct
 import subprocess
 import threading
-from pathlib import Path
 
 import pytest
-from support.lab import GAIN, Y
+from support.lab import GAIN, U, Y
 from support.solvers import PARTS, SOLVER, in_turn, two_runs
 from support.solvers import port as port
 
@@ -222,20 +221,91 @@ def test_a_solver_of_32_bits_is_kept_apart_too(lab, port, bind):
     assert two_runs(lab, start) == [{2}, {7}]
 
 
-MAY_TRACE = int(Path("/proc/self/status").read_text().split("CapEff:")[1].split()[0], 16) >> 19 & 1
+HIDING = "prctl(4, 0, 0, 0, 0), on_port({}, R[3]);"
+AS_ANY_USER = [] if os.geteuid() else ["setpriv", "--bounding-set", "-sys_ptrace"]
 
 
-@pytest.mark.xfail(
-    not MAY_TRACE, strict=True, reason="bug 241: only CAP_SYS_PTRACE lets a host see its calls"
-)
-def test_as_is_one_that_forbids_a_look_at_its_memory(lab, port):
-    assert two_runs(lab, f"prctl(4, 0, 0, 0, 0), on_port({port}, R[3]);") == [{2}, {7}]
+@pytest.mark.parametrize("port_if", ["1", "R[3] > 1"])
+def test_as_is_one_that_forbids_a_look_at_its_memory(lab, port, port_if):
+    lab.prefix = AS_ANY_USER
+    assert two_runs(lab, f"if ({port_if}) {HIDING.format(port)} else on_port(0, 1);") == [{2}, {7}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 347: the port passes for optional")
-def test_a_port_that_the_probe_did_without_may_matter_with_other_parameters(lab, port):
-    start = f"if (listener({port}) >= 0 && R[3] > 1) R[9] = R[3];"
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 241: its port is not seen")
+
+
+@pytest.mark.parametrize("is_fixed", [False, pytest.param(True, marks=UNSEEN)])
+def test_two_such_units_of_one_run(lab, port, is_fixed):
+    lab.prefix = AS_ANY_USER
+    lab.fmu("m", [U, Y, GAIN], top=SOLVER, leave=HIDING.format(port * is_fixed), step="ask(&R[2]);")
+    lab.up(more="cores = 4")
+    units = {"a": ("m", "parameters.gain = 2"), "b": ("m", "parameters.gain = 7")}
+    run = lab.submit(lab.scenario("run", units, [("a.y", "b.u"), ("b.y", "a.u")]))
+    if not is_fixed or lab.wait(run)["state"] != "failed":
+        assert [lab.columns(run)[name][-1] for name in ("a.y", "b.y")] == [2, 7]
+
+
+@pytest.mark.parametrize(("otherwise", "hosts"), [("", 1), ("", 2), ("else listener(0);", 1)])
+def test_a_port_that_the_probe_did_without_may_matter_with_other_parameters(lab, port, otherwise, hosts):
+    start = f"if (listener({port}) >= 0) R[9] = R[3] > 1 ? R[3] : 0; {otherwise}"
     gate = lab.write("gate", "")
     step = f'R[2] = R[9]; while (R[3] == 2 && t > 0.5 && !access("{gate}", F_OK)) usleep(9999);'
     lab.fmu("m", [Y, GAIN], top=PARTS, leave=start, step=step)
+    assert in_turn(lab, gate, hosts=hosts) == [{2}, {7}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 347: as in a plain loop, only one gets it")
+def test_also_to_two_units_of_one_run(lab, port):
+    start = f"if (listener({port}) >= 0 && R[3] > 1) R[9] = R[3];"
+    lab.fmu("m", [U, Y, GAIN], top=PARTS, leave=start, step="R[2] = R[9];")
+    lab.up(more="cores = 4")
+    units = {"a": ("m", "parameters.gain = 2"), "b": ("m", "parameters.gain = 7")}
+    run = lab.submit(lab.scenario("run", units, [("a.y", "b.u"), ("b.y", "a.u")]))
+    assert lab.wait(run)["state"] == "failed" or lab.columns(run)["b.y"][-1] == 7
+
+
+# `ask` gives the gain of whichever solver answers. Its `sendto` may be a system call, as a program's is.
+BY_DATAGRAM = """#include <sys/syscall.h>
+static void solve(int port, double gain, int after_us) {
+    if (fork()) return;
+    struct sockaddr_in f; socklen_t n = sizeof f; char c;
+    usleep(after_us);
+    if (udp(port)) _exit(1);
+    for (;;) if (recvfrom(s, &c, 1, 0, &f, &n) > 0) sendto(s, &gain, 8, 0, &f, n);
+}
+static int ask(int port, double *x, int is_raw) {
+    struct sockaddr_in a = A(1, port);
+    udp(0), setsockopt(s, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 200000}, sizeof(struct timeval));
+    is_raw ? syscall(SYS_sendto, s, "?", 1, 0, &a, sizeof a) : tell(1, port);
+    int ok = recv(s, x, 8, 0) == 8;
+    return close(s), ok;
+}"""
+
+
+def test_a_model_that_asks_by_datagram_before_it_starts_its_solver_gets_its_own(lab, port):
+    gate = lab.write("gate", "")
+    step = f"""if (R[3] > 1) while (!ask({port}, &R[2], 0)) if (!R[9]++) solve({port}, R[3], 0);
+        while (R[3] == 2 && t > 0.5 && !access("{gate}", F_OK)) usleep(9999);"""
+    lab.fmu("m", [Y, GAIN], top=TOP + BY_DATAGRAM, step=step)
     assert in_turn(lab, gate) == [{2}, {7}]
+
+
+def test_as_does_one_that_checks_its_port_long_before(lab):
+    with socket.create_server(("127.0.0.1", 0)) as free:  # no socket may be left at its number
+        port = free.getsockname()[1]
+    early, late = lab.write("early", ""), lab.write("late", "")
+    step = f"""while (R[3] == 2 && m->s.k == 5 && !access("{early}", F_OK)) usleep(9999);
+        if (R[3] > 1 && m->s.k == 6) solve({port}, R[3], 500000);
+        if (R[3] > 1 && m->s.k >= 6) while (!ask({port}, &R[2], 1)); else R[2] = R[3];
+        while (R[3] == 7 && m->s.k == 8 && !access("{late}", F_OK)) usleep(9999);"""
+    start = f"if (R[3] > 1) {{ if (udp({port})) return 3; close(s); }}"
+    lab.fmu("m", [Y, GAIN], top=TOP + BY_DATAGRAM, leave=start, step=step)
+    lab.up(more="cores = 4")
+    first = lab.submit(lab.scenario("a", {"a": ("m", "parameters.gain = 2")}))
+    lab.wait(first, lambda status: status["state"] == "running" and status["saved_step"] >= 0)
+    second = lab.submit(lab.scenario("b", {"a": ("m", "parameters.gain = 7")}))
+    lab.wait(second, lambda status: status["notes"] or status["saved_step"] >= 7)
+    early.unlink()
+    assert set(lab.columns(first)["a.y"][1:]) == {2}
+    late.unlink()
+    assert set(lab.columns(second)["a.y"][1:]) == {7}

@@ -3,21 +3,20 @@
 import errno
 import hashlib
 import ipaddress
-import os
 import socket
 import struct
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
 from functools import lru_cache
+from pathlib import Path
 from typing import NamedTuple
 
-import psutil
-
-from convoy.fmi import offspring
+from convoy.fmi import offspring, sockets
 
 LOOK_S = 0.02
 PATIENCE_S = 2.0  # for an instance that is ending, or has just closed its socket
+HIDDEN = "addresses that cannot be seen"  # whatever undumpable programs bind. One run at a time has them all.
 
 
 class Taken(ValueError):
@@ -80,34 +79,47 @@ def _can_bind(host: str, scope: tuple[int, ...], _second: int) -> bool:
 
 
 def listeners() -> dict[str, int | None]:
-    """The addresses that are served on this machine, and by which process if that can be seen.
+    """The addresses that are served on this machine, and by which process if a model has started that."""
+    owners = _owners(offspring.families())
+    served = [(f"port {port}", target) for port, target in sockets.at_ports()]
+    served += [(abstract(name), target) for name, target in sockets.at_abstract_names()]
+    return {name: owners.get(target) for name, target in sorted(served, key=lambda each: each[1] in owners)}
 
-    Of several processes that have one port, it gives a model's.
-    """
-    found: dict[str, int | None] = {}
-    for each in sorted(psutil.net_connections("all"), key=lambda each: _is_a_models(each.pid)):
-        if isinstance(name := each.laddr, str):
-            if name.startswith("@"):
-                found[abstract(os.fsencode(name))] = each.pid
-        elif name and not each.raddr:
-            found[f"port {name.port}"] = each.pid
+
+def _owners(pids: Iterable[int]) -> dict[str, int]:
+    """By the target of each of their sockets."""
+    found: dict[str, int] = {}
+    for pid in pids:
+        with suppress(sockets.Hidden):
+            found |= dict.fromkeys(sockets.of_processes([pid]), pid)
     return found
 
 
-def may_be_served(address: str) -> bool:
-    """False only if `listeners` would not have it. That looks into every process, and this into none."""
-    if not (port := port_of(address)):
-        return True
-    for table in "tcp", "tcp6", "udp", "udp6":
-        with suppress(FileNotFoundError), open(f"/proc/net/{table}", "rb") as lines:
-            next(lines)
-            for _, local, remote, *_ in map(bytes.split, lines):
-                if remote.endswith(b":0000"):
-                    if int(local[-4:], 16) == port:
-                        return True
-                elif table.startswith("tcp"):  # its listeners come first
-                    break
-    return False
+def may_be_served(address: str, protocols: Iterable[str] = (sockets.TCP, sockets.UDP)) -> bool:
+    """False only if `listeners` would not have it. That looks into processes, and this into none."""
+    port = port_of(address)
+    return not port or any(found == port for found, _ in sockets.at_ports(protocols))
+
+
+def is_left(address: str, asker: int) -> bool:
+    """Whether a model of another family than the asker's serves there, as it may after its lock has gone.
+
+    It answers from a look of the last second.
+    """
+    family = offspring.family_by_pid(asker)
+    pid = _served_by_others(family, int(time.monotonic())).get(address)
+    return bool(pid and offspring.family_by_pid(pid) not in (None, family))
+
+
+@lru_cache(16)
+def _served_by_others(family: int | None, _second: int) -> dict[str, int | None]:
+    return listeners() if set(offspring.families().values()) - {family} else {}
+
+
+def is_ephemeral(address: str) -> bool:
+    """Whether the kernel may give that port to any program's connection, at any time."""
+    low, high = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    return low <= (port_of(address) or 0) <= high
 
 
 def is_vacant(port: int) -> bool:
@@ -160,7 +172,7 @@ def take(address: str, caller: int | None = None) -> socket.socket | None:
         served = listeners() if may_be_served(address) else {}
         pid = served.get(address)
         is_own = bool(pid and caller and offspring.are_kin(pid, caller))
-        if _is_a_models(pid) and not is_own:  # whoever held its lock was killed
+        if pid and not is_own:  # whoever held its lock was killed
             raise Taken(address, f"process {pid}, which a model has started,")
         if (is_own or address not in served) and (held := lock(address)):
             return held
@@ -169,8 +181,8 @@ def take(address: str, caller: int | None = None) -> socket.socket | None:
     raise Taken(address)
 
 
-def claim(addresses: Iterable[str]) -> dict[str, socket.socket]:
-    """Takes them all, or raises Taken."""
+def claim(addresses: Iterable[str], can_spare: Callable[[str], bool]) -> dict[str, socket.socket]:
+    """Takes them all, but for those that are taken and that it `can_spare`. Raises Taken."""
     deadline_s, locks = time.monotonic() + PATIENCE_S, {}
     left = sorted(set(addresses))
     with ExitStack() as stack:
@@ -180,9 +192,12 @@ def claim(addresses: Iterable[str]) -> dict[str, socket.socket]:
                     locks[left[0]] = stack.enter_context(held)
                 del left[0]
             except Taken:
-                if time.monotonic() > deadline_s:
+                if can_spare(left[0]):
+                    del left[0]
+                elif time.monotonic() > deadline_s:
                     raise
-                time.sleep(LOOK_S)
+                else:
+                    time.sleep(LOOK_S)
         stack.pop_all()
     return locks
 
@@ -190,10 +205,6 @@ def claim(addresses: Iterable[str]) -> dict[str, socket.socket]:
 def abstract(name: bytes) -> str:
     """Spelt as /proc/net/unix does, without its padding."""
     return "the abstract socket " + repr(name.replace(b"\0", b"@").strip(b"@")).removeprefix("b")
-
-
-def _is_a_models(pid: int | None) -> bool:
-    return bool(pid and offspring.family_by_pid(pid))
 
 
 def _lock_name(address: str) -> str:

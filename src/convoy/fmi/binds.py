@@ -1,20 +1,26 @@
 """Answers the calls by which one instance, and the programs that it starts, bind and dial fixed addresses.
 
-Instances share their machine's network, as they must reach licence servers. So a model whose solver finds its
-port taken would talk to the solver of another instance. See journal/fixed-ports.md.
+Instances share their machine's network, as they must reach licence servers. Each must still find, at every
+address, what it would if its run were alone on the machine. So it neither reaches another instance's solver,
+nor learns that another run has a port. See journal/fixed-ports.md.
 """
 
 import errno
 import socket
 import time
-from collections.abc import Collection
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from contextlib import suppress
 
-from convoy.fmi import addresses, offspring
-from convoy.fmi.calls import Call, Descriptor
+import psutil
+
+from convoy.fmi import addresses, offspring, sockets
+from convoy.fmi.calls import Call
 from convoy.fmi.model import Ports
+from convoy.fmi.sockets import TCP, UDP, Descriptor
 
 _MOST_REMEMBERED = 1024
-_FEW_PORTS = 8  # an instance that has given up more picks them by chance
+FEW_PORTS = 32  # an instance that has closed more picks them by chance
 
 
 class Later(Exception):
@@ -31,6 +37,7 @@ class Notes:
     def __init__(self) -> None:
         self.fixed: set[str] = set()  # those that it has asked for
         self.dialled: set[str] = set()  # on any machine
+        self.streams: defaultdict[str, set[str | None]] = defaultdict(set)  # each TCP binder, or None
         self.has_bound_another = False  # than those that are `refused`
         self.awaited: addresses.Taken | None = None
         self.refused: Collection[str] = ()
@@ -40,11 +47,17 @@ class Notes:
         """It will be told that the `refused` addresses are in use."""
         self.refused, self.has_turn = refused, True
 
+    def lasting(self, still_open: Iterable[str]) -> set[str]:
+        """The addresses that a run would not have given up, with these sockets left."""
+        left = {*still_open, None}
+        return {each for each in self.fixed if not left.isdisjoint(self.streams.get(each, [None]))}
+
 
 class Binds:
-    """An instance has a lock on each fixed address that it binds.
+    """An instance has a lock on each fixed address that it binds, and keeps it for life.
 
-    It keeps those that it starts with. The lock of any other port lasts as long as its sockets.
+    But a port that it did not start with goes with its sockets, if those were for TCP, whose every dial is
+    seen. So does any port of an instance that picks them by chance.
     """
 
     def __init__(
@@ -52,37 +65,55 @@ class Binds:
         notes: Notes | None,
         ports: Ports | None,
         holder: addresses.Holder,
+        pid: int,
         locks: dict[str, socket.socket],
     ) -> None:
         self._notes = notes
         self._ports = ports
         self._holder = holder
+        self._pid = pid
         self._locks = {address: [held, *holder.sign(address)] for address, held in locks.items()}
         self._denied: dict[str, addresses.Taken] = {}
-        self._innocent: set[str] = set()
         self._passing: dict[str, set[Descriptor]] = {}  # with those whose bind may be yet to happen
-        self._given_up: set[str] = set()
+        self._for_datagrams: set[str] = set()  # of those
+        self._closed: set[str] = set()
 
     @property
     def has_passing_ports(self) -> bool:
-        return bool(self._passing)
+        return any(self._passing.values())
 
     @property
     def picks_by_chance(self) -> bool:
-        return len(self._given_up) > _FEW_PORTS
+        return len(self._closed) > FEW_PORTS
 
     def sweep(self) -> None:
-        """Gives up the ports that it no longer has, as the kernel may hand them to another instance."""
-        for address, binders in list(self._passing.items()):
-            binders -= {each for each in binders if each.is_closed()}
-            if not binders and (port := addresses.port_of(address)) and addresses.is_vacant(port):
-                self._let_go({address})
-                if not self.picks_by_chance:
-                    self._given_up.add(address)
+        """Gives up the ports that it is done with, as another instance may want them."""
+        closed = {each for binders in self._passing.values() for each in binders if each.is_closed()}
+        if not closed:
+            return
+        try:  # twice, as a fork can carry a socket past one look
+            moved = self._sockets() | self._sockets()
+        except (sockets.Hidden, OSError):
+            moved = None
+        for address, binders in self._passing.items():
+            if gone := binders & closed:
+                if moved is not None:
+                    binders -= gone
+                    binders |= {moved[each.target] for each in gone if each.target in moved}
+                elif gone == binders and addresses.is_vacant(addresses.port_of(address) or 0):
+                    binders.clear()
+                if not (binders or self.picks_by_chance):
+                    self._closed.add(address)
+        unused = {address for address, binders in self._passing.items() if not binders}
+        self._let_go(unused if self.picks_by_chance else unused - self._for_datagrams)
 
     def error_for(self, call: Call) -> int:
         """0 if it may go on. Raises Later, Unprobed, or Taken if the instance must not go on."""
-        for sockaddr in call.sockaddrs():
+        try:
+            sockaddrs = call.sockaddrs()
+        except sockets.Hidden:
+            return self._bind(call, addresses.HIDDEN) if call.binds else 0
+        for sockaddr in sockaddrs:
             address = addresses.fixed(sockaddr)
             if call.binds:
                 return self._bind(call, address)
@@ -93,31 +124,51 @@ class Binds:
     def close(self) -> None:
         self._let_go(set(self._locks))
 
+    def _sockets(self) -> dict[str, Descriptor]:
+        return sockets.of_processes(offspring.kin_of(self._pid))
+
     def _bind(self, call: Call, address: str | None) -> int:
         notes = self._notes
         if address:
             if not self._ports:
                 raise Unprobed
             is_new = address not in self._locks
-            if not (self._take(call, address) or self._ports.are_optional):
-                raise Later if self._may_wait(call, address) else self._denied[address]
+            if not self._take(call, address):
+                return self._refuse(call, address, self._ports)
             if address in self._locks and (is_new or address in self._passing):
                 self._note_binder(call, address)
-            if address in self._denied or (notes and address in notes.refused):
+            if notes and address in notes.refused:
                 return errno.EADDRINUSE  # it may do without
         if notes:
             notes.has_bound_another |= not notes.fixed.isdisjoint(notes.refused)
         return 0
 
+    def _refuse(self, call: Call, address: str, ports: Ports) -> int:
+        """It is told that an address is in use only if that could happen to its run alone, too."""
+        if ports.can_spare(address) and self._holder.has_rival_for(address):
+            return 0 if address == addresses.HIDDEN else errno.EADDRINUSE
+        if self._may_wait(call, address):
+            raise Later
+        if self.picks_by_chance and addresses.is_ephemeral(address):
+            del self._denied[address]
+            return errno.EADDRINUSE
+        raise self._denied[address]
+
     def _may_wait(self, call: Call, address: str) -> bool:
-        """Not where a solver may be at a well-known port: it would get the instance's datagrams meanwhile."""
+        """Not where a solver at a well-known address could get the instance's datagrams meanwhile."""
         if time.monotonic() > call.since_s + addresses.PATIENCE_S:
             return False
-        return self.picks_by_chance or not addresses.may_be_served(address)
+        return self.picks_by_chance or not addresses.may_be_served(address, [UDP])
 
     def _note_binder(self, call: Call, address: str) -> None:
-        if addresses.port_of(address) and (binder := call.descriptor()):
+        binder = call.descriptor() if addresses.port_of(address) else None
+        is_stream = binder and binder.protocol() == TCP
+        if self._notes:
+            self._notes.streams[address].add(binder.target if binder and is_stream else None)
+        if binder:
             self._passing.setdefault(address, set()).add(binder)
+            if not is_stream:
+                self._for_datagrams.add(address)
         else:
             self._passing.pop(address, None)
 
@@ -125,20 +176,22 @@ class Binds:
         """Where another instance has the address, it is that one's solver which would answer."""
         if self._notes:
             self._notes.dialled.add(address)
-        if address not in self._locks and addresses.is_here(sockaddr):
-            if address not in self._denied and (addresses.is_locked(address) or self._is_left(call, address)):
-                self._take(call, address)
-            if address in self._denied:
+        if address in self._locks or not addresses.is_here(sockaddr):
+            return
+        if address in self._denied or addresses.is_locked(address) or addresses.is_left(address, self._pid):
+            if self._serves_itself(call, address):
+                return
+            if address in self._denied or not self._take(call, address):
                 raise self._denied[address]
 
-    def _is_left(self, call: Call, address: str) -> bool:
-        """By a killed instance. That takes long to tell, and a run has claimed what its probe needed."""
-        if (self._ports and not self._notes) or address in self._innocent:
-            return False
-        family = (pid := addresses.listeners().get(address)) and offspring.family_by_pid(pid)
-        if family and family != offspring.family_by_pid(call.thread):
-            return True
-        self._innocent.add(address)  # there are only so many ports
+    def _serves_itself(self, call: Call, address: str) -> bool:
+        """The kernel knows nothing of locks, and may have picked that port for a socket of this instance."""
+        protocol = (dialler := call.descriptor()) and dialler.protocol()
+        found = sockets.at_ports([protocol] if protocol else [UDP] if call.is_notice else [TCP, UDP])
+        servers = {target for port, target in found if port == addresses.port_of(address)}
+        with suppress(psutil.Error, sockets.Hidden):  # its kin would include the other units of its worker
+            own = [self._pid, *(each.pid for each in psutil.Process(self._pid).children(recursive=True))]
+            return bool(servers) and servers <= sockets.of_processes(own).keys()
         return False
 
     def _take(self, call: Call, address: str) -> bool:
@@ -164,6 +217,7 @@ class Binds:
         return True
 
     def _let_go(self, unused: set[str]) -> None:
+        self._for_datagrams -= unused
         for address in unused:
             self._passing.pop(address, None)
             for each in self._locks.pop(address):

@@ -12,9 +12,9 @@ import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from typing import NamedTuple
 
 from convoy.fmi.namespaces import call
+from convoy.fmi.sockets import Descriptor, Hidden
 
 # The number of seccomp(2), and for 64 and 32 bits the architecture's code and its numbers of calls.
 _SECCOMP, _WIDE, _NARROW = {
@@ -102,19 +102,6 @@ def shortfall() -> str | None:
     return None
 
 
-class Descriptor(NamedTuple):
-    """A thread's socket."""
-
-    path: str
-    target: str
-
-    def is_closed(self) -> bool:
-        try:
-            return os.readlink(self.path) != self.target
-        except OSError as error:
-            return error.errno in (errno.ENOENT, errno.ESRCH)
-
-
 class Call:
     """One that waits for its answer. Raises OSError if its caller has ended."""
 
@@ -127,9 +114,10 @@ class Call:
         self.binds = self._kind == "bind" or (
             self._kind == "socketcall" and _SOCKETCALLS.get(self._arguments[0]) == "bind"
         )
+        self.is_notice = self._arguments[0] & 0xFFFFFFFF == 0xFFFFFFFF  # of a datagram: see native/steady.h
 
     def sockaddrs(self) -> list[bytes]:
-        """Only `sendmmsg` has several. There is none if a pointer is bad, or the program forbids a look."""
+        """Only `sendmmsg` has several. There is none if a pointer is bad. Raises Hidden."""
         try:
             return [
                 self._read(start, min(size_bytes & 0xFFFFFFFF, _SOCKADDR_BYTES))
@@ -137,6 +125,8 @@ class Call:
                 if start
             ]
         except OSError as error:
+            if isinstance(error, PermissionError) and self.is_waiting():  # one that has ended refuses too
+                raise Hidden from error
             if error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):  # this process's own trouble
                 raise
             return []

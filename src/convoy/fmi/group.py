@@ -24,8 +24,8 @@ Rows = bytes | bytearray | memoryview
 class ModelError(ConvoyError):
     """A unit failed. `detail` may quote the model's log, so it is for the model's owner alone.
 
-    `kind` is "error", "discard", "terminate", "nan", "drifted", "too_long", "path", "range", "port" or
-    "load". Step 0 is initialisation.
+    `kind` is "error", "discard", "terminate", "nan", "drifted", "too_long", "path", "range", "load" or
+    that of a Clash. Step 0 is initialisation.
     """
 
     def __init__(self, unit: str, step: int, kind: str, detail: str) -> None:
@@ -40,7 +40,15 @@ class ModelError(ConvoyError):
 
 
 class Clash(Refused):
-    """Another instance has a real port that a unit needs. That may pass."""
+    """Another instance has a fixed port that a unit needs.
+
+    `kind` is "port" if that is another unit of the same run, and else "busy_port", which will pass.
+    """
+
+    def __init__(self, text: str, unit: str = "", kind: str = "busy_port") -> None:
+        super().__init__(text)
+        self.unit = unit
+        self.kind = kind
 
 
 class Group:
@@ -74,9 +82,9 @@ class Group:
                 )
                 self._waking = Waking(self._loop, members, care.asleep)
         except Taken as taken:
-            if switchboard.has_rival_for(taken.address, unit := spec.units[0].name):
-                raise ModelError(unit, 0, "port", str(taken)) from taken
-            raise Clash(f"{unit} cannot run: {taken}") from taken
+            unit = spec.units[0].name
+            kind = "port" if switchboard.has_rival_for(taken.address, unit) else "busy_port"
+            raise Clash(f"{unit} cannot run: {taken}", unit, kind) from taken
         except (ValueError, OverflowError) as error:
             names = ", ".join(unit.name for unit in spec.units)
             raise Refused(f"the group of {names} cannot run: {error}") from error

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, field
 
+from convoy.fmi.addresses import HIDDEN
 from convoy.scenario.interface import Timing, Variable
 
 Stamp = tuple[tuple[int, int, int], int] | None  # of a file that is there: inode, size and time; checksum
@@ -53,6 +54,11 @@ class Ports(Struct, frozen=True, omit_defaults=True):
 
     needed: tuple[str, ...] = ()  # those that one instance has at a time
     are_optional: bool = False  # it gave the same rows when told that they were in use
+    optional: tuple[str, ...] = ()  # those that one run has at a time
+
+    def can_spare(self, address: str) -> bool:
+        """For another unit of its run."""
+        return self.are_optional or address == HIDDEN
 
 
 class Model(Struct, frozen=True, omit_defaults=True):
@@ -95,6 +101,10 @@ class Model(Struct, frozen=True, omit_defaults=True):
     @property
     def addresses(self) -> tuple[str, ...]:
         return self.ports.needed if self.ports else ()
+
+    @property
+    def optional_addresses(self) -> tuple[str, ...]:
+        return self.ports.optional if self.ports else ()
 
     def pace(self, step_s: float) -> Pace:
         return Pace(self.own_time(step_s), self.own_time(self.timing.internal_step_s), self.varies_steps)

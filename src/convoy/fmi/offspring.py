@@ -8,7 +8,7 @@ The mark's high bits name a *family*, such as all the workers of one agent, and 
 import os
 import resource
 import signal
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -83,6 +83,17 @@ def are_kin(one: int, other: int) -> bool:
     return _mark(one) == _mark(other) != 0
 
 
+def kin_of(pid: int) -> set[int]:
+    """That process, and those that stem from the same member of a family."""
+    family, member = divmod(_mark(pid), 1 << _PID_BITS)
+    return {pid, *(_marked(family, [member]) if family else ())}
+
+
+def families() -> dict[int, int]:
+    """Of all the marked processes on this machine, by pid."""
+    return {pid: mark >> _PID_BITS for pid, mark in _marks()}
+
+
 def _mark(pid: int) -> int:
     """0 if it has none."""
     try:
@@ -92,12 +103,16 @@ def _mark(pid: int) -> int:
     return mark if mark >> _PID_BITS >> _FAMILY_BITS == 1 else 0
 
 
-def _marked(family: int, members: Collection[int] | None) -> set[int]:
-    found: set[int] = set()
+def _marks() -> Iterator[tuple[int, int]]:
     with suppress(OSError):  # with no file to spare, its caller must still go on
         for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-            with suppress(ProcessLookupError, PermissionError):
-                its_family, member = divmod(resource.prlimit(pid, _RLIMIT_LOCKS)[0], 1 << _PID_BITS)
-                if its_family == family and (members is None or member in members):
-                    found.add(pid)
-    return found
+            if mark := _mark(pid):
+                yield pid, mark
+
+
+def _marked(family: int, members: Collection[int] | None) -> set[int]:
+    return {
+        pid
+        for pid, mark in _marks()
+        if mark >> _PID_BITS == family and (members is None or mark % (1 << _PID_BITS) in members)
+    }

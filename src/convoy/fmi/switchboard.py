@@ -30,7 +30,8 @@ is_unseen = False  # this process has joined, but its kernel or container tells 
 _sees_datagrams = False
 _run = ""  # whose units this process has
 _kept: list[socket.socket] = []  # the locks of an instance whose calls cannot be seen
-_clashes: deque[tuple[addresses.Holder, str]] = deque(maxlen=1024)  # a fork claims its unit's as it starts
+# A fork claims its unit's addresses as it starts. One that the unit has dialled is not optional.
+_clashes: deque[tuple[addresses.Holder, str, bool]] = deque(maxlen=1024)
 _serving: set["Switchboard"] = set()  # in threads of this process
 
 
@@ -72,8 +73,14 @@ def join(models: Sequence[Model], unit: str) -> None:
     if line is None or not model:
         return
     holder = addresses.Holder(_run, unit)
-    learnt = {address for whose, address in _clashes if whose == holder}
-    locks = addresses.claim([*model.addresses, *learnt][: _MOST_FILES - 1])
+    learnt = {address: dialled for whose, address, dialled in _clashes if whose == holder}
+    ports = model.ports or Ports()
+    locks = addresses.claim(
+        [*learnt, *model.addresses, *model.optional_addresses][: _MOST_FILES - 1],
+        lambda address: (
+            ports.can_spare(address) and not learnt.get(address) and holder.has_rival_for(address)
+        ),
+    )
     with socket.socket(fileno=line) as ours:
         line = None
         try:
@@ -182,7 +189,7 @@ class Switchboard:
         listener, *locks = fds
         held = {name: socket.socket(fileno=fd) for name, fd in zip(request.addresses, locks, strict=True)}
         self._instances[listener] = _Instance(
-            request, Binds(self._notes, request.ports, request.holder, held)
+            request, Binds(self._notes, request.ports, request.holder, request.pid, held)
         )
         calls.wake_on_one_core(listener)
         self._ready.register(listener, select.EPOLLIN)
@@ -197,7 +204,7 @@ class Switchboard:
         except Exception as why:  # the call gets no answer, so nothing is computed from one
             self._on_kill(request.model, why)
             if isinstance(why, addresses.Taken) and not binds.picks_by_chance:
-                _clashes.append((request.holder, why.address))
+                _clashes.append((request.holder, why.address, not call.binds))
             _kill(request)
         return True
 

@@ -255,8 +255,9 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
         yield Finding("note", name, f"it can have no scouts: {prepared.scouts_problem}")
     if model.own_process:
         yield Finding("ok", name, f"each of its units gets a process of its own, as {model.own_process}")
-    if model.addresses:
-        text = f"this machine runs one instance of it at a time, as it binds {listed(model.addresses)}"
+    if bound := model.addresses or model.optional_addresses:
+        takes = "runs one instance of it" if model.addresses else "gives it to one run"
+        text = f"this machine {takes} at a time, as it binds {listed(bound)}"
         yield Finding("note", name, f"{text}. To run more, have it bind port 0, or a socket file in /tmp")
     rules = config.rules_of(name)
     settable = (*interface.inputs, *interface.parameters)

@@ -109,6 +109,14 @@ class Library:
         has_port = any(key[0] == name and each.model.addresses for key, each in builds)
         return least(self._config.rules_of(name).host_seats, 1 if has_port else None)
 
+    def addresses(self, spec: GroupSpec) -> set[str]:
+        """The fixed ones that the probes of its models have bound."""
+        keys = {(unit.model, unit.sha256) for unit in spec.units}
+        known = (self._prepared.get(key) or self._last_prepared.get(key) for key in keys)
+        return {
+            at for each in known if each for at in (*each.model.addresses, *each.model.optional_addresses)
+        }
+
     def hang_timeout_s(self, name: str) -> float:
         return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S
 
@@ -117,8 +125,10 @@ class Library:
         rules = self._config.rules_of(name)
         versions = [self._versions[name, sha256] for sha256 in sha256s]
         kept = [terms for each in versions for terms in each.limits(rules, customer, self._stated(each))]
-        if any(self._known(name, sha256).model.addresses for sha256 in sha256s):
-            rules = structs.replace(rules, host_seats=least(rules.host_seats, 1))
+        for model in (self._known(name, sha256).model for sha256 in sha256s):
+            if model.addresses or model.optional_addresses:  # any limit tells masters that runs may queue
+                most = 1 if model.addresses else limits.UNITS
+                rules = structs.replace(rules, host_seats=least(rules.host_seats, most))
         return structs.replace(rules, terms=(*rules.terms, *kept))
 
     def _known(self, name: str, sha256: str) -> Prepared:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from convoy.errors import Refused
 from convoy.fmi.ensemble import Ensemble
-from convoy.fmi.group import Group, ModelError
+from convoy.fmi.group import Clash, Group, ModelError
 from convoy.fmi.state import Unsaved
 from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Save, Saved, ToWorker
 from convoy.host.rounds import Rounds, Routine
@@ -71,6 +71,8 @@ class Stepper:
             yield
         except ModelError as error:
             self._fail(error, b"")
+        except Clash as clash:
+            self._fail(ModelError(clash.unit, 0, clash.kind, str(clash)), b"")
         except Refused as error:
             self._fail(ModelError(self._spec.units[0].name, 0, "load", str(error)), b"")
 

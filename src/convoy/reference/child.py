@@ -55,6 +55,7 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     os.chdir(scratch := Path(sys.argv[1]))
     switchboard.plug_in(int(sys.argv[2]))
+    switchboard.work_for(str(scratch))
     offspring.join(family := offspring.family_of(scratch))
     try:
         _compute(scratch)

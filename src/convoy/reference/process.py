@@ -9,7 +9,8 @@ import subprocess
 import sys
 import tempfile
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -42,6 +43,8 @@ _LOOKS = 10  # at the units' progress, in one hang timeout
 _ADVICE = "If another of these scenarios has it, use --jobs 1"
 _ports: dict[str, Ports] = {}  # by the folder of each model that has been seen to bind a fixed address
 _probing = threading.Lock()
+_users: dict[str, int] = {}  # by fixed address, the thread whose scenario has it
+_turns = threading.Condition()
 
 
 class _Stopped(Exception):
@@ -88,6 +91,23 @@ def blocks(
             search = again.search
 
 
+@contextmanager
+def _turn(addresses: Iterable[str]) -> Iterator[None]:
+    """Waits until no other thread's scenario has any of them."""
+    me, wanted = threading.get_ident(), set(addresses)
+    with _turns:
+        _turns.wait_for(lambda: all(_users.get(each, me) == me for each in wanted))
+        wanted -= _users.keys()
+        _users.update(dict.fromkeys(wanted, me))
+    try:
+        yield
+    finally:
+        with _turns:
+            for each in wanted:
+                del _users[each]
+            _turns.notify_all()
+
+
 def _attempt(
     plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, search: Search
 ) -> Iterator[tuple[int, int, bytes]]:
@@ -95,6 +115,7 @@ def _attempt(
     models = {key: replace(model, ports=_ports.get(model.folder)) for key, model in models.items()}
     killed: dict[str, Exception] = {}
     with (
+        _turn(at for each in models.values() for at in (*each.addresses, *each.optional_addresses)),
         tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch,
         Switchboard(killed.__setitem__).serving() as line,
     ):

@@ -65,6 +65,24 @@ static void divert(void *from, void *to) {
     }
 }
 
+static void *steadied(const void *call) {
+    if (call == plain_bind) return steady_bind;
+    if (call == plain_connect) return steady_connect;
+    if (call == plain_sendto) return steady_sendto;
+    return call == plain_sendmsg ? steady_sendmsg : NULL;
+}
+
+/* For a library that is already bound to libc's own socket calls, as Python's `socket` is. */
+static int steady_earlier(struct dl_phdr_info *info, size_t size, void *unused) {
+    Object object = object_of(info);
+    EACH_RELOCATION(each, &object) {
+        if (!HOLDS_ADDRESS(ELF64_R_TYPE(each->r_info))) continue;
+        void **slot = (void **)(object.base + each->r_offset), *call = steadied(*slot);
+        if (call) object_write(&object, slot, (uintptr_t)call);
+    }
+    return 0;
+}
+
 static void divert_libc(void) {
     divert(dlsym(dlopen(LIBC_SO, RTLD_NOW), "environ"), &environ);
     plain_dlopen = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlopen");
@@ -73,6 +91,8 @@ static void divert_libc(void) {
     divert(plain_bind = dlsym(libc, "bind"), steady_bind);
     divert(plain_connect = dlsym(libc, "connect"), steady_connect);
     divert(plain_sendto = dlsym(libc, "sendto"), steady_sendto);
+    divert(plain_sendmsg = dlsym(libc, "sendmsg"), steady_sendmsg);
+    dl_iterate_phdr(steady_earlier, NULL);
 }
 
 static void *wanted(const Object *object, const char *name) {

@@ -2,6 +2,8 @@
  *
  * Until its watcher has received such a call, a signal whose handler lacks SA_RESTART ends it with EINTR, though
  * nothing has been done. To repeat it then is as if the signal had come just before it.
+ *
+ * A run's datagrams are not watched, as that would take too long. These calls tell the watcher where they go.
  */
 #ifndef CONVOY_STEADY_H
 #define CONVOY_STEADY_H
@@ -11,11 +13,14 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <stdbool.h>
+#include <stdint.h>
 #include <sys/socket.h>
+#include <time.h>
 
 static int (*plain_bind)(int, const struct sockaddr *, socklen_t);
 static int (*plain_connect)(int, const struct sockaddr *, socklen_t);
 static ssize_t (*plain_sendto)(int, const void *, size_t, int, const struct sockaddr *, socklen_t);
+static ssize_t (*plain_sendmsg)(int, const struct msghdr *, int);
 
 /* Linux itself interrupts one that waits for a TCP peer, and a model may rely on that for a timeout. */
 static bool must_repeat(int fd) {
@@ -40,9 +45,35 @@ static int steady_connect(int fd, const struct sockaddr *to, socklen_t size) {
     return result;
 }
 
+/* By a `connect` of no socket, which is watched and then fails. It is repeated for an address every 17 ms. */
+static void give_notice(const struct sockaddr *to, socklen_t size) {
+    static _Atomic uint64_t given[64];
+    if (!to || size > sizeof(struct sockaddr_storage)) return;
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+    uint64_t hash = 0xcbf29ce484222325;
+    socklen_t counted = size > 8 && to->sa_family == AF_INET ? 8 : size; /* the rest is padding */
+    for (socklen_t i = 0; i < counted; i++) hash = (hash ^ ((const unsigned char *)to)[i]) * 0x100000001b3;
+    uint64_t key = hash + ((uint64_t)now.tv_sec << 6 | (uint64_t)now.tv_nsec >> 24);
+    if (given[hash % 64] == key) return;
+    int before = errno;
+    while (plain_connect(-1, to, size) < 0 && errno == EINTR) {}
+    errno = before;
+    given[hash % 64] = key;
+}
+
 static ssize_t steady_sendto(int fd, const void *data, size_t count, int flags, const struct sockaddr *to, socklen_t size) {
     ssize_t result;
+    give_notice(to, size);
     while ((result = plain_sendto(fd, data, count, flags, to, size)) < 0 && to && must_repeat(fd)) {}
+    return result;
+}
+
+static ssize_t steady_sendmsg(int fd, const struct msghdr *message, int flags) {
+    ssize_t result;
+    const struct sockaddr *to = message ? message->msg_name : NULL;
+    if (to) give_notice(to, message->msg_namelen);
+    while ((result = plain_sendmsg(fd, message, flags)) < 0 && to && must_repeat(fd)) {}
     return result;
 }
 

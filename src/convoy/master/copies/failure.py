@@ -26,7 +26,12 @@ _DEEDS = {
     "restored": "came from a snapshot that a replay from step 0 has shown to be wrong, first",
 }
 _STANDSTILLS = {"stopped": "has been stopped", "disk": "waits for a disk that does not answer"}
-_TROUBLES = {"crashed": "crashed", "hung": "hung"}
+_TROUBLES = {
+    "crashed": "crashed",
+    "hung": "hung",
+    "port": "found that another of the run's units has its fixed port",
+    "busy_port": "found that another instance has its fixed port",
+}
 
 
 def other_cause(job: Job) -> str:

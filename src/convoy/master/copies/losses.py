@@ -57,9 +57,9 @@ def shun(slot: Slot, host: Host, now_s: float) -> None:
 
 def clashes_everywhere(slot: Slot, host: Host, hosts: Hosts) -> bool:
     """Notes that another of the run's units has the group's port there. Hosts that are away count too."""
-    group, clashed = slot.marks.group, slot.history.clashed
-    clashed.add(host.name)
-    return all(each.name in clashed for each in hosts.by_supplier[group.supplier] if each.runs(group))
+    group, clashed, step = slot.marks.group, slot.history.clashed, slot.marks.real
+    clashed[host.name] = step  # once the group has got further, the other unit may be elsewhere
+    return all(clashed.get(h.name) == step for h in hosts.by_supplier[group.supplier] if h.runs(group))
 
 
 def candidates(slot: Slot, hosts: Hosts, now_s: float) -> list[Host]:
