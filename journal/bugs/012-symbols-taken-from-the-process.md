@@ -53,6 +53,7 @@ And if a library was linked to libm's `y1` while a global one of the model has i
 
 **Cost.** A preloaded library no longer replaces what a model calls. FMPy still gives such a model the process's symbols, so the two can differ.
 The third refusal also meets a sound model that brings a maths library, loads it with `RTLD_GLOBAL`, and then loads a library of its own that was linked to libm.
+Importing NumPy, pandas and PyArrow in a model takes 0.6 to 0.7 s of CPU, in place of 0.4 to 0.5 s (three runs each, on a busy machine).
 The [public FMUs](../figures/public-fmus.md) keep their bits.
 
 **As in a plain interpreter,** libc's name is still what `dlsym(RTLD_DEFAULT)` gives, and what a library gets whose own definition is loaded only after it. The AArch64 code was not run.

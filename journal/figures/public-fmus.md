@@ -214,6 +214,25 @@ every named exporter. Only some of the 30 FMUs that can recover from a snapshot 
 The rerun found [bug 260](../bugs/260-a-finished-loop-showed-no-pace.md), in the status only. It also found two faults in the script, both
 older than `86f7b32` and now mended: it chose steps that models with a fixed inner step refuse, and it no longer made hosts take snapshots.
 
+## Rerun with the new rule for Python's libraries
+
+The FMUs were run at `fa5b708`, and again with the rule of [bug 12](../bugs/012-symbols-taken-from-the-process.md) for Python models added to it. They shared fleets as above, on three crowded cores.
+None had other bits than FMPy, none newly failed or stalled, and the same 17 were refused. All 14 coupled systems gave FMPy's bits both times, before and after their hosts were killed.
+
+| Code | As | FMUs | Ran | FMPy's bits | Not compared | Recovered | ...from a snapshot |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `fa5b708` | root | 115 | 98 | 88 | 10 | 69 | 11 |
+| | an ordinary user | 30 | 30 | 28 | 2 | 20 | 6 |
+| | the same, with `unshare` refused | 30 | 30 | 28 | 2 | 20 | 6 |
+| With the rule | root | 118 | 99 | 89 | 10 | 98 | 19 |
+| | an ordinary user | 30 | 30 | 28 | 2 | 30 | 7 |
+| | the same, with `unshare` refused | 30 | 30 | 28 | 2 | 30 | 7 |
+
+FMUs in a loop took 1,000 steps in the run with the kill. In the first round they shared fleets with those outside a loop, which needed no recovery: the kill waited for the slowest loop.
+In the second round the two kinds had separate fleets, and only FS_OPSC needed none. It ran only in that round, as did PythonSlaveWithException and fmi3functiontest, which fail and stall as before.
+
+At `799a684`, after the rule's change for versions and [bug 480](../bugs/480-a-leftover-in-the-hosts-tmp.md), the five Python models that finish and three others were run in all three ways. All had FMPy's bits, and recovered.
+
 ## SSP systems, against other tools
 
 `journal/experiments/ssp_peers.py SYSTEM...` imports a system, runs it on a fleet for 1,000 steps of 0.1 ms, and compares every
