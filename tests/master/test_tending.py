@@ -50,7 +50,7 @@ def test_the_runs_share_the_records_that_a_broker_writes(monkeypatch):
     assert 32 <= records() - before <= 48
 
 
-def test_a_run_whose_log_is_being_repaired_does_not_say_how_it_recovers(monkeypatch):
+def test_a_run_whose_log_is_being_repaired_waits_for_its_master_and_does_not_say_how_it_recovers(monkeypatch):
     world, _ = world_with(1, 1000)
 
     def ways():
@@ -66,6 +66,8 @@ def test_a_run_whose_log_is_being_repaired_does_not_say_how_it_recovers(monkeypa
         world.fail_over()
         world.run(2)
         assert ways() == {None}
+        status = world.masters.status("run0")
+        assert (status.state, status.saved_step, status.waiting_for) == ("stalled", None, [status.master])
     world.run(2)
     assert ways() == {"snapshot"}
 

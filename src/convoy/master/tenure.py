@@ -101,6 +101,7 @@ class Tenure:
     def status(self) -> RunStatus:
         """While it has no `Run`."""
         status = report.outline(self.job, self._around.broker)
+        status.waiting_for = [self._around.broker]
         if self._faults:
             status.notes.append(
                 f"Its master met an internal error ({self._last_fault}), and is rebuilding it."
