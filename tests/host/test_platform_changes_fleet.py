@@ -351,11 +351,13 @@ def test_a_run_goes_on_after_an_update_if_that_gives_its_saved_rows_again(lab, m
         assert client.result(run).manifest().scenario.units["a"].platform in platforms(lab)
 
 
-def test_no_run_leaves_the_platform_of_a_host_that_is_only_silent(lab, monkeypatch):
+def two_platforms(lab, monkeypatch, new=""):
+    """A host for each, and a run that has finished on the first."""
     for n in 1, 2:
         library = lab.compile(f"double density(double t) {{ return {n}; }}", "libprops.so")
         lab.write(f"release-{n}/libprops.so", library)
-    lab.fmu("m", [Y], link=["-L.", "-lprops"], top="double density(double);", step="R[2] = density(t);")
+    code = {"top": "double density(double);", "step": "R[2] = density(t);", "new": new}
+    lab.fmu("m", [Y], link=["-L.", "-lprops"], **code)
     monkeypatch.setenv("LD_LIBRARY_PATH", str(lab.folder / "release-1"))
     lab.up(hosts=2)
     lab.fleet("kill", "s-2")
@@ -363,13 +365,34 @@ def test_no_run_leaves_the_platform_of_a_host_that_is_only_silent(lab, monkeypat
     lab.fleet("start", "s-2")
     first = lab.submit(lab.scenario("run", {"a": "m"}))
     assert lab.columns(first)["a.y"][-1] == 1
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(lab.folder / "release-1"))
+    return first
+
+
+def rerun_and_submit(lab, first):
+    return json.loads(lab.convoy("rerun", first, "--json").stdout)["runs"][0]["id"], lab.submit("run.toml")
+
+
+def test_no_run_leaves_the_platform_of_a_host_that_is_only_silent(lab, monkeypatch):
+    first = two_platforms(lab, monkeypatch)
     lab.fleet("pause", "s-1")
-    rerun, plain = (
-        json.loads(lab.convoy("rerun", first, "--json").stdout)["runs"][0]["id"],
-        lab.submit("run.toml"),
-    )
-    time.sleep(
-        12
-    )  # for the host to count as away, and then twice the time after which a run is pinned afresh
+    rerun, plain = rerun_and_submit(lab, first)
+    time.sleep(12)  # for the host to count as away, and twice the time after which a run is pinned afresh
     lab.fleet("resume", "s-1")
+    assert (lab.wait(rerun)["state"], lab.columns(plain)["a.y"][-1]) == ("finished", 1)
+
+
+@pytest.mark.heavy
+def test_nor_that_of_a_host_that_is_still_taking_in_their_replaced_build(lab, monkeypatch):
+    hold = lab.folder / "hold"
+    first = two_platforms(lab, monkeypatch, new=f'while (!access("{hold}", F_OK)) usleep(10000);')
+    lab.fleet("pause", "s-1")
+    rerun, plain = rerun_and_submit(lab, first)
+    lab.fleet("kill", "s-1")
+    lab.fmu("m", [Y], step="R[2] = 10;")
+    shutil.rmtree(lab.dir / "nodes/s-1/data")
+    hold.touch()
+    lab.fleet("start", "s-1")
+    time.sleep(12)
+    hold.unlink()
     assert (lab.wait(rerun)["state"], lab.columns(plain)["a.y"][-1]) == ("finished", 1)

@@ -66,6 +66,27 @@ def test_a_run_is_accepted_while_its_only_host_probes_the_model_again(lab):
     assert not done.returncode, done.stderr
 
 
+def test_so_is_a_rerun_while_the_host_probes_its_replaced_build_again(lab):
+    build(lab, 7)
+    lab.up()
+    first = lab.submit(lab.scenario("run", {"a": "m"}))
+    lab.wait(first)
+    new = build(lab, 1)
+    wait_for(lambda: json.loads(lab.convoy("models", "--json").stdout)["models"][0]["sha256"] == new)
+    lab.fleet("kill", "s-1")
+    hold = lab.write("hold-7", "")
+    for record in lab.dir.glob("nodes/s-1/data/models/*/prepared-*"):  # as an upgrade outdates them
+        record.unlink()
+    with ThreadPoolExecutor() as pool:
+        pool.submit(lab.fleet, "start", "s-1")
+        wait_for(lambda: connected_hosts(lab))
+        lab.run({"a": "m"})
+        done = lab.convoy("rerun", first, "--json")
+        hold.unlink()
+    assert not done.returncode, done.stderr
+    assert lab.wait(json.loads(done.stdout)["runs"][0]["id"])["state"] == "finished"
+
+
 def test_a_host_keeps_beating_when_it_dials_beside_a_slow_disk(lab, monkeypatch):
     lab.compile(SHIM, "shim.so", f'-DHANGS="{lab.folder}/hangs"', "-ldl")
     build(lab, 1)

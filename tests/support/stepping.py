@@ -244,7 +244,7 @@ class Host:
     def forget(self, run, group):
         self.world.vault.pop((run, group), None)
 
-    unready = ()
+    unready = coming = ()
 
     def offers(self):
         shared = least(self.config.defaults.seats, self.config.defaults.instances)

@@ -57,6 +57,7 @@ class Catalogue:
         self._stand_ins: dict[
             str, dict[str, Version]
         ] = {}  # by model and host: current for want of a successor
+        self._coming: dict[str, set[tuple[str, str]]] = {}  # by host: models and hashes, soon on offer again
         self._draining: set[str] = set()  # hosts
         self._drained: Counter[Version] = Counter()  # how many of those call a version current
         self._withdrawn: set[Version] = set()  # by a host that is up, while the directory has them
@@ -93,6 +94,8 @@ class Catalogue:
             self.statements.hear(supplier, host, last.statement)
         before = self._offers.get(host, [])
         self._replace(host, entries, {f"{supplier}/{name}" for name in last.unready})
+        if last.coming:
+            self._coming[host] = {(f"{supplier}/{name}", sha256) for name, sha256 in last.coming}
         self._withdrawn |= {version for _, version, _ in before}
         self._withdrawn &= {
             version
@@ -117,6 +120,7 @@ class Catalogue:
 
     def _replace(self, host: str, entries: list[_Entry], unready: Container[str] = ()) -> None:
         self._baskets.pop(host, None)
+        self._coming.pop(host, None)
         for model, _, _ in self._offers.get(host, ()):
             if self._stand_ins.get(model, {}).pop(host, None) and not self._stand_ins[model]:
                 del self._stand_ins[model]
@@ -173,7 +177,16 @@ class Catalogue:
             serving = {v: count - self._drained[v] for v, count in votes.items() if count > self._drained[v]}
             alike = [version for version in serving if _build(version) == _build(current)]
             current = max(alike, key=lambda v: (serving[v], v), default=current)
-        return (current, *sorted(version for version in self._offered[model] if version != current))
+        return (current, *sorted({*self._offered[model], *self._returning(model)} - {current}))
+
+    def _returning(self, model: str) -> list[Version]:
+        """The known versions whose builds no host offers just now, though one is about to."""
+        absent = set(self._directory.models.get(model, ())) - self._offered[model].keys()
+        if not (absent and self._coming):
+            return []
+        offered = {_build(version) for version in self._offered[model]}
+        builds = {version: build for version in absent if (build := _build(version)) not in offered}
+        return [v for v, build in builds.items() if any((model, build) in of for of in self._coming.values())]
 
     def _outdated(self, model: str, current: str) -> Counter[Version]:
         """A host that was down while a build was replaced stands in with the old one."""
@@ -190,7 +203,7 @@ class Catalogue:
 
     def _lost_one(self, model: str, known: tuple[Version, ...]) -> bool:
         """Whether one of these versions is on offer no longer, and not just for want of a link."""
-        if model not in self._current or not (missing := set(known) - self._offered[model].keys()):
+        if model not in self._current or not (missing := set(known) - set(self.versions(model))):
             return False
         supplier, _, name = model.partition("/")
         stated = self._directory.statements.get(supplier, {})

@@ -121,7 +121,8 @@ class Agent:
             models[index] = replace(model, interface=interface)
         distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts), sorted(self.lost_scouts)
         room = config.cores, config.memory_bytes
-        self.shell.send(broker, Offer(models, *room, self.statement, *distrusted, self.library.unready))
+        awaited = self.library.unready, self.library.coming
+        self.shell.send(broker, Offer(models, *room, self.statement, *distrusted, *awaited))
 
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""

@@ -58,6 +58,7 @@ class Library:
         # Held while a model is prepared. It allows one instance at a time.
         self.seat: Callable[[str], contextlib.AbstractAsyncContextManager[object]] = contextlib.nullcontext
         self.unready: list[str] = []  # the models in the folder that are not prepared as they are there
+        self.coming: list[Key] = []  # the builds that it has yet to prepare again, or to fetch
         self._config = config
         self._on_change = on_change
         self._shelf = Shelf(config.data.absolute() / "models", platform_id())
@@ -256,7 +257,8 @@ class Library:
 
         So an owner who replaces a file and then opens its model never opens the old build.
         """
-        current = [version for version in self._versions.values() if version.stamp]
+        versions = *self._versions.values(), *(version for version, _ in self._preparing.values())
+        current = [version for version in versions if version.stamp]
         terms = [(lasting(self._config.rules_of(each.name)), self._stated(each)) for each in current]
         files = await in_thread(lambda: scan(self._config.models))
         for version, before in zip(current, terms, strict=True):
@@ -379,12 +381,16 @@ class Library:
         bounds = self.hang_timeout_s(name), 1 if rules.seats or rules.host_seats else None  # see `seat`
         order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds, version.sha256)
         order.shared_paths, order.setting = self._shared_paths(name), where.setting
+        order.stamp = version.stamp
         try:
             async with self.seat(name):
                 answer = await self._workshop.prepare(order)
             load = partial(where.load, answer.sha256, text_bytes)
             prepared = None if answer.problem else await in_thread(load)
             async with self._lock:
+                if version.stamp and not is_in(await self._look(), version):
+                    self._untidy = True  # its owner has taken it back
+                    return
                 if prepared:
                     self._add(structs.replace(version, sha256=answer.sha256), prepared, text_bytes)
                 else:
@@ -444,8 +450,13 @@ class Library:
         self.former = former.updated(self.former, self._versions.values())
         files = self._seen or {}
         ready = {name for name, sha256 in wanted if is_in(files, self._versions[name, sha256])}
-        before, self.unready = self.unready, sorted(files.keys() - ready)
-        if self._offers_stale or wanted != self._wanted or before != self.unready:
+        fetched = self._missing() if self._config.models_in_vault else set()
+        before = self.unready, self.coming
+        self.unready = sorted(files.keys() - ready)
+        self.coming = sorted(
+            fetched | (self._versions.keys() - self._prepared.keys() - self._withdrawn.keys())
+        )
+        if self._offers_stale or wanted != self._wanted or before != (self.unready, self.coming):
             self._offers_stale, self._untidy, self._wanted = False, True, wanted
             self._make_offers()
             self._on_change()
@@ -475,14 +486,15 @@ class Library:
             if self._is_needed(key)
         ]
 
+    def _missing(self) -> set[Key]:
+        """The pinned builds, of models in its own folder, that it does not have ready."""
+        keys = self.pinned.customers.keys() - self._prepared.keys()
+        return {(name, sha256) for name, sha256 in keys if name in (self._seen or {}) and name.isprintable()}
+
     def _lacking(self) -> dict[Key, Path]:
-        """The pinned builds, of models in its own folder, that it neither has ready nor is preparing."""
-        coming, files = {(each.name, each.sha256) for each, _ in self._preparing.values()}, self._seen or {}
-        return {
-            (name, sha256): files[name][0]
-            for name, sha256 in self.pinned.customers.keys() - self._prepared.keys() - coming
-            if name in files and name.isprintable()
-        }
+        """Those of them that it is not preparing, each with its model's file."""
+        begun, files = {(each.name, each.sha256) for each, _ in self._preparing.values()}, self._seen or {}
+        return {key: files[key[0]][0] for key in self._missing() - begun}
 
     async def _adopt(self, key: Key, terms: tuple[Terms, ...] | None, fmu: Path) -> bool:
         version = Version(*key, None, terms, borrowers=())  # a signature does not show terms to be the last

@@ -10,6 +10,11 @@ _UNREADABLE: Stamp = (-1, -1, -1, -1)
 Files = dict[str, tuple[Path, Stamp]]  # by model
 
 
+def stamp_of(file: os.PathLike[str] | str) -> Stamp:
+    stat = os.stat(file)
+    return stat.st_size, stat.st_ino, stat.st_mtime_ns, stat.st_ctime_ns
+
+
 def scan(folder: Path) -> Files:
     """The FMUs by model name. Hidden files are those of copying tools.
 
@@ -20,8 +25,7 @@ def scan(folder: Path) -> Files:
         for file in files:
             if file.name.lower().endswith(".fmu") and not file.name.startswith("."):
                 try:
-                    stat = file.stat()
-                    stamp = (stat.st_size, stat.st_ino, stat.st_mtime_ns, stat.st_ctime_ns)
+                    stamp = stamp_of(file)
                 except FileNotFoundError:
                     continue
                 except OSError:

@@ -22,6 +22,7 @@ from convoy.fmi.describe import unpack
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
 from convoy.fmi.qualify import probe
+from convoy.host.model_folder import stamp_of
 from convoy.host.shelf import Answer, Order, Prepared, Shelf
 
 _NICENESS = 10
@@ -38,7 +39,10 @@ def prepare(order: Order) -> Answer:
         scratch = stack.enter_context(tempfile.TemporaryDirectory(prefix="copy-", dir=shelf.folder))
         # What is hashed and unpacked is a copy, which nobody can change in between.
         copy = Path(scratch) / Path(order.fmu).name
+        before = stamp_of(order.fmu)
         shutil.copyfile(order.fmu, copy)
+        if order.stamp and not order.stamp == before == stamp_of(order.fmu):
+            return Answer(problem="its file has changed again", is_passing=True)
         with copy.open("rb") as file:
             sha256 = hashlib.file_digest(file, "sha256").hexdigest()
             os.fsync(file.fileno())  # it may replace the only other copy

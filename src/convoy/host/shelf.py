@@ -18,6 +18,7 @@ from convoy import fmi
 from convoy.fmi import pristine
 from convoy.fmi.footing import Footing, present_setting
 from convoy.fmi.model import Model
+from convoy.host.version import Stamp
 from convoy.scenario.interface import ProbedStart
 from convoy.vault.access import remove
 
@@ -56,6 +57,7 @@ class Order(Struct):
     sha256: str = ""  # if it is known, a file with another is not loaded
     shared_paths: tuple[str, ...] = ()
     setting: str = ""  # the agent's, which its workers inherit
+    stamp: Stamp | None = None  # of the file that is meant, as its owner may switch it while the order waits
 
 
 class Answer(Struct):

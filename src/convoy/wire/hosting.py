@@ -57,6 +57,9 @@ class Offer(Message):
     unlike_scouts: Builds = []
     lost_scouts: Builds = []  # in a run, by what their models did
     unready: list[str] = []  # models whose files it has yet to prepare. A predecessor may stand in as current
+    coming: list[
+        tuple[str, str]
+    ] = []  # builds that it has yet to prepare again or to fetch, by model and hash
 
 
 class Elsewhere(Message):

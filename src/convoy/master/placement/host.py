@@ -85,9 +85,9 @@ class Host:
 
     def prepares(self, *groups: Group) -> bool:
         """Whether it is still preparing any of their models, and so may come to offer more."""
-        return not {unit.model for group in groups for unit in group.spec.units}.isdisjoint(
-            self.offer.unready
-        )
+        builds = {(unit.model, unit.sha256) for group in groups for unit in group.spec.units}
+        models = {model for model, _ in builds}
+        return not (models.isdisjoint(self.offer.unready) and builds.isdisjoint(self.offer.coming))
 
     def rations(self, group: Group) -> bool:
         """Whether its owner limits the instances of any of the group's models."""
