@@ -5,6 +5,10 @@
 
 **Cause.** A worker that dies between calls at step 0, in a group that has got further, counts as its host's trouble.
 
-**Open.** No fix was tried. Counting those crashes is what failed a sound run in 97's first fix. They could count once a copy has crashed between calls at a new step.
+**Tried.** Those crashes were counted once a copy had crashed between calls at a new step. That run then failed, as it should. But so did a healthy one, whose model has a thread that checks
+its licence every 8 ms and aborts while that is away. It was taken out.
 
-**Test.** `test_a_model_whose_thread_aborts_fails_its_run_though_that_came_late_once` in `tests/master/test_hopeless_starts_fleet.py` is expected to fail.
+**Why it stays.** The two models' copies end alike for as long as the outage lasts: one between calls at a new step, and all others at step 0. A control start with default values cannot tell them apart
+where a parameter turns the check on, and the scenario's own start has passed before. A stall can be cancelled and a failure cannot be undone, so both stall, with the supplier's reference.
+
+**Tests.** The last two of `tests/master/test_hopeless_starts_fleet.py`. The first is expected to fail.

@@ -125,9 +125,10 @@ def test_a_thread_that_aborts_while_its_licence_is_away_only_stalls_the_run(lab)
     lab.fmu("far", [U, Y], supplier="t")
     lab.up(round_trip_ms=60)
     units = {"a": ("threaded", "parameters = { gain = 2 }"), "b": "t/far"}
-    run = lab.submit(lab.scenario("loop", units, LOOP, stop=4))
+    run = lab.submit(lab.scenario("loop", units, LOOP, stop=10_000))
     lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
     licence.unlink()
-    assert lab.wait(run, lambda status: status["state"] == "stalled")["state"] == "stalled"
+    stalled = lab.wait(run, lambda status: status["state"] == "stalled")
     lab.write("licence", "")
-    assert lab.wait(run)["state"] == "finished"
+    further = stalled["saved_step"] + 1
+    assert lab.wait(run, lambda status: (status["saved_step"] or 0) > further)["error"] is None
