@@ -10,6 +10,7 @@ from support.lab import Lab, var
 
 from convoy import Client
 from convoy.errors import Unavailable
+from convoy.wire import requests
 
 pytestmark = pytest.mark.xdist_group("client-nights")
 
@@ -109,6 +110,22 @@ def test_no_run_is_compared_with_itself(nights):
     for targets in (["car"], [batch], ["last"], [f"{batch}-1"], ["last", batch], [batch, "car"]):
         done = nights.convoy("compare", *targets, "--exit-code")
         assert done.returncode == 2 and f"{batch}-1 with itself" in done.stderr
+
+
+def test_an_unanswered_rerun_advises_no_key(nights, monkeypatch):  # bug 503
+    with Client(nights.dir / "profile.toml") as client:
+        ask = client.session.ask
+
+        def ask_but_lose_submissions(request, *more, **options):
+            if isinstance(request, requests.Submit):
+                raise Unavailable("no answer")
+            return ask(request, *more, **options)
+
+        monkeypatch.setattr(client.session, "ask", ask_but_lose_submissions)
+        with pytest.raises(Unavailable, match="see with `convoy batches`"):
+            client.rerun(night(nights, "again"))
+        with pytest.raises(Unavailable, match="use the key"):
+            client.submit(nights.scenario("again", {"a": "pack"}))
 
 
 def test_an_empty_id_is_not_the_last_batch(nights):  # bug 501

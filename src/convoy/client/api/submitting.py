@@ -65,15 +65,20 @@ class Submitting(Following):
         key: str | None = None,
     ) -> requests.Submitted:
         """Submit all the scenarios as one batch, or none. A `key` used before gets its batch back."""
+        key = str(key or secrets.token_hex(16))
+        advice = f"To try again with no risk of a second batch, use the key {key}"
+        return self._submit(scenarios, priority, scouts, key, advice)
+
+    def _submit(
+        self, scenarios: Source | Iterable[Source], priority: int, scouts: bool, key: str, advice: str
+    ) -> requests.Submitted:
+        """`advice` is for a caller who gets no answer."""
         packed = packing.pack_scenarios(load_scenarios(scenarios))
-        key = key or secrets.token_hex(16)
         try:
-            request = requests.Submit(str(key), packed, operator.index(priority), bool(scouts))
+            request = requests.Submit(key, packed, operator.index(priority), bool(scouts))
             return self.session.ask(request, requests.Submitted)
         except Unavailable as error:
-            raise Unavailable(
-                f"{error}\nTo try again with no risk of a second batch, use the key {key}"
-            ) from None
+            raise Unavailable(f"{error}\n{advice}") from None
 
     def rerun(
         self,
@@ -97,7 +102,9 @@ class Submitting(Following):
                 replace(scenario, original=self._original(run, job))
                 for scenario, run, job in zip(scenarios, runs, jobs, strict=True)
             ]
-        return self.submit(scenarios, priority=priority, scouts=scouts and all(job.scouts for job in jobs))
+        scouts = scouts and all(job.scouts for job in jobs)
+        advice = "Before you try again, see with `convoy batches` whether this rerun has made a batch"
+        return self._submit(scenarios, priority, scouts, secrets.token_hex(16), advice)
 
     def _original(self, run: RunStatus, job: Job) -> Original:
         """An unfinished rerun hands on its own, or the next would pass with the same wrong bits."""
