@@ -1,14 +1,20 @@
-# 402. One broker's backup revives a removal that a restore undid
+# 402. One broker's backup revived a removal that a restore had undone
 
-**How it shows.** Found by a tester (a model) of the guards. broker-2 was replaced, and all were restored from before that. Later broker-3 alone got a backup from after the replacement.
+**How it showed.** Found by a tester (a model) of the guards. broker-2 was replaced, and all were restored from before that. Later broker-3 alone got a backup from after the replacement.
 broker-2 then turned callers away as removed, and the other two stayed `starting`. New runs finished, and no loss was seen.
 
-**Cause.** broker-3's old directory dismisses broker-2, from which it must merge before it gets the present directory.
+**Cause.** broker-3's old directory dismissed broker-2, from which it had to merge before it got the present directory. Its copies of ended runs had moved to the replacement.
+The others' had rested since the restore, so no later era outranked those moves.
 
-**What failed.** Dismissing nobody, and reporting no brokers or removals, while the directory [may be undone](394-a-backup-spread-an-undone-deletion.md). The directory then mended.
-But a run that had ended before the restore has no record of the new era, so the backup's copy, which had moved to the replacement, counted as the better one. broker-2 was told to retire and
-dropped its copy, and broker-1 stayed behind. That is one copy fewer than without the change, so it was taken out.
+**Fix.** While its directory [may be undone](394-a-backup-spread-an-undone-deletion.md), a broker dismisses nobody whom a peer lists, and reports neither brokers nor the moves of ended logs in a merge.
+Peers ignore its list of brokers. Once it has the present directory, it takes back every ended log's move to a broker that this directory never had, and merges again (`forks.undo_move`).
+That drops no job, row or end. A move among brokers that the cluster does have may stand, as they can serve it.
 
-**Open.** A fix must also void the changes of members that an override gave up, in logs that have rested since.
+**What failed.** Only dismissing nobody: broker-2 was told to retire, and dropped its copy. Taking the moves back without keeping quiet: a peer had by then learnt that they were saved, and halted when they were gone.
 
-**Test.** `test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out` in `tests/broker/test_timelines.py` is expected to fail.
+**Not taken.** Taking back all moves of ended logs as soon as the backup is known to be old. It needs no proof from the directory, but would undo the moves that stand, too.
+
+**Cost.** A number in each beat, and one more merge for such a broker. If the backup has runs that were first placed on the replacement, their other members serve but show `starting` until those are swept, for up to three minutes.
+
+**Tests.** `test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out` and `test_a_backup_from_before_an_override_keeps_the_moves_that_stand` in `tests/broker/test_timelines.py`.
+`test_a_backup_with_an_undone_removal_shuts_no_broker_out` in `tests/promises/test_restores.py` is on a fleet.

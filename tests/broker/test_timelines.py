@@ -149,9 +149,10 @@ def test_an_operator_is_told_where_every_broker_keeps_its_code():
     assert cluster.demand(rq.GetTicket(False), "b2").code_folders == []
 
 
-@pytest.mark.xfail(strict=True, reason="bug 402: its old directory dismisses the broker that is back")
-def test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out():
-    cluster, run = with_known_hosts()
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(("restored", "rebooted"), [("b3", None), ("b3", "b3"), ("b3", "b1"), ("b2", None)])
+def test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out(restored, rebooted, seed):
+    cluster, run = with_known_hosts(seed)
     monday = back_up(cluster)
     cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
     cluster.start_machine("b4")
@@ -164,13 +165,18 @@ def test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out():
     cluster.run(10)
     cluster.demand(rq.Override([], True), "b1", OPERATOR)
     cluster.run(10)
-    reboot(cluster, ["b3"], tuesday)
+    reboot(cluster, [restored], tuesday)
+    if rebooted:
+        cluster.run(0.4 * (rebooted == restored))
+        reboot(cluster, [rebooted])
     cluster.run(20)
     assert not cluster["b3"].broker.has_dismissed("b2")
     for name in monday:
         listing = cluster.demand(rq.GetBrokers(), name, OPERATOR).brokers
         assert [(each.name, each.state) for each in listing] == [(each, "up") for each in monday]
         assert not cluster[name].logs.absent()
+        copy = cluster[name].logs.copy_of(run)
+        assert copy.sound and {*copy.members} == monday.keys()
     assert_serve(cluster, [run])
 
 
@@ -199,3 +205,27 @@ def test_an_override_names_a_newer_disk_from_before_a_harmless_write_off():  # b
     cluster.run(5)
     halt_and_put_in(cluster, ["b3"], disks)
     assert "left only on b3," in cluster.refusal(rq.Override([], True), "b1", OPERATOR)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_backup_from_before_an_override_keeps_the_moves_that_stand(seed):  # bug 402
+    cluster, run = with_known_hosts(seed)
+    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster.start_machine("b4")
+    cluster.demand(rq.RemoveBroker("b2"), who=OPERATOR)
+    cluster.until(lambda: "b2" in cluster["b3"].broker.cluster.directory.removed)
+    cluster["b2"].kill()
+    cluster.run(2)
+    backups = back_up(cluster)
+    del backups["b2"]
+    cluster.finish(cluster.submit([ring(2)]))
+    cluster.run(2)
+    for _ in range(2):  # the second time, b1 knows of the first override
+        reboot(cluster, ["b3", "b4"], backups)
+        cluster.run(10)
+        cluster.demand(rq.Override([], True), "b1", OPERATOR)
+        cluster.run(20)
+    assert cluster["b3"].broker.has_dismissed("b2")
+    for name in backups:
+        copy = cluster[name].logs.copy_of(run)
+        assert cluster[name].broker.state == "up" and copy.sound and {*copy.members} == backups.keys()

@@ -2,10 +2,13 @@
 
 import contextlib
 import shutil
+import sqlite3
 
 import pytest
+from msgspec import msgpack
 from support.brokers import Cluster, until
 
+from convoy.log.model import Ledger
 from convoy.wire import requests as rq
 
 BROKERS = ["broker-1", "broker-2", "broker-3"]
@@ -38,6 +41,14 @@ def forget_receipts(cluster, folders="*-credentials"):
     assert kept
     for path in kept:
         path.unlink()
+
+
+def ledger(cluster, name):
+    with contextlib.closing(
+        sqlite3.connect(f"file:{cluster.data(name)}/logs.sqlite?mode=ro", uri=True)
+    ) as db:
+        (data,) = db.execute("SELECT data FROM broker WHERE name = 'ledger'").fetchone()
+    return msgpack.decode(data, type=Ledger)
 
 
 def other_machine(lab):
@@ -196,3 +207,30 @@ def test_a_harmless_write_off_lets_no_backup_overwrite_a_newer_disk(lab):  # bug
     assert until(lambda: cluster.broker_states()["broker-1"] == "data lost", 60)
     assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
     assert until(lambda: cluster.states(run) == {run: "finished"}, 30), cluster.states(run)
+
+
+def test_a_backup_with_an_undone_removal_shuts_no_broker_out(lab):  # bug 402
+    def all_are_up():
+        return cluster.broker_states() == dict.fromkeys(BROKERS, "up")
+
+    cluster = Cluster(lab)
+    _, (run,) = cluster.finish()
+    back_up(cluster, "data")
+    replacement = cluster.fleet.add_broker()
+    cluster.ask(rq.RemoveBroker("broker-2"))
+    assert until(lambda: "broker-2" not in cluster.brokers(), 60)
+    cluster.fleet.kill(replacement, "broker-2")
+    cluster.ask(rq.SetRetention(100))  # so that broker-3 has saved the removal
+    cluster.fleet.kill(*BROKERS)
+    shutil.copytree(cluster.data("broker-3"), lab.folder / "later/broker-3/data")
+    restore(cluster)
+    assert halts(cluster)
+    assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
+    assert until(all_are_up, 60)
+    cluster.finish()
+    assert until(lambda: ledger(cluster, "broker-1").settled, 60)
+    restore(cluster, ["broker-3"], "later")
+    assert until(all_are_up, 60), cluster.broker_states()
+    cluster.fleet.kill("broker-1")
+    cluster.finish()
+    assert cluster.rows(run) == 11

@@ -121,7 +121,7 @@ class Broker:
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
-        self.addresses = Addresses(directory)
+        self.addresses = Addresses(directory, logs)
         self._departures = Departures(cluster)
         self.verdicts = Verdicts(cluster)
         self._desk = desk = Desk(cluster, probation, held, self.verdicts, random, shell.resolve)
@@ -221,6 +221,7 @@ class Broker:
             moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
             brokers=self.addresses.own(), lacks_room=lacks_room,
             spare_memory_bytes=self.held.room.spare_bytes,
+            settled_overrides=self._directory.settled_overrides,
             code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
@@ -271,11 +272,11 @@ class Broker:
                     self.held.discard([*batch.run_ids(), *batch.table_ids()])
                 elif entry.index is not None:
                     self.held.discard([batches.run_id(batch.id, entry.index)])
-        self._logs.note_settled(directory.settled_overrides)
+        self._logs.note_settled(directory.settled_overrides, directory.brokers.keys() | directory.removed)
         kinds = {type(entry) for entry in applied}
         if revoked := kinds & {entries.Revoked, entries.RevokedAgain}:
             self.membership.discard_what_was_sent(self._hosts)
-        if revoked or kinds & {entries.BrokerAdded, entries.BrokerRemoved, entries.SignedOut}:
+        if self.addresses.have_changed() or revoked or entries.SignedOut in kinds:
             self._brokers_changed()
 
     # Other brokers
@@ -292,7 +293,7 @@ class Broker:
         return peer.role != "broker" or not (peer.name == self.name or self.has_dismissed(peer.name))
 
     def has_dismissed(self, broker: str) -> bool:
-        return broker in self._directory.removed or broker in self._logs.written_off()
+        return broker in self.addresses.removed() or broker in self._logs.written_off()
 
     def peer_connected(self, peer: str) -> None:
         self._linked_peers.add(peer)
@@ -313,11 +314,13 @@ class Broker:
         if isinstance(message, Beat):
             self._clock.hear(peer, message.unix_s)
         self._peers.receive(peer, message)
-        if isinstance(message, Beat) and self.addresses.hear(peer, message.brokers):
-            self._brokers_changed()
+        if isinstance(message, Beat):
+            self.addresses.hear(peer, message.brokers, message.settled_overrides)
+            if self.addresses.have_changed():
+                self._brokers_changed()
 
     def _brokers_changed(self) -> None:
-        self._logs.set_peers(self.addresses.all(), self._directory.removed)
+        self._logs.set_peers(self.addresses.all(), self.addresses.removed())
         self._shell.directory_changed(self._directory)
 
     async def _answer(self, question: Question) -> object:

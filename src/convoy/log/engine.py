@@ -1,12 +1,12 @@
 """The log's inputs and outputs: envelopes, the clock and the disk. It routes each to the part it concerns."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 from random import Random
 from typing import Any
 
 from msgspec import msgpack
 
-from convoy.log import follow
+from convoy.log import follow, forks
 from convoy.log import messages as m
 from convoy.log.confirm import Confirmations
 from convoy.log.election import Elections
@@ -91,16 +91,25 @@ class Engine:
     def set_peers(self, names: Iterable[str], removed: Iterable[str] = ()) -> None:
         """Names the cluster's brokers. One that is left out but speaks to us is added again."""
         self._state.peers.set_names(names)
-        self._state.removed = self._state.removed.union(removed)
+        if not self.directory_may_be_undone:
+            self._state.removed = self._state.removed.union(removed)
         self._review_all()
 
-    def note_settled(self, overrides: int) -> None:
-        """This broker's directory says that all brokers have told what they hold after so many overrides."""
+    def note_settled(self, overrides: int, brokers: Set[str]) -> None:
+        """This broker's directory says that all brokers have told what they hold after so many overrides.
+
+        It names these `brokers`, removed ones included.
+        """
         self._raise_settled(overrides)
         ledger = self._state.ledger
         if ledger.predates_override and overrides >= ledger.settled:
             ledger.predates_override = False
             self._state.outbox.store_ledger(ledger)
+            if undone := [each for each in self._state.replicas.values() if forks.undo_move(each, brokers)]:
+                self._merge.begin_life(ledger.lives[self._state.name])
+                self._void(self._state.name)
+                for replica in undone:
+                    self._elections.review(replica)
 
     @property
     def directory_may_be_undone(self) -> bool:
@@ -281,7 +290,7 @@ class Engine:
         state.outbox.store_ledger(state.ledger)
         for log in state.deleted:
             state.outbox.store(log, None)
-        state.deleted = {}
+        state.deleted, state.removed = {}, frozenset()
 
     def _handle(self, peer: str, message: m.Message) -> None:
         match message:

@@ -5,6 +5,8 @@ customer, so after an accepted loss it gives way to records that were. A copy's 
 that part begins.
 """
 
+from collections.abc import Set
+
 from msgspec import Struct
 
 from convoy.log.model import START, Position
@@ -45,6 +47,25 @@ def give_way(state: LogState, replica: Replica, saved: Position) -> None:
     """Drops what was written in doubt, if only that ranks this copy above a peer's record that it lacks."""
     if history(state, replica).rank < saved < replica.position and not replica.has(saved):
         replica.give_up(replica.head.in_doubt)
+
+
+def undo_move(replica: Replica, brokers: Set[str]) -> bool:
+    """Takes back an ended log's move to a broker that the cluster never had, as a restore has undone that.
+
+    The others' copies have rested since, so no later era outranks this one. Only the log's own records go.
+    """
+    head = replica.head
+    if head.successors and not brokers >= {*head.successors.everyone}:
+        head.successors = None
+    else:
+        moves = (index for index, members in head.members if not brokers >= {*members.everyone})
+        if not 0 < head.end < (first := next(moves, 0)):
+            return False
+        replica.give_up(first)
+    head.floor = head.known = START
+    head.involved = tuple(name for name in head.involved if name in brokers)
+    replica.store()
+    return True
 
 
 def settle(state: LogState) -> None:

@@ -20,8 +20,13 @@ LISTEN_S = 3.0  # by then every broker that is up has dialled one that has start
 _NONCE_BITS = 32
 
 
-def _summary(replica: Replica) -> Summary:
+def _summary(replica: Replica, predates_override: bool) -> Summary:
+    """A backup keeps quiet about an ended log's moves until it knows that they stand: see `undo_move`."""
     head, floor = replica.head, max(replica.position, replica.head.floor)
+    if predates_override and 0 < head.end <= head.saved and head.end < head.members[-1][0]:
+        end = replica.position_at(head.end)
+        members = [each for index, each in head.members if index < head.end][-1]
+        return Summary(replica.log, head.promised, end, end, head.involved, members, head.end, position=end)
     return Summary(
         replica.log,
         head.promised,
@@ -197,22 +202,23 @@ class Merge:
         recovered_for = [names for names in ask.wanted if self.recovered(Members(tuple(sorted(names))))]
         if ask.again and not recovered_for:
             return
-        summaries = [_summary(each) for each in self._state.replicas.values() if peer in each.head.involved]
+        ledger, replicas = self._ledger, self._state.replicas
+        involving = (each for each in replicas.values() if peer in each.head.involved)
+        summaries = [_summary(each, ledger.predates_override) for each in involving]
         # Deletions too, or a broker that had forgotten one would help an old disk to revive the log.
         summaries += [
             Summary(log, 0, START, START, involved, None, deleted=True)
             for log, involved in self._state.deleted.items()
             if peer in involved
         ]
-        ledger = self._ledger
         remembered = ledger.circles + ledger.quorums if ledger.forgetful else None
-        replicas = self._state.replicas
         saved = {
             log: forks.history(self._state, replicas[log]).saved for log in ask.in_doubt if log in replicas
         }
+        listed = frozenset() if ledger.predates_override else self._state.peers.listed
         answer = Answer(
             ledger.lives, recovered_for, summaries, ledger.veterans, remembered,
-            self._state.peers.listed, self._state.removed, saved,
+            listed, self._state.removed, saved,
         )  # fmt: skip
         self._state.outbox.send(peer, answer)
 

@@ -41,6 +41,7 @@ class Beat(Part):
     spare_memory_bytes: int = 0  # of its budget for runs under way
     code_digest: bytes = b""  # of its override code, which any broker takes
     code_folder: str = ""  # where it keeps that
+    settled_overrides: int = 0  # in the directory that has `brokers`
 
 
 class NewRun(Struct, array_like=True):
