@@ -119,6 +119,20 @@ def test_a_run_whose_table_is_written_off_fails_and_says_so(cut_off_from_its_tab
     assert status.state == "failed" and "input table was lost" in status.error
 
 
+def test_a_run_whose_table_is_in_no_backup_fails_once_the_loss_is_accepted(cut_off_from_its_table):  # bug 543
+    cluster, run, _, keepers = cut_off_from_its_table
+    for name in keepers:
+        cluster[name].kill(empty_disk=True)
+        cluster[name].boot()
+    cluster.until(lambda: cluster["b1"].logs.losses)
+    cluster.run(10)
+    assert not any(cluster[name].logs.ended(run) for name in cluster.live())
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(10)
+    [status] = cluster.finish([run], 60)
+    assert status.state == "failed" and "input table was lost" in status.error
+
+
 def test_check_gives_whole_jobs_of_more_than_one_reply_could_hold(monkeypatch):
     monkeypatch.setattr(resolving, "_MAX_CHECKED_BYTES", 10_000)
     cluster, cases = Cluster(), [case(number) for number in range(100)]

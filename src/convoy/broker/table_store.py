@@ -57,25 +57,26 @@ class TableStore:
         del self._fetching[name]
 
     async def _fetch(self, name: str, members: tuple[str, ...]) -> Numbers | ConvoyError:
-        cluster, without = self._cluster, set()
+        cluster, without, is_given_up = self._cluster, set(), False
         # Any other broker may hold it by now, if a replica has been replaced.
         for peer in dict.fromkeys([cluster.name, *members, *cluster.peers.beats]):
-            if data := await cluster.peers.ask(peer, ReadTable(name), bytes, _READ_S):
+            if data := await cluster.peers.ask(peer, ReadTable(name), bytes | bool, _READ_S):
                 numbers = msgspec.msgpack.decode(data, type=Numbers)
                 self._cache.put(name, numbers, numbers.size_bytes)
                 return numbers
             if data is not None:
                 without.add(peer)
+            is_given_up |= data is False
         written_off = cluster.logs.written_off()
         unheard = cluster.directory.brokers.keys() - without - written_off
-        if not unheard and written_off:
-            return Refused("an input table was lost with the brokers that an operator wrote off")
+        if not unheard and (written_off or is_given_up):
+            return Refused("an input table was lost with its brokers' data, as an operator accepted")
         return Missing(sorted(unheard.intersection(members) or unheard or members))
 
-    def read(self, question: ReadTable) -> bytes | None:
+    def read(self, question: ReadTable) -> bytes | bool | None:
         logs = self._cluster.logs
         if not logs.holds(question.log):
             return b"" if logs.caught_up() else None
         if records := logs.read(question.log, Kind.JOB, 0, 1):
             return records[0].data
-        return b"" if logs.ended(question.log) and not logs.last_index(question.log, Kind.JOB) else None
+        return False if logs.ended(question.log) and not logs.last_index(question.log, Kind.JOB) else None
