@@ -191,6 +191,15 @@ def test_a_revocation_removes_what_its_hosts_sent_and_no_late_entry_brings_it_ba
     assert len(directory_of(*sent, Revoked("ash", "a-person", 0.0, "nonce")).models) == 4
 
 
+@pytest.mark.parametrize("successor", ["was there", "came later", "has other models"])
+def test_a_revocation_of_an_earlier_release_keeps_the_models_that_another_host_holds(successor):  # bug 544
+    first = ModelKnown("ash/toy", (b"",)), Stated("ash", "ash-1", Statement(1, {"toy": Terms()}))
+    model = "pump" if successor == "has other models" else "toy"
+    then = [Stated("ash", "ash-2", Statement(1, {model: Terms()})), Revoked("ash", "ash-1", 0.0)]
+    directory = directory_of(*first, *(reversed(then) if successor == "came later" else then))
+    assert ("ash/toy" in directory.models) == (model == "toy")
+
+
 def test_no_broker_remembers_a_revoked_suppliers_models():
     cluster = Cluster()
     cluster.start_host("oak-1", toys.interface("oak"))

@@ -100,6 +100,8 @@ class Directory:
         self._by_key: dict[tuple[str, str], str] = {}
         self._abandoned: set[str] = set()
         self._deleted: dict[str, set[int]] = {}  # of batches that still have other runs
+        # Before 0.5.0 a revocation forgot no model, so one that another host offered was not recorded again.
+        self._set_aside: dict[str, quota.Versions] = {}
         self._lifted: dict[tuple[str, str], int] = {}  # by supplier and revoked host: its last revision
 
     def apply(self, index: int, entry: AnyEntry) -> Effect | None:
@@ -282,6 +284,7 @@ class Directory:
     def _know(self, entry: ModelKnown) -> None:
         supplier = quota.supplier_of(entry.model)
         if not any(each.company == supplier for each in self._revoked_since(entry)):
+            self._set_aside.pop(entry.model, None)
             self._remembered.add(entry.model, entry.versions)
 
     def _state(self, entry: Stated) -> None:
@@ -296,6 +299,13 @@ class Directory:
         if host not in hosts or revision > hosts[host].revision:
             hosts[host], self.statements_version = entry.statement, self.version
             self.stated_at[supplier] = self.epoch, self.version
+        if entry.revocations is None:
+            self._bring_back(supplier, entry.statement)
+
+    def _bring_back(self, supplier: str, statement: Statement) -> None:
+        for name in sorted(statement.held):
+            if (versions := self._set_aside.pop(f"{supplier}/{name}", None)) is not None:
+                self._remembered.add(f"{supplier}/{name}", versions)
 
     def _revoke(self, revocation: Revocation) -> None:
         """A model stays only if no revoked host had it and another has. Hosts that are up offer anew."""
@@ -314,4 +324,8 @@ class Directory:
             kept = {model for statement in hosts.values() for model in statement.terms} - theirs
             for model in self._remembered.of(supplier):
                 if model.partition("/")[2] not in kept:
+                    if not revocation.nonce:
+                        self._set_aside[model] = self.models[model]
                     self._remembered.discard(model)
+        for statement in () if revocation.nonce else hosts.values():
+            self._bring_back(supplier, statement)
