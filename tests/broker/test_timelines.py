@@ -229,3 +229,20 @@ def test_a_backup_from_before_an_override_keeps_the_moves_that_stand(seed):  # b
     for name in backups:
         copy = cluster[name].logs.copy_of(run)
         assert cluster[name].broker.state == "up" and copy.sound and {*copy.members} == backups.keys()
+
+
+@pytest.mark.parametrize("disks", ["old", "empty"])
+def test_brokers_that_have_forgotten_each_others_moves_dial_where_a_peer_lists_them(disks):  # bug 542
+    cluster, _ = with_known_hosts()
+    backups, moved = back_up(cluster), {"b1": "b1:7", "b2": "b2:7"}
+    for name, address in moved.items():
+        cluster.demand(rq.AddBroker(name, address, name), who=OPERATOR)
+    cluster.run(2)
+    for name in moved:
+        cluster[name].kill(empty_disk=True)
+    for name, other in ("b1", "b2"), ("b2", "b1"):  # each alone, so that neither gets the directory
+        reboot(cluster, [name], backups) if disks == "old" else cluster[name].boot()
+        cluster.run(5)
+        addresses = cluster[name].broker.addresses
+        assert addresses.own()[other] != addresses.all()[other] == moved[other]
+        cluster[name].kill()

@@ -121,7 +121,7 @@ class Broker:
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
-        self.addresses = Addresses(directory, logs)
+        self.addresses = Addresses(directory, directory_log, logs)
         self._departures = Departures(cluster)
         self.verdicts = Verdicts(cluster)
         self._desk = desk = Desk(cluster, probation, held, self.verdicts, random, shell.resolve)
@@ -221,7 +221,7 @@ class Broker:
             moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
             brokers=self.addresses.own(), lacks_room=lacks_room,
             spare_memory_bytes=self.held.room.spare_bytes,
-            settled_overrides=self._directory.settled_overrides,
+            brokers_rank=self.addresses.rank(),
             code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
@@ -315,7 +315,7 @@ class Broker:
             self._clock.hear(peer, message.unix_s)
         self._peers.receive(peer, message)
         if isinstance(message, Beat):
-            self.addresses.hear(peer, message.brokers, message.settled_overrides)
+            self.addresses.hear(peer, message.brokers, message.brokers_rank)
             if self.addresses.have_changed():
                 self._brokers_changed()
 

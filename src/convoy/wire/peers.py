@@ -41,7 +41,7 @@ class Beat(Part):
     spare_memory_bytes: int = 0  # of its budget for runs under way
     code_digest: bytes = b""  # of its override code, which any broker takes
     code_folder: str = ""  # where it keeps that
-    settled_overrides: int = 0  # in the directory that has `brokers`
+    brokers_rank: tuple[int, int, int] = (0, 0, 0)  # that directory's settled overrides; the list's position
 
 
 class NewRun(Struct, array_like=True):
@@ -92,7 +92,10 @@ class ReadJob(Part):
 
 
 class ReadTable(Part):
-    """Answer: the encoded Numbers; none at all from a broker that is sure to have no copy; or None."""
+    """Answer: the encoded Numbers; none at all from a broker that is sure to have no copy; or None.
+
+    False says that its log was ended empty, after an override.
+    """
 
     log: str
 
