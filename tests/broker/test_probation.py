@@ -316,11 +316,10 @@ def test_hosts_whose_files_of_receipts_were_deleted_do_not_vouch(tmp_path, monke
     assert_waits(cluster, rq.GetStatus([later.id]), "")
 
 
-def test_hosts_of_an_earlier_release_need_no_receipts_until_they_have_dialled_this_one():
-    def reboot_all_without_receipts():
+def test_a_host_of_an_earlier_release_without_receipts_is_not_waited_for_until_it_has_dialled_this_one():
+    def reboot_all_with_one_host_emptied():
         cut(cluster, cluster.hosts)
-        for host in cluster.hosts.values():
-            host.agent.receipts = KeptReceipts()
+        cluster.hosts["ash-1"].agent.receipts = KeptReceipts()
         reboot(cluster, list(cluster.machines))
         cut(cluster, cluster.hosts, False)
         cluster.run(10)
@@ -331,9 +330,9 @@ def test_hosts_of_an_earlier_release_need_no_receipts_until_they_have_dialled_th
     for name, host in cluster.hosts.items():
         b1.tasks.spawn(b1.directory_log.propose(Stated(host.config.supplier, name, host.agent.statement)))
     cluster.run(1)
-    reboot_all_without_receipts()
+    reboot_all_with_one_host_emptied()
     assert cluster.status([run])[0].state == "finished"
-    reboot_all_without_receipts()
+    reboot_all_with_one_host_emptied()
     assert_waits(cluster, rq.GetStatus([run]))
 
 

@@ -123,7 +123,6 @@ def test_vouching_brings_back_no_retention_and_no_invitation():
     assert "deleted by the retention" in cluster.ask(rq.GetStatus([run])).text
 
 
-@pytest.mark.xfail(strict=True, reason="bug 251: a host of 0.4.0 vouches once without receipts")
 def test_hosts_of_an_earlier_release_that_have_lost_their_receipts_hide_no_restore():
     cluster, _ = with_known_hosts()
     cut(cluster, cluster.hosts)

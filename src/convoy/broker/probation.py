@@ -44,6 +44,7 @@ class Probation:
         self._ticked_s = self._in_touch_s = self._since_s = self._tasks.now_s
         self._unix_s = unix_s
         self._heard: set[str] = set()  # the hosts, since the doubt began
+        self._abstaining: set[str] = set()
         self._quorum_s = math.inf  # when those were first found to be enough
         self._reported = False
 
@@ -70,6 +71,7 @@ class Probation:
         if self._footing != "unproven" and (paused or now_s - self._in_touch_s > _ABSENCE_S):
             self._footing, self._since_s, self._quorum_s = "absent", now_s, math.inf
             self._heard.clear()
+            self._abstaining.clear()
 
     def _is_in_doubt(self) -> bool:
         return self.footing != "sure"
@@ -82,17 +84,22 @@ class Probation:
         """A known host has had receipts, so one that shows none has lost them, and cannot vouch.
 
         Before 0.5.0 they were in a folder that its owner was free to empty, which must not halt an upgrade.
+        So such a host is not waited for either, and the others decide.
         """
-        if not shown.has_gap and (shown.kept or host in self._cluster.directory.early_hosts):
+        if not shown.has_gap and shown.kept:
             self._heard.add(host)
+        elif not shown.has_gap and host in self._cluster.directory.early_hosts:
+            self._abstaining.add(host)
 
     def withholds(self, host: str) -> bool:
         """Whether it must get no receipt: one that has lost its own would then vouch with ours."""
         return self._footing == "unproven" and host not in self._heard
 
     def may_know(self, host: str) -> bool:
-        """Whether its terms may be saved. A new host would then be waited for, with no receipt to show."""
-        return self._footing != "unproven" or host in self._known_hosts()
+        """Whether its terms may be saved. A new or early host would then be waited for, with no receipts."""
+        return (
+            self._footing != "unproven" or host in self._known_hosts() - self._cluster.directory.early_hosts
+        )
 
     def end(self) -> None:
         if self._reported:
@@ -131,7 +138,7 @@ class Probation:
         if self._footing == "absent" and now_s > self._since_s + _STALE_S:
             hosts = self._cluster.masters.hosts
             self._heard.update(host.name for host in hosts if host.connected and host.quiet_s < _STALE_S)
-        if 2 * len(known & self._heard) > len(known):
+        if 2 * len(known & self._heard) > len(known - (self._abstaining - self._heard)):
             self._quorum_s = min(self._quorum_s, now_s)
         return now_s > self._quorum_s + _DIALLING_S
 
