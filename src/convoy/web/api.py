@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from convoy.client.api import Client
+from convoy.client.api.following import unreadable
 from convoy.client.files import Format
 from convoy.client.folder import stem_of
 from convoy.client.forecast import forecast, rivals
@@ -20,7 +21,7 @@ from convoy.client.pace import Conditions
 from convoy.errors import Refused, Unavailable
 from convoy.scenario import limits
 from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.wording import listed, quoted, suggestion
+from convoy.scenario.wording import quoted, suggestion
 from convoy.web import outline
 from convoy.web.messages import exact, failure, json_response
 from convoy.web.night import Nights
@@ -161,7 +162,7 @@ class Api:
 
         status = _status(client, asked.id)
         if status.saved_step is None:
-            raise Unavailable(f"{status.name} cannot be read: it waits for {listed(status.waiting_for)}")
+            raise Unavailable(unreadable(status))
         plan, names = self._job(client, status).plan, asked.names()
         if not 1 <= len(names) <= PLOTTED_SIGNALS:
             raise Refused(f"a plot holds 1 to {PLOTTED_SIGNALS} signals")

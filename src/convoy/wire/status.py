@@ -115,6 +115,11 @@ class RunStatus(Struct):
         return self.state == "running" and self.saved_step == self.steps
 
     @property
+    def is_out_of_reach(self) -> bool:
+        """Whether it lacks its brokers. One that has ended with no `saved_step` was lost with their data."""
+        return self.saved_step is None and self.state not in ENDED
+
+    @property
     def served_step(self) -> int | None:
         """The last row that a result has."""
         return self.saved_step if self.confirmed_step is None else self.confirmed_step

@@ -8,8 +8,8 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
-from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Target
-from convoy.client.api.reading import Reading, Unfinished, out_of_reach, patterns_of
+from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Target, unreadable
+from convoy.client.api.reading import Reading, Unfinished, patterns_of
 from convoy.client.files import Format, Written, is_one_table, stopping
 from convoy.client.folder import Owner, destinations, set_aside
 from convoy.client.parallel import RUNS_AT_ONCE, in_parallel
@@ -58,7 +58,7 @@ class Exporting(Reading):
     def _within_reach(self, runs: list[RunStatus]) -> list[RunStatus]:
         """Waits for the runs that lack their brokers: once for all, and no longer than for an answer."""
         deadline_s = time.monotonic() + self.session.timeout_s
-        while (ids := [run.id for run in runs if run.saved_step is None]) and time.monotonic() < deadline_s:
+        while (ids := [run.id for run in runs if run.is_out_of_reach]) and time.monotonic() < deadline_s:
             time.sleep(POLL_S)
             fresh = {run.id: run for run in self.statuses(ids).runs}
             runs = [fresh.get(run.id, run) for run in runs]
@@ -116,7 +116,7 @@ class _Attempts:
 
 
 def _unreadable(runs: Sequence[RunStatus]) -> dict[str, str]:
-    return {run.id: out_of_reach(run) for run in runs if run.saved_step is None}
+    return {run.id: unreadable(run) for run in runs if run.is_out_of_reach}
 
 
 def _as_table(attempts: _Attempts, output: Path) -> list[Written]:

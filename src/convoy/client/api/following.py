@@ -107,7 +107,7 @@ class Following:
         return self.session.ask(
             request,
             requests.Statuses,
-            doubtful=lambda reply: reply.stale or any(run.saved_step is None for run in reply.runs),
+            doubtful=lambda reply: reply.stale or any(run.is_out_of_reach for run in reply.runs),
         )
 
     def _id_of(self, target: str) -> str:
@@ -193,7 +193,15 @@ class Following:
         return in_parallel(self._job_of, runs, at_once=JOBS_AT_ONCE)
 
     def _job_of(self, run: RunStatus) -> Job:
+        if run.saved_step is None and not run.is_out_of_reach:
+            raise Refused(unreadable(run))
         return fetch_job(self.session, run.id, -1 if run.saved_step is None else run.saved_step)
+
+
+def unreadable(run: RunStatus) -> str:
+    """Why a run with no `saved_step` gives nothing."""
+    why = f"it waits for {', '.join(run.waiting_for)}" if run.is_out_of_reach else run.error
+    return f"{run.name} ({run.id}) cannot be read: {why}"
 
 
 def _word(target: Target) -> str:

@@ -37,7 +37,7 @@ class Judging(Reading):
     def failed(self, target: Target, *, limits: bool = False) -> list[RunStatus]:
         """The runs that ended without finishing; with `limits`, also those that broke one. For `rerun`."""
         runs = self.status(target, brief=True)
-        if unknown := next((run for run in runs if run.saved_step is None and run.state not in ENDED), None):
+        if unknown := next((run for run in runs if run.is_out_of_reach), None):
             raise Unavailable(
                 f"{unknown.name} may have failed: it waits for {', '.join(unknown.waiting_for)}"
             )

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING
 
-from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Following, Target
+from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Following, Target, unreadable
 from convoy.client.parallel import in_parallel
 from convoy.errors import Refused, Unavailable
 from convoy.wire import requests
@@ -48,8 +48,10 @@ class Reading(Following):
         status = run if isinstance(run, RunStatus) else self.run(run)
         deadline_s = time.monotonic() + self.session.timeout_s
         while status.saved_step is None:
+            if not status.is_out_of_reach:
+                raise Unfinished(unreadable(status))
             if time.monotonic() > deadline_s:
-                raise Unavailable(out_of_reach(status))
+                raise Unavailable(unreadable(status))
             time.sleep(POLL_S)
             status = self.run(status.id)
         if status.state != "finished" and not partial:
@@ -109,10 +111,6 @@ class Reading(Following):
 
 def patterns_of(signals: str | Iterable[str]) -> tuple[str, ...]:
     return tuple(map(str, (signals,) if isinstance(signals, str) else signals))
-
-
-def out_of_reach(run: RunStatus) -> str:
-    return f"{run.name} ({run.id}) cannot be read: it waits for {', '.join(run.waiting_for)}"
 
 
 def _unfinished(run: RunStatus) -> str:

@@ -16,7 +16,7 @@ from convoy.errors import Refused, Unavailable
 from convoy.scenario.definition import Original, Scenario
 from convoy.wire import packing, requests
 from convoy.wire.records import Job
-from convoy.wire.status import ENDED, RunStatus
+from convoy.wire.status import RunStatus
 
 if TYPE_CHECKING:
     from convoy.client.forecast import Forecast
@@ -110,7 +110,7 @@ class Submitting(Following):
         """An unfinished rerun hands on its own, or the next would pass with the same wrong bits."""
         if job.original and run.state != "finished":
             return job.original
-        if run.served_step is None and run.state not in ENDED:
+        if run.is_out_of_reach:
             raise Unavailable(f"{run.name} cannot be repeated now: it waits for {', '.join(run.waiting_for)}")
         return Original(run.id, run.state, -1 if run.served_step is None else run.served_step)
 

@@ -1,0 +1,27 @@
+"""A run that an override has lost passes for none that waits for its brokers."""
+
+import json
+
+from support.lab import Y
+from support.trust import wait_for
+
+
+def test_commands_on_a_batch_say_that_its_runs_are_lost(lab):  # bug 560
+    lab.fmu("m", [Y], step="R[2] = t;")
+    lab.up(brokers=4)
+    night = [lab.scenario(f"run{number}", {"a": "m"}, stop=0.1) for number in range(40)]
+    batch, later = (lab.convoy("submit", *night, "--id", "--wait").stdout.strip() for _ in "12")
+    gone = "broker-2", "broker-3", "broker-4"  # they have all the replicas of one run in four
+    lab.fleet("kill", *gone)
+    override = "broker", "override", *gone, "--accept-loss", "--profile", lab.dir / "operator.toml"
+    wait_for(lambda: not lab.convoy(*override).returncode)
+
+    def states():
+        return {
+            run["state"] for run in json.loads(lab.convoy("status", batch, "--json").stdout).get("runs", [])
+        }
+
+    wait_for(lambda: states() == {"finished", "failed"})
+    for words in ("results", batch, "-o", "out"), ("rerun", batch), ("compare", batch, later):
+        done = lab.convoy(*words)
+        assert done.returncode and "the run was lost" in done.stdout + done.stderr, done
