@@ -34,6 +34,21 @@ def spec_of(interface, count=1, **changes):
     return GroupSpec(0.01, units, 0, count)
 
 
+def test_two_files_of_one_model_are_named_and_neither_is_offered(tmp_path, fmus):  # bug 561
+    config = host_config(tmp_path)
+    (config.models / "lag.fmu").write_bytes(fmus["lag2"])
+    (config.models / "lag.FMU").write_bytes(fmus["lag3"])
+
+    async def main():
+        library = await opened(config)
+        assert not offered(library) and "two files" in library.problems["lag"]
+        (config.models / "lag.fmu").unlink()
+        await settle(library)
+        assert offered(library) == [("lag", sha256(fmus["lag3"]), True)] and not library.problems
+
+    asyncio.run(main())
+
+
 def test_a_broken_fmu_is_named_and_the_others_are_offered(tmp_path, fmus):
     config = host_config(tmp_path)
     (config.models / "my lag (v2) 100%.fmu").write_bytes(fmus["lag2"])

@@ -18,7 +18,7 @@ from convoy.fmi.platform import platform_id
 from convoy.host import former, policy, shelf
 from convoy.host.config import HostConfig, Rules, least
 from convoy.host.depot import Depot, Stock
-from convoy.host.model_folder import Files, is_in, scan
+from convoy.host.model_folder import TWINS, Files, is_in, scan
 from convoy.host.offering import offer_of
 from convoy.host.pins import Key, Pinned
 from convoy.host.rota import Rota
@@ -301,7 +301,9 @@ class Library:
             path, stamp = files[name]
             if name in known and self._is_prepared_as_told(known[name]):
                 continue
-            if self.policy_is_unread and name not in known:
+            if stamp == TWINS:
+                self._report(name, "it has two files, such as .fmu and .FMU; remove one")
+            elif self.policy_is_unread and name not in known:
                 self._report(name, "its file waits until the error in the host's file is mended")
             elif name in renamed:
                 self._report(

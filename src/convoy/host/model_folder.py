@@ -6,6 +6,7 @@ from pathlib import Path
 from convoy.host.version import Stamp, Version
 
 _UNREADABLE: Stamp = (-1, -1, -1, -1)
+TWINS: Stamp = (-2, -2, -2, -2)  # of two files whose names differ only as in `.fmu` and `.FMU`
 
 Files = dict[str, tuple[Path, Stamp]]  # by model
 
@@ -30,7 +31,8 @@ def scan(folder: Path) -> Files:
                     continue
                 except OSError:
                     stamp = _UNREADABLE
-                found[os.fsencode(file.name[:-4]).decode(errors="backslashreplace")] = Path(file.path), stamp
+                name = os.fsencode(file.name[:-4]).decode(errors="backslashreplace")
+                found[name] = Path(file.path), TWINS if name in found else stamp
     return found
 
 
