@@ -1,4 +1,4 @@
-"""A value that equals its limit is inside it, in whichever unit either was written (bug 500)."""
+"""A value that equals its limit is inside it, in whichever unit that limit was written (bug 500)."""
 
 import struct
 
@@ -42,7 +42,7 @@ def is_outside(unit, value, limit):
 
 @pytest.mark.parametrize(
     ("unit", "value", "limit"),
-    [("K", 253.15, "-20 degC"), ("K", -20 + 273.15, 253.15), ("degC", -20, "253.15 K"),
+    [("K", 253.15, "-20 degC"), ("degC", -20, "253.15 K"),
      ("degC", 0, "32 degF"), ("m/s", 35, "126 km/h"), ("1", 0.07, "7 %")],
 )  # fmt: skip
 def test_only_rounding_is_excused(unit, value, limit):
@@ -51,15 +51,26 @@ def test_only_rounding_is_excused(unit, value, limit):
         assert is_outside(unit, value + apart, limit) == {True}
 
 
-@pytest.mark.parametrize(("unit", "value", "limit"), [(None, 1 + 2**-52, 1), ("V", 5e-324, 0)])
-def test_what_no_conversion_can_have_rounded_stays_exact(unit, value, limit):
+@pytest.mark.parametrize(
+    ("unit", "value", "limit"),
+    [
+        (None, 1 + 2**-52, 1),
+        ("V", 5e-324, 0),
+        ("V", 0.1 + 0.2, 0.3),
+        ("V", 0.1 + 0.2, "0.3 V"),
+        ("K", -20 + 273.15, 253.15),
+    ],
+)
+def test_a_limit_in_the_signals_own_unit_stays_exact(unit, value, limit):
     assert is_outside(unit, value, limit) == {True}
 
 
 def test_a_rerun_of_an_earlier_releases_run_stops_where_that_did():
-    plan, model = planned("K", 253.15)
-    earlier = replace(plan, edition=0, endings=(replace(plan.endings[0], low=253.15, high=253.15),))
+    plan, model = planned("K", "-20 degC")
+    limit = -20 + 273.15
+    earlier = replace(plan, edition=0, endings=(replace(plan.endings[0], low=limit, high=limit),))
     assert resolve(pinned(earlier), [model]).endings == earlier.endings != plan.endings
+    assert resolve(pinned(plan), [model]).endings == plan.endings
 
 
 def test_a_parameter_may_be_at_its_minimum():

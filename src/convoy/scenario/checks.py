@@ -166,7 +166,7 @@ def _check(check: Check, plan: Plan, columns: dict[str, Column], rounds: bool = 
         raise Refused(
             f"longer_than: its rows last {(last - first) * plan.step_s:g} s, so it could never fail"
         )
-    slack = _slack(probe, variable, low, high) if rounds else (0, 0)
+    slack = _slack(probe, variable, check.min, check.max) if rounds else (0, 0)
     return Watch(None, probe, first, last, low, high, allowed_steps, variable.unit, None, slack)
 
 
@@ -177,7 +177,7 @@ def _figure(figure: Figure, plan: Plan, columns: dict[str, Column]) -> Watch:
             f"{figure.signal} is an array; name an element, as in {_first(figure.signal, variable)}"
         )
     low, high = _level("below", figure.below, variable), _level("above", figure.above, variable)
-    slack = _slack(probe, variable, low, high)
+    slack = _slack(probe, variable, figure.below, figure.above)
     if figure.take != "crossing" and (low, high) != (None, None):
         raise Refused('above and below belong to take = "crossing"')
     if figure.take == "crossing":
@@ -200,15 +200,17 @@ def _figure(figure: Figure, plan: Plan, columns: dict[str, Column]) -> Watch:
     return Watch(figure.take, probe, *_span(figure, plan), low, high, 0, unit, conversion, slack)
 
 
-def _slack(probe: Probe, variable: Variable, low: Number | None, high: Number | None) -> tuple[float, float]:
-    """A signal with a unit, or its limit, may have been converted from another."""
-    if probe.minus or variable.type != "Float64" or not variable.unit:
-        return 0, 0
-    below, above = (
-        measures.rounding(each, variable) if each or (each == 0 and measures.is_temperature(variable)) else 0
-        for each in (low, high)
-    )
-    return below, above
+def _slack(probe: Probe, variable: Variable, low: Level | None, high: Level | None) -> tuple[float, float]:
+    """A limit that was converted from another unit is known only to that rounding. Any other is exact."""
+
+    def of(stated: Level | None) -> float:
+        quantity = isinstance(stated, str) and parameters.SPACED_QUANTITY.fullmatch(stated)
+        if not quantity or probe.minus or variable.type != "Float64":
+            return 0
+        limit = level(quantity[0], variable)
+        return 0 if limit == float(quantity[1]) else measures.rounding(limit, variable)
+
+    return of(low), of(high)
 
 
 def _integrated(variable: Variable) -> Variable:
