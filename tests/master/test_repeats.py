@@ -269,7 +269,10 @@ def test_a_finished_run_shows_all_its_steps_repeated_though_a_link_broke_at_the_
     assert log.status().repeated_step == 100
 
 
-def test_an_audit_is_no_second_computation_of_a_copy_that_was_restored_beside_it(late_second_copies):
+@pytest.mark.parametrize("takeover", [False, True])
+def test_an_audit_is_no_second_computation_of_a_copy_that_was_restored_beside_it(
+    late_second_copies, takeover
+):
     """That may have loaded the audit's own snapshot."""
     world = world_of(hosts=4)
     for host in world.hosts.values():
@@ -285,6 +288,9 @@ def test_an_audit_is_no_second_computation_of_a_copy_that_was_restored_beside_it
     world.until(lambda: log.status().recoveries)
     world.run(1)
     world.hosts[log.status().units["u1"].host].kill()
+    if takeover:
+        world.until(lambda: len(log.status().recoveries) == 2)
+        world.fail_over()
     world.finish()
     assert log.status().state == "finished" and len(log.status().recoveries) == 2
     assert world.steps.count(1) == 4, "the audit, and a second computation of each group"

@@ -69,7 +69,7 @@ class Roster:
             name, self._job.id, slot, host, role, self._around.clock.now_s, self._stream(slot, _NO_SESSION, 0)
         )
         self._copies[name] = self._routes[name] = copy
-        copy.repeats = role is not Role.WORKING
+        copy.repeats = role is Role.SECOND  # a restored copy may stem from an audit's own snapshot
         self._cast(copy, role)
         return copy
 
