@@ -9,6 +9,8 @@ And while an emptied host fetched such a build, its waiting runs were pinned to 
 
 **Cost.** While a host cannot fetch a pinned build, as its vault has no copy, runs of that build are not pinned to another platform.
 
+**What failed.** At first a build whose preparation had failed stayed listed too, so a rerun of it was accepted and stalled. Another tester (a model) showed that. It now stays only while a run pins it.
+
 **Not chosen.** Having brokers wait for any host that has the model and lacks the build. That needs no message, but a new host without a vault would hold those runs up for good.
 
 **Tests.** `test_so_is_a_rerun_while_the_host_probes_its_replaced_build_again` in `tests/host/test_returning_fleet.py`, and

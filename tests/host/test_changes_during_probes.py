@@ -73,6 +73,23 @@ def test_a_file_that_is_closed_during_its_probe_stays_closed_once_it_is_replaced
     assert asyncio.run(main()) == [(True, None), (False, ())]
 
 
+def test_a_chmod_keeps_no_file_off_offer(tmp_path):
+    config = host_config(tmp_path, models_in_vault=False)
+
+    async def chmod():
+        await asyncio.sleep(0.02)  # a file's times are coarse
+        (config.models / "lag.fmu").chmod(0o644)
+
+    async def main():
+        library = await opened(config)
+        key = put(config, "old")
+        await take_up(library, chmod, chmod)
+        library.close()
+        assert offered(library) == [(*key, True)]
+
+    asyncio.run(main())
+
+
 @pytest.mark.parametrize("restart", [False, True])
 def test_a_link_that_is_switched_and_switched_back_offers_the_build_that_it_names(tmp_path, restart):
     config = host_config(tmp_path, models_in_vault=False)

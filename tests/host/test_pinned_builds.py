@@ -233,3 +233,23 @@ def test_a_waiting_run_finishes_after_a_long_outage_with_a_new_file_and_an_empty
         os.utime(path, (time.time() - 60 * 3600,) * 2)
     lab.fleet("start", "s")
     assert lab.columns(run)["x.y"][-1] == 10
+
+
+def test_a_replaced_build_whose_files_are_gone_is_awaited_only_for_runs_that_pin_it(tmp_path):  # bug 468
+    config = host_config(tmp_path, models_in_vault=False)
+    old = put(config, "old")
+
+    async def main():
+        library = await opened(config)
+        put(config, "new")
+        await settle(library)
+        library.close()
+        shutil.rmtree(config.data / "models" / old[1])
+        library = await opened(config)
+        assert library.coming == []
+        pin(library, old)
+        await settle(library)
+        assert library.coming == [old]
+        library.close()
+
+    asyncio.run(main())

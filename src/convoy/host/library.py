@@ -18,7 +18,7 @@ from convoy.fmi.platform import platform_id
 from convoy.host import former, policy, shelf
 from convoy.host.config import HostConfig, Rules, least
 from convoy.host.depot import Depot, Stock
-from convoy.host.model_folder import TWINS, Files, is_in, scan
+from convoy.host.model_folder import TWINS, Files, is_alike, is_in, scan
 from convoy.host.offering import offer_of
 from convoy.host.pins import Key, Pinned
 from convoy.host.rota import Rota
@@ -75,6 +75,7 @@ class Library:
         self._indexed: list[Version] = []  # as the disk has them
         self._prepared: dict[Key, Prepared] = {}
         self._last_prepared: dict[Key, Prepared] = {}  # of those that are being prepared again
+        self._failed: set[Key] = set()  # replaced versions that could not be, through no passing fault
         self._needed_s: dict[Key, float] = {}  # when each was last current, pinned or in use
         self._withdrawn: Counter[Key] = Counter()  # with the refreshes since, that found it unneeded
         self._wanted: dict[Key, bool] = {}  # all that should be on offer, and whether each is current
@@ -390,7 +391,8 @@ class Library:
             load = partial(where.load, answer.sha256, text_bytes)
             prepared = None if answer.problem else await in_thread(load)
             async with self._lock:
-                if version.stamp and not is_in(await self._look(), version):
+                file = (await self._look()).get(name) if version.stamp else None
+                if version.stamp and not (file and is_alike(file[1], version.stamp)):
                     self._untidy = True  # its owner has taken it back
                     return
                 if prepared:
@@ -413,6 +415,7 @@ class Library:
             self._report(name, problem)
         else:
             pinned = key in self.pinned.customers
+            self._failed |= set() if answer.is_passing else {key}
             self._rota.failed((key, pinned), min(longest_s, _LONGEST_PINNED_RETRY_S) if pinned else longest_s)
             logger.warning("%s: the replaced version %s: %s", printable(name), version.sha256[:12], problem)
 
@@ -455,9 +458,9 @@ class Library:
         fetched = self._missing() if self._config.models_in_vault else set()
         before = self.unready, self.coming
         self.unready = sorted(files.keys() - ready)
-        self.coming = sorted(
-            fetched | (self._versions.keys() - self._prepared.keys() - self._withdrawn.keys())
-        )
+        unprepared = self._versions.keys() - self._prepared.keys() - self._withdrawn.keys()
+        self._failed &= unprepared
+        self.coming = sorted(fetched | (unprepared - (self._failed - self.pinned.customers.keys())))
         if self._offers_stale or wanted != self._wanted or before != (self.unready, self.coming):
             self._offers_stale, self._untidy, self._wanted = False, True, wanted
             self._make_offers()

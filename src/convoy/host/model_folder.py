@@ -36,6 +36,11 @@ def scan(folder: Path) -> Files:
     return found
 
 
+def is_alike(one: Stamp, other: Stamp) -> bool:
+    """Whether they differ at most as a `chmod` makes them."""
+    return one[:3] == other[:3]
+
+
 def is_in(files: Files, version: Version) -> bool:
     """Whether the owner's file is still this version."""
     return version.name in files and version.stamp == files[version.name][1]

@@ -22,7 +22,7 @@ from convoy.fmi.describe import unpack
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
 from convoy.fmi.qualify import probe
-from convoy.host.model_folder import stamp_of
+from convoy.host.model_folder import is_alike, stamp_of
 from convoy.host.shelf import Answer, Order, Prepared, Shelf
 
 _NICENESS = 10
@@ -41,7 +41,7 @@ def prepare(order: Order) -> Answer:
         copy = Path(scratch) / Path(order.fmu).name
         before = stamp_of(order.fmu)
         shutil.copyfile(order.fmu, copy)
-        if order.stamp and not order.stamp == before == stamp_of(order.fmu):
+        if order.stamp and not all(is_alike(order.stamp, each) for each in (before, stamp_of(order.fmu))):
             return Answer(problem="its file has changed again", is_passing=True)
         with copy.open("rb") as file:
             sha256 = hashlib.file_digest(file, "sha256").hexdigest()
