@@ -1,7 +1,7 @@
 # 541. A closed build opened once the host that had closed it was revoked or emptied
 
 **How it showed.** An owner closed a build on one host while another was down, replaced it, and opened the successor. The first host was then revoked, or came back with an empty data folder.
-The other ran new runs on the withdrawn build. Suspected by reading the fix of [421](421-a-closed-build-opened-on-another-host.md), and confirmed on a fleet.
+The other ran new runs on the withdrawn build. Suspected by reading the fix of [421](421-a-closed-build-opened-on-another-host.md), and confirmed on a fleet. A tester (a model) of operating found the emptied host too.
 
 **Cause.** The terms of a replaced build were part of one host's statement. A revocation deleted that, and an emptied host replaced it with one that knew of no build.
 
