@@ -378,3 +378,30 @@ def test_the_brokers_keep_the_newest_terms_of_revoked_hosts_builds_and_none_of_t
         terms = {"lag": Terms(), "lag/same": Terms(), f"lag/{number}": Terms(("x" * 1_000_000,))}
         kept = quota.bequeathed(kept, f"s-{number}", Statement(1, terms))
     assert [each.model for each in kept] == ["lag/7", "lag/same", "lag/6", "lag/5", "lag/4"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 545: its old disk outweighs its later word"
+)
+def test_a_host_whose_data_is_restored_opens_no_build_that_it_closed_since(tmp_path):
+    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
+    old = put(config, "old")
+
+    async def main():
+        library = await opened(config)
+        kept = {name: (config.data / "models" / name).read_bytes() for name in ("index", "former")}
+        await change(library, config, NARROW)
+        put(config, "new")
+        await settle(library)
+        await change(library, config, OPEN)
+        Rulebook(agent := Mock(config=config, library=library, statement=None)).offer()
+        library.close()
+        for name, data in kept.items():
+            (config.data / "models" / name).write_bytes(data)
+        library = await opened(config)
+        restored = Rulebook(Mock(config=config, library=library, statement=None))
+        restored.hear("b1", Elsewhere([], agent.statement), ["b1"])
+        await settle(library)
+        return allows(library, old, "korvath"), allows(library, old, "rival")
+
+    assert asyncio.run(main()) == (True, False)
