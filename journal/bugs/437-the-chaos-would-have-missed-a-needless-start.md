@@ -21,9 +21,13 @@ Only a stall or a fault in its first 5 s puts it off. It is over as soon as stat
 | Once it has saved again after a recovery, or repeated a step | 6 s | up to 45 s | 6 s |
 
 **What stays excused,** each because it is forced: the first start, that of the second computation, one for each lost copy, and one for the audit of a restore. Status lists no rebuild before row 0,
-so there any fault of the unit's host counts as a loss. It does not show where a second copy or an audit is, so while one starts, any fault of its supplier's hosts does.
+so there any kill or long silence of the unit's host counts as a loss. It does not show where a second copy or an audit is, so while one starts, that of any of its supplier's hosts does.
 A second copy that is rightly lost and takes long to regain its highest step can raise a false alarm.
 
-**Records.** RECORDS
+A third review found that cuts of 1 s, a drain before row 0, a worker's pause on another host and queueing again each still earned a start. They no longer do.
+Every kill of a worker on the unit's host still does, as a record does not say whose worker it was.
+
+**Records.** Seeds 52001 to 52005 of `production`, with `--runs 10` so that they have the slow model, made 111 faults on three cores and compared 1.4 million rows. All keep this rule.
+The first broke another, by a flaw of the checker ([520](520-damaged-terms-were-taken-for-a-secret.md)).
 
 **Tests.** `tests/promises/test_checker_progress.py`. The test of a lapsing excuse now lists the recovery that earns it.

@@ -113,7 +113,7 @@ def keeps_the_rule(tmp_path, status_at, faults=()):
 
 @pytest.mark.parametrize(("stands_from_s", "kept"), [(30, True), (150, False)])
 def test_an_excuse_lapses_once_the_run_has_saved_again(tmp_path, stands_from_s, kept):
-    cut = Fault(effect="outage", what="cut", nodes=["ash-1"], began_s=30, held_s=30, lifted_s=31, ended_s=31)
+    cut = Fault(effect="outage", what="kill", nodes=["ash-1"], began_s=30, held_s=30, lifted_s=31, ended_s=31)
 
     def status_at(at_s):
         saved_step = stands_from_s if 0 <= at_s - stands_from_s < 30 else at_s
@@ -122,9 +122,9 @@ def test_an_excuse_lapses_once_the_run_has_saved_again(tmp_path, stands_from_s, 
     assert keeps_the_rule(tmp_path, status_at, [cut]) == kept
 
 
-def outage(node, from_s, to_s):
+def outage(node, from_s, to_s, what="kill"):
     times = {"began_s": from_s, "held_s": from_s, "lifted_s": to_s, "ended_s": to_s}
-    return Fault(effect="outage", what="cut", nodes=[node], **times)
+    return Fault(effect="outage", what=what, nodes=[node], **times)
 
 
 def standing(from_s, seconds):
@@ -198,3 +198,16 @@ def test_the_audit_of_a_restore_is_a_start_of_its_own(tmp_path, until_s, kept):
         return {"saved_step": standing(30, until_s - 30)(at_s), **rebuilds}
 
     assert keeps_the_rule(tmp_path, status_at, [outage("ash-1", 30, 31)]) == kept
+
+
+@pytest.mark.parametrize(("what", "kept"), [("kill", True), ("cut", False), ("pause", False)])
+def test_a_host_that_is_silent_for_a_second_loses_no_copy(tmp_path, what, kept):
+    faults = [outage("ash-1", 20, 21, what)]
+    assert keeps_the_rule(tmp_path, lambda at_s: {"saved_step": -1 if at_s < 60 else at_s}, faults) == kept
+
+
+def test_a_run_that_queues_again_earns_no_second_start(tmp_path):
+    def status_at(at_s):
+        return {"saved_step": -1 if at_s < 75 else at_s, "state": "running" if at_s % 5 else "queued"}
+
+    assert not keeps_the_rule(tmp_path, status_at)

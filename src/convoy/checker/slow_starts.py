@@ -7,10 +7,11 @@ of a restore. Each is excused once, in one piece, and only until status shows th
 from collections.abc import Iterator
 from itertools import pairwise
 
-from convoy.checker.events import Call, Fault, Run
+from convoy.checker.events import NEVER_S, Call, Fault, Run
 from convoy.checker.record import Record
 
 _COSTLY = ("outage", "partial", "worker", "drain")
+_GIVEN_UP_S = 3.0  # a host that is silent for less keeps its copies
 _NOTICED_S = 5.0  # what is seen so soon after a start was due may have kept it from beginning
 
 Span = tuple[float, float]
@@ -25,7 +26,8 @@ class Starts:
         self._setup = record.setup
         self._faults = [fault for fault in record.all(Fault) if fault.effect != "harmless"]
         self._seen = [(call, run) for call, run in seen if run.saved_step is not None]
-        pairs = pairwise(self._seen)
+        began_s = next((call.asked_s for call, run in self._seen if run.state == "running"), NEVER_S)
+        pairs = (p for p in pairwise(self._seen) if p[0][1].state != "queued" or p[0][0].asked_s < began_s)
         self._waits = waits + [(a.asked_s, b.asked_s) for (a, run), (b, _) in pairs if run.state != "running"]
         self._changes = [
             span for f in self._faults for span in [(f.began_s, f.held_s), (f.lifted_s, f.ended_s)]
@@ -36,16 +38,18 @@ class Starts:
     def excuse(self, call: Call, run: Run) -> bool:
         """Whether this status may show the run waiting for one of them."""
         return any(
-            call.answered_s < self._begun_by_s(due_s, unit.model) + start_s
+            call.answered_s < self._begun_by_s(due_s, run, name) + start_s
             for name, unit in run.units.items()
             if (start_s := self._setup.start_s.get(unit.model))
             for due_s in self._due(run, name)
             if due_s <= call.answered_s
         )
 
-    def _begun_by_s(self, due_s: float, model: str) -> float:
+    def _begun_by_s(self, due_s: float, run: Run, unit: str) -> float:
         """A wait or a fault puts off a start that may not have begun yet, and no other."""
-        workers = (f for f in self._faults if f.effect == "worker" and self._hit(f, model))
+        model, hidden = run.units[unit].model, run.saved_step == run.steps or unit in run.restored_units
+        paused = ((f, self._hit(f, model)) for f in self._faults if f.effect == "worker")
+        workers = (f for f, hit in paused if hit and (hidden or list(self._loss(unit, f, hit))))
         for from_s, to_s in sorted([*self._waits, *((f.began_s, f.ended_s) for f in workers)]):
             if from_s <= due_s + _NOTICED_S:
                 due_s = max(due_s, to_s)
@@ -64,10 +68,10 @@ class Starts:
                 c.answered_s for c, each in self._seen if _rebuilds(each, unit) >= _rebuilds(run, unit)
             )
         for fault in self._faults:
-            if fault.effect in _COSTLY and (hit := self._hit(fault, run.units[unit].model)):
+            if _may_cost_copy(fault) and (hit := self._hit(fault, run.units[unit].model)):
                 if (repeats or audits) and fault.effect != "drain":  # status hides where those copies are
                     yield fault.held_s
-                if opens or self._awaits_rebuild(run, unit):
+                if fault.effect != "drain" if opens else self._awaits_rebuild(run, unit):
                     yield from self._loss(unit, fault, hit)
 
     def _hit(self, fault: Fault, model: str) -> set[str]:
@@ -86,6 +90,11 @@ class Starts:
         """Whether a further one is listed by the time that the run gets on, if it is ever seen to."""
         later = (each for _, each in self._seen if each.state != "cancelled" and _reach(each) > _reach(run))
         return not (then := next(later, None)) or bool(_rebuilds(then, unit) - _rebuilds(run, unit))
+
+
+def _may_cost_copy(fault: Fault) -> bool:
+    brief = fault.what in ("cut", "pause") and fault.ended_s - fault.began_s < _GIVEN_UP_S
+    return fault.effect in _COSTLY and not brief
 
 
 def _reach(run: Run) -> tuple[int, int]:
