@@ -9,4 +9,6 @@ A queued run got the seat, and the first stalled until that one ended. Found by 
 
 **Cost.** The first run of a model with seats waits up to 3 s after a host's start.
 
-**Tests.** `test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it` in `tests/master/test_seats.py`, and the next.
+**What remains.** A host's memory is lost in the same race. Holding back every queued run for 3 s would cover it, and was not tried.
+
+**Tests.** `test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it` in `tests/master/test_seats.py`, and the next. The case of memory is expected to fail.

@@ -144,3 +144,15 @@ def test_a_stop_time_past_a_models_data_fails_the_run_and_is_not_taken_for_its_h
     lab.up()
     status = lab.wait(lab.submit(lab.scenario("long", {"a": "cycle"}, step=1, stop=2000)), seconds=60)
     assert status["state"] == "failed" and "while initialising" in status["error"]
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="bug 532: a draining host takes no replay that confirms an error")
+def test_an_error_fails_its_run_on_the_only_host_though_that_drains(lab):
+    """It is a race: the error may come before the drain."""
+    lab.fmu("m", [Y, AT], step="if (R[3]) { usleep(20000); if (m->s.k == 500) return 3; }")
+    lab.up()
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { at = 1 }")}, stop=100))
+    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    lab.convoy("host", "drain", "--config", lab.dir / "nodes/s-1/host.toml", "--timeout", 40)
+    assert lab.wait(run, lambda status: "No host of s" in str(status["notes"]))["state"] == "failed"

@@ -391,10 +391,16 @@ def test_runs_beyond_a_lowered_limit_finish_on_the_seats_that_they_have(key, see
     assert (states([long, later]), world.most) == (["running", "queued"], 3)
 
 
-def test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it():
+MEMORY = pytest.mark.xfail(
+    strict=True, reason="bug 525: a host that starts again keeps no memory for its runs"
+)
+
+
+@pytest.mark.parametrize("room", [{"seats": 1}, pytest.param({"memory_bytes": 5 << 20}, marks=MEMORY)])
+def test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it(room):
     for phase_s in 0.0, 0.05, 0.1, 0.15:
         world = World()
-        world.supplier("ash", hosts=1, seats=1)
+        world.supplier("ash", hosts=1, **room)
         world.supplier("birch")
         world.run(4)
         first, *later = (world.submit(toys.ring(["ash", "birch"], 1000), scouts=False) for _ in range(9))
@@ -460,3 +466,15 @@ def test_a_host_that_a_new_broker_has_yet_to_meet_may_have_the_seats_that_a_run_
     assert obstacle(world, scenario_of("pq")) is None
     world.run(601)
     assert "may have only 1" in obstacle(world, scenario_of("pq"))
+
+
+@pytest.mark.xfail(strict=True, reason="bug 533: a run that waits for a host's seat keeps its other seats")
+def test_a_run_that_waits_for_one_hosts_seat_leaves_its_other_models_seats_to_later_runs():
+    world = three_suppliers(seats=1)
+    world.submit(toys.ring(["birch", "cedar"], 3000), scouts=False)
+    world.run(2)
+    waiting = world.submit(toys.ring(["ash", "birch"], 10))
+    world.run(2)
+    later = world.submit(toys.ring(["ash", "cedar"], 10))
+    world.run(30)
+    assert states([waiting, later]) == ["queued", "finished"]
