@@ -11,7 +11,7 @@
 
 **Cost.** A build that is replaced before its probe ends is never on offer on that host. A switched file may wait for a seat once more.
 
-**What failed.** At first the whole stamp had to match. Another tester (a model) showed that a recurring `chmod` then kept a model with seats off offer for good, so the time of change is left out.
+**What failed.** At first the whole stamp had to match. Another tester (a model) showed that a recurring `chmod` then kept a model with seats off offer for good, so the time of change is left out, and the build gets the one that its file had as it was copied.
 
 **Not chosen.** Answering with the stamp of whatever was copied: that file would get the terms of an earlier one.
 

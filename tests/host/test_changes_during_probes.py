@@ -73,7 +73,8 @@ def test_a_file_that_is_closed_during_its_probe_stays_closed_once_it_is_replaced
     assert asyncio.run(main()) == [(True, None), (False, ())]
 
 
-def test_a_chmod_keeps_no_file_off_offer(tmp_path):
+@pytest.mark.parametrize("again", [False, True])
+def test_a_chmod_keeps_no_file_off_offer(tmp_path, again):
     config = host_config(tmp_path, models_in_vault=False)
 
     async def chmod():
@@ -83,9 +84,11 @@ def test_a_chmod_keeps_no_file_off_offer(tmp_path):
     async def main():
         library = await opened(config)
         key = put(config, "old")
-        await take_up(library, chmod, chmod)
-        library.close()
+        await take_up(library, chmod, chmod if again else None)
         assert offered(library) == [(*key, True)]
+        await library.refresh(0)
+        assert again or not library.unready
+        library.close()
 
     asyncio.run(main())
 

@@ -391,6 +391,8 @@ class Library:
             load = partial(where.load, answer.sha256, text_bytes)
             prepared = None if answer.problem else await in_thread(load)
             async with self._lock:
+                if version.stamp and answer.stamp:
+                    version.stamp = answer.stamp
                 file = (await self._look()).get(name) if version.stamp else None
                 if version.stamp and not (file and is_alike(file[1], version.stamp)):
                     self._untidy = True  # its owner has taken it back

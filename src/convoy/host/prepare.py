@@ -55,7 +55,7 @@ def prepare(order: Order) -> Answer:
             if prepared.model.shared_paths != order.shared_paths or not prepared.footing.holds(order.setting):
                 # Its files stay, as runs may be using them.
                 shelf.save(order.text_bytes, _probed(prepared.model, order, shelf))
-            return Answer(sha256)
+            return Answer(sha256, stamp=before)
         folder = shelf.unpacked(sha256, order.text_bytes)
         shelf.record(sha256, order.text_bytes).unlink(missing_ok=True)
         shutil.rmtree(folder, ignore_errors=True)
@@ -67,7 +67,7 @@ def prepare(order: Order) -> Answer:
         copy.replace(shelf.fmu(sha256))
         stock = replace(prepared.model.stock, archive=str(shelf.fmu(sha256)))
         shelf.save(order.text_bytes, replace(prepared, model=replace(prepared.model, stock=stock)))
-    return Answer(sha256)
+    return Answer(sha256, stamp=before)
 
 
 def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:

@@ -66,6 +66,7 @@ class Answer(Struct):
     sha256: str = ""
     problem: str | None = None
     is_passing: bool = False  # the problem is the machine's, and not the file's
+    stamp: Stamp | None = None  # of the file as it was copied
 
 
 def write(path: Path, value: object) -> None:
