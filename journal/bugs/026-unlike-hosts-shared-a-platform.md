@@ -22,7 +22,7 @@ The digests are salted with a checksum of the archive, so a customer cannot test
 
 Since [bug 277](277-a-hidden-output-changed-the-platform.md), only published outputs count in the rows.
 
-**Cost.** Any update of a library that a model uses makes a new platform, also one that changes no bit. Once no host has the old one, its runs that have begun stall unless the new one gives their rows
+**Cost.** Any update of a library that a model uses makes a new platform, also one that changes no bit. Once no host has the old one, its runs that have begun may stall
 ([bug 352](352-a-begun-run-outlived-its-platform.md)) and its reruns are refused. A release that changes the probe's inputs changes the last part of every platform, so a test holds them.
 
 **What no platform shows.** A difference that comes from no library and first shows after step 4. The second computation fails the run if it meets both hosts, and

@@ -5,19 +5,17 @@ new one gave the same bits. The fix of 26 brought this: 0.4.0 went on, and faile
 
 **Cause.** Its second computation, like any recovery, needed a new instance on the platform that it pinned.
 
-**Fix.** Once no host has a group's platforms, its second copy is started on another platform of the same builds (`copies/repeats.py`). It gives no new row, and never stands in.
+**Fixed for a run that keeps its instances.** Once it has all its rows, and no host has a group's platforms, the second copy is started on another platform of the same builds (`copies/repeats.py`).
+If that gives every row again, the run finishes, with the rows and the manifest of the first platform. If not, that counts against the platform and not the model: the run stalls, says so, and goes on if the old one returns.
 
-- If the run has all its rows, and that copy gives them again, the run finishes. Its rows and its manifest are those of the first platform.
-- If the run has more to compute, and that copy gives all the saved rows again, the run gets the new platform as in [279](279-new-runs-pinned-a-drained-platform.md). Every row of its result is then one that the new platform gives
-  from step 0, and the manifest names that. A client takes the job only from a replica that has the rows it reads.
-- If the rows differ, that counts against the platform and not the model. The run stalls, says so, and goes on if the old one returns.
+**Open for a run that loses a unit before its last row.** No fix is possible that keeps its bits. Equal rows up to the saved step say nothing of the next, and the only thing that could tell is gone.
 
-| Other way | Why not |
+| Way | Why not |
 | --- | --- |
-| Pin the new platform at once, and go back if a replay differs | For a time, rows of one platform would stand under the other's name. |
-| Fail the run if the rows differ, as 0.4.0 did | The update may be undone in a minute. |
+| Go on with another platform once that has given the saved rows again | Built, and taken out. A tester (a model) had a run move on the proof of one saved step, after a worker died on a draining host. It finished with 12, where the run with no fault gives 10. |
+| Fail the run if the rows differ, as 0.4.0 did | The same wrong bits where they differ only later. And the update may be undone in a minute. |
 | Keep copies of the old libraries while runs pin them | A library may need its own files, licence or daemon, which were updated with it. |
 
-**Cost.** A run that moves replays the moved group twice and the others once, since they may have been fed unsaved rows of the old platform. It stands for at least 13 s.
+**Cost.** None but a stall that was there before. Drain the last host, and let its runs finish before updating it.
 
-**Tests.** `tests/host/test_platform_changes_fleet.py`.
+**Tests.** `tests/host/test_platform_changes_fleet.py`. One case of `test_a_run_that_loses_its_unit_in_an_update_ends_with_the_bits_of_the_old_library` is expected to fail, and the other shows why.

@@ -256,7 +256,7 @@ def test_a_model_that_unpacks_a_library_into_its_own_tmp_runs(lab, has_leftover)
 
 
 @pytest.mark.heavy
-def test_only_a_run_that_has_not_begun_and_names_no_platform_gets_one_with_other_bits(lab, monkeypatch):
+def test_only_a_run_that_has_not_begun_and_names_no_platform_gets_a_new_one(lab, monkeypatch):
     old, new = libraries(lab)
     library = lab.write("system/libprops.so", old)
     monkeypatch.setenv("LD_LIBRARY_PATH", str(library.parent))
@@ -319,36 +319,35 @@ def test_a_run_that_has_begun_outlasts_an_update_that_changes_no_bit(lab, monkey
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("same_until_s", [0.25, 0.75])
-def test_a_run_goes_on_after_an_update_if_that_gives_its_saved_rows_again(lab, monkeypatch, same_until_s):
-    old, new = (
-        lab.compile(f"double density(double t) {{ return t < {same_until_s} ? 1 : {n}; }}", "libprops.so")
-        for n in (1, 2)
+@pytest.mark.parametrize(
+    "new", [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="bug 352: it keeps its platform"))]
+)
+def test_a_run_that_loses_its_unit_in_an_update_ends_with_the_bits_of_the_old_library(lab, monkeypatch, new):
+    """The new library gives all the saved rows again, whatever it would give later."""
+    before, after = (
+        lab.compile(f"double density(double t) {{ return t < 0.75 ? 1 : {n}; }} {more}", "libprops.so")
+        for n, more in ((1, ""), (new, "int release = 2;"))
     )
-    library = lab.write("system/libprops.so", old)
+    library = lab.write("system/libprops.so", before)
     monkeypatch.setenv("LD_LIBRARY_PATH", str(library.parent))
     held = f'R[3] == 2 && t > 0.45 && access("{lab.folder}/go", F_OK)'
     step = f"{STEP} while ({held}) usleep(10000);"
     lab.fmu("m", [U, Y, GAIN], link=["-L.", "-lprops"], top="double density(double);", step=step)
     lab.fmu("sum", [U, Y], step="R[2] += R[1];", supplier="t")
-    lab.up(brokers=3, more="exact_state = true")
+    lab.up()
     units = {"a": ("m", "parameters = { gain = 2 }"), "b": "t/sum"}
     run = lab.submit(lab.scenario("begun", units, [("a.y", "b.u"), ("b.y", "a.u")]))
     lab.wait(run, lambda status: status["saved_step"] == 5)
     lab.fleet("kill", "s-1")
-    lab.write("new", new).replace(library)
+    lab.write("new", after).replace(library)
     lab.write("go", "")
     lab.fleet("start", "s-1")
-    status = lab.wait(run, lambda status: "gives other rows" in str(status["notes"]))
-    if same_until_s < 0.5:
-        assert (status["state"], status["saved_step"]) == ("stalled", 5)
-        lab.write("new", old).replace(library)
-        assert set(lab.columns(run)["a.y"][1:]) == {1}
-        return
-    assert status["state"] == "finished" and "the same rows up to step 5," in status["notes"][0]
-    assert lab.columns(run) == lab.columns(lab.submit("begun.toml"))
-    with Client(lab.dir / "profile.toml") as client:
-        assert client.result(run).manifest().scenario.units["a"].platform in platforms(lab)
+    lab.columns(lab.submit("begun.toml"))
+    time.sleep(15)  # thrice the time after which a run that has not begun is pinned afresh
+    if new != 1:
+        lab.write("new", before).replace(library)
+        lab.wait(run)
+    assert lab.status(run)["state"] == "finished" and set(lab.columns(run)["a.y"][1:]) == {1}
 
 
 def two_platforms(lab, monkeypatch, new=""):

@@ -209,7 +209,7 @@ class CustomerRequests:
     # Results
 
     async def job(self, customer: str | None, request: rq.GetJob) -> rq.RunJob:
-        data = await self._read(customer, ReadJob(request.run, request.saved_step), bytes)
+        data = await self._read(customer, ReadJob(request.run, request.has_rows), bytes)
         return rq.RunJob(msgspec.msgpack.decode(data, type=Job))
 
     def require_runs(self, customer: str | None, runs: Iterable[str]) -> None:

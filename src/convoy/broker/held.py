@@ -109,7 +109,7 @@ class Held:
         self._look_at(granted + ousted)  # the latter may have been cancelled just now
 
     async def repin(self) -> None:
-        """Gives new platforms to runs that need them. Each is led again once its new job is saved."""
+        """Gives new platforms to runs that have not begun. Each is led again once its new job is saved."""
         before, now_s = self._stranded_since_s, self._tasks.now_s
         self._stranded_since_s = {}
 
@@ -123,7 +123,6 @@ class Held:
                 data = msgspec.msgpack.encode(without_shared(job, _decode_job(record.data).shared))
                 self._job_marks[run] = record.mark + 1
                 self._logs.append(run, Kind.JOB, record.mark + 1, data)
-                self._masters.release_all(run)
                 self._masters.set_aside(run, self._tasks.now_s)
                 self._let_go(run)
                 log.info("run gets new platforms", extra={"run": run})

@@ -48,7 +48,7 @@ class Reader:
 
     def read_job(self, question: ReadJob) -> bytes | None:
         logs, run = self._logs, question.run
-        if not logs.holds(run) or logs.last_mark(run, Kind.ROWS) < question.saved_step:
+        if not logs.holds(run) or (question.has_rows and logs.last_mark(run, Kind.ROWS) < 0):
             return None
         records = logs.read(run, Kind.JOB, max(logs.last_mark(run, Kind.JOB), 0), 1)
         return records[0].data if records else None

@@ -229,16 +229,11 @@ class Masters:
             self._guard(run_id, partial(run.end, "cancelled"))
 
     def repinned(self, run_id: str) -> Job | None:
-        """Its job with new platforms, if it `is_idle` and needs them."""
+        """Its job with new platforms, if it `is_idle` before its start and needs them."""
         run = self._runs.get(run_id)
-        if not (run and self.is_idle(run_id)):
+        if not (run and run.opening and self.is_idle(run_id)) or run.has_begun:
             return None
-        moved = run.proven_moves() if run.has_begun else repinning.firsts(run.job, self.hosts)
-        return repinning.repinned(run.job, moved, run.exact.saved_step)
-
-    def release_all(self, run_id: str) -> None:
-        """Before it gets new platforms: its copies may have been fed unsaved rows of the old ones."""
-        self._runs[run_id].roster.release_all()
+        return repinning.repinned(run.job, self.hosts)
 
     def uncompared(self) -> list[tuple[Job, int]]:
         """The reruns that have all their rows and wait for `note_compared`, each with its last step."""

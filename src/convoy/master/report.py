@@ -127,12 +127,7 @@ class Report:
         for index in record.unfaithful_groups:
             units = _names(self._slots[index])
             result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")
-        if (moved := self._job.first_platforms) and (step := self._job.repinned_step) >= 0:
-            result.notes.append(
-                f"{listed(moved)} got a new platform, as no host would take the first. "
-                f"It gave the same rows up to step {step:,}, and the run went on from there."
-            )
-        elif moved:
+        if moved := self._job.first_platforms:
             result.notes.append(
                 f"Before it began, {listed(moved)} got a new platform, as no host would take the first."
             )

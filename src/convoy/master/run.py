@@ -27,7 +27,6 @@ from convoy.master.scouts.scouting import Scouting
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
 from convoy.master.tenure import Tenure
-from convoy.scenario.plan import Group
 from convoy.wire.records import Kind
 from convoy.wire.status import RunStatus, State
 from convoy.wire.stepping import (
@@ -97,10 +96,6 @@ class Run:
         is_still = self._around.clock.now_s - self._saver.saved_s >= _IDLE_S
         return is_still and bool((self.opening or self._crew).lacking())
 
-    def proven_moves(self) -> dict[int, Group]:
-        """Of a run that has begun: see `Repeats.proven_moves`."""
-        return self._repeats.proven_moves()
-
     def _begin(self, exchange: ExchangeRecord) -> None:
         """Go on from the saved step, with every group initialised."""
         exact, slots, around = self.exact, self.roster.slots, self._around
@@ -129,9 +124,6 @@ class Run:
         self._blame = Blame(
             exact, roster, self._crew, differences, repeats, partial(self.end, "failed"), self.job
         )
-        # A snapshot fits only the platforms on which it was taken.
-        for slot in slots if 0 <= exact.saved_step == self.job.repinned_step else ():
-            slot.history.replays = not self.job.first_platforms.keys().isdisjoint(slot.marks.units)
         started_at = self._record.started_at or around.clock.unix_s
         self._forecast = Forecast(exact, slots, self._dataflow.loops, around.clock, started_at)
         self._report.note_begun(self._crew, repeats, self._forecast)

@@ -17,7 +17,7 @@ class Asking(Protocol):
     def ask(self, request: Any, expected: type[R]) -> R: ...
 
 
-def fetch_job(session: Asking, run: str, saved_step: int = -1) -> Job:
+def fetch_job(session: Asking, run: str, has_rows: bool = False) -> Job:
     """With the numbers of all its tables."""
-    job = session.ask(GetJob(run, saved_step), RunJob).job
+    job = session.ask(GetJob(run, has_rows), RunJob).job
     return _tables.complete(job, lambda number: session.ask(GetTable(run, number), SharedTable).numbers)

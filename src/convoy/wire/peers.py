@@ -88,7 +88,7 @@ class ReadJob(Part):
     """Answer: the encoded Job, or None."""
 
     run: str
-    saved_step: int = -1  # as in `requests.GetJob`
+    has_rows: bool = False  # as in `requests.GetJob`
 
 
 class ReadTable(Part):

@@ -39,4 +39,3 @@ class Job(Struct, frozen=True):
     original: Original | None = None  # of a rerun
     bound_units: tuple[str, ...] | None = None  # that must keep their platforms; None for all
     first_platforms: dict[str, str] = {}  # of the units that have got another since
-    repinned_step: int = -1  # its saved step when that last happened

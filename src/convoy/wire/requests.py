@@ -268,7 +268,7 @@ class GetJob(Request):
     """Reply: RunJob."""
 
     run: str
-    saved_step: int = -1  # no replica answers that lacks this row, as it may have earlier platforms too
+    has_rows: bool = False  # then no replica answers that lacks them, as it may have earlier platforms too
 
 
 class RunJob(Reply):

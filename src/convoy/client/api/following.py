@@ -195,7 +195,7 @@ class Following:
     def _job_of(self, run: RunStatus) -> Job:
         if run.saved_step is None and not run.is_out_of_reach:
             raise Refused(unreadable(run))
-        return fetch_job(self.session, run.id, -1 if run.saved_step is None else run.saved_step)
+        return fetch_job(self.session, run.id, run.saved_step is not None and run.saved_step >= 0)
 
 
 def unreadable(run: RunStatus) -> str:

@@ -5,8 +5,8 @@ copy, which has no scouts and takes no snapshots, must give each row again. It s
 saved. A group that would take long then gets its second copy early, where there is room. That one trails the
 saved step, and stands in if the working copy is lost. See journal/computing-twice.md.
 
-If no host has a group's platforms any more, its second copy gets other ones. It gives no new row, and other
-rows count only against those platforms. Once it has given all that are saved, its run may go on there.
+If no host has a group's platforms by the last row, its second copy may have other ones. Equal rows confirm
+the run all the same, and other rows count only against those platforms.
 """
 
 from collections import Counter
@@ -162,8 +162,6 @@ class Repeats:
                     self._make_room(slot)  # for the probe that puts its model on offer again
                 if not slot.second:
                     self._try_other_platforms(slot)
-            elif self._is_stranded(slot):
-                self._try_other_platforms(slot)
             elif not self._exact.is_complete and self.would_keep(slot) and _is_level(slot):
                 self._reserve(slot, list(self._roomy(slot)))
         if self._cohort and self._cohort.members:
@@ -177,26 +175,11 @@ class Repeats:
         if self._step != (step := self.step):
             self._step, self.moved_s = step, self._clock.now_s
 
-    def _is_stranded(self, slot: Slot) -> bool:
-        """Whether it has rows to give, and neither a copy nor a host for one."""
-        marks = slot.marks
-        needed = not slot.working and min(marks.real, marks.confirmed) < self._exact.end_step
-        return needed and self._exact.saved_step >= 0 and not self._hosts.would_take(marks.group)
-
     def _try_other_platforms(self, slot: Slot) -> None:
         found = repinning.alternatives(self._job, slot.marks.group, self._hosts)
         groups = {host: group for host, group in found if group not in slot.repeating.unlike}
         if groups:
             self._reserve(slot, list(groups), moved=groups)
-
-    def proven_moves(self) -> dict[int, Group]:
-        """By index: the stranded groups, on the platforms that have given all their saved rows again."""
-        return {
-            slot.marks.index: copy.moved
-            for slot in self._roster.slots
-            if (copy := slot.second) and copy.moved and self._is_stranded(slot)
-            if copy.stream.attached and copy.stream.done >= self._exact.saved_step
-        }
 
     def note_unlike(self, copy: Copy) -> None:
         """A copy on other platforms has given other rows."""
@@ -246,7 +229,7 @@ class Repeats:
     def _tend(self, copy: Copy) -> None:
         slot, host, exact = copy.slot, copy.host, self._exact
         leaves = host.load.draining and not exact.is_complete and self._hosts.would_take(slot.marks.group)
-        if copy.moved and (host.quiet_s >= DEAD_S or not (self.is_owed(slot) or self._is_stranded(slot))):
+        if copy.moved and host.quiet_s >= DEAD_S:
             self._roster.release(copy)
         elif exact.is_complete and not self.is_owed(slot):
             self._roster.retire(copy)
@@ -327,9 +310,7 @@ class Repeats:
     def feed(self, copy: Copy) -> None:
         exact, stream = self._exact, copy.stream
         if not self._awaits_cohort(copy):
-            saved = (
-                exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS * (not copy.moved)
-            )
+            saved = exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS
             done = stream.past.done_step if isinstance(stream.past, _Cohort) else stream.done
             # Whole halves of the window, or each answer would be followed by a few steps for every member.
             half = (min(_WINDOW_BYTES, self._clock.credit_bytes) // self._row_bytes + 1) // 2 + 1

@@ -1,9 +1,6 @@
-"""New platforms for a run, once no host would take it on those that it has.
+"""New platforms for a run that has not begun, once no host would take it on those that it has."""
 
-A run that has begun gets them only after they have given its saved rows again: see `copies/repeats.py`.
-"""
-
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -25,23 +22,17 @@ def alternatives(job: Job, group: Group, hosts: Hosts) -> Iterator[tuple[Host, G
             yield host, moved
 
 
-def firsts(job: Job, hosts: Hosts) -> dict[int, Group]:
-    """By each group's index: the first of its `alternatives`."""
-    found = (next(alternatives(job, group, hosts), None) for group in job.plan.groups)
-    return {at: each[1] for at, each in enumerate(found) if each}
-
-
-def repinned(job: Job, moved: Mapping[int, Group], saved_step: int) -> Job | None:
-    """With these groups in place of its own. None if that changes nothing."""
+def repinned(job: Job, hosts: Hosts) -> Job | None:
+    """None if there is no need, or no host that would do. Its builds stay."""
     groups, left = list(job.plan.groups), dict[str, str]()
-    for at, found in moved.items():
-        pairs = zip(groups[at].spec.units, found.spec.units, strict=True)
-        left |= {old.name: old.platform for old, new in pairs if old.platform != new.platform}
-        groups[at] = found
+    for at, group in enumerate(job.plan.groups):
+        if found := next((moved for _, moved in alternatives(job, group, hosts)), None):
+            groups[at] = found
+            pairs = zip(group.spec.units, found.spec.units, strict=True)
+            left |= {old.name: old.platform for old, new in pairs if old.platform != new.platform}
     if not left:
         return None
-    plan = replace(job.plan, groups=(*groups,))
-    return replace(job, plan=plan, first_platforms=left | job.first_platforms, repinned_step=saved_step)
+    return replace(job, plan=replace(job.plan, groups=(*groups,)), first_platforms=left | job.first_platforms)
 
 
 def _moved(group: Group, host: Host, bound_units: tuple[str, ...]) -> Group | None:
