@@ -1,11 +1,15 @@
-# 545. A host whose `data` is restored from a backup opens a build that it has closed since (open)
+# 545. A host whose `data` was restored from a backup opened a build that it had closed since
 
-**How it shows.** An owner closes a build, replaces it and opens the successor. The host's `data` is then put back from before the closing, and the old build is open again.
-Suspected by a tester (a model) of operating, and confirmed with the test below, which has no fleet. Emptying `data` is safe: see [541](541-a-closed-build-opened-with-its-hosts-end.md).
+**How it showed.** An owner closed a build, replaced it and opened the successor. The host's `data` was then put back from before the closing, and the old build was open again.
+Suspected by a tester (a model) of operating, and confirmed by the tests below. Emptying `data` was safe: see [541](541-a-closed-build-opened-with-its-hosts-end.md).
 
-**Cause.** The host takes back from the brokers only the terms of builds that its disk does not know. It then states the disk's older terms under a higher revision.
+**Cause.** The host took back from the brokers only the terms of builds that its disk did not know. It then stated the disk's older terms under a higher revision.
 
-**Weighed on paper.** Always applying the brokers' word too would let a lagging broker's narrower terms close a build for good, and stall its runs.
-The host would have to store its statement's revision with its index, to tell which is newer. That was not tried.
+**Fix.** A build's stored terms carry the revision of the host's statement at that time. If a later statement has other terms for a replaced build, those hold too, and the build counts as one whose terms are lost.
+So a broker's word can only narrow it.
 
-**Test.** `test_a_host_whose_data_is_restored_opens_no_build_that_it_closed_since` in `tests/host/test_closed_builds.py` is expected to fail.
+**Cost.** After such a restore, that build serves only the runs that pin it, until its file is put back.
+
+**Not chosen.** Always applying the brokers' word: a lagging broker's narrower terms would close a build for good, and stall its runs.
+
+**Tests.** `test_a_host_whose_data_is_restored_opens_no_build_that_it_closed_since` in `tests/host/test_closed_builds.py`, and the one after it. On a fleet: the last case of `test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor`.

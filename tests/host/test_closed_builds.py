@@ -312,6 +312,7 @@ def current(lab):
         ("is down", "stays"),
         ("is down", "is revoked"),
         ("is down", "is emptied"),
+        ("is down", "is restored"),
     ],
 )
 def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, other_host, closer):
@@ -323,6 +324,10 @@ def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, 
     else:
         lab.wait(lab.submit(lab.scenario("long", {"a": "lag"}, stop=100_000)), lambda run: run["saved_step"])
     file = lab.dir / "nodes/s-1/host.toml"
+    backup = {
+        path: path.read_bytes()
+        for path in map(file.with_name("data").joinpath, ("models/index", "models/former"))
+    }
     file.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", opening := file.read_text()))
     wait_for(lambda: not current(lab))
     new = build(lab, 1)
@@ -335,6 +340,9 @@ def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, 
         lab.convoy("revoke", "s", "s-1", "--profile", Fleet(lab.dir).operator_profile).check_returncode()
     if closer == "is emptied":
         shutil.rmtree(file.with_name("data"))
+    for path in backup if closer == "is restored" else ():  # bug 545
+        path.write_bytes(backup[path])
+    if closer in ("is emptied", "is restored"):
         lab.fleet("start", "s-1")
         wait_for(lambda: current(lab) == [(new, 1)])
     if other_host == "is down":
@@ -380,9 +388,6 @@ def test_the_brokers_keep_the_newest_terms_of_revoked_hosts_builds_and_none_of_t
     assert [each.model for each in kept] == ["lag/7", "lag/same", "lag/6", "lag/5", "lag/4"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 545: its old disk outweighs its later word"
-)
 def test_a_host_whose_data_is_restored_opens_no_build_that_it_closed_since(tmp_path):
     config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
     old = put(config, "old")
@@ -401,7 +406,28 @@ def test_a_host_whose_data_is_restored_opens_no_build_that_it_closed_since(tmp_p
         library = await opened(config)
         restored = Rulebook(Mock(config=config, library=library, statement=None))
         restored.hear("b1", Elsewhere([], agent.statement), ["b1"])
+        pin(library, old)
         await settle(library)
-        return allows(library, old, "korvath"), allows(library, old, "rival")
+        return is_narrow(library, old)
 
-    assert asyncio.run(main()) == (True, False)
+    assert asyncio.run(main())
+
+
+def test_a_lagging_broker_closes_no_build_that_its_host_has_opened_since(tmp_path):
+    config = host_config(tmp_path, defaults=NARROW, models_in_vault=False)
+    old = put(config, "old")
+
+    async def main():
+        library = await opened(config)
+        Rulebook(agent := Mock(config=config, library=library, statement=None)).offer()
+        await change(library, config, OPEN)
+        put(config, "new")
+        await settle(library)
+        library.close()
+        library = await opened(config)
+        restarted = Rulebook(Mock(config=config, library=library, statement=None))
+        restarted.hear("b1", Elsewhere([], agent.statement), ["b1"])
+        await settle(library)
+        return allows(library, old, "rival", x0=1.0)
+
+    assert asyncio.run(main())

@@ -35,11 +35,19 @@ def to_state(former: Former, present: Mapping[str, Terms]) -> Former:
     }
 
 
-def recalled(former: Former, stated: Statement) -> Former:
-    """With what this host had stated before it lost its disk."""
+def recalled(former: Former, stated: Statement, replaced: Iterable[Version]) -> Former:
+    """With what this host had stated before it lost its disk, or was given an old one.
+
+    A version whose stored terms prove outdated is marked as one whose terms are lost.
+    """
     alike = (label for label in stated.builds if _model(label) in stated.terms)
     earlier = stated.of_builds | {label: unlimited(stated.terms[_model(label)]) for label in alike}
-    return {label: terms for label, terms in earlier.items() if label not in former} | former
+    known = {label: terms for label, terms in earlier.items() if label not in former} | former
+    for version in replaced:
+        later = earlier.get(version.label) if version.revision < stated.revision else None
+        if later and version.terms and version.borrowers is None and later != version.terms[0]:
+            known[version.label], version.borrowers = later, ()
+    return known
 
 
 def unstated(former: Former, stated: Mapping[str, Terms]) -> Names:

@@ -72,6 +72,7 @@ class Library:
         self._untidy = False
         self._versions: dict[Key, Version] = {}  # all that are on the shelf
         self.former: former.Former = {}
+        self.revision = 0  # of this host's latest statement
         self._indexed: list[Version] = []  # as the disk has them
         self._prepared: dict[Key, Prepared] = {}
         self._last_prepared: dict[Key, Prepared] = {}  # of those that are being prepared again
@@ -142,7 +143,8 @@ class Library:
 
     def recall(self, stated: Statement) -> None:
         """Takes what the brokers have of this host's earlier word."""
-        known = former.updated(former.recalled(self.former, stated), self._versions.values())
+        replaced = (each for each in self._versions.values() if not is_in(self._seen or {}, each))
+        known = former.updated(former.recalled(self.former, stated, replaced), self._versions.values())
         self._offers_stale |= known != self.former
         self.former = known
 
@@ -265,6 +267,7 @@ class Library:
         for version, before in zip(current, terms, strict=True):
             if is_in(files, version) and (version.terms, version.outlived) != before:
                 version.terms, version.outlived = before
+                version.revision = max(version.revision, self.revision)
                 version.borrowers, self._offers_stale = None, True
         return files
 
@@ -311,7 +314,8 @@ class Library:
                     name, "it waits for a [policy] of its own, as one of a like name has lost its file"
                 )
             elif self._rota.is_due((name, stamp)):
-                self._prepare(Version(name, "", stamp, lasting(self._config.rules_of(name))), path)
+                terms = lasting(self._config.rules_of(name))
+                self._prepare(Version(name, "", stamp, terms, revision=self.revision), path)
 
     def _is_prepared_as_told(self, key: Key) -> bool:
         name, prepared = key[0], self._prepared.get(key)

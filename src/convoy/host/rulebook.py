@@ -108,6 +108,7 @@ class Rulebook:
         if before is None or (before.terms, before.absent, before.builds) != (terms, absent, builds):
             self._revision += 1
             self._agent.statement = Statement(self._revision, terms, absent, builds)
+        self._agent.library.revision = self._revision
         shared = self.shared
         differences = {f"{m}: {text}" for m in held for text in disagreements(self._config, m, shared)}
         for text in sorted(differences - self._differences):

@@ -23,6 +23,7 @@ class Version(Struct):
     # whatever this one had last heard.
     admitted: Names = ()
     outlived: frozenset[Terms] = frozenset()  # what other hosts stated of it while the file was still here
+    revision: int = 0  # of this host's statement when `terms` were set. A later statement knows better
 
     @property
     def label(self) -> str:
