@@ -99,3 +99,8 @@ The fixes after `f72e572` were not timed. They change readers, overrides and the
 | | Workers' CPU, s | 1; 1; 1 | 2; 2; 2 |
 
 Outside the batch's own time, `hard`'s command took 13 to 15 s where it had taken 7 to 8. That is its fleet's start, its check and its end; which of them grew was not traced.
+
+## A costly model's recovery: no figure
+
+`recovery heavy --no-scouts --runs 4 --together --round-trip-ms 150 --seed 980101` was tried with and without `--replay`, side by side, in three turns each of `86f7b32` and `86eff9d`.
+We had allowed a turn 200 s, and all six were cut off there before they printed anything. Give it fewer `--steps`, and try one turn first.
