@@ -398,3 +398,15 @@ def test_a_title_that_only_seems_to_name_a_unit_is_passed_over(tmp_path, title):
         0,
         20,
     ]
+
+
+@pytest.mark.parametrize(
+    ("title", "unit"),
+    [("Pedal in Prozent des Vollwegs", "1"), ("Winkel in Grad des Lenkrads", "rad"),
+     ("Charge en pourcentage du couple maximal", "1"), ("Pedal in Prozent-Werten", "1"),
+     ("Speed in km per hour", "m/s"), ("Speed in kilometer per hour", "m/s"),
+     ("en kilomètres-heure", "m/s"), ("en kilomètres heure", "m/s"), ("Temps en heures de marche", "m/s")],
+)  # fmt: skip
+def test_words_after_a_written_out_unit_do_not_hide_it(tmp_path, title, unit):  # bug 505
+    with pytest.raises(Refused, match="in line 1 may be"):
+        sheet(tmp_path, f"{title}\ntime,v\n0,30\n1,30\n", "v", unit)

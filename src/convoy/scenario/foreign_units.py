@@ -10,20 +10,20 @@ _WORDS = {
     "ms": "millisekunden?|millisecondes?|milisegundos?|millisecond[io]",
     "us": "mikrosekunden?|microsecondes?|microsegundos?|microsecond[io]",
     "min": "minuten|minutes|minutos|minuti",
-    "h": "stunden|heures|horas|ore",
+    "h": "stunden|(?:heures|horas|ore)(?! d[ei] (?:pointe|punta|nuit|jour))",
     "mm": "millimetern?|millimètres?|milímetros?|millimetri",
     "cm": "zentimetern?|centimètres?|centímetros?|centimetri",
     "m": "metern?|mètres?|metros|metri",
-    "km": "kilometern?|kilomètres?|kilómetros?|chilometri|km(?=/std| pro | par | por )",
+    "km": "kilometern?|kilomètres?|kilómetros?|chilometri|km(?=/std| pro | p[aeo]r )",
     "mi": "meilen?|milles|millas|miglia",
     "ft": "fuß|pieds|pies|piedi",
     "inch": "zoll|pouces|pulgadas|pollici",
-    "km/h": "stundenkilometern?|kilomètres?[- ]heure|chilometri orari",
+    "km/h": "stundenkilometern?|chilometri orari",
     "kt": "knoten|n(?:œ|oe)uds|nudos|nodi",
     "rev": "umdrehungen|tours|tr|revoluciones|giri",
     "deg": "grad|winkelgrad|degrés?|grados?|gradi",
     "rad": "bogenmaß|radiant|radians|radianes|radianti",
-    "%": "prozent|pour ?cent(?:age)?|porcentaje|por ciento|percentuale",
+    "%": "prozent(?:werten?)?|pour ?cent(?:age)?|porcentaje|por ciento|percentuale",
     "‰": "promille",
     "g": "gramm|grammes|gramos|grammi",
     "kg": "kilogramm(?:es)?|kilogramos|chilogrammi",
@@ -39,13 +39,13 @@ _WORDS = {
     "mbar": "millibars?|milibares|hektopascal",
     "kPa": "kilopascals?",
 }
-_PER = {"s": "sekunde|sek|seconde|segundo|secondo", "min": "min|minut[eo]", "h": "stunde|std|heure|h?ora"}
+_PER = {"s": "sekunde|sek|second[eo]?|segundo", "min": "min|minut[eo]", "h": "stunde|std|heure|hour|h?ora"}
 _ANY = "|".join(f"(?P<u{number}>{words})" for number, words in enumerate(_WORDS.values()))
 _ANY_PER = "|".join(f"(?P<{unit}>{words})" for unit, words in _PER.items())
 _WRITTEN_OUT = re.compile(
-    rf"(?i)(?:\b[ie]n |\b(?:einheit|unité|unidad|unità|units?) ?[:=] ?|(?P<bracket>\())(?:{_ANY})(?![\w-])"
-    rf"(?:(?: ?/ ?| (?:pro|je|par|por|al|in der) | (?:à l|all)['\u2019])(?:{_ANY_PER})\b)?"
-    r"(?(bracket)(?=\))|(?! d[eu]s?\b))"  # not so "en heures de pointe"
+    rf"(?i)(?:\b[ie]n |\b(?:einheit|unité|unidad|unità|units?) ?[:=] ?|(?P<bracket>\())(?:{_ANY})(?!\w)"
+    rf"(?:(?: ?/ ?|-| (?=heure)| (?:pro|je|p[aeo]r|al|in der) | (?:à l|all)['\u2019])(?:{_ANY_PER})\b)?"
+    r"(?(bracket)(?=\)))"
 )
 _IMPERIAL = re.compile(
     r"(?i)\b(?:imperial|english|(?-i:US)|U\.S\.|customary) units\b"
